@@ -1,0 +1,34 @@
+# `make help` lists the targets. Each topic keeps its own in make/<topic>.mk.
+
+CARGO ?= cargo
+SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
+
+# $(call need,PACKAGES) installs those of the named Debian packages that are missing.
+need = @SUDO=$(SUDO) make/install-packages $(1)
+
+.DEFAULT_GOAL := build
+.PHONY: build test test-format test-lints test-rust tools help
+
+build: ## Build everything, optimised, into target/release
+	$(CARGO) build --release --locked --workspace
+
+test: test-format test-lints test-rust ## Formatting, lints and all tests; installs what they need
+
+test-format: tools
+	$(CARGO) fmt --all --check
+
+test-lints: tools
+	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
+
+test-rust: tools
+	$(CARGO) test --locked --workspace
+
+tools:
+	$(call need,build-essential iproute2 nftables ethtool)
+	@$(CARGO) fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+	@$(CARGO) clippy --version >/dev/null 2>&1 || rustup component add clippy
+
+help: ## This list
+	@grep -hE '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | sort | expand -t 20
+
+include $(sort $(wildcard make/*.mk))
