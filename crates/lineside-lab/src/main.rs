@@ -1,0 +1,34 @@
+//! `lineside-lab`: runs a workload in the simulator or on real processes, and checks every promise.
+
+mod commands;
+mod options;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// Runs a workload against the bus and checks every promise.
+///
+/// Exits with 0 if all were kept, 1 if one was broken, and 2 if the run could not be made.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a workload on real processes
+    Run(commands::run::Arguments),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Arguments::parse().command {
+        Command::Run(arguments) => commands::run::main(arguments),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}

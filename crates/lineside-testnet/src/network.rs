@@ -1,0 +1,180 @@
+//! Builds the bridges and plugs the hosts in.
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use nix::mount::{MsFlags, mount};
+use nix::sched::{CloneFlags, CpuSet, sched_getaffinity, unshare};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::unistd::Pid;
+
+use crate::host::mac_of;
+use crate::{Host, Namespace};
+
+/// What to build.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The hosts, in the order of their indices.
+    pub hosts: Vec<HostPlan>,
+    /// The largest IP packet on every link.
+    pub mtu: u32,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self { hosts: Vec::new(), mtu: 1500 }
+    }
+}
+
+/// Where a host goes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostPlan {
+    /// Its switch, which has room for 1,022 hosts.
+    pub rack: usize,
+    /// Leaves are not expected to talk to each other, so they have to find each other by ARP.
+    pub leaf: bool,
+}
+
+/// A cable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Link {
+    /// Between the host with this index and its rack.
+    Host(usize),
+    /// Between this rack and the core.
+    Rack(usize),
+}
+
+/// One way along a [`Link`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Direction {
+    /// Towards the hosts.
+    Down,
+    /// Towards the core.
+    Up,
+}
+
+impl Link {
+    /// The bridge port at the link's upper end.
+    pub(crate) fn port(self) -> String {
+        match self {
+            Link::Host(index) => format!("host{index}"),
+            Link::Rack(rack) => format!("to-rack{rack}"),
+        }
+    }
+}
+
+/// A private network. Dropping it takes the bridges away.
+#[derive(Debug)]
+pub struct Network {
+    pub(crate) switches: Namespace,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) racks: BTreeSet<usize>,
+}
+
+/// Bridges flood for one query response interval after they first hear of a querier, so that interval starts short.
+const BRIDGE: &str = "type bridge mcast_snooping 1 mcast_igmp_version 3 mcast_hash_max 16384 \
+                      mcast_query_response_interval 10 mcast_last_member_interval 20";
+const FLOODING_ENDS: Duration = Duration::from_millis(200);
+
+impl Network {
+    /// `count` hosts in rack 0.
+    pub fn with_hosts(count: usize) -> io::Result<Self> {
+        Self::build(&Plan { hosts: vec![HostPlan::default(); count], ..Plan::default() })
+    }
+
+    /// Returns once the bridges copy multicast only to members.
+    pub fn build(plan: &Plan) -> io::Result<Self> {
+        let (_, most_descriptors) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most_descriptors, most_descriptors)?;
+
+        let hosts = plan.hosts.iter().enumerate().map(|(index, host)| {
+            Host::new(index, (0..plan.hosts.len()).filter(|&other| !(host.leaf && plan.hosts[other].leaf)))
+        });
+        let network = Self {
+            switches: Namespace::empty()?,
+            hosts: hosts.collect::<io::Result<_>>()?,
+            racks: plan.hosts.iter().map(|host| host.rack).collect(),
+        };
+        network.switches.batch("ip", &network.wiring(plan))?;
+        network.configure_hosts()?;
+        network.start_querier()?;
+        Ok(network)
+    }
+
+    /// The host with this index in the plan.
+    pub fn host(&self, index: usize) -> &Host {
+        &self.hosts[index]
+    }
+
+    /// Gives each rack's copying to a CPU of its own, as if the switch were hardware. Otherwise the sender pays for
+    /// every copy and every wake-up, one after another. Only real root may do this.
+    pub fn spread_racks_over_cpus(&self) -> io::Result<()> {
+        let allowed = sched_getaffinity(Pid::from_raw(0))?;
+        let cpus: Vec<usize> = (0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)).collect();
+        self.switches.run(|| {
+            // /sys shows the devices of whoever mounted it, so this thread mounts one that only it can see.
+            unshare(CloneFlags::CLONE_NEWNS)?;
+            mount(None::<&str>, "/", None::<&str>, MsFlags::MS_REC | MsFlags::MS_PRIVATE, None::<&str>)?;
+            mount(Some("sysfs"), "/sys", Some("sysfs"), MsFlags::empty(), None::<&str>)?;
+            self.racks.iter().zip(cpus.iter().rev().cycle()).try_for_each(|(rack, cpu)| {
+                let mask = format!("{:x}{}", 1u32 << (cpu % 32), ",0".repeat(cpu / 32));
+                fs::write(format!("/sys/class/net/from-rack{rack}/queues/rx-0/rps_cpus"), mask)
+            })
+        })
+    }
+
+    fn wiring(&self, plan: &Plan) -> String {
+        // One segment at most: a burst is cut into wire-sized packets before it leaves its host, and so before any loss.
+        let wire = format!("mtu {} gso_max_segs 1 numrxqueues 1 numtxqueues 1", plan.mtu);
+        let mut lines = format!("link add core up {BRIDGE} mcast_query_use_ifaddr 1\n");
+        lines += "address add 10.201.255.254/16 dev core\n";
+        for rack in &self.racks {
+            let _ = write!(
+                lines,
+                "link add rack{rack} up {BRIDGE}\n\
+                 link add to-rack{rack} {wire} type veth peer name from-rack{rack} {wire}\n\
+                 link set to-rack{rack} master core up\n\
+                 link set from-rack{rack} master rack{rack} up\n\
+                 link set from-rack{rack} type bridge_slave mcast_router 2\n"
+            );
+        }
+        for (index, (host, HostPlan { rack, .. })) in self.hosts.iter().zip(&plan.hosts).enumerate() {
+            let (mac, namespace) = (mac_of(host.address()), host.path());
+            let _ = write!(
+                lines,
+                "link add host{index} {wire} type veth peer name eth0 address {mac} {wire} netns {namespace}\n\
+                 link set host{index} master rack{rack} up\n\
+                 link set host{index} type bridge_slave fastleave on\n"
+            );
+        }
+        lines
+    }
+
+    fn configure_hosts(&self) -> io::Result<()> {
+        const THREADS: usize = 8;
+        thread::scope(|scope| {
+            let shares = self.hosts.chunks(self.hosts.len().div_ceil(THREADS).max(1));
+            let threads: Vec<_> =
+                shares.map(|share| scope.spawn(|| share.iter().try_for_each(Host::configure))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("configuring does not panic"))
+        })
+    }
+
+    /// The first query must find every port forwarding, for the next one is half a minute away.
+    fn start_querier(&self) -> io::Result<()> {
+        let ports = self.hosts.len() + 2 * self.racks.len();
+        let give_up = Instant::now() + Duration::from_secs(60);
+        while self.switches.tool("bridge", &["link"], "")?.matches("state forwarding").count() < ports {
+            if Instant::now() > give_up {
+                return Err(io::Error::new(io::ErrorKind::TimedOut, "the bridge ports did not come up"));
+            }
+            thread::sleep(Duration::from_millis(20));
+        }
+        self.switches.batch("ip", "link set core type bridge mcast_querier 1\n")?;
+        thread::sleep(FLOODING_ENDS);
+        // Later queries give hosts the usual ten seconds, so that their answers do not all come at once.
+        self.switches.batch("ip", "link set core type bridge mcast_query_response_interval 1000\n")
+    }
+}
