@@ -1,0 +1,111 @@
+//! The layout of a sealed datagram. Integers are big-endian.
+//!
+//! ```text
+//! 0      1        4           12        14        18       24           n-16   n
+//! | 0xE5 | key id | sender id | channel | counter | random | ciphertext | tag |
+//!                             `---------- nonce -----------'
+//! ```
+//!
+//! The channel is the group's number, or 0xFFFF for unicast. Each channel counts for itself, because a desk reads
+//! its groups from many sockets, in an order that says nothing about the order of sending.
+
+use std::net::SocketAddrV4;
+
+use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
+
+use crate::KeyId;
+
+/// How much longer a datagram is once sealed.
+pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+
+pub(crate) const HEADER_BYTES: usize = 24;
+const TAG_BYTES: usize = 16;
+const MARKER: u8 = 0xE5;
+const UNICAST: u16 = u16::MAX;
+
+/// Whether a datagram claims to be sealed, so that a process with no key can say why it hears nothing.
+pub fn is_sealed(datagram: &[u8]) -> bool {
+    datagram.len() >= OVERHEAD_BYTES && datagram[0] == MARKER
+}
+
+/// Where a datagram is going.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// To the bus's multicast group of this number, which is below 65,535.
+    Group(u16),
+    /// To one process. No other can open it.
+    Peer(SocketAddrV4),
+}
+
+impl Route {
+    pub(crate) fn channel(self) -> u16 {
+        match self {
+            Route::Group(number) => number,
+            Route::Peer(_) => UNICAST,
+        }
+    }
+
+    /// What the tag covers besides the payload. The rest of the header is in the key or the nonce already.
+    pub(crate) fn associated_data(self) -> Aad<[u8; 6]> {
+        Aad::from(match self {
+            Route::Group(_) => [0; 6],
+            Route::Peer(address) => address_bytes(address),
+        })
+    }
+}
+
+/// Everything that goes into one sender's own AES key.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Sender {
+    pub key: KeyId,
+    pub id: [u8; 8],
+    /// Not in the header: a receiver takes it from the IP packet, so a copy sent from elsewhere does not open.
+    pub address: SocketAddrV4,
+}
+
+pub(crate) struct Header {
+    pub sender: Sender,
+    pub channel: u16,
+    pub counter: u32,
+    pub random: [u8; 6],
+}
+
+impl Header {
+    /// Splits a datagram into its header and its ciphertext with tag.
+    pub fn parse(from: SocketAddrV4, datagram: &[u8]) -> Option<(Header, &[u8])> {
+        let rest = datagram.get(1..).filter(|_| is_sealed(datagram))?;
+        let (&key, rest) = rest.split_first_chunk()?;
+        let (&id, rest) = rest.split_first_chunk()?;
+        let (&channel, rest) = rest.split_first_chunk()?;
+        let (&counter, rest) = rest.split_first_chunk()?;
+        let (&random, rest) = rest.split_first_chunk()?;
+        let sender = Sender { key: KeyId(key), id, address: from };
+        let (channel, counter) = (u16::from_be_bytes(channel), u32::from_be_bytes(counter));
+        Some((Header { sender, channel, counter, random }, rest))
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.push(MARKER);
+        out.extend(self.sender.key.0);
+        out.extend(self.sender.id);
+        out.extend(self.nonce().as_ref());
+    }
+
+    pub fn nonce(&self) -> Nonce {
+        let mut nonce = [0; NONCE_LEN];
+        nonce[..2].copy_from_slice(&self.channel.to_be_bytes());
+        nonce[2..6].copy_from_slice(&self.counter.to_be_bytes());
+        nonce[6..].copy_from_slice(&self.random);
+        Nonce::assume_unique_for_key(nonce)
+    }
+
+    /// The route that the sender must have named, if this datagram was meant for the process at `here`.
+    pub fn route(&self, here: SocketAddrV4) -> Route {
+        if self.channel == UNICAST { Route::Peer(here) } else { Route::Group(self.channel) }
+    }
+}
+
+pub(crate) fn address_bytes(address: SocketAddrV4) -> [u8; 6] {
+    let ([a, b, c, d], [high, low]) = (address.ip().octets(), address.port().to_be_bytes());
+    [a, b, c, d, high, low]
+}

@@ -1,0 +1,185 @@
+//! The receiving side. Only a datagram that has proved itself can change any state here.
+
+use std::net::SocketAddrV4;
+use std::time::{Duration, Instant};
+
+use aws_lc_rs::aead::LessSafeKey;
+use rustc_hash::FxHashMap;
+
+use crate::envelope::{Header, Sender};
+use crate::keyring::{KeyId, Keyring};
+use crate::replay::ReplayWindow;
+
+/// A publisher hears every desk, on one channel each. About 1.5 KiB a sender.
+const MAX_SENDERS: usize = 4096;
+/// A desk hears every publisher, on at most a few channels a group. About 300 bytes a window.
+const MAX_WINDOWS: usize = 16_384;
+/// Only senders this quiet are forgotten, and only for lack of room, so that old recordings cannot push out the living.
+const FORGETTABLE_AFTER: Duration = Duration::from_secs(60);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why a datagram was not opened, in words for an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// It is not in an envelope.
+    #[error("it is not sealed, and this process has a bus key: give the sender the same key_file")]
+    NotSealed,
+    /// Its key is not in the ring.
+    #[error("it is sealed with key {0}, which is not in this process's key_file: the two hosts have different keys")]
+    UnknownKey(KeyId),
+    /// Its tag is wrong.
+    #[error(
+        "it names our key but fails authentication: it is forged, damaged, or its address was translated on the way"
+    )]
+    Forged,
+    /// It is genuine, and has been opened before or is too old to tell.
+    #[error("it is a copy of an earlier datagram: the network duplicates packets, or someone is playing them back")]
+    Replayed,
+}
+
+/// Opens what one process hears.
+pub struct Opener {
+    keys: Keyring,
+    address: SocketAddrV4,
+    /// Only a key holder can add an entry, so the hash need not resist chosen keys.
+    senders: FxHashMap<Sender, Heard>,
+    windows: usize,
+    last_sweep: Option<Instant>,
+    untracked: u64,
+    plaintext: Vec<u8>,
+}
+
+struct Heard {
+    cipher: LessSafeKey,
+    windows: FxHashMap<u16, ReplayWindow>,
+    last: Instant,
+}
+
+impl Opener {
+    /// An opener for the process whose unicast socket others see as `address`.
+    pub fn new(keys: &Keyring, address: SocketAddrV4) -> Self {
+        let senders = FxHashMap::default();
+        Self { keys: keys.clone(), address, senders, windows: 0, last_sweep: None, untracked: 0, plaintext: Vec::new() }
+    }
+
+    /// Opens with these keys, and no others, from now on.
+    pub fn set_keys(&mut self, keys: &Keyring) {
+        let old = std::mem::replace(&mut self.keys, keys.clone());
+        self.forget(|sender, _| keys.find(sender.key) != old.find(sender.key));
+    }
+
+    /// Authenticates and decrypts a datagram that arrived from `from`.
+    pub fn open(&mut self, now: Instant, from: SocketAddrV4, datagram: &[u8]) -> Result<&[u8], Refusal> {
+        let (header, sealed) = Header::parse(from, datagram).ok_or(Refusal::NotSealed)?;
+        self.plaintext.clear();
+        self.plaintext.extend_from_slice(sealed);
+        let mut decrypt = |cipher: &LessSafeKey| {
+            let associated = header.route(self.address).associated_data();
+            let opened = cipher.open_in_place(header.nonce(), associated, &mut self.plaintext);
+            opened.map(|plaintext| plaintext.len()).map_err(|_| Refusal::Forged)
+        };
+
+        let len;
+        if let Some(heard) = self.senders.get_mut(&header.sender) {
+            len = decrypt(&heard.cipher)?;
+            match heard.windows.get_mut(&header.channel).map(|window| window.admit(header.counter)) {
+                Some(true) => heard.last = now,
+                Some(false) => return Err(Refusal::Replayed),
+                None => self.remember(now, &header, None),
+            }
+        } else {
+            let key = self.keys.find(header.sender.key).ok_or(Refusal::UnknownKey(header.sender.key))?;
+            let cipher = key.cipher_for(&header.sender);
+            len = decrypt(&cipher)?;
+            self.remember(now, &header, Some(cipher));
+        }
+        Ok(&self.plaintext[..len])
+    }
+
+    /// How many genuine datagrams were opened with no check for replay, because the table of senders was full.
+    ///
+    /// Refusing them would let anyone with enough old recordings shut out every newcomer. The protocol ignores
+    /// duplicates by itself; the check here only spares it the work.
+    pub fn untracked(&self) -> u64 {
+        self.untracked
+    }
+
+    /// Starts a replay window for a channel's first datagram. A sender not yet known comes with its cipher.
+    fn remember(&mut self, now: Instant, header: &Header, cipher: Option<LessSafeKey>) {
+        let is_new = cipher.is_some();
+        let is_full = |this: &Self| this.windows == MAX_WINDOWS || (is_new && this.senders.len() == MAX_SENDERS);
+        if is_full(self) && self.last_sweep.is_none_or(|last| now - last >= SWEEP_INTERVAL) {
+            self.last_sweep = Some(now);
+            self.forget(|sender, heard| *sender != header.sender && now - heard.last >= FORGETTABLE_AFTER);
+        }
+        if is_full(self) {
+            self.untracked += 1;
+            return;
+        }
+        if let Some(cipher) = cipher {
+            self.senders.insert(header.sender, Heard { cipher, windows: FxHashMap::default(), last: now });
+        }
+        if let Some(heard) = self.senders.get_mut(&header.sender) {
+            heard.windows.entry(header.channel).or_default().admit(header.counter);
+            heard.last = now;
+            self.windows += 1;
+        }
+    }
+
+    fn forget(&mut self, is_unwanted: impl Fn(&Sender, &Heard) -> bool) {
+        self.senders.retain(|sender, heard| !is_unwanted(sender, heard));
+        self.windows = self.senders.values().map(|heard| heard.windows.len()).sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Route, Sealer};
+
+    const HERE: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1);
+
+    fn first_words(keys: &Keyring) -> Vec<u8> {
+        let mut wire = Vec::new();
+        Sealer::new(keys, HERE).seal(Route::Group(0), b"hello", &mut wire);
+        wire
+    }
+
+    #[test]
+    fn made_up_senders_leave_no_trace() {
+        let keys = Keyring::generate();
+        let (mut opener, mut wire) = (Opener::new(&keys, HERE), first_words(&keys));
+        for _ in 0..1000 {
+            crate::fill_random(&mut wire[4..12]);
+            assert_eq!(opener.open(Instant::now(), HERE, &wire), Err(Refusal::Forged));
+        }
+        assert_eq!((opener.senders.len(), opener.windows), (0, 0));
+    }
+
+    #[test]
+    fn a_crowd_of_recorded_senders_neither_evicts_the_living_nor_bars_newcomers() {
+        let (keys, start) = (Keyring::generate(), Instant::now());
+        let (mut opener, living) = (Opener::new(&keys, HERE), first_words(&keys));
+        opener.open(start, HERE, &living).unwrap();
+        for _ in 1..MAX_SENDERS + 100 {
+            opener.open(start, HERE, &first_words(&keys)).unwrap();
+        }
+        assert_eq!((opener.senders.len(), opener.untracked()), (MAX_SENDERS, 100));
+        assert_eq!(opener.open(start, HERE, &living), Err(Refusal::Replayed));
+
+        opener.open(start + FORGETTABLE_AFTER, HERE, &first_words(&keys)).unwrap();
+        assert_eq!((opener.senders.len(), opener.windows, opener.untracked()), (1, 1, 100));
+    }
+
+    #[test]
+    fn one_sender_cannot_have_a_window_for_every_channel() {
+        let keys = Keyring::generate();
+        let (mut sealer, mut opener) = (Sealer::new(&keys, HERE), Opener::new(&keys, HERE));
+        for channel in 0..20_000 {
+            let mut wire = Vec::new();
+            sealer.seal(Route::Group(channel), b"", &mut wire);
+            opener.open(Instant::now(), HERE, &wire).unwrap();
+        }
+        assert_eq!(opener.senders.values().map(|heard| heard.windows.len()).sum::<usize>(), MAX_WINDOWS);
+    }
+}

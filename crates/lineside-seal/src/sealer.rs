@@ -1,0 +1,121 @@
+//! The sending side, whose one duty is never to use a nonce twice under one key.
+
+use std::net::SocketAddrV4;
+
+use aws_lc_rs::aead::LessSafeKey;
+use rustc_hash::FxHashMap;
+
+use crate::envelope::{HEADER_BYTES, Header, Route, Sender};
+use crate::keyring::{Key, Keyring};
+
+/// AES-GCM's limit for packets of this size (RFC 9001, appendix B.1.1). It also keeps counters far from wrapping.
+const DATAGRAMS_PER_CIPHER: u32 = 1 << 28;
+
+/// Seals what one socket sends.
+///
+/// Each sealer draws a random id and derives its own AES key from that and its address, so restarts and copied
+/// disks share no key and nothing needs saving. Counters then make nonces unique, resends and parity included,
+/// since each is sealed anew. A snapshot of a *running* machine would copy key and counters alike, so every nonce
+/// also has 48 bits fresh from the kernel, which reseeds when the hypervisor tells it that it was cloned.
+pub struct Sealer {
+    key: Key,
+    sender: Sender,
+    cipher: LessSafeKey,
+    counters: FxHashMap<u16, u32>,
+    datagrams_left: u32,
+}
+
+impl Sealer {
+    /// A sealer for the socket that others see as `address`.
+    pub fn new(keys: &Keyring, address: SocketAddrV4) -> Self {
+        Self::with_key(keys.sealing_key().clone(), address)
+    }
+
+    /// Seals with the ring's sealing key from now on.
+    pub fn set_keys(&mut self, keys: &Keyring) {
+        if *keys.sealing_key() != self.key {
+            *self = Self::new(keys, self.sender.address);
+        }
+    }
+
+    /// Appends the sealed form of `datagram` to `out`.
+    pub fn seal(&mut self, route: Route, datagram: &[u8], out: &mut Vec<u8>) {
+        if self.datagrams_left == 0 {
+            *self = Self::with_key(self.key.clone(), self.sender.address);
+        }
+        self.datagrams_left -= 1;
+        let counter = self.counters.entry(route.channel()).or_default();
+        *counter += 1;
+        let mut header = Header { sender: self.sender, channel: route.channel(), counter: *counter, random: [0; 6] };
+        crate::fill_random(&mut header.random);
+
+        let payload_start = out.len() + HEADER_BYTES;
+        header.write(out);
+        out.extend_from_slice(datagram);
+        let tag = self
+            .cipher
+            .seal_in_place_separate_tag(header.nonce(), route.associated_data(), &mut out[payload_start..])
+            .expect("a datagram is far below AES-GCM's limit on length");
+        out.extend_from_slice(tag.as_ref());
+    }
+
+    fn with_key(key: Key, address: SocketAddrV4) -> Self {
+        let mut sender = Sender { key: key.id, id: [0; 8], address };
+        crate::fill_random(&mut sender.id);
+        let cipher = key.cipher_for(&sender);
+        Self { key, sender, cipher, counters: FxHashMap::default(), datagrams_left: DATAGRAMS_PER_CIPHER }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::time::Instant;
+
+    use super::*;
+    use crate::Opener;
+
+    const HERE: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1);
+
+    fn sealed(sealer: &mut Sealer, route: Route) -> Vec<u8> {
+        let mut wire = Vec::new();
+        sealer.seal(route, b"the same words", &mut wire);
+        wire
+    }
+
+    #[test]
+    fn restarts_and_resends_never_share_sender_and_counter() {
+        let (keys, mut seen) = (Keyring::generate(), HashSet::new());
+        for _restart in 0..100 {
+            let mut sealer = Sealer::new(&keys, HERE);
+            for route in [Route::Group(0), Route::Group(1), Route::Peer(HERE)].repeat(20) {
+                let (header, _) = Header::parse(HERE, &sealed(&mut sealer, route)).unwrap();
+                assert!(seen.insert((header.sender.id, header.channel, header.counter)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_snapshot_of_a_running_sealer_uses_other_nonces() {
+        let mut original = Sealer::new(&Keyring::generate(), HERE);
+        let cipher = original.key.cipher_for(&original.sender);
+        let mut clone = Sealer { key: original.key.clone(), cipher, counters: original.counters.clone(), ..original };
+        for _ in 0..1000 {
+            let [a, b] = [&mut original, &mut clone].map(|sealer| sealed(sealer, Route::Group(1)));
+            assert_ne!(a[..HEADER_BYTES], b[..HEADER_BYTES]);
+        }
+    }
+
+    #[test]
+    fn a_worn_cipher_is_replaced_and_nothing_is_lost() {
+        let keys = Keyring::generate();
+        let (mut sealer, mut opener) = (Sealer::new(&keys, HERE), Opener::new(&keys, HERE));
+        sealer.datagrams_left = 2;
+        let mut ids = HashSet::new();
+        for _ in 0..4 {
+            assert!(opener.open(Instant::now(), HERE, &sealed(&mut sealer, Route::Group(1))).is_ok());
+            ids.insert(sealer.sender.id);
+        }
+        assert_eq!(ids.len(), 2);
+    }
+}
