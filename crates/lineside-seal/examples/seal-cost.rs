@@ -15,17 +15,14 @@ fn main() {
     let address = |host: usize| SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, host as u8), 4000);
     let mut sealers: Vec<_> = (0..SENDERS).map(|host| Sealer::new(&keys, address(host))).collect();
     let mut opener = Opener::new(&keys, address(SENDERS));
-    let mut wires = vec![Vec::new(); GROUPS];
 
     println!("median ns a datagram\nbytes   seal   open  refuse the costliest junk");
     for bytes in [100, 400, 750, 1432] {
-        let datagram = vec![0; bytes];
+        let mut wires = vec![vec![0; bytes + OVERHEAD_BYTES]; GROUPS];
         let rounds = (0..ROUNDS).map(|_| {
             let now = Instant::now();
             let seal = time_each(&mut wires, |group, wire| {
-                wire.clear();
-                sealers[group % SENDERS].seal(Route::Group(group as u16), &datagram, wire);
-                assert_eq!(wire.len(), bytes + OVERHEAD_BYTES);
+                sealers[group % SENDERS].seal_in_place(Route::Group(group as u16), wire, bytes);
             });
             let open = time_each(&mut wires, |group, wire| {
                 black_box(opener.open(now, address(group % SENDERS), wire).expect("it is genuine"));
@@ -40,7 +37,7 @@ fn main() {
     }
 }
 
-fn time_each(wires: &mut [Vec<u8>], mut work: impl FnMut(usize, &mut Vec<u8>)) -> u128 {
+fn time_each(wires: &mut [Vec<u8>], mut work: impl FnMut(usize, &mut [u8])) -> u128 {
     let start = Instant::now();
     wires.iter_mut().enumerate().for_each(|(group, wire)| work(group, wire));
     start.elapsed().as_nanos() / wires.len() as u128

@@ -84,11 +84,11 @@ impl Header {
         Some((Header { sender, channel, counter, random }, rest))
     }
 
-    pub fn write(&self, out: &mut Vec<u8>) {
-        out.push(MARKER);
-        out.extend(self.sender.key.0);
-        out.extend(self.sender.id);
-        out.extend(self.nonce().as_ref());
+    pub fn write(&self, out: &mut [u8]) {
+        out[0] = MARKER;
+        out[1..4].copy_from_slice(&self.sender.key.0);
+        out[4..12].copy_from_slice(&self.sender.id);
+        out[12..HEADER_BYTES].copy_from_slice(self.nonce().as_ref());
     }
 
     pub fn nonce(&self) -> Nonce {

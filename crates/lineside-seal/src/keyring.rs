@@ -1,6 +1,8 @@
 //! Bus keys, the text of the file that holds them, and the three steps of a rotation.
 
 use std::fmt::{self, Write};
+use std::path::Path;
+use std::{fs, io};
 
 use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Prk};
@@ -30,6 +32,9 @@ pub struct KeyId(pub(crate) [u8; 3]);
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum KeyError {
+    /// The file cannot be read.
+    #[error("cannot read it: {0}")]
+    Unreadable(io::ErrorKind),
     /// The line of this number cannot be read.
     #[error("line {0} is not `seal` or `open` followed by 64 hexadecimal digits; `lineside keygen` writes such files")]
     BadLine(usize),
@@ -54,6 +59,11 @@ impl Keyring {
     /// A ring of one fresh random key.
     pub fn generate() -> Self {
         Self { keys: vec![Key::generate()], sealing: 0 }
+    }
+
+    /// Reads a key file.
+    pub fn read(file: &Path) -> Result<Self, KeyError> {
+        Self::parse(&Zeroizing::new(fs::read_to_string(file).map_err(|error| KeyError::Unreadable(error.kind()))?))
     }
 
     /// Reads the text of a key file.
@@ -92,11 +102,6 @@ impl Keyring {
     /// The key that outgoing datagrams are sealed with.
     pub fn sealing_id(&self) -> KeyId {
         self.sealing_key().id
-    }
-
-    /// Every key that opens, oldest first.
-    pub fn ids(&self) -> impl Iterator<Item = KeyId> {
-        self.keys.iter().map(|key| key.id)
     }
 
     /// Step one: adds a fresh key that opens but does not yet seal.
@@ -172,9 +177,23 @@ impl fmt::Debug for Key {
     }
 }
 
+impl fmt::Display for Keyring {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ids: Vec<_> = self.keys.iter().map(|key| key.id.to_string()).collect();
+        write!(f, "sealing with key {}, opening with {}", self.sealing_id(), ids.join(" and "))
+    }
+}
+
+/// In decimal, as a metric shows it.
 impl fmt::Display for KeyId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(self.0))
+        u32::from(*self).fmt(f)
+    }
+}
+
+impl From<KeyId> for u32 {
+    fn from(KeyId([high, middle, low]): KeyId) -> u32 {
+        u32::from_be_bytes([0, high, middle, low])
     }
 }
 

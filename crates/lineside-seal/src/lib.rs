@@ -11,8 +11,7 @@
 //! let (feed, desk) = ("192.0.2.1:4000".parse()?, "192.0.2.2:5000".parse()?);
 //! let (mut sealer, mut opener) = (Sealer::new(&keys, feed), Opener::new(&keys, desk));
 //!
-//! let mut wire = Vec::new();
-//! sealer.seal(Route::Group(7), b"signal 12 at danger", &mut wire);
+//! let wire = sealer.seal(Route::Group(7), b"signal 12 at danger");
 //! assert_eq!(opener.open(std::time::Instant::now(), feed, &wire)?, b"signal 12 at danger");
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```

@@ -140,9 +140,7 @@ mod tests {
     const HERE: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1);
 
     fn first_words(keys: &Keyring) -> Vec<u8> {
-        let mut wire = Vec::new();
-        Sealer::new(keys, HERE).seal(Route::Group(0), b"hello", &mut wire);
-        wire
+        Sealer::new(keys, HERE).seal(Route::Group(0), b"hello")
     }
 
     #[test]
@@ -176,9 +174,7 @@ mod tests {
         let keys = Keyring::generate();
         let (mut sealer, mut opener) = (Sealer::new(&keys, HERE), Opener::new(&keys, HERE));
         for channel in 0..20_000 {
-            let mut wire = Vec::new();
-            sealer.seal(Route::Group(channel), b"", &mut wire);
-            opener.open(Instant::now(), HERE, &wire).unwrap();
+            opener.open(Instant::now(), HERE, &sealer.seal(Route::Group(channel), b"")).unwrap();
         }
         assert_eq!(opener.senders.values().map(|heard| heard.windows.len()).sum::<usize>(), MAX_WINDOWS);
     }

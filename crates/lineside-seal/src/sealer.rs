@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use aws_lc_rs::aead::LessSafeKey;
 use rustc_hash::FxHashMap;
 
-use crate::envelope::{HEADER_BYTES, Header, Route, Sender};
+use crate::envelope::{HEADER_BYTES, Header, OVERHEAD_BYTES, Route, Sender};
 use crate::keyring::{Key, Keyring};
 
 /// AES-GCM's limit for packets of this size (RFC 9001, appendix B.1.1). It also keeps counters far from wrapping.
@@ -38,8 +38,18 @@ impl Sealer {
         }
     }
 
-    /// Appends the sealed form of `datagram` to `out`.
-    pub fn seal(&mut self, route: Route, datagram: &[u8], out: &mut Vec<u8>) {
+    /// The sealed form of `datagram`.
+    pub fn seal(&mut self, route: Route, datagram: &[u8]) -> Vec<u8> {
+        let mut buffer = [datagram, &[0; OVERHEAD_BYTES]].concat();
+        self.seal_in_place(route, &mut buffer, datagram.len());
+        buffer
+    }
+
+    /// Seals the datagram in `buffer[..len]` where it lies, and returns its new length.
+    ///
+    /// # Panics
+    /// If `buffer` has no room for [`OVERHEAD_BYTES`] more.
+    pub fn seal_in_place(&mut self, route: Route, buffer: &mut [u8], len: usize) -> usize {
         if self.datagrams_left == 0 {
             *self = Self::with_key(self.key.clone(), self.sender.address);
         }
@@ -49,14 +59,13 @@ impl Sealer {
         let mut header = Header { sender: self.sender, channel: route.channel(), counter: *counter, random: [0; 6] };
         crate::fill_random(&mut header.random);
 
-        let payload_start = out.len() + HEADER_BYTES;
-        header.write(out);
-        out.extend_from_slice(datagram);
-        let tag = self
-            .cipher
-            .seal_in_place_separate_tag(header.nonce(), route.associated_data(), &mut out[payload_start..])
-            .expect("a datagram is far below AES-GCM's limit on length");
-        out.extend_from_slice(tag.as_ref());
+        buffer.copy_within(..len, HEADER_BYTES);
+        let (front, rest) = buffer[..len + OVERHEAD_BYTES].split_at_mut(HEADER_BYTES);
+        let (payload, back) = rest.split_at_mut(len);
+        let tag = self.cipher.seal_in_place_separate_tag(header.nonce(), route.associated_data(), payload);
+        header.write(front);
+        back.copy_from_slice(tag.expect("a datagram is far below AES-GCM's limit on length").as_ref());
+        len + OVERHEAD_BYTES
     }
 
     fn with_key(key: Key, address: SocketAddrV4) -> Self {
@@ -78,9 +87,7 @@ mod tests {
     const HERE: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1);
 
     fn sealed(sealer: &mut Sealer, route: Route) -> Vec<u8> {
-        let mut wire = Vec::new();
-        sealer.seal(route, b"the same words", &mut wire);
-        wire
+        sealer.seal(route, b"the same words")
     }
 
     #[test]

@@ -11,9 +11,7 @@ const ELSEWHERE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 3), 4
 const WORDS: &[u8] = b"danger";
 
 fn seal(sealer: &mut Sealer, route: Route) -> Vec<u8> {
-    let mut wire = Vec::new();
-    sealer.seal(route, WORDS, &mut wire);
-    wire
+    sealer.seal(route, WORDS)
 }
 
 fn open(opener: &mut Opener, from: SocketAddrV4, wire: &[u8]) -> Result<(), Refusal> {
