@@ -12,6 +12,7 @@ use crate::Namespace;
 pub struct Host {
     namespace: Namespace,
     address: Ipv4Addr,
+    pub(crate) rack: usize,
     /// Known ahead, because a thousand hosts all broadcasting ARP requests at once would be the heaviest load of a run.
     neighbours: Vec<Ipv4Addr>,
 }
@@ -27,9 +28,9 @@ impl Host {
         self.batch("ip", &if up { self.bring_up() } else { "link set eth0 down\n".to_owned() })
     }
 
-    pub(crate) fn new(index: usize, neighbours: impl Iterator<Item = usize>) -> io::Result<Self> {
+    pub(crate) fn new(index: usize, rack: usize, neighbours: impl Iterator<Item = usize>) -> io::Result<Self> {
         let neighbours = neighbours.filter(|&other| other != index).map(address_of).collect();
-        Ok(Self { namespace: Namespace::empty()?, address: address_of(index), neighbours })
+        Ok(Self { namespace: Namespace::empty()?, address: address_of(index), rack, neighbours })
     }
 
     pub(crate) fn configure(&self) -> io::Result<()> {

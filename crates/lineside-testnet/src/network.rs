@@ -90,7 +90,7 @@ impl Network {
         setrlimit(Resource::RLIMIT_NOFILE, most_descriptors, most_descriptors)?;
 
         let hosts = plan.hosts.iter().enumerate().map(|(index, host)| {
-            Host::new(index, (0..plan.hosts.len()).filter(|&other| !(host.leaf && plan.hosts[other].leaf)))
+            Host::new(index, host.rack, (0..plan.hosts.len()).filter(|&other| !(host.leaf && plan.hosts[other].leaf)))
         });
         let network = Self {
             switches: Namespace::empty()?,
@@ -162,8 +162,7 @@ impl Network {
         })
     }
 
-    /// The first query must find every port forwarding, for the next one is half a minute away.
-    fn start_querier(&self) -> io::Result<()> {
+    pub(crate) fn wait_until_forwarding(&self) -> io::Result<()> {
         let ports = self.hosts.len() + 2 * self.racks.len();
         let give_up = Instant::now() + Duration::from_secs(60);
         while self.switches.tool("bridge", &["link"], "")?.matches("state forwarding").count() < ports {
@@ -172,6 +171,12 @@ impl Network {
             }
             thread::sleep(Duration::from_millis(20));
         }
+        Ok(())
+    }
+
+    /// The first query must find every port forwarding, for the next one is half a minute away.
+    fn start_querier(&self) -> io::Result<()> {
+        self.wait_until_forwarding()?;
         self.switches.batch("ip", "link set core type bridge mcast_querier 1\n")?;
         thread::sleep(FLOODING_ENDS);
         // Later queries give hosts the usual ten seconds, so that their answers do not all come at once.

@@ -46,6 +46,11 @@ impl Process {
         self.signal(Signal::SIGCONT)
     }
 
+    /// SIGTERM.
+    pub fn terminate(&mut self) -> io::Result<()> {
+        self.signal(Signal::SIGTERM)
+    }
+
     /// SIGKILL, then waits until the process is gone.
     pub fn crash(&mut self) -> io::Result<()> {
         self.0.kill()?;

@@ -99,3 +99,30 @@ fn a_process_outlives_the_thread_that_started_it_but_not_its_handle() -> Result<
     assert!(!Path::new(&directory).exists());
     Ok(())
 }
+
+#[test]
+fn a_tap_drops_repeats_and_replays() -> Result<()> {
+    let network = Network::with_hosts(2)?;
+    let tap = network.tap(1)?;
+    let (sender, member) = (socket(&network, 0)?, socket(&network, 1)?);
+    member.join_multicast_v4(&GROUP, &Ipv4Addr::UNSPECIFIED)?;
+    wait_for_multicast(&sender, &member);
+
+    let (hold, held) = std::sync::mpsc::channel();
+    tap.set_filter(move |packet| match packet.payload() {
+        b"a" => hold.send(packet).map(|()| vec![]).unwrap(),
+        _ => vec![packet.clone(), packet],
+    });
+    sender.send_to(b"a", (GROUP, PORT))?;
+    sender.send_to(b"b", (GROUP, PORT))?;
+    member.set_read_timeout(Some(Duration::from_secs(30)))?;
+    let mut letters = std::iter::repeat_with(|| {
+        let mut letter = [0];
+        member.recv(&mut letter).map(|_| letter[0]).unwrap()
+    })
+    .filter(u8::is_ascii_alphabetic);
+    assert_eq!([letters.next(), letters.next()], [Some(b'b'); 2]);
+    tap.inject(&held.recv().unwrap());
+    assert_eq!(letters.next(), Some(b'a'));
+    Ok(())
+}
