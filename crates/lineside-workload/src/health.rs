@@ -1,0 +1,52 @@
+//! When a process is alive, and when it is impaired. Both follow from the faults alone, never from the bus.
+
+use crate::fault::{Effect, Fault, Target};
+use crate::plan::{Plan, Process};
+use crate::time::{FOREVER, MILLISECOND, Nanos, SECOND, START, Span, Spans};
+
+/// The format's quarter of a second: how long around a message a topic must be held for it to be owed, and how long
+/// before a fault its impairment begins.
+pub const MARGIN: Nanos = 250 * MILLISECOND;
+
+impl Plan {
+    /// The lives of a process, between its crashes. The last may go on [`FOREVER`].
+    pub fn lives(&self, process: Process) -> Vec<Span> {
+        let mut lives = Vec::new();
+        let mut from = START;
+        let crashes = self.faults_of(process).filter(|fault| fault.effect == Effect::Crash);
+        let mut crashes: Vec<Span> = crashes.map(|fault| fault.span).collect();
+        crashes.sort();
+        // Not `Spans`, which would forget a crash that takes no time.
+        for down in crashes {
+            lives.push(Span { from, until: down.from });
+            from = from.max(down.until);
+        }
+        lives.push(Span { from, until: FOREVER });
+        lives.retain(|life| !life.is_empty() && life.from < self.end);
+        lives
+    }
+
+    /// When a process is impaired.
+    pub fn impairment(&self, process: Process) -> Spans {
+        self.faults_of(process).filter_map(|fault| self.impairment_by(fault)).collect()
+    }
+
+    /// When a fault impairs whatever it strikes, if it is of a kind that does.
+    pub fn impairment_by(&self, fault: &Fault) -> Option<Span> {
+        let Span { from, until } = fault.span;
+        let recovery = match fault.effect {
+            Effect::Crash => MARGIN,
+            Effect::Link(link) if link.gbit.is_none() && link.loss <= 0.05 => return None,
+            Effect::Link(_) | Effect::Pause | Effect::Slow { .. } => (until - from).min(self.window) + 2 * SECOND,
+            Effect::Clock { .. } | Effect::Resubscribe { .. } => return None,
+        };
+        Some(Span { from: from - MARGIN, until: (until + recovery).min(FOREVER) })
+    }
+
+    /// The faults that strike a process, its host or its rack.
+    pub fn faults_of(&self, process: Process) -> impl Iterator<Item = &Fault> {
+        let host = self.host_of(process);
+        let places = [Target::Process(process), Target::Host(host), Target::Rack(self.hosts[host].rack)];
+        self.faults.iter().filter(move |fault| places.contains(&fault.target))
+    }
+}

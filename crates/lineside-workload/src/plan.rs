@@ -1,0 +1,266 @@
+//! A workload scaled and spelt out: every host, process, topic and stream.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::arrivals::Rhythm;
+use crate::fault::{self, Fault, Targets};
+use crate::file::{Layout, Network, Workload, rack_of};
+use crate::payload::MIN_PAYLOAD_BYTES;
+use crate::time::{Nanos, SECOND, nanos};
+use crate::timetable::Timetables;
+
+/// What may be changed about a workload at run time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scale {
+    /// Divides rates.
+    pub rate_div: u32,
+    /// Keeps one desk host in so many.
+    pub desk_div: u32,
+    /// Replaces the file's seed.
+    pub seed: Option<u64>,
+}
+
+impl Default for Scale {
+    fn default() -> Self {
+        Scale { rate_div: 1, desk_div: 1, seed: None }
+    }
+}
+
+/// Everything a run needs to know about the outside world. Its parts refer to each other by index.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The file, unscaled.
+    pub workload: Workload,
+    /// How it was scaled.
+    pub scale: Scale,
+    /// The seed in force.
+    pub seed: u64,
+    /// When feeds stop.
+    pub duration: Nanos,
+    /// Messages scheduled earlier count in no percentile.
+    pub warmup: Nanos,
+    /// How long a message stays repairable.
+    pub window: Nanos,
+    /// When the run ends at the latest.
+    pub end: Nanos,
+    /// Links and switches.
+    pub network: Network,
+    /// How many racks there are. Some may be empty.
+    pub racks: usize,
+    /// Publishers' hosts, in the order of `publishers`, then desks.
+    pub hosts: Vec<Host>,
+    /// In file order.
+    pub publishers: Vec<Publisher>,
+    /// In file order, without those that scaling removed.
+    pub subscribers: Vec<Subscriber>,
+    /// By the format's topic number g.
+    pub topics: Vec<Topic>,
+    /// In order of topic.
+    pub streams: Vec<Stream>,
+    /// In order of start. Replace them with a log of what really happened, and health follows that instead.
+    pub faults: Vec<Fault>,
+    /// Where the plan departs from the file.
+    pub caveats: Vec<String>,
+    pub(crate) rhythms: Vec<Arc<Rhythm>>,
+    pub(crate) timetables: Timetables,
+}
+
+/// A machine with one link.
+#[derive(Clone, Debug)]
+pub struct Host {
+    /// Its feed or group and its index there, such as `dispatch-100`.
+    pub name: String,
+    /// Whose switch it is plugged into.
+    pub rack: usize,
+    /// One publisher, or one or more subscribers.
+    pub processes: Vec<Process>,
+}
+
+/// A publisher or a subscriber, through all its lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Process {
+    /// An index into [`Plan::publishers`].
+    Publisher(usize),
+    /// An index into [`Plan::subscribers`].
+    Subscriber(usize),
+}
+
+/// A publishing process.
+#[derive(Clone, Debug)]
+pub struct Publisher {
+    /// Its name on the bus, which is its host's.
+    pub name: String,
+    /// Where it runs.
+    pub host: usize,
+    /// An index into the workload's feeds.
+    pub feed: usize,
+    /// What it sends.
+    pub streams: Vec<usize>,
+}
+
+/// A subscribing process.
+#[derive(Clone, Debug)]
+pub struct Subscriber {
+    /// Its host's name, and its index there if it has company.
+    pub name: String,
+    /// Where it runs.
+    pub host: usize,
+    /// An index into the workload's desk groups.
+    pub group: usize,
+    /// The format's host number d, which scaling does not change.
+    pub desk: usize,
+    /// The format's s: which of its host's subscribers it is.
+    pub index: usize,
+    /// Its first home region.
+    pub home: usize,
+}
+
+/// A topic.
+#[derive(Clone, Debug)]
+pub struct Topic {
+    /// Such as `position.north.017`.
+    pub name: String,
+    /// An index into the workload's feeds.
+    pub feed: usize,
+    /// An index into the workload's regions.
+    pub region: usize,
+    /// Messages a second from all its publishers in era 0, scaled, without the feed's profile.
+    pub rate: f64,
+    /// One for each of its publishers.
+    pub streams: Range<usize>,
+}
+
+/// What one publisher sends on one topic. Each life of the publisher numbers it afresh.
+#[derive(Clone, Copy, Debug)]
+pub struct Stream {
+    /// Who sends it.
+    pub publisher: usize,
+    /// On what.
+    pub topic: usize,
+    /// Its position in its publisher's [`streams`](Publisher::streams).
+    pub slot: usize,
+}
+
+impl Plan {
+    /// Scales a workload and spells it out. A factor of 0 counts as 1.
+    pub fn new(workload: &Workload, scale: Scale) -> Plan {
+        let (duration, window) = (nanos(workload.duration_s), nanos(workload.window_s));
+        let mut plan = Plan {
+            workload: workload.clone(),
+            scale: Scale { rate_div: scale.rate_div.max(1), desk_div: scale.desk_div.max(1), ..scale },
+            seed: scale.seed.unwrap_or(workload.seed),
+            duration,
+            warmup: nanos(workload.warmup_s),
+            window,
+            end: duration + window + 2 * SECOND,
+            network: workload.network,
+            racks: workload.racks(),
+            hosts: Vec::new(),
+            publishers: Vec::new(),
+            subscribers: Vec::new(),
+            topics: Vec::new(),
+            streams: Vec::new(),
+            faults: Vec::new(),
+            caveats: Vec::new(),
+            rhythms: Vec::new(),
+            timetables: Vec::new(),
+        };
+        (0..workload.feeds.len()).for_each(|feed| plan.add_feed(workload, feed));
+        plan.timetables.resize_with(plan.streams.len(), Default::default);
+        let desk_hosts = plan.add_desks(workload);
+        plan.faults = fault::timeline(&plan, &desk_hosts);
+        plan
+    }
+
+    /// Every publisher, then every subscriber.
+    pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
+        (0..self.publishers.len()).map(Process::Publisher).chain((0..self.subscribers.len()).map(Process::Subscriber))
+    }
+
+    /// A process's name.
+    pub fn name_of(&self, process: Process) -> &str {
+        match process {
+            Process::Publisher(index) => &self.publishers[index].name,
+            Process::Subscriber(index) => &self.subscribers[index].name,
+        }
+    }
+
+    /// Where a process runs.
+    pub fn host_of(&self, process: Process) -> usize {
+        match process {
+            Process::Publisher(index) => self.publishers[index].host,
+            Process::Subscriber(index) => self.subscribers[index].host,
+        }
+    }
+
+    fn add_feed(&mut self, workload: &Workload, index: usize) {
+        let feed = &workload.feeds[index];
+        let first_publisher = self.publishers.len();
+        for i in 0..feed.publishers {
+            let (name, host) = (format!("{}-{i}", feed.name), self.hosts.len());
+            let rack = rack_of(&feed.racks, i, feed.publishers);
+            self.hosts.push(Host { name: name.clone(), rack, processes: vec![Process::Publisher(host)] });
+            self.publishers.push(Publisher { name, host, feed: index, streams: Vec::new() });
+        }
+
+        let rhythm = Rhythm::new(self, feed, self.topics.len());
+        for q in 0..feed.topics {
+            let first = match feed.layout {
+                Layout::Block => q * feed.publishers / feed.topics,
+                Layout::Spread => q % feed.publishers,
+            };
+            let (topic, streams) = (self.topics.len(), self.streams.len()..self.streams.len() + feed.share);
+            for (k, stream) in streams.clone().enumerate() {
+                let publisher = first_publisher + (first + k) % feed.publishers;
+                let own = &mut self.publishers[publisher].streams;
+                self.streams.push(Stream { publisher, topic, slot: own.len() });
+                own.push(stream);
+            }
+            let (region, name) = workload.topic_of(feed, q);
+            self.topics.push(Topic { name, feed: index, region, rate: rhythm.first_rate(topic), streams });
+        }
+        self.rhythms.push(Arc::new(rhythm));
+
+        if *feed.size.start() < MIN_PAYLOAD_BYTES {
+            let name = &feed.name;
+            self.caveats
+                .push(format!("{name}: smaller payloads grow to {MIN_PAYLOAD_BYTES} bytes, to hold their stamp"));
+        }
+    }
+
+    /// Adds the desks that scaling keeps, and gives the host of each by its number d.
+    fn add_desks(&mut self, workload: &Workload) -> Vec<Option<usize>> {
+        let desks: Vec<(usize, usize, usize)> = (workload.desks.iter().enumerate())
+            .flat_map(|(index, group)| (0..group.count).map(move |i| (index, i, rack_of(&group.racks, i, group.count))))
+            .collect();
+        let picked: Vec<usize> = (workload.faults.iter().filter(|fault| fault.pick.is_some()))
+            .filter_map(|fault| match &fault.targets {
+                Targets::Desks(numbers) => Some(numbers.start),
+                Targets::Racks(racks) => desks.iter().position(|(_, _, rack)| racks.contains(rack)),
+                Targets::Publishers(_) => None,
+            })
+            .collect();
+
+        let mut desk_hosts = vec![None; desks.len()];
+        for (desk, &(group, i, rack)) in desks.iter().enumerate() {
+            if !i.is_multiple_of(self.scale.desk_div as usize) && !picked.contains(&desk) {
+                continue;
+            }
+            let stated = &workload.desks[group];
+            let (host, host_name) = (self.hosts.len(), format!("{}-{i}", stated.name));
+            let home = i * workload.regions.len() / stated.count;
+            let first = self.subscribers.len();
+            for index in 0..stated.subscribers {
+                let name = if stated.subscribers == 1 { host_name.clone() } else { format!("{host_name}-{index}") };
+                self.subscribers.push(Subscriber { name, host, group, desk, index, home });
+            }
+            let processes = (first..self.subscribers.len()).map(Process::Subscriber).collect();
+            self.hosts.push(Host { name: host_name, rack, processes });
+            desk_hosts[desk] = Some(host);
+        }
+        desk_hosts
+    }
+}
