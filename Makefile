@@ -1,7 +1,11 @@
 # `make help` lists the targets. Each topic keeps its own in make/<topic>.mk.
 
 CARGO ?= cargo
-SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
+IS_ROOT := $(filter 0,$(shell id -u))
+SUDO := $(if $(IS_ROOT),,sudo)
+# Tests build private networks. Root of a user namespace may do that, and anyone may become one.
+AS_ROOT := $(if $(IS_ROOT),,unshare --user --map-root-user)
+export PATH := $(PATH):/usr/sbin:/sbin
 
 # $(call need,PACKAGES) installs those of the named Debian packages that are missing.
 need = @SUDO=$(SUDO) make/install-packages $(1)
@@ -21,7 +25,7 @@ test-lints: tools
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
 
 test-rust: tools
-	$(CARGO) test --locked --workspace
+	$(AS_ROOT) $(CARGO) test --locked --workspace
 
 tools:
 	$(call need,build-essential iproute2 nftables ethtool)

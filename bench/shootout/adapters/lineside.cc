@@ -1,0 +1,63 @@
+// Lineside through its C API, with default settings. Topic n is named "t.n", and publisher n "p-n".
+#include <lineside.h>
+
+#include "common.h"
+
+#define OK(call) \
+    do { \
+        if ((call) != LINESIDE_OK) fprintf(stderr, "%s: %s\n", #call, lineside_last_error()), _Exit(1); \
+    } while (0)
+
+namespace {
+lineside_publisher *publisher;
+lineside_subscriber *subscriber;
+std::vector<uint32_t> topic_ids;  // by the shootout's number
+so_sink sink;
+lineside_event events[256];
+
+std::string topic_name(uint32_t topic) { return "t." + std::to_string(topic); }
+
+int number_in(lineside_text name) {
+    int number = 0;
+    for (size_t i = 2; i < name.size; i++) number = 10 * number + name.data[i] - '0';
+    return number;
+}
+
+int open_publisher(const so_config *c) {
+    OK(lineside_publisher_open(nullptr, ("p-" + std::to_string(c->index)).c_str(), &publisher));
+    topic_ids.resize(1 + *std::max_element(c->topics, c->topics + c->topic_count));
+    for (uint32_t i = 0; i < c->topic_count; i++)
+        OK(lineside_declare(publisher, topic_name(c->topics[i]).c_str(), &topic_ids[c->topics[i]]));
+    return 0;
+}
+
+int publish(uint32_t topic, const void *data, size_t size) {
+    return lineside_publish(publisher, topic_ids[topic], data, size, nullptr);
+}
+
+void flush(uint64_t) { OK(lineside_flush(publisher)); }
+
+int open_subscriber(const so_config *c, const so_sink *s) {
+    sink = *s;
+    OK(lineside_subscriber_open(nullptr, &subscriber));
+    for (uint32_t i = 0; i < c->topic_count; i++)
+        OK(lineside_subscribe(subscriber, topic_name(c->topics[i]).c_str(), 0, nullptr));
+    return 0;
+}
+
+void poll_once(uint64_t until) {
+    size_t count;
+    OK(lineside_poll(subscriber, events, std::size(events), std::max<int64_t>(0, until - now()), &count));
+    for (const lineside_event *e = events; e < events + count; e++) {
+        if (e->kind == LINESIDE_MESSAGE) sink.message(number_in(e->topic), e->payload, e->payload_size);
+        if (e->kind == LINESIDE_LOSS) sink.loss(number_in(e->publisher), number_in(e->stream));
+    }
+}
+
+void close_all() {
+    lineside_publisher_close(publisher);
+    lineside_subscriber_close(subscriber);
+}
+}  // namespace
+
+const so_adapter shootout_adapter = {open_publisher, publish, flush, open_subscriber, poll_once, close_all};
