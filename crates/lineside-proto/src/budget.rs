@@ -1,0 +1,52 @@
+//! A rate limit with room for a burst.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// A token bucket, kept as the time at which it would be full again.
+#[derive(Debug, Clone)]
+pub(crate) struct Budget {
+    interval: Duration,
+    burst: Duration,
+    full_at: Instant,
+}
+
+impl Budget {
+    pub fn new(per_second: u32, burst: u32) -> Self {
+        let interval = Duration::from_secs(1) / per_second.max(1);
+        Self { interval, burst: interval * burst.saturating_sub(1), full_at: Instant::default() }
+    }
+
+    /// When there will next be a token.
+    pub fn ready_at(&self) -> Instant {
+        self.full_at - self.burst
+    }
+
+    /// Takes a token, going into debt if there is none.
+    pub fn spend(&mut self, now: Instant) {
+        self.full_at = self.full_at.max(now) + self.interval;
+    }
+
+    pub fn try_spend(&mut self, now: Instant) -> bool {
+        let ready = self.ready_at() <= now;
+        if ready {
+            self.spend(now);
+        }
+        ready
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::ms;
+
+    #[test]
+    fn allows_one_burst_and_then_the_rate() {
+        let mut budget = Budget::new(1000, 5);
+        let start = Instant::default() + ms(60_000);
+        let mut drain = |now| (0..100).filter(|_| budget.try_spend(now)).count();
+        assert_eq!([drain(start), drain(start + ms(2)), drain(start + ms(500))], [5, 2, 5]);
+    }
+}

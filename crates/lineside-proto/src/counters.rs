@@ -1,0 +1,139 @@
+//! Numbers for operators. Each is declared once, with the sentence that explains it.
+
+use crate::wire::Malformed;
+use crate::{Purpose, Transmit};
+
+/// One named number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Counter {
+    /// The field's name.
+    pub name: &'static str,
+    /// What it counts.
+    pub help: &'static str,
+    /// Its present value.
+    pub value: u64,
+    /// Whether it can go down.
+    pub is_gauge: bool,
+}
+
+macro_rules! counters {
+    ($(#[$doc:meta])* $name:ident {
+        totals { $($total:ident: $total_help:literal,)* }
+        gauges { $($gauge:ident: $gauge_help:literal,)* }
+    }) => {
+        counters! { @define $(#[$doc])* $name
+            $(($total, $total_help, false))*
+            (packets_received, "Datagrams received.", false)
+            (packets_sent, "Datagrams sent.", false)
+            (bytes_sent, "UDP payload bytes sent.", false)
+            (coded_bytes, "Bytes passed through the erasure code.", false)
+            (dropped_foreign, "Datagrams of another protocol or another bus.", false)
+            (dropped_version, "Datagrams of another version of Lineside.", false)
+            (dropped_malformed, "Datagrams that were cut short or made no sense.", false)
+            (dropped_unknown_epoch, "Datagrams of an epoch that is dead, or of no concern here.", false)
+            (dropped_table_full, "Datagrams that needed room in a full table or queue.", false)
+            $(($gauge, $gauge_help, true))*
+        }
+    };
+    (@define $(#[$doc:meta])* $name:ident $(($field:ident, $help:literal, $is_gauge:literal))*) => {
+        $(#[$doc])*
+        #[derive(Debug, Clone, Default, PartialEq, Eq)]
+        #[non_exhaustive]
+        pub struct $name {
+            $(#[doc = $help] pub $field: u64,)*
+        }
+
+        impl $name {
+            /// Every number with its name, always in the same order.
+            pub fn entries(&self) -> impl Iterator<Item = Counter> + use<> {
+                [$(Counter { name: stringify!($field), help: $help, value: self.$field, is_gauge: $is_gauge },)*]
+                    .into_iter()
+            }
+
+            pub(crate) fn count_malformed(&mut self, reason: Malformed) {
+                match reason {
+                    Malformed::Foreign => self.dropped_foreign += 1,
+                    Malformed::Version(_) => self.dropped_version += 1,
+                    Malformed::Truncated | Malformed::Invalid(_) => self.dropped_malformed += 1,
+                }
+            }
+        }
+    };
+}
+
+counters! {
+    /// What a publisher has done.
+    PublisherCounters {
+        totals {
+            messages_published: "Messages accepted.",
+            bytes_published: "Payload bytes accepted.",
+            window_full: "Messages refused because the window was at its cap.",
+            data_sent: "Packets of live messages.",
+            parity_sent: "Repairs sent before anyone asked.",
+            repairs_sent: "Repairs sent in answer to NAKs.",
+            probes_sent: "Packets sent to expose a lost last packet.",
+            catch_up_sent: "Packets sent in answer to fetches.",
+            naks_received: "NAKs received.",
+            naks_redundant: "NAKs whose repair was already on its way.",
+            naks_refused: "NAKs over the repair budget, or for packets no longer kept.",
+            fetches_received: "Requests for missing messages.",
+            dropped_bad_token: "Requests from an address that has not shown it can receive.",
+        }
+        gauges {
+            window_bytes: "Memory that the window occupies.",
+            subscribers: "Subscribers that have reported lately.",
+            lanes: "Multicast groups in use.",
+        }
+    }
+}
+
+counters! {
+    /// What a subscriber has seen.
+    SubscriberCounters {
+        totals {
+            messages_delivered: "Messages handed to the application.",
+            bytes_delivered: "Payload bytes handed to the application.",
+            loss_notices: "Loss notices handed to the application.",
+            messages_lost: "Messages named by loss notices that have an end.",
+            records_received: "Messages and pieces received, wanted or not.",
+            records_unwanted: "Messages and pieces of other topics that share a group with ours.",
+            records_duplicate: "Messages and pieces received again.",
+            records_unheld: "Messages and pieces left to be fetched later, for want of room behind a gap.",
+            packets_missed: "Lane packets found missing.",
+            packets_mended: "Missing lane packets that were repaired or came late.",
+            naks_sent: "NAKs sent.",
+            fetches_sent: "Requests for missing messages.",
+            fell_behind: "Times it left a publisher's live lanes to catch up.",
+        }
+        gauges {
+            held_bytes: "Memory that messages behind gaps occupy.",
+            backlog_messages: "Messages known to exist that have not arrived.",
+            publishers: "Live publishers known.",
+            groups: "Multicast groups joined.",
+        }
+    }
+}
+
+impl PublisherCounters {
+    pub(crate) fn count_sent(&mut self, transmit: &Transmit) {
+        self.packets_sent += 1;
+        self.bytes_sent += transmit.len as u64;
+        match transmit.purpose {
+            Purpose::Data => self.data_sent += 1,
+            Purpose::Parity => self.parity_sent += 1,
+            Purpose::Repair => self.repairs_sent += 1,
+            Purpose::Probe => self.probes_sent += 1,
+            Purpose::CatchUp => self.catch_up_sent += 1,
+            Purpose::Nak | Purpose::Fetch | Purpose::Control => {}
+        }
+    }
+}
+
+impl SubscriberCounters {
+    pub(crate) fn count_sent(&mut self, transmit: &Transmit) {
+        self.packets_sent += 1;
+        self.bytes_sent += transmit.len as u64;
+        self.naks_sent += u64::from(transmit.purpose == Purpose::Nak);
+        self.fetches_sent += u64::from(transmit.purpose == Purpose::Fetch);
+    }
+}

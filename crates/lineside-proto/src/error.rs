@@ -1,0 +1,26 @@
+//! What a caller can get wrong. Nothing that arrives from the network is an error: it is dropped and counted.
+
+/// A refused call. It has changed nothing, and used up no sequence number.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message explains its variant and fields")]
+pub enum Error {
+    #[error("bad topic {topic:?}: {reason}")]
+    BadTopic { topic: String, reason: &'static str },
+    #[error("bad name {name:?}: {reason}")]
+    BadName { name: String, reason: &'static str },
+    #[error("bad setting `{setting}`: it must be {limit}")]
+    BadSetting { setting: &'static str, limit: &'static str },
+    #[error("topic number {id} was not declared by this publisher")]
+    UnknownTopic { id: u32 },
+    #[error("{name:?} already belongs to another stream: declare a stream before using its topics alone")]
+    TopicTaken { name: String },
+    #[error("a publisher can have at most {limit} topics: spread them over more publishers")]
+    TooManyTopics { limit: usize },
+    #[error("a message of {bytes} bytes is over the limit of {limit}: split it")]
+    MessageTooLarge { bytes: usize, limit: usize },
+    #[error("the window is full at {limit_bytes} bytes: publish more slowly, raise its cap or shorten it")]
+    WindowFull { limit_bytes: usize },
+    #[error("the publisher is closed")]
+    Closed,
+}

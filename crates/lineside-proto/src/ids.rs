@@ -1,0 +1,74 @@
+//! The numbers that name things, each a type of its own.
+
+use std::fmt;
+
+/// One life of a publisher. It is random, so it needs no disk and no clock, and epochs have no order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Epoch(pub u64);
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// A message's number in its stream, from 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Seq(pub u64);
+
+impl fmt::Display for Seq {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// One of a bus's multicast groups. The driver maps it to an address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Group(pub u16);
+
+impl Group {
+    /// The group that everyone joins. It carries heartbeats and the names of new topics.
+    pub const CONTROL: Self = Self(0);
+}
+
+/// A topic's number within one epoch, from 0 in order of declaration.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TopicId(pub u32);
+
+/// A stream's number within one epoch, from 0 in order of declaration.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId(pub u32);
+
+impl StreamId {
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// Names a subscription, so that it can be ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SubscriptionId(pub u64);
+
+/// A place in a stream. A message too large for a packet is cut into pieces; any other is its own piece 0.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Position {
+    /// The message's number.
+    pub seq: u64,
+    /// The piece within that message.
+    pub piece: u16,
+}
+
+impl Position {
+    /// Beyond every message that a stream will ever have.
+    pub const END: Self = Self::start_of(1 << 61);
+
+    /// The first piece of a message.
+    pub const fn start_of(seq: u64) -> Self {
+        Self { seq, piece: 0 }
+    }
+
+    /// What follows this piece, in a message of so many pieces.
+    pub(crate) fn after(self, pieces: u16) -> Self {
+        if self.piece + 1 < pieces { Self { piece: self.piece + 1, ..self } } else { Self::start_of(self.seq + 1) }
+    }
+}

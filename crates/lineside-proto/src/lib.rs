@@ -1,0 +1,37 @@
+//! The Lineside protocol as two state machines, [`Publisher`] and [`Subscriber`].
+//!
+//! Nothing here opens a socket, reads a clock or starts a thread. A driver feeds in datagrams and the time
+//! (`handle_*`), and takes out datagrams, group memberships and events (`poll_*`). Given the same seed and the same
+//! inputs, the outputs are the same, so a simulator and a real process run identical code.
+//!
+//! The protocol has two layers, and only one of them has to be right:
+//!
+//! - A **stream** numbers *messages*. Order, duplicates, loss notices and catch-up are all decided here.
+//! - A **lane** numbers the *packets* that one publisher sends to one multicast group, and mends their loss quickly.
+//!   A lane may give up, move or vanish at any moment: whatever it misses is a hole in some stream, and is fetched.
+#![forbid(unsafe_code)]
+
+mod budget;
+mod counters;
+mod error;
+mod event;
+mod ids;
+mod publisher;
+mod settings;
+mod subscriber;
+mod time;
+mod timers;
+pub mod topic;
+pub mod trace;
+mod transmit;
+pub mod wire;
+
+pub use counters::{Counter, PublisherCounters, SubscriberCounters};
+pub use error::Error;
+pub use event::{Cause, Event, Loss, Message, Source};
+pub use ids::{Epoch, Group, Position, Seq, StreamId, SubscriptionId, TopicId};
+pub use publisher::Publisher;
+pub use settings::{MAX_MESSAGE_BYTES, MAX_TOPICS, Settings};
+pub use subscriber::{Events, Subscriber};
+pub use time::Instant;
+pub use transmit::{Destination, Membership, Purpose, Transmit};

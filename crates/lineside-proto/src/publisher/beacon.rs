@@ -1,0 +1,58 @@
+//! When to send heartbeats, and which streams each one lists.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::time::ms;
+
+/// News is repeated quickly, so that one lost heartbeat does not cost a subscriber a whole interval.
+const QUICK_INTERVAL: Duration = ms(8);
+const QUICK_BEATS: u8 = 4;
+
+/// A publisher with more streams than this many packets can list takes several beats over them.
+const PAGES_PER_BEAT: u8 = 16;
+
+#[derive(Debug)]
+pub(super) struct Beacon {
+    last_at: Instant,
+    next_at: Instant,
+    quick_beats_left: u8,
+    pages_sent: u8,
+    /// The stream that the next page begins with.
+    pub next_stream: usize,
+}
+
+impl Beacon {
+    pub fn new(now: Instant) -> Self {
+        Self { last_at: Instant::default(), next_at: now, quick_beats_left: QUICK_BEATS, pages_sent: 0, next_stream: 0 }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_at
+    }
+
+    /// Whether the next page is the first of a beat.
+    pub fn is_between_beats(&self) -> bool {
+        self.pages_sent == 0
+    }
+
+    /// There is news.
+    pub fn hurry(&mut self) {
+        self.quick_beats_left = QUICK_BEATS;
+        self.next_at = self.next_at.min(self.last_at + QUICK_INTERVAL);
+    }
+
+    pub fn page_sent(&mut self, now: Instant, stream_count: usize) {
+        self.pages_sent += 1;
+        if self.next_stream >= stream_count {
+            self.next_stream = 0;
+        } else if self.pages_sent < PAGES_PER_BEAT {
+            return;
+        }
+        self.pages_sent = 0;
+        self.quick_beats_left = self.quick_beats_left.saturating_sub(1);
+        self.last_at = now;
+        self.next_at = now + if self.quick_beats_left > 0 { QUICK_INTERVAL } else { HEARTBEAT_INTERVAL };
+    }
+}

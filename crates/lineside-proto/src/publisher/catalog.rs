@@ -1,0 +1,75 @@
+//! The topics that a publisher has declared, and the streams that they belong to.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::wire::{self, Body, CatalogEntry, List};
+use crate::{Epoch, Error, MAX_TOPICS, StreamId, TopicId, topic};
+
+#[derive(Debug, Default)]
+pub(super) struct Catalog {
+    topics: Vec<(String, StreamId)>,
+    streams: Vec<String>,
+    topic_ids: HashMap<String, TopicId>,
+    stream_ids: HashMap<String, StreamId>,
+}
+
+impl Catalog {
+    pub fn topic_count(&self) -> u32 {
+        self.topics.len() as u32
+    }
+
+    pub fn stream_names(&self) -> &[String] {
+        &self.streams
+    }
+
+    pub fn find(&self, topic: &str) -> Option<TopicId> {
+        self.topic_ids.get(topic).copied()
+    }
+
+    pub fn stream_of(&self, topic: TopicId) -> Option<StreamId> {
+        self.topics.get(topic.0 as usize).map(|(_, stream)| *stream)
+    }
+
+    /// Adds topics to a stream, making it if it is new. On an error nothing is added.
+    pub fn declare(&mut self, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>, Error> {
+        topic::check_topic(stream)?;
+        let id = self.stream_ids.get(stream).copied().unwrap_or(StreamId(self.streams.len() as u32));
+        let mut new = HashSet::new();
+        for &name in topics {
+            topic::check_topic(name)?;
+            match self.find(name).and_then(|topic| self.stream_of(topic)) {
+                Some(owner) if owner != id => return Err(Error::TopicTaken { name: name.to_owned() }),
+                Some(_) => {}
+                None => _ = new.insert(name),
+            }
+        }
+        if self.topics.len() + new.len() > MAX_TOPICS {
+            return Err(Error::TooManyTopics { limit: MAX_TOPICS });
+        }
+        if id.index() == self.streams.len() && !topics.is_empty() {
+            self.streams.push(stream.to_owned());
+            self.stream_ids.insert(stream.to_owned(), id);
+        }
+        let mut add = |name: &str| {
+            *self.topic_ids.entry(name.to_owned()).or_insert_with(|| {
+                self.topics.push((name.to_owned(), id));
+                TopicId(self.topics.len() as u32 - 1)
+            })
+        };
+        Ok(topics.iter().map(|name| add(name)).collect())
+    }
+
+    /// Writes as many names as fit, moving `next` past them. Returns the packet's length.
+    pub fn write_page(&self, epoch: Epoch, next: &mut u32, more: bool, buffer: &mut [u8]) -> usize {
+        let page = wire::Catalog { first_topic: *next, more, entries: List::default() };
+        let mut writer = Body::Catalog(page).start(epoch, buffer);
+        for (topic, stream) in self.topics.iter().skip(*next as usize) {
+            let stream_name = Some(self.streams[stream.index()].as_str()).filter(|name| name != topic);
+            if !writer.try_put(&CatalogEntry { topic, stream: *stream, stream_name }) {
+                break;
+            }
+            *next += 1;
+        }
+        writer.finish()
+    }
+}

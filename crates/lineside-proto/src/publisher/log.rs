@@ -1,0 +1,122 @@
+//! Messages in order of publication, stored end to end in chunks that are freed oldest first.
+
+use std::collections::VecDeque;
+
+use crate::{Instant, TopicId};
+
+const CHUNK_BYTES: usize = 256 << 10;
+const ENTRY_HEADER_BYTES: usize = 16;
+
+/// Freed chunks kept for reuse, so that a steady publisher neither allocates nor faults pages in.
+const MAX_SPARE_CHUNKS: usize = 64;
+
+/// Where a message is stored. Later messages have greater addresses.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Address(u64);
+
+impl Address {
+    const OFFSET_BITS: u32 = 21;
+
+    fn new(chunk: u64, offset: usize) -> Self {
+        Self(chunk << Self::OFFSET_BITS | offset as u64)
+    }
+
+    fn chunk(self) -> u64 {
+        self.0 >> Self::OFFSET_BITS
+    }
+
+    fn offset(self) -> usize {
+        (self.0 & ((1 << Self::OFFSET_BITS) - 1)) as usize
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Entry<'a> {
+    pub published_at: Instant,
+    pub topic: TopicId,
+    pub payload: &'a [u8],
+}
+
+#[derive(Debug)]
+struct Chunk {
+    bytes: Vec<u8>,
+    newest_at: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Log {
+    chunks: VecDeque<Chunk>,
+    first_chunk: u64,
+    spare: Vec<Vec<u8>>,
+    allocated_bytes: usize,
+}
+
+impl Log {
+    /// The memory that chunks in use occupy.
+    pub fn bytes(&self) -> usize {
+        self.allocated_bytes
+    }
+
+    /// How much `bytes` would grow if a payload of this length were appended.
+    pub fn growth_for(&self, len: usize) -> usize {
+        let needed = ENTRY_HEADER_BYTES + len;
+        match self.chunks.back() {
+            Some(last) if last.bytes.capacity() - last.bytes.len() >= needed => 0,
+            // Large messages get a chunk of their own size, or they would leave up to half of each chunk empty.
+            _ if needed > CHUNK_BYTES / 8 => needed,
+            _ => CHUNK_BYTES,
+        }
+    }
+
+    pub fn append(&mut self, entry: Entry<'_>) -> Address {
+        let growth = self.growth_for(entry.payload.len());
+        if growth > 0 {
+            let spare = if growth == CHUNK_BYTES { self.spare.pop() } else { None };
+            let bytes = spare.unwrap_or_else(|| Vec::with_capacity(growth));
+            self.allocated_bytes += bytes.capacity();
+            self.chunks.push_back(Chunk { bytes, newest_at: entry.published_at });
+        }
+        let last = self.chunks.len() - 1;
+        let chunk = &mut self.chunks[last];
+        let address = Address::new(self.first_chunk + last as u64, chunk.bytes.len());
+        let header = u128::from(entry.published_at.as_nanos()) << 64
+            | u128::from(entry.topic.0) << 32
+            | entry.payload.len() as u128;
+        chunk.bytes.extend_from_slice(&header.to_le_bytes());
+        chunk.bytes.extend_from_slice(entry.payload);
+        chunk.newest_at = entry.published_at;
+        address
+    }
+
+    /// The message at an address that `append` returned and that is not before `start`.
+    pub fn get(&self, address: Address) -> Entry<'_> {
+        let bytes = &self.chunks[(address.chunk() - self.first_chunk) as usize].bytes[address.offset()..];
+        let (header, rest) = bytes.split_first_chunk().expect("an address points at a header");
+        let header = u128::from_le_bytes(*header);
+        Entry {
+            published_at: Instant::from_nanos((header >> 64) as u64),
+            topic: TopicId((header >> 32) as u32),
+            payload: &rest[..header as u32 as usize],
+        }
+    }
+
+    /// The oldest address still stored.
+    pub fn start(&self) -> Address {
+        Address::new(self.first_chunk, 0)
+    }
+
+    /// Frees the chunks that hold only messages published before `edge`. Returns the time of the newest one freed.
+    pub fn free_before(&mut self, edge: Instant) -> Option<Instant> {
+        let mut newest_freed = None;
+        while let Some(Chunk { mut bytes, newest_at }) = self.chunks.pop_front_if(|chunk| chunk.newest_at < edge) {
+            newest_freed = Some(newest_at);
+            self.first_chunk += 1;
+            self.allocated_bytes -= bytes.capacity();
+            if bytes.capacity() == CHUNK_BYTES && self.spare.len() < MAX_SPARE_CHUNKS {
+                bytes.clear();
+                self.spare.push(bytes);
+            }
+        }
+        newest_freed
+    }
+}

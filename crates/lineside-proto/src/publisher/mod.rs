@@ -1,0 +1,311 @@
+//! The publisher, which only connects its parts.
+//!
+//! A message goes into the `window`, and from there onto `lanes`. The `beacon` times the heartbeats that describe
+//! both. Requests are answered by `lanes` (NAKs), `catch_up` (fetches) and `replies` (the rest).
+
+mod audience;
+mod beacon;
+mod catalog;
+mod catch_up;
+mod lane;
+mod lanes;
+mod log;
+mod replies;
+mod window;
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::audience::Audience;
+use self::beacon::Beacon;
+use self::catalog::Catalog;
+use self::catch_up::CatchUp;
+use self::lanes::Lanes;
+use self::replies::{Replies, Reply};
+use self::window::Window;
+use crate::time::ms;
+use crate::wire::{Body, Heartbeat, List, Locate, Packet, Route, Start, StreamState, Tag, Welcome};
+use crate::{
+    Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId, TopicId,
+    Transmit, topic,
+};
+
+/// A new epoch keeps its first messages this long, so that subscribers have joined its groups and need not fetch them.
+const OPENING_DELAY: Duration = ms(60);
+
+/// The sending side of the protocol, for one epoch of one publisher.
+#[derive(Debug)]
+pub struct Publisher {
+    settings: Settings,
+    name: String,
+    epoch: Epoch,
+    born_at: Instant,
+    life: Life,
+    catalog: Catalog,
+    /// How many topics the control group has been told about.
+    topics_announced: u32,
+    window: Window,
+    lanes: Lanes,
+    beacon: Beacon,
+    audience: Audience,
+    replies: Replies,
+    catch_up: CatchUp,
+    has_twin: bool,
+    counters: PublisherCounters,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Open,
+    /// Closed, with messages still to send.
+    Draining,
+    /// Everything is sent, and it stays only to repair.
+    Lingering {
+        until: Instant,
+    },
+}
+
+impl Publisher {
+    /// Begins a new epoch. The seed must differ from that of every other life of every process.
+    pub fn new(settings: Settings, name: &str, seed: [u8; 32], now: Instant) -> Result<Self, Error> {
+        settings.validate()?;
+        topic::check_name(name)?;
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let epoch = Epoch(rng.random());
+        Ok(Self {
+            name: name.to_owned(),
+            epoch,
+            born_at: now,
+            life: Life::Open,
+            catalog: Catalog::default(),
+            topics_announced: 0,
+            window: Window::new(&settings),
+            lanes: Lanes::new(&settings, epoch, now + OPENING_DELAY),
+            beacon: Beacon::new(now),
+            audience: Audience::new(rng.random()),
+            replies: Replies::new(),
+            catch_up: CatchUp::new(epoch),
+            has_twin: false,
+            counters: PublisherCounters::default(),
+            settings,
+        })
+    }
+
+    /// Declares a topic as a stream of its own, or finds one that is already declared.
+    pub fn declare(&mut self, now: Instant, topic: &str) -> Result<TopicId, Error> {
+        match self.catalog.find(topic) {
+            Some(id) => Ok(id),
+            None => Ok(self.declare_stream(now, topic, &[topic])?[0]),
+        }
+    }
+
+    /// Declares topics whose messages are numbered and delivered in one order. Declaring the stream again adds to it.
+    pub fn declare_stream(&mut self, _now: Instant, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>, Error> {
+        if self.life != Life::Open {
+            return Err(Error::Closed);
+        }
+        let ids = self.catalog.declare(stream, topics)?;
+        if self.catalog.stream_names().len() > self.window.stream_count() {
+            self.window.add_stream();
+            let group = 1 + xxh3_64(stream.as_bytes()) % u64::from(self.settings.groups - 1);
+            self.lanes.add_stream(Route { branch: Group(group as u16) });
+        }
+        if self.topics_announced < self.catalog.topic_count() {
+            self.beacon.hurry();
+        }
+        Ok(ids)
+    }
+
+    /// Adds a message to the window. Nothing that any subscriber does affects this call.
+    pub fn publish(&mut self, now: Instant, topic: TopicId, payload: &[u8]) -> Result<Seq, Error> {
+        if self.life != Life::Open {
+            return Err(Error::Closed);
+        }
+        if payload.len() > MAX_MESSAGE_BYTES {
+            return Err(Error::MessageTooLarge { bytes: payload.len(), limit: MAX_MESSAGE_BYTES });
+        }
+        let stream = self.catalog.stream_of(topic).ok_or(Error::UnknownTopic { id: topic.0 })?;
+        let seq = self.window.append(now, stream, topic, payload).inspect_err(|_| self.counters.window_full += 1)?;
+        self.counters.messages_published += 1;
+        self.counters.bytes_published += payload.len() as u64;
+        self.lanes.enqueue(now, stream, &self.window);
+        Ok(Seq(seq))
+    }
+
+    /// Stops what has been published so far from waiting for a fuller packet.
+    pub fn flush(&mut self) {
+        self.lanes.flush();
+    }
+
+    /// Ends every stream exactly. Keep driving the publisher until it [is finished](Self::is_finished).
+    pub fn close(&mut self, _now: Instant) {
+        if self.life == Life::Open {
+            self.life = Life::Draining;
+            self.lanes.flush();
+            self.beacon.hurry();
+        }
+    }
+
+    /// Whether a closed publisher has sent everything and lingered for as long as it said it would.
+    pub fn is_finished(&self, now: Instant) -> bool {
+        matches!(self.life, Life::Lingering { until } if now >= until)
+    }
+
+    /// Takes in a datagram from the control group or from a subscriber.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
+        self.counters.packets_received += 1;
+        match Packet::parse(bytes) {
+            Err(reason) => self.counters.count_malformed(reason),
+            Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, epoch, &beat),
+            Ok(Packet { body: Body::Catalog(_), .. }) => {}
+            Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, from, body),
+            Ok(_) => self.counters.dropped_unknown_epoch += 1,
+        }
+    }
+
+    /// Runs timers and writes the most urgent datagram, if any is due, into a buffer of at least `max_datagram` bytes.
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        let buffer = &mut buffer[..self.settings.max_datagram];
+        let transmit = self
+            .announce(now, buffer)
+            .or_else(|| self.lanes.poll_transmit(now, &self.window, buffer))
+            .or_else(|| self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer))
+            .or_else(|| self.catch_up.poll_transmit(now, &self.window, buffer))?;
+        self.counters.count_sent(&transmit);
+        Some(transmit)
+    }
+
+    /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
+    pub fn next_deadline(&self) -> Instant {
+        self.beacon.deadline().min(self.lanes.deadline()).min(self.replies.deadline()).min(self.catch_up.deadline())
+    }
+
+    /// This life's epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Whether another live process has been heard using this publisher's name.
+    pub fn has_twin(&self) -> bool {
+        self.has_twin
+    }
+
+    /// What it has done so far. Gauges are as of the last heartbeat.
+    pub fn counters(&self) -> &PublisherCounters {
+        &self.counters
+    }
+
+    /// The memory that messages occupy.
+    pub fn memory_bytes(&self) -> usize {
+        self.window.bytes()
+    }
+
+    fn overhear(&mut self, now: Instant, epoch: Epoch, beat: &Heartbeat<'_>) {
+        if beat.bus.0 != self.settings.bus_tag() {
+            self.counters.dropped_foreign += 1;
+        } else if epoch != self.epoch && beat.name == self.name && beat.leaving_in.is_none() {
+            // Just after a restart, it could be a straggler from our own last life.
+            self.has_twin |= self.life == Life::Open && now - self.born_at > ms(250);
+        }
+    }
+
+    fn handle_request(&mut self, now: Instant, from: SocketAddrV4, request: Body<'_>) {
+        let token = self.audience.token_for(from);
+        let had_room = match request {
+            Body::Hello(hello) => {
+                if hello.token == token {
+                    self.audience.take_report(now, from, &hello);
+                }
+                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime: now - self.born_at };
+                self.replies.push(from, Reply::Welcome(welcome))
+            }
+            Body::Lookup(lookup) if lookup.token == token => {
+                self.replies.push(from, Reply::Catalog { next_topic: lookup.first_topic, pages_sent: 0 })
+            }
+            Body::Locate(locate) if locate.token == token => self.replies.push(from, self.locate(now, &locate)),
+            Body::Nak(nak) if nak.token == token => {
+                self.counters.naks_received += 1;
+                self.lanes.handle_nak(now, &nak, &mut self.counters);
+                true
+            }
+            Body::Fetch(fetch) if fetch.token == token => {
+                self.counters.fetches_received += 1;
+                self.catch_up.accept(now, from, &fetch, &self.window)
+            }
+            Body::Lookup(_) | Body::Locate(_) | Body::Nak(_) | Body::Fetch(_) => {
+                return self.counters.dropped_bad_token += 1;
+            }
+            _ => return self.counters.dropped_malformed += 1,
+        };
+        self.counters.dropped_table_full += u64::from(!had_room);
+    }
+
+    fn locate(&self, now: Instant, locate: &Locate<'_>) -> Reply {
+        let known = locate.streams.clone().filter(|since| since.stream.index() < self.window.stream_count());
+        let starts = known.map(|since| Start {
+            stream: since.stream,
+            seq: self.window.start_for(now, since.stream, self.born_at + since.uptime, since.rewind),
+        });
+        Reply::Located { nonce: locate.nonce, starts: starts.collect() }
+    }
+
+    /// Tells the control group the names of new topics, and then the state of every stream.
+    fn announce(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        if now < self.beacon.deadline() {
+            return None;
+        }
+        let len = if self.topics_announced < self.catalog.topic_count() {
+            self.catalog.write_page(self.epoch, &mut self.topics_announced, false, buffer)
+        } else {
+            if self.beacon.is_between_beats() {
+                self.tidy(now);
+            }
+            self.write_heartbeat(now, buffer)
+        };
+        Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control))
+    }
+
+    fn tidy(&mut self, now: Instant) {
+        if self.life == Life::Draining && self.lanes.is_drained() {
+            self.life = Life::Lingering { until: now + self.settings.close_linger };
+            self.beacon.hurry();
+        }
+        self.window.expire(now);
+        self.lanes.forget_old_packets(now);
+        self.audience.forget_the_silent(now);
+        self.counters.window_bytes = self.window.bytes() as u64;
+        self.counters.subscribers = self.audience.size() as u64;
+        self.counters.lanes = self.lanes.count() as u64;
+    }
+
+    fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+        let heartbeat = Heartbeat {
+            bus: Tag(self.settings.bus_tag()),
+            name: &self.name,
+            uptime: now - self.born_at,
+            window: self.settings.window,
+            leaving_in: if let Life::Lingering { until } = self.life { Some(until - now) } else { None },
+            topics: self.catalog.topic_count(),
+            message_bytes: (self.counters.bytes_published / self.counters.messages_published.max(1)) as u32,
+            audience: self.audience.size() as u32,
+            first_stream: StreamId(self.beacon.next_stream as u32),
+            streams: List::default(),
+        };
+        let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
+        while self.beacon.next_stream < self.window.stream_count() {
+            let stream = StreamId(self.beacon.next_stream as u32);
+            let newest = self.lanes.newest(stream);
+            let repairable = (newest + 1).saturating_sub(self.window.oldest_repairable(now, stream));
+            if !writer.try_put(&StreamState { newest, repairable, route: self.lanes.route(stream) }) {
+                break;
+            }
+            self.beacon.next_stream += 1;
+        }
+        self.beacon.page_sent(now, self.window.stream_count());
+        writer.finish()
+    }
+}

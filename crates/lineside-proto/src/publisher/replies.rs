@@ -1,0 +1,73 @@
+//! Answers to hellos, lookups and locates, waiting for a moment when no live data does.
+
+use std::collections::VecDeque;
+use std::net::SocketAddrV4;
+
+use super::catalog::Catalog;
+use crate::budget::Budget;
+use crate::wire::{Body, List, Located, Start, Tag, Welcome};
+use crate::{Epoch, Instant, Purpose, Transmit};
+
+/// Enough for several thousand subscribers that all find a restarted publisher at once.
+const MAX_WAITING: usize = 4096;
+const REPLIES_PER_SECOND: u32 = 100_000;
+const PAGES_PER_LOOKUP: u8 = 16;
+
+#[derive(Debug)]
+pub(super) enum Reply {
+    Welcome(Welcome),
+    Catalog { next_topic: u32, pages_sent: u8 },
+    Located { nonce: Tag, starts: Vec<Start> },
+}
+
+#[derive(Debug)]
+pub(super) struct Replies {
+    waiting: VecDeque<(SocketAddrV4, Reply)>,
+    budget: Budget,
+}
+
+impl Replies {
+    pub fn new() -> Self {
+        Self { waiting: VecDeque::new(), budget: Budget::new(REPLIES_PER_SECOND, MAX_WAITING as u32) }
+    }
+
+    /// Says whether there was room. If not, the subscriber asks again.
+    pub fn push(&mut self, peer: SocketAddrV4, reply: Reply) -> bool {
+        let has_room = self.waiting.len() < MAX_WAITING;
+        if has_room {
+            self.waiting.push_back((peer, reply));
+        }
+        has_room
+    }
+
+    pub fn deadline(&self) -> Instant {
+        if self.waiting.is_empty() { Instant::NEVER } else { self.budget.ready_at() }
+    }
+
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        epoch: Epoch,
+        catalog: &Catalog,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        let (peer, reply) = self.waiting.pop_front_if(|_| self.budget.try_spend(now))?;
+        let len = match reply {
+            Reply::Welcome(welcome) => Body::Welcome(welcome).start(epoch, buffer).finish(),
+            Reply::Located { nonce, starts } => {
+                let mut writer = Body::Located(Located { nonce, streams: List::default() }).start(epoch, buffer);
+                _ = starts.iter().all(|start| writer.try_put(start));
+                writer.finish()
+            }
+            Reply::Catalog { mut next_topic, pages_sent } => {
+                let more = pages_sent + 1 < PAGES_PER_LOOKUP;
+                let len = catalog.write_page(epoch, &mut next_topic, more, buffer);
+                if more && next_topic < catalog.topic_count() {
+                    self.waiting.push_back((peer, Reply::Catalog { next_topic, pages_sent: pages_sent + 1 }));
+                }
+                len
+            }
+        };
+        Some(Transmit::unicast(peer, len, Purpose::Control))
+    }
+}

@@ -1,0 +1,211 @@
+//! The window: every message of the last so many seconds, found by stream and number.
+//!
+//! It is bounded by time alone. Nothing that a subscriber does can hold it open or cut it short.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::log::{Address, Entry, Log};
+use crate::time::ms;
+use crate::wire::{self, Record};
+use crate::{Error, Instant, Position, Settings, StreamId, TopicId};
+
+/// Messages are kept this much longer than promised, so that a fetch made just in time is still answered.
+const GRACE: Duration = ms(250);
+
+const MAX_MILESTONES: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct Window {
+    log: Log,
+    streams: Vec<StreamIndex>,
+    messages: usize,
+    length: Duration,
+    cap_bytes: usize,
+    piece_bytes: usize,
+    /// Every message published after this is still stored.
+    freed_through: Option<Instant>,
+}
+
+#[derive(Debug)]
+struct StreamIndex {
+    /// The number of the message at `addresses[0]`.
+    first: u64,
+    addresses: VecDeque<Address>,
+    /// What is remembered of freed messages: all those numbered below `.1` were published by `.0`.
+    milestones: Vec<(Instant, u64)>,
+}
+
+impl Window {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            log: Log::default(),
+            streams: Vec::new(),
+            messages: 0,
+            length: settings.window,
+            cap_bytes: settings.window_bytes,
+            piece_bytes: wire::piece_bytes(settings.max_datagram),
+            freed_through: None,
+        }
+    }
+
+    pub fn add_stream(&mut self) {
+        self.streams.push(StreamIndex { first: 1, addresses: VecDeque::new(), milestones: Vec::new() });
+    }
+
+    pub fn stream_count(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.log.bytes() + self.messages * size_of::<Address>()
+    }
+
+    /// Stores a message and returns its number.
+    pub fn append(&mut self, now: Instant, stream: StreamId, topic: TopicId, payload: &[u8]) -> Result<u64, Error> {
+        let fits = |window: &Self| window.bytes() + window.log.growth_for(payload.len()) <= window.cap_bytes;
+        if !fits(self) {
+            self.free_before(now - self.length);
+            if !fits(self) {
+                return Err(Error::WindowFull { limit_bytes: self.cap_bytes });
+            }
+        }
+        let address = self.log.append(Entry { published_at: now, topic, payload });
+        self.streams[stream.index()].addresses.push_back(address);
+        self.messages += 1;
+        Ok(self.newest(stream))
+    }
+
+    /// The number of the stream's last message, or 0.
+    pub fn newest(&self, stream: StreamId) -> u64 {
+        let index = &self.streams[stream.index()];
+        index.first + index.addresses.len() as u64 - 1
+    }
+
+    /// The number of the first message still stored, which may be a little older than the window.
+    pub fn oldest_stored(&self, stream: StreamId) -> u64 {
+        self.streams[stream.index()].first
+    }
+
+    /// The number of the first message within the window. Those before it may be reported lost.
+    pub fn oldest_repairable(&self, now: Instant, stream: StreamId) -> u64 {
+        self.first_stored_since(stream, now - self.length)
+    }
+
+    /// Where a message is stored, which also orders it against those of other streams.
+    pub fn address(&self, stream: StreamId, seq: u64) -> Option<Address> {
+        let index = self.streams.get(stream.index())?;
+        index.addresses.get(usize::try_from(seq.checked_sub(index.first)?).ok()?).copied()
+    }
+
+    pub fn published_at(&self, address: Address) -> Instant {
+        self.log.get(address).published_at
+    }
+
+    /// The piece at a position, if it is stored.
+    pub fn record(&self, stream: StreamId, position: Position) -> Option<Record<'_>> {
+        let entry = self.log.get(self.address(stream, position.seq)?);
+        let pieces = entry.payload.len().div_ceil(self.piece_bytes).max(1) as u16;
+        let rest = entry.payload.get(usize::from(position.piece) * self.piece_bytes..)?;
+        let bytes = &rest[..rest.len().min(self.piece_bytes)];
+        (position.piece < pieces).then_some(Record { topic: entry.topic, position, pieces, bytes })
+    }
+
+    /// The first message of a subscription that began at `since` and asks for `rewind` of history.
+    ///
+    /// If `since` is before the window, the answer errs on the early side: better a notice too wide than a silent gap.
+    pub fn start_for(&self, now: Instant, stream: StreamId, since: Instant, rewind: Duration) -> u64 {
+        if self.freed_through.is_none_or(|freed| freed < since) {
+            return self.first_stored_since(stream, since.min((since - rewind).max(now - self.length)));
+        }
+        let milestones = &self.streams[stream.index()].milestones;
+        milestones.iter().rev().find(|(at, _)| *at < since).map_or(1, |(_, seq)| *seq)
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.free_before(now - (self.length + GRACE));
+    }
+
+    fn first_stored_since(&self, stream: StreamId, time: Instant) -> u64 {
+        let index = &self.streams[stream.index()];
+        index.first + index.addresses.partition_point(|&address| self.published_at(address) < time) as u64
+    }
+
+    fn free_before(&mut self, edge: Instant) {
+        let Some(freed_through) = self.log.free_before(edge) else { return };
+        self.freed_through = Some(freed_through);
+        let start = self.log.start();
+        for index in self.streams.iter_mut().filter(|index| index.addresses.front().is_some_and(|&at| at < start)) {
+            let freed = index.addresses.partition_point(|&address| address < start);
+            index.addresses.drain(..freed);
+            if index.addresses.len() < index.addresses.capacity() / 4 {
+                index.addresses.shrink_to(2 * index.addresses.len());
+            }
+            index.first += freed as u64;
+            self.messages -= freed;
+            index.add_milestone(freed_through);
+        }
+    }
+}
+
+impl StreamIndex {
+    /// When full, forgets the milestone that matters least for its age, so precision fades with time.
+    fn add_milestone(&mut self, at: Instant) {
+        self.milestones.push((at, self.first));
+        if self.milestones.len() > MAX_MILESTONES {
+            let time = |i: usize| self.milestones[i].0;
+            let worth = |i: usize| (time(i + 1) - time(i - 1)).as_secs_f64() / (at - time(i - 1) + GRACE).as_secs_f64();
+            let least = (1..MAX_MILESTONES).min_by(|&a, &b| worth(a).total_cmp(&worth(b)));
+            self.milestones.remove(least.unwrap_or(0));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STREAM: StreamId = StreamId(0);
+
+    fn at(millis: u64) -> Instant {
+        Instant::default() + ms(millis)
+    }
+
+    /// Message n is published at n ms, for 30 s.
+    fn busy_window() -> Window {
+        let mut window = Window::new(&Settings::default());
+        window.add_stream();
+        for n in 1..=30_000 {
+            assert_eq!(window.append(at(n), STREAM, TopicId(0), &[n as u8; 1000]), Ok(n));
+            window.expire(at(n));
+        }
+        window
+    }
+
+    #[test]
+    fn keeps_the_whole_window_and_little_more() {
+        let window = busy_window();
+        assert_eq!(window.oldest_repairable(at(30_000), STREAM), 20_000);
+        assert_eq!(window.record(STREAM, Position::start_of(20_000)).unwrap().bytes, [20_000u32 as u8; 1000]);
+        assert!(window.bytes() < 11_000 * 1000);
+    }
+
+    #[test]
+    fn a_subscription_starts_when_it_began_and_never_later() {
+        let window = busy_window();
+        let start = |since, rewind| window.start_for(at(30_000), STREAM, at(since), ms(rewind));
+        assert_eq!([start(25_000, 0), start(25_000, 1000), start(25_000, 60_000)], [25_000, 24_000, 20_000]);
+        assert!((14_000..=15_000).contains(&start(15_000, 0)));
+        assert_eq!(start(0, 0), 1);
+    }
+
+    #[test]
+    fn a_full_window_refuses_and_uses_no_number() {
+        let mut window = Window::new(&Settings { window_bytes: 1 << 20, ..Settings::default() });
+        window.add_stream();
+        let mut append = |millis| window.append(at(millis), STREAM, TopicId(0), &[0; 600_000]);
+        assert_eq!(append(0), Ok(1));
+        assert_eq!(append(10_000), Err(Error::WindowFull { limit_bytes: 1 << 20 }));
+        assert_eq!(append(10_001), Ok(2));
+    }
+}

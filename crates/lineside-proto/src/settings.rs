@@ -1,0 +1,70 @@
+//! The little that a bus must be told. It measures everything else.
+
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::time::ms;
+use crate::{Error, topic};
+
+/// The largest message.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// The most topics that one publisher can declare.
+pub const MAX_TOPICS: usize = 1 << 16;
+
+/// How often a publisher describes itself on the control group.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = ms(50);
+
+/// What describes a bus and bounds a process's memory.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Settings {
+    /// The bus's name. Processes of other buses on the same network are ignored.
+    pub bus: String,
+    /// How many multicast groups the whole bus may use, the control group included. The same on every process.
+    pub groups: u16,
+    /// The largest UDP payload to send.
+    pub max_datagram: usize,
+    /// How long a publisher keeps each message repairable.
+    pub window: Duration,
+    /// The cap on a publisher's window. At the cap, `publish` fails.
+    pub window_bytes: usize,
+    /// The cap on what a subscriber holds back behind gaps. At the cap, it drops messages and fetches them later.
+    pub held_bytes: usize,
+    /// How long a closed publisher stays to repair its last messages.
+    pub close_linger: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            bus: "lineside".to_owned(),
+            groups: 1024,
+            max_datagram: 1472,
+            window: Duration::from_secs(10),
+            window_bytes: usize::try_from(4u64 << 30).unwrap_or(usize::MAX),
+            held_bytes: 32 << 20,
+            close_linger: ms(500),
+        }
+    }
+}
+
+impl Settings {
+    /// Checks each value against its limits.
+    pub fn validate(&self) -> Result<(), Error> {
+        let require = |holds, setting, limit| if holds { Ok(()) } else { Err(Error::BadSetting { setting, limit }) };
+        let day = Duration::from_secs(86_400);
+        topic::check_name(&self.bus)?;
+        require(self.groups >= 2, "groups", "at least 2")?;
+        require((480..=65_507).contains(&self.max_datagram), "max_datagram", "from 480 to 65,507 bytes")?;
+        require((ms(100)..=day).contains(&self.window), "window", "from 100 ms to a day")?;
+        require(self.window_bytes >= 1 << 20, "window_bytes", "at least 1 MiB")?;
+        require(self.held_bytes >= 1 << 16, "held_bytes", "at least 64 KiB")?;
+        require(self.close_linger <= day, "close_linger", "at most a day")
+    }
+
+    /// What heartbeats carry in place of the bus's name.
+    pub fn bus_tag(&self) -> u64 {
+        xxh3_64(self.bus.as_bytes())
+    }
+}

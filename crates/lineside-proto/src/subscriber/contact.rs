@@ -1,0 +1,137 @@
+//! The subscriber's line to one epoch: proof that it lives, the round trip to it, and how its clock relates to ours.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::retry::Retry;
+use crate::Instant;
+use crate::time::{ms, us};
+use crate::wire::{Hello, List, Report, Tag, Welcome};
+
+const REPORT_INTERVAL: Duration = ms(1000);
+
+/// A welcome that took longer than this says too little about the present.
+const STALE_AFTER: Duration = ms(1000);
+
+/// Two clocks are assumed to drift apart by less than one part in this many.
+const DRIFT: u32 = 2000;
+
+#[derive(Debug)]
+pub(super) struct Contact {
+    pub address: SocketAddrV4,
+    /// Present once the epoch has answered our nonce, which no straggler or recording can do.
+    token: Option<Tag>,
+    nonce: Tag,
+    hello: Retry,
+    /// A hello sent before this does not carry the latest news.
+    news_at: Instant,
+    round_trip: Duration,
+    /// The latest uptime that the publisher has stated, and when we heard it.
+    uptime: Duration,
+    heard_at: Instant,
+    /// At this time of ours, the publisher's uptime was at least this.
+    clock: (Instant, Duration),
+    /// The publisher's uptime was `.1` at some time no earlier than `.0` of ours.
+    proof: (Instant, Duration),
+}
+
+impl Contact {
+    pub fn new(now: Instant, address: SocketAddrV4, rng: &mut impl Rng) -> Self {
+        Self {
+            address,
+            token: None,
+            nonce: Tag(rng.random()),
+            // Every subscriber hears a new publisher at the same moment.
+            hello: Retry::at(now + us(rng.random_range(0..4000))),
+            news_at: now,
+            round_trip: Duration::ZERO,
+            uptime: Duration::ZERO,
+            heard_at: now,
+            clock: (now, Duration::ZERO),
+            proof: (Instant::default(), Duration::ZERO),
+        }
+    }
+
+    pub fn token(&self) -> Option<Tag> {
+        self.token
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn heard_at(&self) -> Instant {
+        self.heard_at
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.uptime
+    }
+
+    /// The publisher's uptime at a time of ours, erring on the early side.
+    pub fn uptime_at(&self, time: Instant) -> Duration {
+        let (at, uptime) = self.clock;
+        let (after, before) = (time - at, at - time);
+        (uptime + after).saturating_sub(before + (after + before) / DRIFT)
+    }
+
+    /// A time of ours by which the publisher had certainly been born.
+    pub fn born_by(&self) -> Instant {
+        self.clock.0 - (self.clock.1 - self.clock.1 / DRIFT)
+    }
+
+    /// A time of ours at which the publisher had certainly not yet died.
+    pub fn alive_until(&self) -> Instant {
+        let lived_on = self.uptime.saturating_sub(self.proof.1);
+        self.proof.0 + (lived_on - lived_on / DRIFT)
+    }
+
+    /// Takes in an uptime that the publisher has stated, and says whether it is a new sign of life.
+    pub fn hear(&mut self, now: Instant, uptime: Duration) -> bool {
+        if uptime > self.uptime_at(now) {
+            self.clock = (now, uptime);
+        }
+        let is_new = uptime > self.uptime;
+        if is_new {
+            (self.uptime, self.heard_at) = (uptime, now);
+        }
+        is_new
+    }
+
+    /// Says whether this answers one of our recent hellos.
+    pub fn accept(&mut self, now: Instant, welcome: &Welcome, rng: &mut impl Rng) -> bool {
+        let sent_at = Instant::from_nanos(welcome.stamp.0);
+        if welcome.nonce != self.nonce || sent_at > now || now - sent_at > STALE_AFTER {
+            return false;
+        }
+        // Queues only ever add to a round trip, so a short sample is believed at once and a long one by degrees.
+        let sample = now - sent_at;
+        let is_first = self.token.is_none();
+        self.round_trip =
+            if is_first { sample } else { sample.min((self.round_trip + sample.min(self.round_trip * 15)) / 2) };
+        // Only a hello with the right token counts as a report.
+        let must_report = self.token != Some(welcome.token) || sent_at < self.news_at;
+        let pause = if must_report { Duration::ZERO } else { REPORT_INTERVAL.mul_f32(rng.random_range(0.8..1.2)) };
+        self.hello = Retry::at(now + pause);
+        (self.token, self.nonce, self.proof) = (Some(welcome.token), Tag(rng.random()), (sent_at, welcome.uptime));
+        true
+    }
+
+    /// The publisher should hear from us without waiting for the next report.
+    pub fn report_soon(&mut self, now: Instant) {
+        self.news_at = now;
+        self.hello.request_by(now);
+    }
+
+    pub fn hello_due_at(&self) -> Instant {
+        self.hello.due_at()
+    }
+
+    pub fn hello(&mut self, now: Instant, report: Report) -> Hello<'static> {
+        self.hello.sent(now, self.round_trip);
+        let (stamp, token) = (Tag(now.as_nanos()), self.token.unwrap_or_default());
+        Hello { nonce: self.nonce, stamp, token, report, lanes: List::default() }
+    }
+}

@@ -1,0 +1,25 @@
+//! What all of a subscriber's feeds share.
+
+use rand_chacha::ChaCha12Rng;
+
+use super::groups::Groups;
+use super::hold::Hold;
+use super::inbox::Inbox;
+use super::pace::Pace;
+use super::subscriptions::Subscriptions;
+use crate::SubscriberCounters;
+
+#[derive(Debug)]
+pub(super) struct Desk {
+    pub subscriptions: Subscriptions,
+    pub inbox: Inbox,
+    pub hold: Hold,
+    pub groups: Groups,
+    pub pace: Pace,
+    /// How many more topic names may be remembered, over all publishers.
+    pub topic_room: usize,
+    /// How many bytes of messages a packet holds, if publishers have our settings.
+    pub packet_bytes: f64,
+    pub rng: ChaCha12Rng,
+    pub counters: SubscriberCounters,
+}

@@ -1,0 +1,387 @@
+//! One epoch of one publisher, as a subscriber sees it. It connects the parts, and tells the application its story.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rand::Rng;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::contact::Contact;
+use super::desk::Desk;
+use super::directory::Directory;
+use super::fetcher::{Fetcher, Terms};
+use super::hold::Arrival;
+use super::inbox::Happening;
+use super::lag::Lag;
+use super::lanes::Lanes;
+use super::retry::Retry;
+use super::stream::{Interest, Stream};
+use super::streams::Streams;
+use crate::time::ms;
+use crate::wire::{Body, Catalog, Heartbeat, List, Locate, Lookup, Record, Report, Since, Tag, Welcome};
+use crate::{Epoch, Instant, Purpose, Source, Transmit};
+
+/// Eight heartbeats.
+const SILENT_AFTER: Duration = ms(400);
+
+/// A closed publisher has gone when it is this long overdue.
+const GONE_AFTER: Duration = ms(150);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// Not yet known to be alive, or waiting for an earlier epoch of its name to end. Nothing is delivered.
+    Pending,
+    Current,
+    /// Taken for dead because another epoch has its name. It is remembered, so that its stragglers change nothing.
+    Superseded,
+    Closed,
+}
+
+#[derive(Debug)]
+pub(super) struct Feed {
+    slot: usize,
+    pub epoch: Epoch,
+    pub name: Box<str>,
+    pub name_hash: u128,
+    pub standing: Standing,
+    pub found_at: Instant,
+    pub ended_at: Instant,
+    pub contact: Contact,
+    /// How long we have listened without hearing it.
+    pub quiet: Duration,
+    /// Whether another epoch of its name has been alive at the same time.
+    pub has_twin: bool,
+    pub lag: Lag,
+    told: Told,
+    window: Duration,
+    topics_declared: u32,
+    leaves_at: Option<Instant>,
+    streams: Streams,
+    lanes: Lanes,
+    fetcher: Fetcher,
+    lookup: Retry,
+    locate: Retry,
+    locate_nonce: Tag,
+    wake_at: Instant,
+}
+
+/// What the application has been told. It hears only of publishers that have a topic it wants.
+#[derive(Debug, Default)]
+struct Told {
+    epoch: bool,
+    silence: bool,
+    twin: bool,
+}
+
+impl Feed {
+    pub fn new(now: Instant, slot: usize, epoch: Epoch, name: &str, address: SocketAddrV4, desk: &mut Desk) -> Self {
+        Self {
+            slot,
+            epoch,
+            name: name.into(),
+            name_hash: xxh3_128(name.as_bytes()),
+            standing: Standing::Pending,
+            found_at: now,
+            ended_at: Instant::NEVER,
+            contact: Contact::new(now, address, &mut desk.rng),
+            quiet: Duration::ZERO,
+            has_twin: false,
+            lag: Lag::default(),
+            told: Told::default(),
+            window: Duration::ZERO,
+            topics_declared: 0,
+            leaves_at: None,
+            streams: Streams::new(slot),
+            lanes: Lanes::default(),
+            fetcher: Fetcher::new(),
+            lookup: Retry::IDLE,
+            locate: Retry::IDLE,
+            locate_nonce: Tag(desk.rng.random()),
+            wake_at: now,
+        }
+    }
+
+    #[inline]
+    pub fn source(&self) -> Source<'_> {
+        Source { publisher: &self.name, epoch: self.epoch }
+    }
+
+    #[inline]
+    pub fn directory(&self) -> &Directory {
+        &self.streams.directory
+    }
+
+    pub fn is_over(&self) -> bool {
+        matches!(self.standing, Standing::Superseded | Standing::Closed)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.quiet >= SILENT_AFTER
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaves_at.is_some()
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.wake_at
+    }
+
+    #[inline]
+    pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
+        match body {
+            Body::Heartbeat(beat) => self.handle_heartbeat(now, from, &beat, desk),
+            Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
+            _ if self.is_over() => desk.counters.dropped_unknown_epoch += 1,
+            Body::Data(data) | Body::Resend(data) => {
+                self.wake_at = self.wake_at.min(self.lanes.hear(now, &data.lane, true, desk));
+                self.receive(now, data.records, Arrival::Live, desk);
+            }
+            Body::Probe(header) => self.wake_at = self.wake_at.min(self.lanes.hear(now, &header, false, desk)),
+            Body::Replay(replay) => {
+                self.fetcher.handle_replay(now, replay.id);
+                self.receive(now, replay.records, Arrival::Fetched, desk);
+            }
+            Body::Fetched(fetched) => {
+                self.fetcher.handle_fetched(now, &fetched, &mut desk.pace);
+                self.wake_at = self.wake_at.min(self.fetcher.deadline());
+            }
+            Body::Catalog(page) => self.handle_catalog(now, &page, desk),
+            Body::Located(located) if located.nonce == self.locate_nonce => {
+                self.streams.learn_starts(&located, desk);
+                self.restart_locating(now, desk);
+            }
+            Body::Located(_) => {}
+            Body::Nak(_) | Body::Hello(_) | Body::Lookup(_) | Body::Locate(_) | Body::Fetch(_) => {
+                desk.counters.dropped_malformed += 1;
+            }
+        }
+    }
+
+    /// A subscription with this pattern has begun or ended.
+    pub fn reconsider(&mut self, now: Instant, pattern: &str, desk: &mut Desk) {
+        self.streams.reconsider(pattern, desk);
+        if self.streams.needs_tuning {
+            self.restart_locating(now, desk);
+        }
+    }
+
+    /// Lets its messages through.
+    pub fn make_current(&mut self, now: Instant, desk: &mut Desk) {
+        self.standing = Standing::Current;
+        self.streams.needs_tuning = true;
+        self.follow_up(now, desk);
+    }
+
+    /// Settles every stream for good.
+    pub fn end(&mut self, now: Instant, desk: &mut Desk) {
+        if self.standing == Standing::Current {
+            self.streams.end(desk);
+            if self.told.epoch && self.is_leaving() {
+                desk.inbox.push(self.slot, Happening::Closed);
+            }
+        }
+        self.standing = if self.is_leaving() { Standing::Closed } else { Standing::Superseded };
+        (self.ended_at, self.lag) = (now, Lag::default());
+        self.streams.drop_held(desk);
+        self.lanes.tune_to(now, Vec::new(), desk);
+    }
+
+    /// Gives back what it holds of the desk's.
+    pub fn discard(mut self, desk: &mut Desk) {
+        self.streams.release(desk);
+    }
+
+    /// The regular look at silence and backlog. We have been listening for `listened` since the last.
+    pub fn review(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
+        let was_silent = self.is_silent();
+        self.quiet += listened.min(now - self.contact.heard_at());
+        if self.is_over() {
+            return;
+        }
+        if let Some(leaves_at) = self.leaves_at
+            && self.standing == Standing::Current
+        {
+            let is_complete = self.directory().topic_count() >= self.topics_declared && self.streams.are_complete();
+            if is_complete || (now > leaves_at && self.quiet > GONE_AFTER) {
+                return self.end(now, desk);
+            }
+        }
+        if self.is_silent() && now - self.contact.heard_at() > self.window.saturating_add(SILENT_AFTER) {
+            self.streams.expire(desk);
+        }
+        let lag_changed = self.lag.review(now, self.streams.backlog());
+        if lag_changed && self.lag.is_behind() {
+            desk.counters.fell_behind += 1;
+            self.streams.drop_held(desk);
+        }
+        if lag_changed || self.is_silent() != was_silent {
+            self.streams.needs_tuning |= lag_changed;
+            self.follow_up(now, desk);
+        }
+    }
+
+    pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
+        // Asking a publisher that cannot be heard is pointless, and its next heartbeat wakes the feed.
+        self.wake_at = Instant::NEVER;
+        if self.is_silent() || self.standing == Standing::Closed {
+            return None;
+        }
+        let request = self.next_request(now, desk, buffer);
+        self.wake_at = self.contact.hello_due_at();
+        if self.contact.token().is_some() && !self.is_over() {
+            let deadlines =
+                [self.lanes.deadline(), self.fetcher.deadline(), self.lookup.due_at(), self.locate.due_at()];
+            self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
+        }
+        request.map(|(len, purpose)| Transmit::unicast(self.contact.address, len, purpose))
+    }
+
+    #[inline]
+    fn receive(&mut self, now: Instant, records: List<'_, Record<'_>>, arrival: Arrival, desk: &mut Desk) {
+        // Live packets keep coming for a while after their group is left, and would only fill the hold.
+        if arrival == Arrival::Live && self.lag.is_behind() {
+            return;
+        }
+        if self.streams.receive(records, arrival, desk) {
+            self.fetcher.wake(now);
+            self.wake_at = self.wake_at.min(self.fetcher.deadline());
+        }
+    }
+
+    fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
+        if self.contact.hear(now, beat.uptime) {
+            (self.quiet, self.contact.address) = (Duration::ZERO, from);
+        } else if beat.uptime + ms(20) < self.contact.uptime() {
+            // Old news could only move a route back. A little is allowed, as a welcome can overtake a heartbeat.
+            return;
+        }
+        if !self.is_over() {
+            self.window = beat.window;
+            self.topics_declared = self.topics_declared.max(beat.topics);
+            self.leaves_at = beat.leaving_in.map(|left| now + left).or(self.leaves_at);
+            self.lanes.crowd.audience = beat.audience;
+            self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
+            self.streams.learn_states(beat, desk);
+        }
+        self.follow_up(now, desk);
+    }
+
+    fn handle_welcome(&mut self, now: Instant, welcome: &Welcome, desk: &mut Desk) {
+        if self.contact.accept(now, welcome, &mut desk.rng) {
+            self.contact.hear(now, welcome.uptime);
+            self.quiet = Duration::ZERO;
+            self.lanes.crowd.round_trip = self.contact.round_trip();
+            self.follow_up(now, desk);
+        }
+    }
+
+    fn handle_catalog(&mut self, now: Instant, page: &Catalog<'_>, desk: &mut Desk) {
+        if self.contact.token().is_some() && self.streams.learn_names(page, desk) {
+            self.lookup = Retry::IDLE;
+            if page.more {
+                self.lookup.sent(now, self.contact.round_trip());
+            }
+            self.follow_up(now, desk);
+        }
+    }
+
+    /// An answer to the locate that is out would not reflect the present subscriptions.
+    fn restart_locating(&mut self, now: Instant, desk: &mut Desk) {
+        (self.locate, self.locate_nonce) = (Retry::IDLE, Tag(desk.rng.random()));
+        self.follow_up(now, desk);
+    }
+
+    /// Does whatever the latest change of state calls for.
+    fn follow_up(&mut self, now: Instant, desk: &mut Desk) {
+        self.wake_at = now;
+        if self.is_over() {
+            return;
+        }
+        if self.directory().topic_count() < self.topics_declared && desk.topic_room > 0 {
+            self.lookup.request_by(now);
+        } else {
+            self.lookup = Retry::IDLE;
+        }
+        if self.standing != Standing::Current {
+            return;
+        }
+        self.tell(desk);
+        if self.streams.wanted().any(|(_, stream)| matches!(stream.interest(), Interest::Locating(_))) {
+            self.locate.request_by(now);
+        }
+        if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
+            self.fetcher.wake(now);
+        }
+    }
+
+    fn tell(&mut self, desk: &mut Desk) {
+        if !self.told.epoch {
+            if self.streams.wanted().next().is_none() {
+                return;
+            }
+            self.told.epoch = true;
+            desk.inbox.push(self.slot, Happening::NewEpoch);
+        }
+        if self.has_twin && !self.told.twin {
+            self.told.twin = true;
+            desk.inbox.push(self.slot, Happening::NameConflict);
+        }
+        if self.is_silent() != self.told.silence {
+            self.told.silence = self.is_silent();
+            desk.inbox.push(self.slot, if self.told.silence { Happening::Silent } else { Happening::Back });
+        }
+    }
+
+    fn next_request(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<(usize, Purpose)> {
+        if !self.is_over() && std::mem::take(&mut self.streams.needs_tuning) {
+            let groups = if self.lag.is_behind() { Vec::new() } else { self.streams.lanes_wanted() };
+            if self.lanes.tune_to(now, groups, desk) {
+                self.contact.report_soon(now);
+            }
+        }
+        if now >= self.contact.hello_due_at() {
+            return Some((self.write_hello(now, buffer), Purpose::Control));
+        }
+        let token = self.contact.token().filter(|_| !self.is_over())?;
+        let (epoch, round_trip) = (self.epoch, self.contact.round_trip());
+        if let Some(len) = self.lanes.poll_nak(now, epoch, token, desk, buffer) {
+            return Some((len, Purpose::Nak));
+        }
+        if now >= self.lookup.due_at() {
+            self.lookup.sent(now, round_trip);
+            let lookup = Lookup { token, first_topic: self.directory().topic_count() };
+            return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
+        }
+        if now >= self.locate.due_at() {
+            return Some((self.write_locate(now, token, buffer), Purpose::Control));
+        }
+        if now < self.fetcher.deadline() {
+            return None;
+        }
+        self.lag.backlog = self.streams.backlog();
+        let packets_per_second = desk.pace.share(self.lag.backlog_packets()).min(self.lag.useful_packets_per_second());
+        let terms = Terms { epoch, token, round_trip, packets_per_second, is_off_lanes: self.lag.is_behind() };
+        Some((self.fetcher.poll(now, self.streams.all(), terms, buffer)?, Purpose::Fetch))
+    }
+
+    fn write_hello(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+        let report = Report { loss_ppm: 0, round_trip: self.contact.round_trip(), backlog: self.lag.backlog.messages };
+        let mut writer = Body::Hello(self.contact.hello(now, report)).start(self.epoch, buffer);
+        _ = self.lanes.groups().all(|group| writer.try_put(&group));
+        writer.finish()
+    }
+
+    fn write_locate(&mut self, now: Instant, token: Tag, buffer: &mut [u8]) -> usize {
+        self.locate.sent(now, self.contact.round_trip());
+        let locate = Locate { token, nonce: self.locate_nonce, streams: List::default() };
+        let mut writer = Body::Locate(locate).start(self.epoch, buffer);
+        _ = self.streams.wanted().all(|(id, stream)| match stream.interest() {
+            Interest::Locating(join) => {
+                writer.try_put(&Since { stream: id, uptime: self.contact.uptime_at(join.since), rewind: join.rewind })
+            }
+            _ => true,
+        });
+        writer.finish()
+    }
+}

@@ -1,0 +1,130 @@
+//! Asks one publisher for the holes in its streams, one request at a time.
+//!
+//! This is the path that has to work. It knows nothing of lanes: it just gives them a little while to fill a hole first.
+
+use std::time::Duration;
+
+use super::pace::Pace;
+use super::retry::Retry;
+use super::stream::{Interest, Stream};
+use crate::time::ms;
+use crate::wire::{Body, Fetch, Fetched, List, Tag, Want};
+use crate::{Epoch, Instant, Position, StreamId};
+
+/// With a few round trips added, how long lanes get to fill a hole.
+const PATIENCE: Duration = ms(10);
+
+/// With a few round trips added, how much sending one fetch asks for.
+const BATCH: Duration = ms(10);
+
+const MIN_CREDIT: f64 = 4.0;
+const MAX_CREDIT: f64 = 2048.0;
+
+/// What a fetch depends on, besides the streams.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Terms {
+    pub epoch: Epoch,
+    pub token: Tag,
+    pub round_trip: Duration,
+    pub packets_per_second: f64,
+    /// No lane will bring anything, so everything up to the present is wanted.
+    pub is_off_lanes: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Fetcher {
+    request: Retry,
+    id: u32,
+    received: u32,
+    /// For each stream, how far it was known to go at `marked_at`. Holes before that have had their chance.
+    marks: Vec<Position>,
+    marked_at: Instant,
+    /// How long the publisher may reasonably take between packets of its answer.
+    spacing: Duration,
+}
+
+impl Fetcher {
+    pub fn new() -> Self {
+        let (marks, marked_at) = (Vec::new(), Instant::default());
+        Self { request: Retry::IDLE, id: 0, received: 0, marks, marked_at, spacing: Duration::ZERO }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.request.due_at()
+    }
+
+    /// Some stream has a hole.
+    #[inline]
+    pub fn wake(&mut self, now: Instant) {
+        if self.request.due_at() == Instant::NEVER {
+            self.request = Retry::at(now);
+        }
+    }
+
+    pub fn handle_replay(&mut self, now: Instant, id: u32) {
+        if id == self.id && self.request.is_waiting() {
+            self.received = self.received.saturating_add(1);
+            self.request = Retry::IDLE;
+            self.request.sent(now, self.spacing);
+        }
+    }
+
+    pub fn handle_fetched(&mut self, now: Instant, fetched: &Fetched, pace: &mut Pace) {
+        if fetched.id == self.id && self.request.is_waiting() {
+            pace.observe(now, fetched.packets.into(), self.received);
+            // A short answer means that the publisher had no more, and asking at once would only spin.
+            self.request = Retry::at(if f64::from(fetched.packets) < MIN_CREDIT { now + ms(2) } else { now });
+        }
+    }
+
+    /// Writes a fetch if one is needed, and returns its length. Call it at the deadline.
+    pub fn poll(&mut self, now: Instant, streams: &[Stream], terms: Terms, buffer: &mut [u8]) -> Option<usize> {
+        let patience = PATIENCE + terms.round_trip * 4;
+        let is_overdue = |(stream, mark): (&Stream, &Position)| stream.has_hole() && stream.next() < *mark;
+        let has_overdue = streams.iter().zip(&self.marks).any(is_overdue);
+        if !terms.is_off_lanes && (!has_overdue || now < self.marked_at + patience) {
+            if !has_overdue {
+                self.marks.clear();
+                self.marks.extend(streams.iter().map(Stream::known));
+                self.marked_at = now;
+            }
+            let has_hole = streams.iter().any(Stream::has_hole);
+            self.request = if has_hole { Retry::at(self.marked_at + patience) } else { Retry::IDLE };
+            return None;
+        }
+
+        let batch = (BATCH + terms.round_trip * 4).as_secs_f64();
+        let credit = (terms.packets_per_second * batch).clamp(MIN_CREDIT, MAX_CREDIT);
+        let pace = terms.packets_per_second.max(MIN_CREDIT / batch / 4.0);
+        (self.id, self.received) = (self.id.wrapping_add(1), 0);
+        self.spacing = terms.round_trip + Duration::from_secs_f64(1.0 / pace);
+        self.request.sent(now, self.spacing);
+
+        let (token, id) = (terms.token, self.id);
+        let fetch = Fetch { token, id, credit: credit as u16, pace: pace as u32, wants: List::default() };
+        let mut writer = Body::Fetch(fetch).start(terms.epoch, buffer);
+        _ = self.wants(streams, terms.is_off_lanes).all(|want| writer.try_put(&want));
+        Some(writer.finish())
+    }
+
+    /// Every stream's first hole, then every stream's second, and so on: when not all fit, the most pressing do.
+    fn wants(&self, streams: &[Stream], to_the_present: bool) -> impl Iterator<Item = Want> {
+        let until = |index| if to_the_present { Some(Position::END) } else { self.marks.get(index).copied() };
+        // With more streams than one request can name, each request starts somewhere else.
+        let first = (self.id as usize).wrapping_mul(0x9e37_79b1) % streams.len().max(1);
+        let mut turns: std::collections::VecDeque<_> = (first..streams.len())
+            .chain(0..first)
+            .filter(|&index| streams[index].interest() == Interest::Following)
+            .filter_map(|index| Some((StreamId(index as u32), streams[index].holes(until(index)?))))
+            .collect();
+        std::iter::from_fn(move || {
+            loop {
+                let (stream, mut holes) = turns.pop_front()?;
+                if let Some(hole) = holes.next() {
+                    turns.push_back((stream, holes));
+                    return Some(Want { stream, from: hole.start, until: hole.end });
+                }
+            }
+        })
+    }
+}

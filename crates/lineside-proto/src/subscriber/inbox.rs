@@ -1,0 +1,127 @@
+//! Events that the application has not yet taken.
+//!
+//! They are stored as numbers, with payloads end to end in one buffer, and get their names when they are read.
+
+use std::ops::Range;
+
+use super::feed::Feed;
+use crate::{Cause, Event, Loss, Message, Seq, StreamId, TopicId};
+
+/// A buffer that a burst has stretched beyond this is given back.
+const KEPT_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Clone)]
+pub(super) enum Happening {
+    Message { topic: TopicId, seq: u64, payload: Range<usize> },
+    Loss { stream: StreamId, first: u64, last: Option<u64>, cause: Cause },
+    NewEpoch,
+    Silent,
+    Back,
+    Closed,
+    NameConflict,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Inbox {
+    /// Each with the slot of its feed, which is not reused until the inbox is empty.
+    entries: Vec<(usize, Happening)>,
+    taken: usize,
+    payloads: Vec<u8>,
+}
+
+impl Inbox {
+    pub fn push(&mut self, slot: usize, happening: Happening) {
+        self.entries.push((slot, happening));
+    }
+
+    #[inline]
+    pub fn push_message(&mut self, slot: usize, topic: TopicId, seq: u64, bytes: &[u8]) {
+        let start = self.payloads.len();
+        self.payloads.extend_from_slice(bytes);
+        self.entries.push((slot, Happening::Message { topic, seq, payload: start..self.payloads.len() }));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.payloads.capacity() + self.entries.capacity() * size_of::<(usize, Happening)>()
+    }
+
+    pub fn consume(&mut self, count: usize) {
+        self.taken = self.taken.saturating_add(count);
+        if self.taken >= self.entries.len() {
+            self.taken = 0;
+            self.entries.clear();
+            self.payloads.clear();
+            if self.bytes() > KEPT_BYTES {
+                self.entries.shrink_to(KEPT_BYTES / 256);
+                self.payloads.shrink_to(KEPT_BYTES / 2);
+            }
+        }
+    }
+
+    /// Withdraws the messages and losses that nobody subscribes to any more.
+    pub fn withdraw_unwanted(&mut self, feeds: &[Option<Feed>]) {
+        self.entries.drain(..std::mem::take(&mut self.taken));
+        self.entries.retain(|(slot, happening)| match (happening, &feeds[*slot]) {
+            (Happening::Message { topic, .. }, Some(feed)) => feed.directory().is_wanted(*topic),
+            (Happening::Loss { stream, .. }, Some(feed)) => feed.directory().is_stream_wanted(*stream),
+            _ => true,
+        });
+    }
+
+    pub fn events<'a>(&'a self, feeds: &'a [Option<Feed>]) -> Events<'a> {
+        Events { entries: self.entries[self.taken..].iter(), payloads: &self.payloads, feeds }
+    }
+}
+
+/// The events that are waiting, oldest first.
+#[derive(Debug, Clone)]
+pub struct Events<'a> {
+    entries: std::slice::Iter<'a, (usize, Happening)>,
+    payloads: &'a [u8],
+    feeds: &'a [Option<Feed>],
+}
+
+impl<'a> Iterator for Events<'a> {
+    type Item = Event<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Event<'a>> {
+        let (slot, happening) = self.entries.next()?;
+        let feed = self.feeds[*slot].as_ref().expect("a feed outlives its events");
+        let source = feed.source();
+        Some(match *happening {
+            Happening::Message { topic: topic_id, seq, ref payload } => {
+                let (topic, stream) = feed.directory().names(topic_id);
+                let payload = &self.payloads[payload.clone()];
+                Event::Message(Message { source, topic, topic_id, stream, seq: Seq(seq), payload })
+            }
+            Happening::Loss { stream, first, last, cause } => {
+                let stream = feed.directory().stream_name(stream);
+                Event::Loss(Loss { source, stream, first: Seq(first), last: last.map(Seq), cause })
+            }
+            Happening::NewEpoch => Event::NewEpoch(source),
+            Happening::Silent => Event::Silent(source),
+            Happening::Back => Event::Back(source),
+            Happening::Closed => Event::Closed(source),
+            Happening::NameConflict => Event::NameConflict(source),
+        })
+    }
+
+    #[inline]
+    fn nth(&mut self, n: usize) -> Option<Event<'a>> {
+        if n > 0 {
+            self.entries.nth(n - 1);
+        }
+        self.next()
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.entries.size_hint()
+    }
+}
+
+impl ExactSizeIterator for Events<'_> {}

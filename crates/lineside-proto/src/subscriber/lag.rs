@@ -1,0 +1,59 @@
+//! Decides when a subscriber is so far behind a publisher that it should leave the live lanes and pull instead.
+//!
+//! Live data is useless to a subscriber that cannot deliver it yet: it fills memory, takes the core that catching up
+//! needs, and on a slow port pushes out the very packets that were asked for.
+
+use std::time::Duration;
+
+use super::streams::Backlog;
+use crate::Instant;
+use crate::time::ms;
+
+/// Behind means missing this long a stretch of the feed, and this many packets at the least.
+const BEHIND_SECONDS: f64 = 0.2;
+const BEHIND_PACKETS: f64 = 64.0;
+
+/// A subscriber that falls behind again this soon is probably on a port too slow for the lanes.
+const RELAPSE: Duration = ms(2000);
+const LONGEST_STAY: Duration = ms(1000);
+
+#[derive(Debug, Default)]
+pub(super) struct Lag {
+    is_behind: bool,
+    changed_at: Option<Instant>,
+    /// How long to keep pulling, even if current, before trying the lanes again.
+    stay: Duration,
+    pub backlog: Backlog,
+    pub packets_per_message: f64,
+}
+
+impl Lag {
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    pub fn backlog_packets(&self) -> f64 {
+        self.backlog.messages as f64 * self.packets_per_message
+    }
+
+    /// No faster than this is worth fetching: it would end a moment sooner, at the expense of everyone nearby.
+    pub fn useful_packets_per_second(&self) -> f64 {
+        (5.0 * self.backlog.wanted_per_second * self.packets_per_message).max(self.backlog_packets()).max(4000.0)
+    }
+
+    /// Says whether `is_behind` has changed.
+    pub fn review(&mut self, now: Instant, backlog: Backlog) -> bool {
+        self.backlog = backlog;
+        let live_packets = backlog.wanted_per_second * self.packets_per_message;
+        let severity = self.backlog_packets() / (live_packets * BEHIND_SECONDS).max(BEHIND_PACKETS);
+        let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
+        let changes = if self.is_behind { severity < 0.125 && since_change >= self.stay } else { severity > 1.0 };
+        if changes {
+            (self.is_behind, self.changed_at) = (!self.is_behind, Some(now));
+            if self.is_behind {
+                self.stay = if since_change < RELAPSE { (self.stay * 2).clamp(ms(100), LONGEST_STAY) } else { ms(0) };
+            }
+        }
+        changes
+    }
+}

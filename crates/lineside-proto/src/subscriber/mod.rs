@@ -1,0 +1,265 @@
+//! The subscriber, which only connects its parts.
+//!
+//! There is a `feed` for each epoch heard. A feed's `lanes` mend lost packets, its `streams` put messages in order,
+//! and its `fetcher` asks for whatever is still missing. What comes out waits in the `inbox`.
+
+mod chart;
+mod contact;
+mod desk;
+mod directory;
+mod feed;
+mod fetcher;
+mod groups;
+mod hold;
+mod inbox;
+mod lag;
+mod lane;
+mod lanes;
+mod pace;
+mod retry;
+mod stream;
+mod streams;
+mod subscriptions;
+mod succession;
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+use rustc_hash::FxHashMap;
+
+use self::desk::Desk;
+use self::feed::{Feed, Standing};
+use self::groups::Groups;
+use self::hold::Hold;
+pub use self::inbox::Events;
+use self::inbox::Inbox;
+use self::pace::Pace;
+use self::subscriptions::{JoinPoint, Subscriptions};
+use crate::time::ms;
+use crate::timers::Timers;
+use crate::wire::{self, Body, Heartbeat, Packet};
+use crate::{Epoch, Error, Instant, Membership, Settings, SubscriberCounters, SubscriptionId, Transmit, topic};
+
+/// Epochs known at once. When the table is nearly full, the one silent for longest is ended and forgotten.
+const MAX_FEEDS: usize = 1024;
+
+/// Topic names known at once, over all publishers. Topics beyond that cannot be subscribed to, and are counted.
+const MAX_KNOWN_TOPICS: usize = 1 << 18;
+
+const REVIEW_INTERVAL: Duration = ms(25);
+
+/// A longer break between reviews means that we were not running, which says nothing about any publisher.
+const LONGEST_LISTEN: Duration = ms(200);
+
+/// How long an ended epoch is remembered after it was last heard.
+const REMEMBER_ENDED: Duration = Duration::from_secs(60);
+
+/// The receiving side of the protocol.
+///
+/// Feed it datagrams only while no events are waiting, or in bounded batches: that is what bounds the events.
+#[derive(Debug)]
+pub struct Subscriber {
+    max_datagram: usize,
+    bus_tag: u64,
+    feeds: Vec<Option<Feed>>,
+    slots: FxHashMap<Epoch, usize>,
+    timers: Timers,
+    reviewed_at: Instant,
+    desk: Desk,
+}
+
+impl Subscriber {
+    /// A subscriber with no subscriptions. The seed must differ from that of every other life of every process.
+    pub fn new(settings: Settings, seed: [u8; 32], now: Instant) -> Result<Self, Error> {
+        settings.validate()?;
+        Ok(Self {
+            max_datagram: settings.max_datagram,
+            bus_tag: settings.bus_tag(),
+            feeds: Vec::new(),
+            slots: FxHashMap::default(),
+            timers: Timers::default(),
+            reviewed_at: now,
+            desk: Desk {
+                subscriptions: Subscriptions::default(),
+                inbox: Inbox::default(),
+                hold: Hold::new(settings.held_bytes),
+                groups: Groups::new(settings.groups),
+                pace: Pace::new(now),
+                topic_room: MAX_KNOWN_TOPICS,
+                packet_bytes: wire::payload_room(settings.max_datagram) as f64,
+                rng: ChaCha12Rng::from_seed(seed),
+                counters: SubscriberCounters::default(),
+            },
+        })
+    }
+
+    /// Asks for everything published on matching topics from now on, and for `rewind` of what the windows still hold.
+    ///
+    /// No message is ever delivered twice, so a rewind stops short of whatever this subscriber has already had.
+    pub fn subscribe(&mut self, now: Instant, pattern: &str, rewind: Duration) -> Result<SubscriptionId, Error> {
+        topic::check_pattern(pattern)?;
+        let id = self.desk.subscriptions.add(pattern, JoinPoint { since: now, rewind });
+        self.each_feed(|feed, desk| feed.reconsider(now, pattern, desk));
+        Ok(id)
+    }
+
+    /// Ends a subscription, and withdraws waiting events that only it wanted. Says whether it existed.
+    pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
+        let Some(pattern) = self.desk.subscriptions.remove(id) else { return false };
+        self.each_feed(|feed, desk| feed.reconsider(now, &pattern, desk));
+        self.desk.inbox.withdraw_unwanted(&self.feeds);
+        true
+    }
+
+    /// Takes in a datagram from any group or peer.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
+        self.desk.counters.packets_received += 1;
+        let Packet { epoch, body } = match Packet::parse(bytes) {
+            Ok(packet) => packet,
+            Err(reason) => return self.desk.counters.count_malformed(reason),
+        };
+        let slot = match (self.slots.get(&epoch), &body) {
+            (Some(&slot), _) => Some(slot),
+            (None, Body::Heartbeat(beat)) => self.discover(now, from, epoch, beat),
+            (None, _) => return self.desk.counters.dropped_unknown_epoch += 1,
+        };
+        let Some((slot, Some(feed))) = slot.map(|slot| (slot, &mut self.feeds[slot])) else { return };
+        let may_be_admitted = feed.standing == Standing::Pending && matches!(body, Body::Welcome(_));
+        feed.handle(now, from, body, &mut self.desk);
+        self.timers.set(slot, feed.deadline());
+        if may_be_admitted {
+            self.settle_names(now);
+        }
+    }
+
+    /// Runs timers, which may add events, and writes a request, if any is due, into a buffer of `max_datagram` bytes.
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        if now >= self.reviewed_at + REVIEW_INTERVAL {
+            self.review(now);
+        }
+        while let Some(slot) = self.timers.due(now) {
+            let feed = self.feeds[slot].as_mut().expect("only feeds have timers");
+            let transmit = feed.poll_transmit(now, &mut self.desk, &mut buffer[..self.max_datagram]);
+            self.timers.set(slot, feed.deadline());
+            if let Some(transmit) = transmit {
+                self.desk.counters.count_sent(&transmit);
+                return Some(transmit);
+            }
+        }
+        None
+    }
+
+    /// The next group to join or leave. The first is the control group.
+    pub fn poll_membership(&mut self) -> Option<Membership> {
+        self.desk.groups.poll()
+    }
+
+    /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
+    pub fn next_deadline(&self) -> Instant {
+        self.timers.earliest().min(self.reviewed_at + REVIEW_INTERVAL)
+    }
+
+    /// The events that are waiting. They stay until they are [consumed](Self::consume_events).
+    pub fn events(&self) -> Events<'_> {
+        self.desk.inbox.events(&self.feeds)
+    }
+
+    /// Discards the oldest events.
+    pub fn consume_events(&mut self, count: usize) {
+        self.desk.inbox.consume(count);
+    }
+
+    /// What it has seen so far. Gauges are up to 25 ms old.
+    pub fn counters(&self) -> &SubscriberCounters {
+        &self.desk.counters
+    }
+
+    /// The memory that messages occupy.
+    pub fn memory_bytes(&self) -> usize {
+        self.desk.hold.bytes() + self.desk.inbox.bytes()
+    }
+
+    fn each_feed(&mut self, mut act: impl FnMut(&mut Feed, &mut Desk)) {
+        for (slot, feed) in self.feeds.iter_mut().enumerate() {
+            if let Some(feed) = feed {
+                act(feed, &mut self.desk);
+                self.timers.set(slot, feed.deadline());
+            }
+        }
+    }
+
+    fn discover(&mut self, now: Instant, from: SocketAddrV4, epoch: Epoch, beat: &Heartbeat<'_>) -> Option<usize> {
+        let refusals = if beat.bus.0 != self.bus_tag {
+            &mut self.desk.counters.dropped_foreign
+        } else if topic::check_name(beat.name).is_err() {
+            &mut self.desk.counters.dropped_malformed
+        } else if self.slots.len() == MAX_FEEDS {
+            &mut self.desk.counters.dropped_table_full
+        } else {
+            let slot = self.feeds.iter().position(Option::is_none).unwrap_or_else(|| {
+                self.feeds.push(None);
+                self.feeds.len() - 1
+            });
+            self.feeds[slot] = Some(Feed::new(now, slot, epoch, beat.name, from, &mut self.desk));
+            self.slots.insert(epoch, slot);
+            return Some(slot);
+        };
+        *refusals += 1;
+        None
+    }
+
+    fn review(&mut self, now: Instant) {
+        let listened = (now - self.reviewed_at).min(LONGEST_LISTEN);
+        self.reviewed_at = now;
+        self.forget_feeds(now);
+        self.each_feed(|feed, desk| feed.review(now, listened, desk));
+        self.settle_names(now);
+        self.desk.groups.leave_unused(now);
+
+        let live =
+            || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.is_silent());
+        self.desk.pace.backlog_packets = live().map(|feed| feed.lag.backlog_packets()).sum();
+        let counters = &mut self.desk.counters;
+        counters.backlog_messages = live().map(|feed| feed.lag.backlog.messages).fold(0, u64::saturating_add);
+        counters.publishers = live().count() as u64;
+        counters.groups = self.desk.groups.count() as u64;
+        counters.held_bytes = self.desk.hold.bytes() as u64;
+    }
+
+    fn settle_names(&mut self, now: Instant) {
+        let mut proven: Vec<_> =
+            self.feeds.iter_mut().flatten().filter(|feed| feed.contact.token().is_some()).collect();
+        proven.sort_unstable_by_key(|feed| (feed.name_hash, feed.epoch));
+        for namesakes in proven.chunk_by_mut(|a, b| a.name_hash == b.name_hash) {
+            succession::settle(now, namesakes, &mut self.desk);
+        }
+        self.each_feed(|_, _| {});
+    }
+
+    /// Drops the feeds that never answered or are long over, and makes room if the table is nearly full.
+    fn forget_feeds(&mut self, now: Instant) {
+        let is_crowded = self.slots.len() > MAX_FEEDS * 7 / 8 || self.desk.topic_room == 0;
+        for slot in 0..self.feeds.len() {
+            let Some(feed) = self.feeds[slot].take_if(|feed| match feed.contact.token() {
+                None => feed.is_silent() || (is_crowded && now > feed.found_at + REVIEW_INTERVAL),
+                // Waiting events point at their feeds.
+                Some(_) if !feed.is_over() || !self.desk.inbox.is_empty() => false,
+                Some(_) => feed.quiet > REMEMBER_ENDED || (is_crowded && feed.is_silent()),
+            }) else {
+                continue;
+            };
+            self.slots.remove(&feed.epoch);
+            self.timers.set(slot, Instant::NEVER);
+            feed.discard(&mut self.desk);
+        }
+        let proven = || self.feeds.iter().flatten().filter(|feed| feed.contact.token().is_some());
+        if proven().count() > MAX_FEEDS * 7 / 8 || self.desk.topic_room == 0 {
+            let silent = self.feeds.iter_mut().flatten().filter(|feed| feed.is_silent() && !feed.is_over());
+            if let Some(longest) = silent.max_by_key(|feed| feed.quiet) {
+                longest.end(now, &mut self.desk);
+            }
+        }
+    }
+}

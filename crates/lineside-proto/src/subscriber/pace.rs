@@ -1,0 +1,62 @@
+//! How fast the subscriber asks to be sent what it missed, over all publishers together.
+//!
+//! The bottleneck is its own port, socket or core, so it alone can find the limit: it speeds up until answers
+//! start to go missing.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::time::ms;
+
+/// All in packets a second.
+const SLOWEST: f64 = 200.0;
+const STARTING: f64 = 30_000.0;
+const FASTEST: f64 = 350_000.0;
+
+/// Loss below this share is taken for the network's background, which going slower would not cure.
+const CONGESTED: f64 = 0.12;
+
+const STEP_INTERVAL: Duration = ms(20);
+const PACKETS_TO_JUDGE_BY: u32 = 24;
+
+#[derive(Debug)]
+pub(super) struct Pace {
+    packets_per_second: f64,
+    /// The packets that all feeds together are missing, as of the last review.
+    pub backlog_packets: f64,
+    sent: u32,
+    received: u32,
+    stepped_at: Instant,
+}
+
+impl Pace {
+    pub fn new(now: Instant) -> Self {
+        Self { packets_per_second: STARTING, backlog_packets: 0.0, sent: 0, received: 0, stepped_at: now }
+    }
+
+    /// One feed's part. Parts follow backlogs, so that all feeds draw away from their windows' edges together.
+    pub fn share(&self, backlog_packets: f64) -> f64 {
+        self.packets_per_second * backlog_packets / self.backlog_packets.max(backlog_packets).max(1.0)
+    }
+
+    /// Takes in how a fetch went.
+    pub fn observe(&mut self, now: Instant, sent: u32, received: u32) {
+        self.sent = self.sent.saturating_add(sent);
+        self.received = self.received.saturating_add(received.min(sent));
+        let elapsed = now - self.stepped_at;
+        if elapsed < STEP_INTERVAL || self.sent < PACKETS_TO_JUDGE_BY {
+            return;
+        }
+        let arrived = f64::from(self.received) / f64::from(self.sent);
+        let was_limiting = f64::from(self.sent) > 0.25 * self.packets_per_second * elapsed.as_secs_f64();
+        let factor = if arrived < 1.0 - CONGESTED {
+            arrived.max(0.5)
+        } else if was_limiting || self.packets_per_second < STARTING {
+            1.25
+        } else {
+            1.0
+        };
+        self.packets_per_second = (self.packets_per_second * factor).clamp(SLOWEST, FASTEST);
+        (self.sent, self.received, self.stepped_at) = (0, 0, now);
+    }
+}

@@ -1,0 +1,48 @@
+//! When to send a request, and when to send it again.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::time::ms;
+
+const SHORTEST_WAIT: Duration = ms(6);
+
+/// Retries never slow down further than this, so recovery is prompt however long an outage lasted.
+const LONGEST_WAIT: Duration = ms(100);
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Retry {
+    due_at: Instant,
+    attempts: u32,
+}
+
+impl Retry {
+    pub const IDLE: Self = Self::at(Instant::NEVER);
+
+    pub const fn at(due_at: Instant) -> Self {
+        Self { due_at, attempts: 0 }
+    }
+
+    pub fn due_at(&self) -> Instant {
+        self.due_at
+    }
+
+    /// Whether a request has been sent and not answered.
+    pub fn is_waiting(&self) -> bool {
+        self.attempts > 0
+    }
+
+    /// Brings the request forward, unless it is already out.
+    pub fn request_by(&mut self, at: Instant) {
+        if !self.is_waiting() {
+            self.due_at = self.due_at.min(at);
+        }
+    }
+
+    /// The request has gone, and its answer should take about so long.
+    pub fn sent(&mut self, now: Instant, expected: Duration) {
+        let wait = (SHORTEST_WAIT * (1 << self.attempts.saturating_sub(1).min(5))).min(LONGEST_WAIT);
+        self.due_at = now + expected * 2 + wait;
+        self.attempts = self.attempts.saturating_add(1);
+    }
+}

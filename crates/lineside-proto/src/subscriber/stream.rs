@@ -1,0 +1,230 @@
+//! One stream at the subscriber. This is where the first two promises are kept.
+//!
+//! `next` only moves forward, and only by delivering the record there or by reporting a loss. So whatever arrives,
+//! by whatever path and however often, each message comes out once, in order, or is named in a notice.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::desk::Desk;
+use super::directory::Directory;
+use super::hold::{Arrival, Held};
+use super::inbox::Happening;
+use super::subscriptions::JoinPoint;
+use crate::wire::Record;
+use crate::{Cause, Position, StreamId};
+
+/// Where a stream's messages and notices go.
+pub(super) struct Outlet<'a> {
+    pub desk: &'a mut Desk,
+    pub directory: &'a Directory,
+    pub slot: usize,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Interest {
+    None,
+    /// Wanted, but the publisher has yet to say where the subscription begins. Records are held until then.
+    Locating(JoinPoint),
+    Following,
+}
+
+#[derive(Debug)]
+pub(super) struct Stream {
+    id: StreamId,
+    interest: Interest,
+    /// Everything before this has been delivered, reported lost, or was never owed.
+    next: Position,
+    /// Everything before this is known to have been published.
+    known: Position,
+    /// The first message that could be owed, for a notice if the publisher dies before saying which is.
+    owed_from: u64,
+    held: BTreeMap<Position, Held>,
+    /// The pieces before `next`, when that is inside a large message.
+    assembly: Option<Vec<u8>>,
+}
+
+impl Stream {
+    pub fn new(id: StreamId) -> Self {
+        let (next, held) = (Position::start_of(1), BTreeMap::new());
+        Self { id, interest: Interest::None, next, known: next, owed_from: 1, held, assembly: None }
+    }
+
+    pub fn interest(&self) -> Interest {
+        self.interest
+    }
+
+    pub fn next(&self) -> Position {
+        self.next
+    }
+
+    pub fn known(&self) -> Position {
+        self.known
+    }
+
+    /// Whether something that is owed has not been delivered.
+    #[inline]
+    pub fn has_hole(&self) -> bool {
+        self.next < self.known && self.interest == Interest::Following
+    }
+
+    /// About how many messages are owed and have not arrived.
+    pub fn missing(&self) -> u64 {
+        if self.has_hole() { (self.known.seq - self.next.seq).saturating_sub(self.held.len() as u64) } else { 0 }
+    }
+
+    /// The stretches before `until` that have not arrived, in order.
+    pub fn holes(&self, until: Position) -> impl Iterator<Item = Range<Position>> {
+        let arrived = self.held.range(..until).map(|(&at, held)| at..at.after(held.pieces));
+        let between = arrived
+            .chain([until..until])
+            .scan(self.next, |from, arrived| Some(std::mem::replace(from, arrived.end)..arrived.start));
+        between.filter(|hole| hole.start < hole.end)
+    }
+
+    pub fn want(&mut self, join: JoinPoint) {
+        match self.interest {
+            Interest::None => (self.interest, self.owed_from) = (Interest::Locating(join), self.known.seq),
+            Interest::Locating(earlier) => self.interest = Interest::Locating(earlier.earliest(join)),
+            Interest::Following => {}
+        }
+    }
+
+    /// `next` is remembered, so that subscribing again cannot deliver anything twice.
+    pub fn ignore(&mut self, desk: &mut Desk) {
+        self.interest = Interest::None;
+        self.drop_held(desk);
+        self.abandon_assembly(desk);
+    }
+
+    pub fn start_at(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
+        if let Interest::Locating(_) = self.interest {
+            self.interest = Interest::Following;
+            self.next = self.next.max(Position::start_of(seq));
+            self.deliver_held(outlet);
+        }
+    }
+
+    pub fn learn_of(&mut self, newest: u64) {
+        self.known = self.known.max(Position::start_of(newest + 1));
+    }
+
+    #[inline]
+    pub fn receive(&mut self, record: &Record<'_>, arrival: Arrival, outlet: &mut Outlet<'_>) {
+        if self.interest == Interest::None {
+            outlet.desk.counters.records_unwanted += 1;
+            return;
+        }
+        self.known = self.known.max(record.end());
+        if record.position == self.next && self.interest == Interest::Following {
+            self.deliver(record, outlet);
+            if !self.held.is_empty() {
+                self.deliver_held(outlet);
+            }
+        } else if record.position < self.next || self.held.contains_key(&record.position) {
+            outlet.desk.counters.records_duplicate += 1;
+        } else if let Some(held) = outlet.desk.hold.keep(record, arrival) {
+            self.held.insert(record.position, held);
+        } else {
+            outlet.desk.counters.records_unheld += 1;
+        }
+    }
+
+    /// Gives up on whatever is missing before message `seq`, and delivers what did arrive, with notices in between.
+    pub fn settle_before(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
+        while self.interest == Interest::Following && self.next.seq < seq {
+            let after_next = Position::start_of(self.next.seq + 1);
+            let resume = self.held.range(after_next..).map(|(at, _)| at).find(|at| at.piece == 0);
+            let resume = resume.map_or(seq, |at| at.seq.min(seq));
+            self.abandon_assembly(outlet.desk);
+            self.report_loss(Some(resume - 1), cause, outlet);
+            self.next = Position::start_of(resume);
+            self.deliver_held(outlet);
+        }
+    }
+
+    /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
+    pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
+        if let Interest::Locating(_) = self.interest {
+            let first_held = self.held.keys().next().map_or(u64::MAX, |at| at.seq);
+            self.start_at(self.owed_from.min(first_held), outlet);
+        }
+        if self.interest == Interest::Following {
+            self.settle_before(self.known.seq, Cause::PublisherGone, outlet);
+            self.abandon_assembly(outlet.desk);
+            self.drop_held(outlet.desk);
+            if !is_exact {
+                self.report_loss(None, Cause::PublisherGone, outlet);
+            }
+        }
+    }
+
+    pub fn drop_held(&mut self, desk: &mut Desk) {
+        std::mem::take(&mut self.held).into_values().for_each(|held| desk.hold.release(held));
+    }
+
+    fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
+        while let Some(first) = self.held.first_entry().filter(|first| *first.key() <= self.next) {
+            let (position, held) = first.remove_entry();
+            if position == self.next {
+                self.deliver(&held.as_record(position), outlet);
+            }
+            outlet.desk.hold.release(held);
+        }
+    }
+
+    #[inline]
+    fn deliver(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
+        if record.pieces == 1 {
+            outlet.message(record, record.bytes);
+            self.next = record.end();
+        } else {
+            self.assemble(record, outlet);
+        }
+    }
+
+    fn assemble(&mut self, piece: &Record<'_>, outlet: &mut Outlet<'_>) {
+        if piece.position.piece == 0 {
+            self.assembly = outlet.desk.hold.begin_assembly(piece);
+        }
+        // With no room to begin, or pieces that do not add up, the message stays a hole and is fetched again.
+        let Some(message) =
+            self.assembly.as_mut().filter(|so_far| so_far.len() + piece.bytes.len() <= so_far.capacity())
+        else {
+            outlet.desk.counters.records_unheld += 1;
+            return self.abandon_assembly(outlet.desk);
+        };
+        message.extend_from_slice(piece.bytes);
+        self.next = piece.end();
+        if self.next.piece == 0 {
+            outlet.message(piece, message);
+            self.abandon_assembly(outlet.desk);
+        }
+    }
+
+    fn abandon_assembly(&mut self, desk: &mut Desk) {
+        self.next.piece = 0;
+        if let Some(message) = self.assembly.take() {
+            desk.hold.end_assembly(message);
+        }
+    }
+
+    fn report_loss(&self, last: Option<u64>, cause: Cause, outlet: &mut Outlet<'_>) {
+        let (first, counters) = (self.next.seq, &mut outlet.desk.counters);
+        counters.loss_notices += 1;
+        counters.messages_lost = counters.messages_lost.saturating_add(last.map_or(0, |last| last + 1 - first));
+        outlet.desk.inbox.push(outlet.slot, Happening::Loss { stream: self.id, first, last, cause });
+    }
+}
+
+impl Outlet<'_> {
+    /// A stream of several topics is followed whole, and only the wanted ones are passed on.
+    #[inline]
+    fn message(&mut self, record: &Record<'_>, payload: &[u8]) {
+        if self.directory.is_wanted(record.topic) {
+            self.desk.counters.messages_delivered += 1;
+            self.desk.counters.bytes_delivered += payload.len() as u64;
+            self.desk.inbox.push_message(self.slot, record.topic, record.position.seq, payload);
+        }
+    }
+}

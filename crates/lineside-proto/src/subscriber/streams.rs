@@ -1,0 +1,162 @@
+//! All the streams of one epoch, taken together.
+
+use super::chart::Chart;
+use super::desk::Desk;
+use super::directory::Directory;
+use super::hold::Arrival;
+use super::stream::{Interest, Outlet, Stream};
+use crate::wire::{Catalog, Heartbeat, List, Located, Record};
+use crate::{Cause, Group, StreamId, TopicId};
+
+/// How far behind a publisher the subscriber is.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Backlog {
+    pub messages: u64,
+    /// How many of the publisher's messages it wants in a second.
+    pub wanted_per_second: f64,
+}
+
+#[derive(Debug)]
+pub(super) struct Streams {
+    slot: usize,
+    pub directory: Directory,
+    chart: Chart,
+    streams: Vec<Stream>,
+    /// Set when routes or interests change, so that lanes are chosen again.
+    pub needs_tuning: bool,
+}
+
+impl Streams {
+    pub fn new(slot: usize) -> Self {
+        Self {
+            slot,
+            directory: Directory::default(),
+            chart: Chart::default(),
+            streams: Vec::new(),
+            needs_tuning: false,
+        }
+    }
+
+    pub fn all(&self) -> &[Stream] {
+        &self.streams
+    }
+
+    pub fn wanted(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
+        (0..).map(StreamId).zip(&self.streams).filter(|(_, stream)| stream.interest() != Interest::None)
+    }
+
+    pub fn lanes_wanted(&self) -> Vec<Group> {
+        self.chart.lanes_for(self.wanted().map(|(id, _)| id))
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.wanted().fold(Backlog::default(), |sum, (id, stream)| Backlog {
+            messages: sum.messages.saturating_add(stream.missing()),
+            wanted_per_second: sum.wanted_per_second + self.chart.messages_per_second(id),
+        })
+    }
+
+    /// Whether every wanted stream has been delivered up to an end that the publisher has called final.
+    pub fn are_complete(&self) -> bool {
+        self.wanted().all(|(id, it)| self.chart.is_final(id) && it.interest() == Interest::Following && !it.has_hole())
+    }
+
+    /// Adds the page's topics, if they come next. Says whether any did.
+    pub fn learn_names(&mut self, page: &Catalog<'_>, desk: &mut Desk) -> bool {
+        let known = self.directory.topic_count();
+        let Some(repeated) = known.checked_sub(page.first_topic) else { return false };
+        for entry in page.entries.clone().skip(repeated as usize) {
+            if desk.topic_room == 0 {
+                desk.counters.dropped_table_full += 1;
+                break;
+            }
+            let Some(topic) = self.directory.add(&entry) else {
+                desk.counters.dropped_malformed += 1;
+                break;
+            };
+            desk.topic_room -= 1;
+            if entry.stream.index() == self.streams.len() {
+                self.streams.push(Stream::new(entry.stream));
+                self.chart.add_stream();
+            }
+            self.reconsider_topic(topic, desk);
+        }
+        self.directory.topic_count() > known
+    }
+
+    /// A subscription with this pattern has begun or ended.
+    pub fn reconsider(&mut self, pattern: &str, desk: &mut Desk) {
+        self.directory.topics_matching(pattern).into_iter().for_each(|topic| self.reconsider_topic(topic, desk));
+    }
+
+    /// Takes in a heartbeat's list, and gives up on whatever has left the window.
+    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, desk: &mut Desk) {
+        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+        let listed = (0..).map(StreamId).zip(&mut self.streams).skip(beat.first_stream.index());
+        for ((id, stream), state) in listed.zip(beat.streams.clone()) {
+            self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());
+            stream.learn_of(state.newest);
+            stream.settle_before((state.newest + 1).saturating_sub(state.repairable), Cause::Expired, outlet);
+        }
+    }
+
+    pub fn learn_starts(&mut self, located: &Located<'_>, desk: &mut Desk) {
+        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+        for start in located.streams.clone() {
+            if let Some(stream) = self.streams.get_mut(start.stream.index()) {
+                stream.start_at(start.seq, outlet);
+            }
+        }
+    }
+
+    /// Says whether any of the records' streams is left with a hole.
+    #[inline]
+    pub fn receive(&mut self, records: List<'_, Record<'_>>, arrival: Arrival, desk: &mut Desk) -> bool {
+        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+        let mut has_hole = false;
+        for record in records {
+            outlet.desk.counters.records_received += 1;
+            // A topic too new to have a name here is dropped: if it is wanted, it will show as a hole.
+            if let Some(stream) = self.directory.stream_of(record.topic) {
+                let stream = &mut self.streams[stream.index()];
+                stream.receive(&record, arrival, outlet);
+                has_hole |= stream.has_hole();
+            }
+        }
+        has_hole
+    }
+
+    /// The publisher has been silent for longer than its window, so all that it is known to have sent has expired.
+    pub fn expire(&mut self, desk: &mut Desk) {
+        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+        self.streams.iter_mut().for_each(|stream| stream.settle_before(stream.known().seq, Cause::Expired, outlet));
+    }
+
+    pub fn end(&mut self, desk: &mut Desk) {
+        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+        for (id, stream) in (0..).map(StreamId).zip(&mut self.streams) {
+            stream.end(self.chart.is_final(id), outlet);
+        }
+    }
+
+    pub fn drop_held(&mut self, desk: &mut Desk) {
+        self.streams.iter_mut().for_each(|stream| stream.drop_held(desk));
+    }
+
+    pub fn release(&mut self, desk: &mut Desk) {
+        self.streams.iter_mut().for_each(|stream| stream.ignore(desk));
+        desk.topic_room += self.directory.topic_count() as usize;
+    }
+
+    fn reconsider_topic(&mut self, topic: TopicId, desk: &mut Desk) {
+        let join = desk.subscriptions.join_point(self.directory.names(topic).0);
+        let id = self.directory.set_wanted(topic, join.is_some());
+        let stream = &mut self.streams[id.index()];
+        match join {
+            Some(join) => stream.want(join),
+            None if !self.directory.is_stream_wanted(id) => stream.ignore(desk),
+            None => {}
+        }
+        self.needs_tuning = true;
+    }
+}

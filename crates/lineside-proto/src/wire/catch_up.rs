@@ -1,0 +1,54 @@
+//! Packets by which one subscriber gets messages from the window, at its own pace.
+
+use super::codec::layout;
+use super::{List, Record, Tag};
+use crate::{Position, StreamId};
+
+layout! {
+    /// Asks for messages. It replaces the sender's previous fetch.
+    pub struct Fetch<'a> {
+        /// From the publisher's welcome.
+        pub token: Tag,
+        /// Echoed in the answer.
+        pub id: u32,
+        /// The most packets to answer with.
+        pub credit: u16,
+        /// The most packets to send in a second.
+        pub pace: u32,
+        /// What is missing.
+        pub wants: List<'a, Want>,
+    }
+}
+
+layout! {
+    /// A hole in a stream.
+    #[derive(Copy)]
+    pub struct Want {
+        /// The stream.
+        pub stream: StreamId,
+        /// The first missing position.
+        pub from: Position,
+        /// The position after the last one missing.
+        pub until: Position,
+    }
+}
+
+layout! {
+    /// Part of the answer to a fetch.
+    pub struct Replay<'a> {
+        /// The fetch's.
+        pub id: u32,
+        /// The messages.
+        pub records: List<'a, Record<'a>>,
+    }
+}
+
+layout! {
+    /// Says that a fetch has had all that it will get.
+    pub struct Fetched {
+        /// The fetch's.
+        pub id: u32,
+        /// How many packets answered it, from which the subscriber learns how many were lost.
+        pub packets: u16,
+    }
+}

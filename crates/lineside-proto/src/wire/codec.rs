@@ -1,0 +1,298 @@
+//! The few encodings that every packet is made of.
+
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use super::Malformed;
+use crate::{Group, MAX_TOPICS, Position, StreamId};
+
+/// Numbers on the wire stay below this, so adding two of them cannot overflow.
+const NUMBER_LIMIT: u64 = 1 << 62;
+
+/// Something with an encoding. `Reader` and `Writer` are the only code that touches offsets.
+pub trait Field<'a>: Sized {
+    /// Whether the encoding never starts with 0, so that a zero byte can end a list of these and padding can follow.
+    const NEVER_STARTS_WITH_ZERO: bool = false;
+
+    /// Takes one from the front of the reader.
+    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed>;
+    /// Appends its encoding.
+    fn write(&self, writer: &mut Writer<'_>);
+}
+
+/// The unread part of a datagram.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    /// Takes the next field.
+    #[inline]
+    pub fn get<T: Field<'a>>(&mut self) -> Result<T, Malformed> {
+        T::read(self)
+    }
+
+    /// Takes so many bytes.
+    #[inline]
+    pub fn take(&mut self, len: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..len).ok_or(Malformed::Truncated)
+    }
+}
+
+/// Fills a buffer. Running out of room is remembered rather than fatal, so a caller can try an item and take it back.
+#[derive(Debug)]
+pub struct Writer<'a> {
+    buffer: &'a mut [u8],
+    len: usize,
+}
+
+impl<'a> Writer<'a> {
+    /// Starts at the beginning of the buffer.
+    pub fn new(buffer: &'a mut [u8]) -> Self {
+        Self { buffer, len: 0 }
+    }
+
+    /// Appends a field for which there is known to be room.
+    #[inline]
+    pub fn put<'f>(&mut self, field: &impl Field<'f>) {
+        field.write(self);
+    }
+
+    /// Appends a field if all of it fits, and says whether it did.
+    #[inline]
+    pub fn try_put<'f>(&mut self, field: &impl Field<'f>) -> bool {
+        let before = self.len;
+        field.write(self);
+        let fits = self.len <= self.buffer.len();
+        if !fits {
+            self.len = before;
+        }
+        fits
+    }
+
+    /// Appends bytes as they are.
+    #[inline]
+    pub fn put_bytes(&mut self, bytes: &[u8]) {
+        if let Some(room) = self.buffer.get_mut(self.len..self.len + bytes.len()) {
+            room.copy_from_slice(bytes);
+        }
+        self.len += bytes.len();
+    }
+
+    /// How many bytes have been written.
+    ///
+    /// # Panics
+    /// If something that was `put` did not fit.
+    pub fn finish(self) -> usize {
+        assert!(self.len <= self.buffer.len(), "a packet outgrew its buffer");
+        self.len
+    }
+}
+
+/// A number: seven bits a byte, lowest first, with the top bit set on all but the last.
+impl Field<'_> for u64 {
+    #[inline]
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let mut value = 0;
+        for shift in (0..63).step_by(7) {
+            let byte = *reader.0.split_off_first().ok_or(Malformed::Truncated)?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 && value < NUMBER_LIMIT {
+                return Ok(value);
+            }
+        }
+        Err(Malformed::Invalid("number too large"))
+    }
+
+    #[inline]
+    fn write(&self, writer: &mut Writer<'_>) {
+        let mut rest = (*self).min(NUMBER_LIMIT - 1);
+        while rest >= 0x80 {
+            writer.put_bytes(&[rest as u8 | 0x80]);
+            rest >>= 7;
+        }
+        writer.put_bytes(&[rest as u8]);
+    }
+}
+
+/// Implements `Field` for a type that travels as a number.
+macro_rules! as_number {
+    ($($type:ty: $from_number:expr, $to_number:expr;)*) => {$(
+        impl Field<'_> for $type {
+            #[inline]
+            fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+                let convert: fn(u64) -> Option<Self> = $from_number;
+                convert(reader.get()?).ok_or(Malformed::Invalid(concat!(stringify!($type), " out of range")))
+            }
+
+            #[inline]
+            fn write(&self, writer: &mut Writer<'_>) {
+                let convert: fn(Self) -> u64 = $to_number;
+                writer.put(&convert(*self));
+            }
+        }
+    )*};
+}
+
+as_number! {
+    bool: |n| (n < 2).then_some(n == 1), u64::from;
+    u16: |n| n.try_into().ok(), u64::from;
+    u32: |n| n.try_into().ok(), u64::from;
+    Group: |n| n.try_into().ok().map(Group), |group| group.0.into();
+    StreamId: |n| (n < MAX_TOPICS as u64).then_some(StreamId(n as u32)), |stream| stream.0.into();
+    Duration: |n| Some(Duration::from_micros(n)), |duration| duration.as_micros().try_into().unwrap_or(u64::MAX);
+}
+
+/// Eight bytes, lowest first, for values that are random and would not shrink as numbers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tag(pub u64);
+
+impl Field<'_> for Tag {
+    #[inline]
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (bytes, rest) = reader.0.split_first_chunk().ok_or(Malformed::Truncated)?;
+        reader.0 = rest;
+        Ok(Self(u64::from_le_bytes(*bytes)))
+    }
+
+    #[inline]
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put_bytes(&self.0.to_le_bytes());
+    }
+}
+
+/// A length, then that many bytes.
+impl<'a> Field<'a> for &'a [u8] {
+    #[inline]
+    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let len: u16 = reader.get()?;
+        reader.take(len.into())
+    }
+
+    #[inline]
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&(self.len() as u64));
+        writer.put_bytes(self);
+    }
+}
+
+impl<'a> Field<'a> for &'a str {
+    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        str::from_utf8(reader.get()?).map_err(|_| Malformed::Invalid("text is not UTF-8"))
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&self.as_bytes());
+    }
+}
+
+/// 0, or 1 and the value.
+impl<'a, T: Field<'a>> Field<'a> for Option<T> {
+    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        reader.get::<bool>()?.then(|| reader.get()).transpose()
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&self.is_some());
+        if let Some(value) = self {
+            writer.put(value);
+        }
+    }
+}
+
+impl Field<'_> for Position {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self { seq: reader.get()?, piece: reader.get()? })
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&self.seq);
+        writer.put(&self.piece);
+    }
+}
+
+/// Items that run to the end of the datagram, decoded as they are iterated.
+///
+/// To send a list, write the packet with an empty one and `try_put` items after it until the buffer is full.
+#[derive(Debug, PartialEq, Eq)]
+pub struct List<'a, T> {
+    rest: Reader<'a>,
+    item: PhantomData<T>,
+}
+
+impl<'a, T> List<'a, T> {
+    /// A list of the items encoded in these bytes.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { rest: Reader(bytes), item: PhantomData }
+    }
+
+    /// The encoding of the items not yet taken.
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.rest.0
+    }
+}
+
+impl<T> Default for List<'_, T> {
+    fn default() -> Self {
+        Self::new(&[])
+    }
+}
+
+impl<T> Clone for List<'_, T> {
+    fn clone(&self) -> Self {
+        Self::new(self.rest.0)
+    }
+}
+
+impl<'a, T: Field<'a>> Iterator for List<'a, T> {
+    type Item = T;
+
+    #[inline]
+    fn next(&mut self) -> Option<T> {
+        let mut rest = self.rest;
+        let item = rest.get().ok()?;
+        self.rest = rest;
+        Some(item)
+    }
+}
+
+impl<'a, T: Field<'a>> Field<'a> for List<'a, T> {
+    #[inline]
+    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        // A datagram is taken whole or not at all, so the items are checked before anyone acts on the first.
+        let all = reader.0;
+        while reader.0.first().is_some_and(|&byte| byte != 0 || !T::NEVER_STARTS_WITH_ZERO) {
+            reader.get::<T>()?;
+        }
+        Ok(Self::new(&all[..all.len() - reader.0.len()]))
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put_bytes(self.rest.0);
+    }
+}
+
+/// Declares a struct whose encoding is that of its fields, in order.
+macro_rules! layout {
+    ($(#[$doc:meta])* pub struct $name:ident $(<$life:lifetime>)? {
+        $($(#[$field_doc:meta])* pub $field:ident: $type:ty,)*
+    }) => {
+        $(#[$doc])*
+        #[derive(Debug, Clone, PartialEq, Eq)]
+        pub struct $name $(<$life>)? {
+            $($(#[$field_doc])* pub $field: $type,)*
+        }
+
+        impl<'a> $crate::wire::Field<'a> for $name $(<$life>)? {
+            #[inline]
+            fn read(reader: &mut $crate::wire::Reader<'a>) -> Result<Self, $crate::wire::Malformed> {
+                Ok(Self { $($field: reader.get()?,)* })
+            }
+
+            #[inline]
+            fn write(&self, writer: &mut $crate::wire::Writer<'_>) {
+                $(writer.put(&self.$field);)*
+            }
+        }
+    };
+}
+pub(crate) use layout;

@@ -1,0 +1,177 @@
+//! Packets by which subscribers find publishers, their topics, and the place to start.
+//!
+//! Times are *uptimes*: time since the epoch began, on the publisher's monotonic clock.
+
+use std::time::Duration;
+
+use super::codec::layout;
+use super::{List, Tag};
+use crate::{Group, StreamId};
+
+layout! {
+    /// Sent to the control group for as long as the publisher lives, so that discovery never fades.
+    pub struct Heartbeat<'a> {
+        /// The hash of the bus's name.
+        pub bus: Tag,
+        /// The publisher's name.
+        pub name: &'a str,
+        /// When this was sent.
+        pub uptime: Duration,
+        /// How long messages stay repairable.
+        pub window: Duration,
+        /// Present once the publisher has closed and sent everything: how much longer it will answer.
+        pub leaving_in: Option<Duration>,
+        /// How many topics it has declared.
+        pub topics: u32,
+        /// The mean size of its messages.
+        pub message_bytes: u32,
+        /// How many subscribers listen to it.
+        pub audience: u32,
+        /// The stream that the list begins with. A long list is spread over several heartbeats.
+        pub first_stream: StreamId,
+        /// Consecutive streams.
+        pub streams: List<'a, StreamState>,
+    }
+}
+
+layout! {
+    /// How far a stream has got, and where to hear it.
+    pub struct StreamState {
+        /// The number of the last message put on a lane, or 0.
+        pub newest: u64,
+        /// How many messages, ending with that one, are still within the window.
+        pub repairable: u64,
+        /// Where it is sent.
+        pub route: Route,
+    }
+}
+
+layout! {
+    /// The lanes that carry a stream.
+    #[derive(Copy)]
+    pub struct Route {
+        /// The lane.
+        pub branch: Group,
+    }
+}
+
+layout! {
+    /// Asks a publisher to prove that it is alive. Repeated now and then, to measure the round trip and to report.
+    pub struct Hello<'a> {
+        /// Echoed, so that no recording can pass for the answer.
+        pub nonce: Tag,
+        /// The subscriber's clock, echoed.
+        pub stamp: Tag,
+        /// From an earlier welcome. Without it the report is ignored.
+        pub token: Tag,
+        /// How the subscriber is doing.
+        pub report: Report,
+        /// The publisher's lanes that the subscriber listens to.
+        pub lanes: List<'a, Group>,
+    }
+}
+
+layout! {
+    /// A subscriber's view of one publisher.
+    #[derive(Copy, Default)]
+    pub struct Report {
+        /// Gaps for each million packets received.
+        pub loss_ppm: u32,
+        /// The round trip between them.
+        pub round_trip: Duration,
+        /// Messages known to exist that have not arrived.
+        pub backlog: u64,
+    }
+}
+
+layout! {
+    /// Answers a hello, and is never much longer, so that it cannot amplify a forged one.
+    pub struct Welcome {
+        /// The hello's.
+        pub nonce: Tag,
+        /// The hello's.
+        pub stamp: Tag,
+        /// Shows, in later requests, that their sender really receives at its address.
+        pub token: Tag,
+        /// When this was sent.
+        pub uptime: Duration,
+    }
+}
+
+layout! {
+    /// Asks for the names of topics.
+    pub struct Lookup {
+        /// From the publisher's welcome.
+        pub token: Tag,
+        /// The first topic whose name is not known.
+        pub first_topic: u32,
+    }
+}
+
+layout! {
+    /// The names of consecutive topics. It answers a lookup, or tells the control group of new topics.
+    pub struct Catalog<'a> {
+        /// The number of the first.
+        pub first_topic: u32,
+        /// Whether another page follows unasked.
+        pub more: bool,
+        /// The topics.
+        pub entries: List<'a, CatalogEntry<'a>>,
+    }
+}
+
+layout! {
+    /// One topic.
+    pub struct CatalogEntry<'a> {
+        /// Its name.
+        pub topic: &'a str,
+        /// Its stream.
+        pub stream: StreamId,
+        /// That stream's name, if it is not the topic's.
+        pub stream_name: Option<&'a str>,
+    }
+}
+
+layout! {
+    /// Asks which message was the first after each subscription began.
+    pub struct Locate<'a> {
+        /// From the publisher's welcome.
+        pub token: Tag,
+        /// Echoed.
+        pub nonce: Tag,
+        /// The streams.
+        pub streams: List<'a, Since>,
+    }
+}
+
+layout! {
+    /// When a subscription to a stream began.
+    pub struct Since {
+        /// The stream.
+        pub stream: StreamId,
+        /// Everything published from then on is owed.
+        pub uptime: Duration,
+        /// How much further back to start, as far as the window allows.
+        pub rewind: Duration,
+    }
+}
+
+layout! {
+    /// Answers a locate.
+    pub struct Located<'a> {
+        /// The locate's.
+        pub nonce: Tag,
+        /// The streams.
+        pub streams: List<'a, Start>,
+    }
+}
+
+layout! {
+    /// Where a subscription to a stream begins.
+    pub struct Start {
+        /// The stream.
+        pub stream: StreamId,
+        /// The number of its first message, which may not have been published yet.
+        pub seq: u64,
+    }
+}

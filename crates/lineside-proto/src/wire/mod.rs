@@ -1,0 +1,128 @@
+//! The bytes on the wire. `docs/protocol.md` says what they mean.
+//!
+//! Parsing borrows from the datagram, allocates nothing and cannot panic.
+
+mod catch_up;
+mod codec;
+mod discovery;
+mod lane;
+mod record;
+
+pub use catch_up::{Fetch, Fetched, Replay, Want};
+pub use codec::{Field, List, Reader, Tag, Writer};
+pub use discovery::{
+    Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Report, Route, Since, Start, StreamState, Welcome,
+};
+pub use lane::{Data, LaneHeader, Nak};
+pub use record::Record;
+pub(crate) use record::{payload_room, piece_bytes};
+
+use crate::Epoch;
+
+const MAGIC: u8 = b'L';
+
+/// The version of the protocol. Processes of different versions count each other's datagrams and ignore them.
+pub const VERSION: u8 = 1;
+
+/// Why a datagram could not be parsed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// It is not ours.
+    #[error("not a Lineside datagram")]
+    Foreign,
+    /// It is of another version.
+    #[error("protocol version {0}, where this is version {VERSION}")]
+    Version(u8),
+    /// It ends in the middle of a field.
+    #[error("cut short")]
+    Truncated,
+    /// A field has an impossible value.
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+/// One datagram.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Packet<'a> {
+    /// The publisher that sends it, or that it is sent to.
+    pub epoch: Epoch,
+    /// The rest.
+    pub body: Body<'a>,
+}
+
+macro_rules! bodies {
+    ($($(#[$doc:meta])* $kind:literal => $variant:ident($type:ty),)*) => {
+        /// What a datagram says.
+        #[derive(Debug, Clone, PartialEq, Eq)]
+        pub enum Body<'a> {
+            $($(#[$doc])* $variant($type),)*
+        }
+
+        impl<'a> Body<'a> {
+            #[inline]
+            fn read(kind: u8, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+                match kind {
+                    $($kind => reader.get().map(Self::$variant),)*
+                    _ => Err(Malformed::Invalid("unknown kind of packet")),
+                }
+            }
+
+            /// Writes the packet, and returns the writer so that items can be added to its list.
+            pub fn start<'b>(&self, epoch: Epoch, buffer: &'b mut [u8]) -> Writer<'b> {
+                let mut writer = Writer::new(buffer);
+                writer.put_bytes(&[MAGIC, VERSION, match self { $(Self::$variant(_) => $kind,)* }]);
+                writer.put(&Tag(epoch.0));
+                match self {
+                    $(Self::$variant(body) => writer.put(body),)*
+                }
+                writer
+            }
+        }
+    };
+}
+
+bodies! {
+    /// Live messages.
+    1 => Data(Data<'a>),
+    /// A data packet, sent again.
+    2 => Resend(Data<'a>),
+    /// Where a lane has stopped.
+    3 => Probe(LaneHeader),
+    /// Which packets of a lane are missing.
+    5 => Nak(Nak<'a>),
+    /// A publisher's description of itself.
+    16 => Heartbeat(Heartbeat<'a>),
+    /// A subscriber's greeting and report.
+    17 => Hello(Hello<'a>),
+    /// The answer to a hello.
+    18 => Welcome(Welcome),
+    /// Asks for topic names.
+    19 => Lookup(Lookup),
+    /// Topic names.
+    20 => Catalog(Catalog<'a>),
+    /// Asks where subscriptions begin.
+    21 => Locate(Locate<'a>),
+    /// Where they begin.
+    22 => Located(Located<'a>),
+    /// Asks for missing messages.
+    32 => Fetch(Fetch<'a>),
+    /// Messages from the window.
+    33 => Replay(Replay<'a>),
+    /// Ends the answer to a fetch.
+    34 => Fetched(Fetched),
+}
+
+impl<'a> Packet<'a> {
+    /// Checks and decodes a datagram.
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let (kind, rest) = match bytes {
+            [MAGIC, VERSION, kind, rest @ ..] => (*kind, rest),
+            [MAGIC, version, _, ..] => return Err(Malformed::Version(*version)),
+            _ => return Err(Malformed::Foreign),
+        };
+        let mut reader = Reader(rest);
+        let Tag(epoch) = reader.get()?;
+        Ok(Self { epoch: Epoch(epoch), body: Body::read(kind, &mut reader)? })
+    }
+}
