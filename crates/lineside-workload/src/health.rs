@@ -31,6 +31,16 @@ impl Plan {
         self.faults_of(process).filter_map(|fault| self.impairment_by(fault)).collect()
     }
 
+    /// When each publisher is impaired. Quicker than asking for each, where desks have many faults.
+    pub fn publishers_impairment(&self) -> Vec<Spans> {
+        let mut impaired = vec![Spans::default(); self.publishers.len()];
+        for (fault, span) in self.faults.iter().filter_map(|fault| Some((fault, self.impairment_by(fault)?))) {
+            let struck = (0..impaired.len()).filter(|&index| self.strikes(fault, Process::Publisher(index)));
+            struck.for_each(|index| impaired[index].insert(span));
+        }
+        impaired
+    }
+
     /// When a fault impairs whatever it strikes, if it is of a kind that does.
     pub fn impairment_by(&self, fault: &Fault) -> Option<Span> {
         let Span { from, until } = fault.span;
@@ -45,8 +55,14 @@ impl Plan {
 
     /// The faults that strike a process, its host or its rack.
     pub fn faults_of(&self, process: Process) -> impl Iterator<Item = &Fault> {
-        let host = self.host_of(process);
-        let places = [Target::Process(process), Target::Host(host), Target::Rack(self.hosts[host].rack)];
-        self.faults.iter().filter(move |fault| places.contains(&fault.target))
+        self.faults.iter().filter(move |fault| self.strikes(fault, process))
+    }
+
+    fn strikes(&self, fault: &Fault, process: Process) -> bool {
+        match fault.target {
+            Target::Process(struck) => struck == process,
+            Target::Host(host) => host == self.host_of(process),
+            Target::Rack(rack) => rack == self.hosts[self.host_of(process)].rack,
+        }
     }
 }

@@ -1,0 +1,250 @@
+//! The rules that a subscriber can check alone, and the evidence that it keeps for the rest.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+use lineside_workload::{Change, FOREVER, MARGIN, Nanos, Plan, Process, Span, Spans, Stamp};
+
+use super::stopwatch::Class;
+use super::{Delivery, Notice, Progress, Slot, label};
+use crate::record::{Holding, Hole, SubscriberRecord, Visit, Witness};
+use crate::violation::Breach;
+
+/// While a stream's slot is in use, the slot and not the visit knows the next number.
+#[derive(Debug)]
+pub(super) struct Ledger {
+    plan: Arc<Plan>,
+    record: SubscriberRecord,
+    /// By publisher: when it or this subscriber is impaired.
+    impaired: Vec<Spans>,
+    /// The coming resubscriptions. A message is timed on arrival, before its topic has been held long enough to be owed.
+    changes: Vec<Change>,
+    /// By publisher: the latest life that a message came from, and its epoch.
+    newest: Vec<Option<(u16, u64)>>,
+    /// The latest holding of each topic.
+    holding_of: HashMap<usize, usize>,
+    /// The latest visit to each stream in each epoch.
+    visit_of: HashMap<(usize, u64), usize>,
+}
+
+impl Ledger {
+    pub(super) fn new(plan: Arc<Plan>, subscriber: usize, now: Nanos) -> Ledger {
+        let own = plan.impairment(Process::Subscriber(subscriber));
+        Ledger {
+            record: SubscriberRecord { subscriber, from: now, ..SubscriberRecord::default() },
+            impaired: plan.publishers_impairment().iter().map(|theirs| theirs.union(&own)).collect(),
+            changes: plan.interest(subscriber).changes,
+            newest: vec![None; plan.publishers.len()],
+            holding_of: HashMap::new(),
+            visit_of: HashMap::new(),
+            plan,
+        }
+    }
+
+    pub(super) fn allow_for(&mut self, clock_error: Nanos) {
+        self.record.clock_error = self.record.clock_error.max(clock_error);
+    }
+
+    pub(super) fn subscribed(&mut self, slots: &mut [Slot], now: Nanos, topic: usize) {
+        if self.holding_of.get(&topic).is_none_or(|&holding| self.record.holdings[holding].span.until < FOREVER) {
+            self.holding_of.insert(topic, self.record.holdings.len());
+            self.record.holdings.push(Holding { topic, span: Span { from: now, until: FOREVER } });
+            self.plan.topics[topic].streams.clone().for_each(|stream| self.take_back(&mut slots[stream]));
+        }
+    }
+
+    pub(super) fn unsubscribed(&mut self, slots: &mut [Slot], now: Nanos, topic: usize) {
+        if let Some(&holding) = self.holding_of.get(&topic) {
+            let until = &mut self.record.holdings[holding].span.until;
+            *until = now.min(*until);
+            self.plan.topics[topic].streams.clone().for_each(|stream| self.take_back(&mut slots[stream]));
+        }
+    }
+
+    pub(super) fn new_epoch(&mut self, now: Nanos, name: &str, epoch: u64) {
+        match self.plan.publishers.iter().position(|publisher| publisher.name == name) {
+            Some(publisher) if self.record.epochs.contains(&(publisher, epoch)) => {}
+            Some(publisher) => self.record.epochs.push((publisher, epoch)),
+            None => self.flag(Breach::Content, now, format_args!("news of an epoch of {name}, which does not exist")),
+        }
+    }
+
+    /// Checks a message that its slot did not expect. If it counts as a delivery, readies the slot for the next.
+    #[cold]
+    pub(super) fn message(&mut self, slots: &mut [Slot], now: Nanos, message: Delivery, stamp: Stamp) -> Option<Class> {
+        self.take_back(&mut slots[stamp.stream]);
+        let placed = self.check_source(slots, now, message, stamp).and_then(|()| self.place(now, message, stamp));
+        let visit = placed.map_err(|(breach, why)| self.refuse(breach, now, message, why)).ok()?;
+        let (class, until) = self.classify(self.record.visits[visit].holding, stamp);
+        slots[stamp.stream] =
+            Slot { label: label(message, stamp), next: message.seq + 1, until, class, visit: visit as u32 };
+        Some(class)
+    }
+
+    pub(super) fn loss(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) {
+        self.record.notices += 1;
+        if let Err((breach, why)) = self.place_notice(slots, now, notice) {
+            let Notice { publisher, stream, first, last, .. } = notice;
+            let last = last.map_or(String::new(), |last| last.to_string());
+            self.flag(breach, now, format_args!("the notice of {first}..{last} on {stream} from {publisher} {why}"));
+        }
+    }
+
+    #[cold]
+    pub(super) fn refuse(&mut self, breach: Breach, now: Nanos, message: Delivery, why: &str) {
+        let Delivery { publisher, topic, seq, .. } = message;
+        self.flag(breach, now, format_args!("message {seq} on {topic} from {publisher} {why}"));
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        Progress { notices: self.record.notices, violations: self.record.violations.total(), ..Progress::default() }
+    }
+
+    pub(super) fn record(&self, slots: &[Slot]) -> SubscriberRecord {
+        let mut record = self.record.clone();
+        slots.iter().filter(|slot| slot.next > 0).for_each(|slot| record.visits[slot.visit as usize].next = slot.next);
+        record
+    }
+
+    /// Makes the stream's next message come to the ledger.
+    fn take_back(&mut self, slot: &mut Slot) {
+        let Slot { next, visit, .. } = std::mem::take(slot);
+        if next > 0 {
+            self.record.visits[visit as usize].next = next;
+        }
+    }
+
+    fn check_source(&mut self, slots: &mut [Slot], now: Nanos, message: Delivery, stamp: Stamp) -> Result<(), Refusal> {
+        let plan = Arc::clone(&self.plan);
+        let stream = plan.streams[stamp.stream];
+        let publisher = &plan.publishers[stream.publisher];
+        if message.publisher != publisher.name || message.topic != plan.topics[stream.topic].name {
+            return Err((Breach::Content, "was published on another topic or by another publisher"));
+        }
+        match self.newest[stream.publisher] {
+            Some(newest) if newest == (stamp.life, message.epoch) => return Ok(()),
+            Some((life, _)) if stamp.life < life => return Err((Breach::MixedEpochs, "came after a later epoch's")),
+            Some((life, epoch)) if stamp.life == life || message.epoch == epoch => {
+                return Err((Breach::MixedEpochs, "bears an epoch that is not its life's"));
+            }
+            _ => {}
+        }
+        if !self.record.epochs.contains(&(stream.publisher, message.epoch)) {
+            self.refuse(Breach::UnannouncedEpoch, now, message, "came before the news of its epoch");
+        }
+        self.newest[stream.publisher] = Some((stamp.life, message.epoch));
+        publisher.streams.iter().for_each(|&stream| self.take_back(&mut slots[stream]));
+        Ok(())
+    }
+
+    /// Finds the visit that a message continues.
+    fn place(&mut self, now: Nanos, message: Delivery, stamp: Stamp) -> Result<usize, Refusal> {
+        let Delivery { epoch, seq, .. } = message;
+        let held_then = |holding: usize| stamp.at <= self.record.holdings[holding].span.until + self.record.clock_error;
+        let mut holding = self.holding_for(stamp.stream)?;
+        if !held_then(holding) {
+            return Err((Breach::Unwanted, "was scheduled after its topic was dropped"));
+        }
+        if let Some((index, visit)) = self.latest_visit(stamp.stream, epoch) {
+            let in_hole =
+                |hole: &Hole| hole.visit == index && hole.first <= seq && hole.last.is_none_or(|last| seq <= last);
+            if visit.closed || seq < visit.next {
+                // Only the latest holes are searched, or a badly broken bus would take quadratic time to check.
+                let is_new = seq < visit.first || self.record.holes.iter().rev().take(1_000).any(in_hole);
+                return Err(if is_new {
+                    (Breach::Order, "came after a later one, or after a notice of its loss")
+                } else {
+                    (Breach::Duplicate, "came twice")
+                });
+            }
+            // The application may still be working through what an earlier subscription was handed.
+            if seq == visit.next && held_then(visit.holding) {
+                holding = visit.holding;
+            }
+        }
+        let visit = self.continue_visit(now, holding, stamp.stream, epoch, seq);
+        self.record.visits[visit].witness.get_or_insert(Witness { life: stamp.life, seq, scheduled: stamp.at });
+        Ok(visit)
+    }
+
+    fn place_notice(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) -> Result<(), Refusal> {
+        let Notice { epoch, first, last, .. } = notice;
+        let plan = &self.plan;
+        let publisher = plan.publishers.iter().find(|publisher| publisher.name == notice.publisher);
+        let mut streams = publisher.into_iter().flat_map(|publisher| publisher.streams.iter().copied());
+        let stream = streams.find(|&stream| plan.topics[plan.streams[stream].topic].name == notice.stream);
+        let stream = stream.ok_or((Breach::WrongRange, "names no stream of that publisher"))?;
+        if first == 0 || last.is_some_and(|last| last < first || last == u64::MAX) {
+            return Err((Breach::WrongRange, "is no range of message numbers"));
+        }
+        self.take_back(&mut slots[stream]);
+        let holding = self.holding_for(stream)?;
+        let repeats = |visit: Visit| first < visit.next || visit.closed && visit.holding == holding;
+        if self.latest_visit(stream, epoch).is_some_and(|(_, visit)| repeats(visit)) {
+            return Err((Breach::WrongRange, "names messages that were already delivered or noticed"));
+        }
+        let index = self.continue_visit(now, holding, stream, epoch, first);
+        let visit = &mut self.record.visits[index];
+        (visit.next, visit.closed) = (last.map_or(first, |last| last + 1), last.is_none());
+        self.record.holes.push(Hole { visit: index, first, last, at: now, noticed: true });
+        Ok(())
+    }
+
+    fn holding_for(&self, stream: usize) -> Result<usize, Refusal> {
+        let holding = self.holding_of.get(&self.plan.streams[stream].topic);
+        holding.copied().ok_or((Breach::Unwanted, "is on a topic never subscribed to"))
+    }
+
+    fn latest_visit(&self, stream: usize, epoch: u64) -> Option<(usize, Visit)> {
+        self.visit_of.get(&(stream, epoch)).map(|&index| (index, self.record.visits[index]))
+    }
+
+    /// Brings a holding's visit up to `seq`. A visit may begin anywhere: whether that was too late is judged afterwards.
+    fn continue_visit(&mut self, now: Nanos, holding: usize, stream: usize, epoch: u64, seq: u64) -> usize {
+        let Some((index, visit)) = self.latest_visit(stream, epoch).filter(|(_, visit)| visit.holding == holding)
+        else {
+            let index = self.record.visits.len();
+            self.visit_of.insert((stream, epoch), index);
+            self.record.visits.push(Visit {
+                holding,
+                stream,
+                epoch,
+                first: seq,
+                next: seq,
+                closed: false,
+                witness: None,
+            });
+            return index;
+        };
+        if seq > visit.next {
+            let (first, last, name) = (visit.next, seq - 1, crate::judge::stream_name(&self.plan, stream));
+            self.flag(Breach::SilentGap, now, format_args!("{first}..{last} on {name} were passed over"));
+            self.record.holes.push(Hole { visit: index, first, last: Some(last), at: now, noticed: false });
+        }
+        index
+    }
+
+    /// A message's class, and the scheduled time up to which its successors share it.
+    fn classify(&self, holding: usize, stamp: Stamp) -> (Class, Nanos) {
+        let Holding { topic, span } = self.record.holdings[holding];
+        let mut drops = self.changes.iter().filter(|change| change.at > span.from && change.dropped.contains(&topic));
+        let dropped = drops.next().map_or(FOREVER, |change| change.at).min(span.until);
+        let owed = Span { from: span.from + MARGIN, until: dropped - MARGIN };
+        let impaired = &self.impaired[self.plan.streams[stamp.stream].publisher];
+        let class = match (owed.contains(stamp.at), impaired.contains(stamp.at)) {
+            (false, _) => Class::NotOwed,
+            (true, true) => Class::Impaired,
+            (true, false) => Class::healthy(self.plan.topics[topic].feed, stamp.at < self.plan.warmup),
+        };
+        let edges = [owed.from, owed.until, self.plan.warmup].into_iter().filter(|&edge| edge > stamp.at);
+        (class, edges.fold(impaired.next_edge(stamp.at), Nanos::min).min(span.until))
+    }
+
+    fn flag(&mut self, breach: Breach, now: Nanos, detail: fmt::Arguments) {
+        self.record.violations.add(breach, &self.plan.subscribers[self.record.subscriber].name, now, detail);
+    }
+}
+
+/// Why an event does not count.
+type Refusal = (Breach, &'static str);

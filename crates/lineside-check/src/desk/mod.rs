@@ -1,0 +1,189 @@
+//! The half of the checking that runs inside a subscriber.
+//!
+//! A full-size run has billions of deliveries, and nearly each is simply the next of its stream. A [`Slot`] holds
+//! what is needed to see that in half a cache line. Anything else goes to the [`Ledger`], which has the rules.
+
+mod ledger;
+mod stopwatch;
+
+use std::sync::Arc;
+
+use lineside_workload::{Nanos, Plan, Stamp};
+use serde::{Deserialize, Serialize};
+
+use self::ledger::Ledger;
+pub(crate) use self::stopwatch::{CURRENT, slice_length};
+use self::stopwatch::{Class, Stopwatch};
+use crate::record::SubscriberRecord;
+use crate::violation::Breach;
+
+/// Checks everything that one life of one subscriber is handed. Every `now` is run time on that process's clock.
+#[derive(Debug)]
+pub struct Checker {
+    plan: Arc<Plan>,
+    clock: Clock,
+    /// By stream.
+    slots: Vec<Slot>,
+    delivered: u64,
+    latest_latency: Nanos,
+    stopwatch: Stopwatch,
+    ledger: Box<Ledger>,
+}
+
+/// A message, as the application got it.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery<'a> {
+    /// The publisher's name.
+    pub publisher: &'a str,
+    /// Its epoch.
+    pub epoch: u64,
+    /// The topic's name.
+    pub topic: &'a str,
+    /// The message's number in its stream.
+    pub seq: u64,
+    /// Its bytes.
+    pub payload: &'a [u8],
+}
+
+/// A loss notice, as the application got it.
+#[derive(Clone, Copy, Debug)]
+pub struct Notice<'a> {
+    /// The publisher's name.
+    pub publisher: &'a str,
+    /// Its epoch.
+    pub epoch: u64,
+    /// The stream's name, which is its topic's.
+    pub stream: &'a str,
+    /// The first number lost.
+    pub first: u64,
+    /// The last, or None for all the rest of the epoch.
+    pub last: Option<u64>,
+}
+
+/// How a process's clock stands to the true one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clock {
+    /// Added to the process's time to give the true time.
+    pub offset: Nanos,
+    /// How far that may be wrong. Verdicts on time allow for it, and the report states it.
+    pub error: Nanos,
+}
+
+/// Running totals, for a live display.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Messages.
+    pub delivered: u64,
+    /// Loss notices.
+    pub notices: u64,
+    /// Violations that the subscriber could see for itself.
+    pub violations: u64,
+    /// That of the last message.
+    pub latest_latency: Nanos,
+}
+
+/// What the ledger expects of a stream's next messages. The default expects nothing.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(32))]
+struct Slot {
+    /// The [`label`] they will have.
+    label: u64,
+    next: u64,
+    /// Those scheduled from here on may be of another class.
+    until: Nanos,
+    class: Class,
+    visit: u32,
+}
+
+impl Checker {
+    /// Begins a life of `plan.subscribers[subscriber]`, with no subscriptions.
+    pub fn new(plan: Arc<Plan>, subscriber: usize, now: Nanos) -> Checker {
+        Checker {
+            clock: Clock::default(),
+            slots: vec![Slot::default(); plan.streams.len()],
+            delivered: 0,
+            latest_latency: 0,
+            stopwatch: Stopwatch::new(&plan),
+            ledger: Box::new(Ledger::new(Arc::clone(&plan), subscriber, now)),
+            plan,
+        }
+    }
+
+    /// Corrects the times given from here on.
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.clock = clock;
+        self.ledger.allow_for(clock.error);
+    }
+
+    /// The application has subscribed to a topic.
+    pub fn subscribed(&mut self, now: Nanos, topic: usize) {
+        self.ledger.subscribed(&mut self.slots, now + self.clock.offset, topic);
+    }
+
+    /// The application has dropped a topic.
+    pub fn unsubscribed(&mut self, now: Nanos, topic: usize) {
+        self.ledger.unsubscribed(&mut self.slots, now + self.clock.offset, topic);
+    }
+
+    /// The application has been told of an epoch.
+    pub fn new_epoch(&mut self, now: Nanos, publisher: &str, epoch: u64) {
+        self.ledger.new_epoch(now + self.clock.offset, publisher, epoch);
+    }
+
+    /// The application has a loss notice.
+    pub fn loss(&mut self, now: Nanos, notice: Notice) {
+        self.ledger.loss(&mut self.slots, now + self.clock.offset, notice);
+    }
+
+    /// The application has a message.
+    #[inline]
+    pub fn message(&mut self, now: Nanos, message: Delivery) {
+        let now = now + self.clock.offset;
+        self.delivered += 1;
+        let stamp = Stamp::verify(message.payload, message.seq).filter(|stamp| stamp.stream < self.slots.len());
+        let Some(stamp) = stamp else {
+            return self.ledger.refuse(Breach::Content, now, message, "is not what was published under that number");
+        };
+        let slot = &mut self.slots[stamp.stream];
+        let class = if slot.next == message.seq && stamp.at < slot.until && slot.label == label(message, stamp) {
+            slot.next += 1;
+            slot.class
+        } else if let Some(class) = self.ledger.message(&mut self.slots, now, message, stamp) {
+            class
+        } else {
+            return;
+        };
+        self.latest_latency = self.stopwatch.delivered(&self.plan, now, stamp, class);
+    }
+
+    /// Totals so far.
+    pub fn progress(&self) -> Progress {
+        Progress { delivered: self.delivered, latest_latency: self.latest_latency, ..self.ledger.progress() }
+    }
+
+    /// The life so far. A process that may be killed should save one several times a second.
+    pub fn record(&self, now: Nanos) -> SubscriberRecord {
+        SubscriberRecord {
+            until: now + self.clock.offset,
+            delivered: self.delivered,
+            timing: self.stopwatch.timing(),
+            ..self.ledger.record(&self.slots)
+        }
+    }
+}
+
+/// A hash of whose message this claims to be. Comparing the names themselves would chase four pointers.
+#[inline]
+fn label(message: Delivery, stamp: Stamp) -> u64 {
+    let stir = |hash: u64, word: u64| (hash.rotate_left(29) ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    let with_name = |hash: u64, name: &str| {
+        let (name, hash) = (name.as_bytes(), stir(hash, name.len() as u64));
+        match name.last_chunk() {
+            Some(last) => {
+                name.as_chunks().0.iter().chain([last]).fold(hash, |hash, word| stir(hash, u64::from_le_bytes(*word)))
+            }
+            None => name.iter().fold(hash, |hash, &byte| stir(hash, byte.into())),
+        }
+    };
+    with_name(message.epoch, message.publisher) ^ with_name(!u64::from(stamp.life), message.topic).rotate_left(32)
+}

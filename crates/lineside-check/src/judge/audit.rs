@@ -1,0 +1,283 @@
+//! Holds one subscriber's record against the schedules: was every owed pair settled, in time, and fairly?
+
+use std::collections::HashMap;
+use std::fmt;
+use std::ops::Range;
+
+use lineside_workload::{FOREVER, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, Timetable, seconds};
+
+use super::lives::{Life, next_crash};
+use super::{World, stream_name};
+use crate::record::{Holding, Hole, SubscriberRecord, Visit};
+use crate::violation::{Breach, Violations};
+
+/// What one life of a subscriber comes to.
+pub(super) struct Audit<'a> {
+    world: &'a World<'a>,
+    pub(super) record: &'a SubscriberRecord,
+    /// When the life ended, if that was before the run did.
+    pub(super) stopped: Option<Nanos>,
+    /// By publisher: when it or this subscriber is impaired.
+    pub(super) impaired: Vec<Spans>,
+    pub(super) owed: u64,
+    /// Pairs that were owed and never settled, with an excuse.
+    pub(super) let_off: u64,
+    /// Whether some owed pair might still be settled if the run went on.
+    pub(super) waiting: bool,
+    pub(super) losses: Vec<Lost<'a>>,
+    pub(super) violations: Violations,
+}
+
+/// Consecutive owed pairs that were not delivered.
+pub(super) struct Lost<'a> {
+    pub(super) publisher: usize,
+    /// Their publisher's life had ended by the time the subscriber gave up on them.
+    pub(super) orphaned: bool,
+    /// From the first one's scheduled time to just after the last one's.
+    pub(super) scheduled: Span,
+    /// When the subscriber stopped waiting for them.
+    pub(super) given_up: Nanos,
+    timetable: &'a Timetable,
+    indices: Range<u64>,
+}
+
+impl Lost<'_> {
+    /// How many were scheduled in `span`.
+    pub(super) fn count_in(&self, span: Span) -> u64 {
+        match self.scheduled.overlap(span) {
+            overlap if overlap.is_empty() => 0,
+            overlap if overlap == self.scheduled => length(&self.indices),
+            overlap => length(&common(&self.indices, &indices_in(self.timetable, overlap))),
+        }
+    }
+
+    pub(super) fn count(&self) -> u64 {
+        length(&self.indices)
+    }
+}
+
+/// What one holding is owed by one life of one stream. Indices are the timetable's.
+struct Debt<'a> {
+    stream: usize,
+    publisher: usize,
+    timetable: &'a Timetable,
+    life: &'a Life,
+    held: Span,
+    /// The index of the life's message number 1.
+    base: u64,
+    owed: Range<u64>,
+}
+
+impl Debt<'_> {
+    fn index(&self, seq: u64) -> u64 {
+        self.base.saturating_add(seq - 1)
+    }
+
+    fn numbers(&self, indices: &Range<u64>) -> String {
+        format!("{}..{}", indices.start - self.base + 1, indices.end - self.base)
+    }
+}
+
+impl<'a> Audit<'a> {
+    pub(super) fn new(world: &'a World<'a>, record: &'a SubscriberRecord) -> Audit<'a> {
+        let (plan, process) = (world.plan, Process::Subscriber(record.subscriber));
+        let own = plan.impairment(process);
+        let crashed = next_crash(plan, process, record.from) <= world.ended;
+        let mut audit = Audit {
+            world,
+            record,
+            stopped: (crashed || record.until < plan.duration).then_some(record.until),
+            impaired: world.impaired.iter().map(|theirs| theirs.union(&own)).collect(),
+            owed: 0,
+            let_off: 0,
+            waiting: false,
+            losses: Vec::new(),
+            violations: record.violations.clone(),
+        };
+
+        let mut visits: HashMap<_, (&Visit, Vec<&Hole>)> = HashMap::new();
+        let key = |visit: &Visit| (visit.holding, visit.stream, visit.epoch);
+        for visit in &record.visits {
+            audit.check_epoch(visit);
+            visits.insert(key(visit), (visit, Vec::new()));
+        }
+        for hole in &record.holes {
+            visits.entry(key(&record.visits[hole.visit])).and_modify(|(_, holes)| holes.push(hole));
+        }
+        for (index, holding) in record.holdings.iter().enumerate() {
+            for debt in debts(world, holding.topic, audit.held(holding)) {
+                audit.owed += length(&debt.owed);
+                match visits.get(&(index, debt.stream, debt.life.epoch)) {
+                    Some((visit, holes)) => audit.check_visit(&debt, visit, holes),
+                    None => audit.check_tail(&debt, debt.owed.clone()),
+                }
+            }
+        }
+        audit.check_overdue();
+        audit
+    }
+
+    /// When a holding was in force, as far as the record can tell.
+    pub(super) fn held(&self, holding: &Holding) -> Span {
+        Span { from: holding.span.from, until: holding.span.until.min(self.stopped.unwrap_or(FOREVER)) }
+    }
+
+    fn plan(&self) -> &'a Plan {
+        self.world.plan
+    }
+
+    fn check_epoch(&mut self, visit: &Visit) {
+        let publisher = self.plan().streams[visit.stream].publisher;
+        let life = self.world.lives[publisher].iter().find(|life| life.epoch == visit.epoch);
+        let epoch = visit.epoch;
+        match visit.witness {
+            Some(witness) if life.is_none_or(|life| life.number != witness.life) => {
+                let detail = format_args!("message {} bore epoch {epoch:x}, which is not its life's", witness.seq);
+                self.flag(Breach::MixedEpochs, witness.scheduled, visit.stream, detail);
+            }
+            None if life.is_none() && self.world.has_every_life[publisher] => {
+                let detail = format_args!("a notice named epoch {epoch:x}, which never was");
+                self.flag(Breach::WrongRange, self.record.until, visit.stream, detail);
+            }
+            _ => {}
+        }
+    }
+
+    fn check_visit(&mut self, debt: &Debt<'a>, visit: &Visit, holes: &[&Hole]) {
+        let head = common(&debt.owed, &(0..debt.index(visit.first)));
+        if let Some(lost) = self.lose(debt, head.clone(), None) {
+            let detail = format_args!("began at {}, but {} were owed too", visit.first, debt.numbers(&head));
+            self.flag(Breach::SilentGap, lost.from, debt.stream, detail);
+        }
+        for hole in holes {
+            let named = debt.index(hole.first)..hole.last.map_or(u64::MAX, |last| debt.index(last + 1));
+            let lost = self.lose(debt, common(&debt.owed, &named), Some(hole.at));
+            if hole.noticed {
+                self.check_notice(debt, hole, lost);
+            }
+        }
+        if !visit.closed {
+            self.check_tail(debt, common(&debt.owed, &(debt.index(visit.next)..u64::MAX)));
+        }
+    }
+
+    /// `owed` is when the owed messages among those that it names were scheduled.
+    fn check_notice(&mut self, debt: &Debt, notice: &Hole, owed: Option<Span>) {
+        let (error, impaired) = (self.record.clock_error, &self.impaired[debt.publisher]);
+        let oldest = debt.timetable.time_of(debt.index(notice.first));
+        let newest = notice.last.map(|last| debt.timetable.time_of(debt.index(last)));
+        let publisher_lives = notice.at + error < debt.life.span.until;
+        let subscribing = Span { from: debt.held.from - MARGIN, until: debt.held.from + MARGIN };
+
+        let (breach, why) = if newest.is_some_and(|newest| newest > debt.life.dead_by.min(notice.at + error)) {
+            (Breach::WrongRange, "names messages that had not been published".to_owned())
+        } else if publisher_lives && newest.is_none() {
+            (Breach::EarlyNotice, "is open-ended, but that life had not ended".to_owned())
+        } else if let Some(newest) =
+            newest.filter(|newest| publisher_lives && notice.at + error < newest + self.plan().window)
+        {
+            (Breach::EarlyNotice, format!("came {:.6} s after the last was scheduled", seconds(notice.at - newest)))
+        } else if oldest < subscribing.from - error && impaired.gaps_in(subscribing) == [subscribing] {
+            (Breach::WrongRange, format!("reaches {:.3} s before the subscription", seconds(debt.held.from - oldest)))
+        } else if let Some(due) =
+            owed.map(|owed| self.deadline(debt.publisher, owed.from)).filter(|&due| notice.at > due)
+        {
+            (Breach::Late, format!("was due by {:.3} s", seconds(due)))
+        } else {
+            return;
+        };
+        let last = notice.last.map_or(String::new(), |last| last.to_string());
+        self.flag(breach, notice.at, debt.stream, format_args!("the notice of {}..{last} {why}", notice.first));
+    }
+
+    /// Owed pairs after the last that was settled.
+    fn check_tail(&mut self, debt: &Debt<'a>, tail: Range<u64>) {
+        if tail.is_empty() {
+            return;
+        }
+        let (plan, impaired) = (self.plan(), &self.impaired[debt.publisher]);
+        let (oldest, left) = (debt.timetable.time_of(tail.start), debt.held.until);
+        let due = self.deadline(debt.publisher, oldest);
+
+        // No bus can deliver what an impaired publisher has not sent, so that excuses a subscriber's leaving too.
+        let left_first = left <= due && (self.stopped == Some(left) || impaired.contains(left));
+        let in_earshot = debt.life.span.overlap(debt.held);
+        let never_heard_of = debt.life.span.until < FOREVER
+            && !self.record.epochs.contains(&(debt.publisher, debt.life.epoch))
+            && impaired.gaps_in(in_earshot).is_empty();
+        let impaired_to_the_end = impaired.contains(plan.end);
+        let hopeless = impaired.around(oldest).is_some_and(|span| span.until > plan.end);
+
+        self.waiting |= left == FOREVER && !never_heard_of && !hopeless;
+        self.lose(debt, tail.clone(), Some(if never_heard_of { debt.life.span.until } else { left }));
+        if left_first || never_heard_of || impaired_to_the_end {
+            self.let_off += length(&tail);
+        } else {
+            let detail = format_args!("{} were owed, and neither delivered nor noticed", debt.numbers(&tail));
+            self.flag(Breach::Unsettled, oldest, debt.stream, detail);
+        }
+    }
+
+    fn check_overdue(&mut self) {
+        for overdue in &self.record.timing.overdue {
+            let publisher = self.plan().streams[overdue.stream].publisher;
+            let due = self.deadline(publisher, overdue.scheduled);
+            if overdue.delivered > due {
+                let (scheduled, due) = (seconds(overdue.scheduled), seconds(due));
+                let detail = format_args!("a message scheduled at {scheduled:.3} s was due by {due:.3} s");
+                self.flag(Breach::Late, overdue.delivered, overdue.stream, detail);
+            }
+        }
+    }
+
+    /// When a pair must be settled by, on this subscriber's clock.
+    fn deadline(&self, publisher: usize, scheduled: Nanos) -> Nanos {
+        let (impaired, usual) = (&self.impaired[publisher], scheduled + self.plan().window + SECOND);
+        if impaired.contains(self.plan().end) {
+            return FOREVER;
+        }
+        impaired.around(usual).map_or(usual, |span| span.until) + self.record.clock_error
+    }
+
+    /// Counts owed pairs as lost, and says when they were scheduled.
+    fn lose(&mut self, debt: &Debt<'a>, indices: Range<u64>, given_up: Option<Nanos>) -> Option<Span> {
+        if indices.is_empty() {
+            return None;
+        }
+        let Debt { publisher, timetable, .. } = *debt;
+        let scheduled = Span { from: timetable.time_of(indices.start), until: timetable.time_of(indices.end - 1) + 1 };
+        let given_up = given_up.unwrap_or(scheduled.until);
+        let orphaned = debt.life.span.until <= given_up.min(self.plan().end);
+        self.losses.push(Lost { publisher, orphaned, scheduled, given_up, timetable, indices });
+        Some(scheduled)
+    }
+
+    fn flag(&mut self, breach: Breach, at: Nanos, stream: usize, detail: fmt::Arguments) {
+        let (name, stream) = (&self.plan().subscribers[self.record.subscriber].name, stream_name(self.plan(), stream));
+        self.violations.add(breach, name, at, format_args!("on {stream}, {detail}"));
+    }
+}
+
+fn debts<'a>(world: &'a World<'a>, topic: usize, held: Span) -> impl Iterator<Item = Debt<'a>> {
+    let plan = world.plan;
+    plan.topics[topic].streams.clone().flat_map(move |stream| {
+        let (publisher, timetable) = (plan.streams[stream].publisher, plan.timetable(stream));
+        world.lives[publisher].iter().map(move |life| {
+            let owed = life.span.overlap(Span { from: held.from + MARGIN, until: held.until - MARGIN });
+            let base = timetable.count_before(life.span.from);
+            Debt { stream, publisher, timetable, life, held, base, owed: indices_in(timetable, owed) }
+        })
+    })
+}
+
+fn indices_in(timetable: &Timetable, span: Span) -> Range<u64> {
+    if span.is_empty() { 0..0 } else { timetable.count_before(span.from)..timetable.count_before(span.until) }
+}
+
+fn common(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}
+
+fn length(range: &Range<u64>) -> u64 {
+    range.end.saturating_sub(range.start)
+}

@@ -1,0 +1,224 @@
+//! The half of the checking that needs everyone's records.
+
+mod audit;
+mod lives;
+mod load;
+mod recovery;
+mod score;
+
+use std::collections::HashSet;
+
+use lineside_workload::{Effect, FOREVER, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, seconds};
+use rayon::prelude::*;
+
+use self::audit::Audit;
+use self::lives::{Life, next_crash};
+use self::score::Scores;
+use crate::record::{PublisherRecord, Run, SubscriberRecord};
+use crate::report::{ProcessReport, Report};
+use crate::violation::{Breach, Violations};
+
+/// Fewer items than twice this are not worth waking other threads for.
+const BATCH: usize = 16;
+
+/// What is true of a run whatever any one subscriber saw.
+struct World<'a> {
+    plan: &'a Plan,
+    ended: Nanos,
+    /// By publisher.
+    lives: Vec<Vec<Life>>,
+    /// By publisher: whether as many lives are known as the plan has.
+    has_every_life: Vec<bool>,
+    /// By publisher.
+    impaired: Vec<Spans>,
+}
+
+impl<'a> World<'a> {
+    fn new(plan: &'a Plan, ended: Nanos, publishers: &[PublisherRecord], desks: &[SubscriberRecord]) -> Self {
+        let lives = lives::lives(plan, publishers, desks);
+        let planned =
+            |publisher| plan.lives(Process::Publisher(publisher)).iter().filter(|life| life.from < ended).count();
+        let has_every_life =
+            lives.iter().enumerate().map(|(publisher, known)| known.len() >= planned(publisher)).collect();
+        World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment() }
+    }
+}
+
+/// Whether a subscriber has nothing more to wait for. Once all have, the run may end.
+pub fn is_settled(plan: &Plan, publishers: &[PublisherRecord], record: &SubscriberRecord) -> bool {
+    if record.until < plan.duration {
+        return next_crash(plan, Process::Subscriber(record.subscriber), record.from) <= plan.duration;
+    }
+    let world = World::new(plan, record.until, publishers, std::slice::from_ref(record));
+    !Audit::new(&world, record).waiting
+}
+
+/// Checks a finished run against every promise, and scores it.
+pub fn judge(plan: &Plan, run: &Run) -> Report {
+    // Left to the audits, every thread would queue for the same busy streams' timetables.
+    (0..plan.streams.len()).into_par_iter().with_min_len(4 * BATCH).for_each(|stream| _ = plan.timetable(stream));
+    let world = World::new(plan, run.ended, &run.publishers, &run.subscribers);
+    let audits: Vec<Audit> =
+        run.subscribers.par_iter().with_min_len(BATCH).map(|record| Audit::new(&world, record)).collect();
+
+    let mut violations = check_publishers(&world, run);
+    audits.iter().for_each(|audit| violations.merge(&audit.violations));
+    let scores = Scores::new(plan, &audits);
+    let (overall, worst) = (scores.all.latency("all"), scores.worst());
+    let worst_subscriber = worst.map(|index| scores.by_subscriber[index].latency(&plan.subscribers[index].name));
+    let usage = load::usage_by_process(run);
+    let process = |process: Process| ProcessReport {
+        name: plan.name_of(process).to_owned(),
+        cores: usage.get(&process).map(|usage| load::cores(plan, usage)),
+        memory_bytes: usage.get(&process).map(|usage| usage.memory_bytes),
+        latency: match process {
+            Process::Publisher(_) => None,
+            Process::Subscriber(index) => Some(scores.by_subscriber[index].latency(plan.name_of(process))),
+        },
+    };
+    let longest_ms = |times: &mut dyn Iterator<Item = Nanos>| times.max().unwrap_or(0) as f64 / 1e6;
+
+    let mut report = Report {
+        workload: plan.workload.name.clone(),
+        network: run.network.clone(),
+        seed: plan.seed,
+        rate_div: plan.scale.rate_div,
+        desk_div: plan.scale.desk_div,
+        publisher_count: plan.publishers.len(),
+        subscriber_count: plan.subscribers.len(),
+        duration_s: seconds(plan.duration),
+        ended_s: seconds(run.ended),
+        wall_s: run.wall_s,
+        violations: violations.total(),
+        violations_by_kind: violations.counts,
+        examples: violations.examples,
+        missing: missing(&world, &audits),
+        caveats: caveats(&world, run),
+        notes: run.notes.clone(),
+        clock_error_ms: longest_ms(&mut run.subscribers.iter().map(|record| record.clock_error)),
+        delivered: run.subscribers.iter().map(|record| record.delivered).sum(),
+        notices: run.subscribers.iter().map(|record| record.notices).sum(),
+        owed_pairs: audits.iter().map(|audit| audit.owed).sum(),
+        owed_lost: audits.iter().flat_map(|audit| &audit.losses).map(|lost| lost.count()).sum(),
+        let_off: audits.iter().map(|audit| audit.let_off).sum(),
+        healthy_pairs: overall.healthy_pairs,
+        healthy_lost: overall.healthy_lost,
+        p50_ms: overall.p50_ms,
+        p99_ms: overall.p99_ms,
+        p999_ms: overall.p999_ms,
+        freeze_ms: overall.freeze_ms,
+        worst_p999_ms: worst_subscriber.as_ref().and_then(|worst| worst.p999_ms),
+        worst_subscriber,
+        feeds: plan.workload.feeds.iter().zip(&scores.by_feed).map(|(feed, score)| score.latency(&feed.name)).collect(),
+        desk_groups: (plan.workload.desks.iter().zip(&scores.by_group))
+            .map(|(group, score)| score.latency(&group.name))
+            .collect(),
+        longest_publish_ms: longest_ms(&mut run.publishers.iter().map(|record| record.longest_call)),
+        longest_publisher_lag_ms: longest_ms(&mut run.publishers.iter().map(|record| record.longest_lag)),
+        flooded_groups: run.flooded_groups,
+        faults: recovery::fault_reports(&world, &audits),
+        extra: run.extra.clone(),
+        tail: scores.all.tail(),
+        worst_tail: worst.map_or(Vec::new(), |index| scores.by_subscriber[index].tail()),
+        processes: plan.processes().map(process).collect(),
+        ..Report::default()
+    };
+    load::add_usage(&mut report, plan, &audits, &usage);
+    load::add_traffic(&mut report, &world, &audits, run);
+    report
+}
+
+pub(crate) fn stream_name(plan: &Plan, stream: usize) -> String {
+    let stream = plan.streams[stream];
+    format!("{} from {}", plan.topics[stream.topic].name, plan.publishers[stream.publisher].name)
+}
+
+fn check_publishers(world: &World, run: &Run) -> Violations {
+    let mut violations = Violations::default();
+    let mut epochs = HashSet::new();
+    for record in &run.publishers {
+        let name = &world.plan.publishers[record.publisher].name;
+        if !epochs.insert((record.publisher, record.epoch)) {
+            violations.add(
+                Breach::MixedEpochs,
+                name,
+                record.from,
+                format_args!("a new life took an earlier one's epoch"),
+            );
+        }
+        // A signal can stop a publisher in the middle of a call. A link fault is no excuse: that is the promise.
+        let faults = world.plan.faults_of(Process::Publisher(record.publisher));
+        let pauses = faults.filter(|fault| fault.effect == Effect::Pause);
+        let paused: Spans = pauses.map(|fault| fault.span).collect();
+        for &wait in record.waits.iter().filter(|&&wait| paused.gaps_in(wait) == [wait]) {
+            let took_s = seconds(wait.until - wait.from);
+            violations.add(Breach::PublishWaited, name, wait.from, format_args!("publish took {took_s:.3} s"));
+        }
+    }
+    violations
+}
+
+/// The evidence that should be there and is not.
+fn missing(world: &World, audits: &[Audit]) -> Vec<String> {
+    let plan = world.plan;
+    if world.ended < plan.duration {
+        return vec![format!("everything after {:.1} s, when the run was stopped", seconds(world.ended))];
+    }
+    let mut missing = Vec::new();
+    let mut records = vec![0; plan.subscribers.len()];
+    for Audit { record, .. } in audits {
+        records[record.subscriber] += 1;
+        let process = Process::Subscriber(record.subscriber);
+        let crash = next_crash(plan, process, record.from);
+        // A paused process saves nothing, and is owed nothing for that time if it is then killed.
+        let unseen = Span { from: record.until + SECOND, until: crash };
+        let cut_short = if crash < FOREVER { !plan.impairment(process).gaps_in(unseen).is_empty() } else { true };
+        if record.until < plan.duration && cut_short {
+            missing.push(format!("{} after {:.1} s", plan.name_of(process), seconds(record.until)));
+        }
+    }
+    for process in plan.processes() {
+        // A life too short to be owed anything need not have got as far as a record.
+        let counts = |life: &&Span| life.until.min(plan.duration) - life.from.max(-MARGIN) > 2 * MARGIN;
+        let planned = plan.lives(process).iter().filter(counts).count();
+        let known = match process {
+            Process::Publisher(index) => world.lives[index].len(),
+            Process::Subscriber(index) => records[index],
+        };
+        if known < planned {
+            missing.push(format!("{} of {planned} lives of {}", planned - known, plan.name_of(process)));
+        }
+    }
+    missing
+}
+
+fn caveats(world: &World, run: &Run) -> Vec<String> {
+    let plan = world.plan;
+    let mut caveats = [&plan.caveats[..], &run.caveats[..]].concat();
+    for (publisher, lives) in plan.publishers.iter().zip(&world.lives) {
+        let unrecorded = lives.iter().filter(|life| !life.recorded);
+        caveats.extend(unrecorded.map(|life| {
+            format!(
+                "life {} of {} left no record: it was worked out from what desks received",
+                life.number, publisher.name
+            )
+        }));
+    }
+    for record in &run.publishers {
+        if let Some((at, why)) = &record.first_refusal {
+            let (name, times, at_s) = (&plan.publishers[record.publisher].name, record.refusals, seconds(*at));
+            caveats.push(format!("{name} was refused a publish {times} times, first at {at_s:.3} s: {why}"));
+        }
+    }
+    // What is owed follows from when a desk really subscribed, so a late start would otherwise shrink the test unseen.
+    let lateness = |record: &SubscriberRecord| {
+        let lives = plan.lives(Process::Subscriber(record.subscriber));
+        let planned = lives.iter().map(|life| life.from).rfind(|&from| from <= record.from + MARGIN)?;
+        Some(record.holdings.first()?.span.from - planned.max(-MARGIN)).filter(|&late| late > MARGIN)
+    };
+    let late: Vec<Nanos> = run.subscribers.iter().filter_map(lateness).collect();
+    if let Some(&latest) = late.iter().max() {
+        caveats.push(format!("{} subscriber lives subscribed late, by up to {:.2} s", late.len(), seconds(latest)));
+    }
+    caveats
+}

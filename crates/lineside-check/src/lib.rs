@@ -1,0 +1,23 @@
+//! Checks a run against the bus's promises, and scores it as `workloads/FORMAT.md` says.
+//!
+//! It sees only what applications published and received, and shares no code with the protocol. The work has two
+//! halves. A [`Checker`] sits in each subscriber, checks every event as it comes, and boils a life down to a
+//! [`SubscriberRecord`] of a few kilobytes. Afterwards [`judge`] holds those records against the publishers'
+//! schedules, which finds what no desk can know alone: messages missing before its first or after its last, and
+//! notices that came too early or too late. The result is a [`Report`].
+#![forbid(unsafe_code)]
+
+mod desk;
+mod histogram;
+mod judge;
+mod record;
+mod report;
+mod usage;
+mod violation;
+
+pub use desk::{Checker, Clock, Delivery, Notice, Progress};
+pub use judge::{is_settled, judge};
+pub use record::{PublisherRecord, Run, SubscriberRecord};
+pub use report::*;
+pub use usage::{Flow, HostTraffic, Purpose, Usage};
+pub use violation::{Breach, Violation};

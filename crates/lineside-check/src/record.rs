@@ -1,0 +1,198 @@
+//! What each process leaves behind. Records are small, and say nothing that depends on another process.
+
+use lineside_workload::{MILLISECOND, Nanos, Span, Spans};
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::{Histogram, Sketch};
+use crate::usage::{HostTraffic, Usage};
+use crate::violation::Violations;
+
+/// A `publish` that takes this long has waited for something. A busy machine's scheduler explains anything less.
+const LONGEST_PUBLISH: Nanos = 500 * MILLISECOND;
+
+/// Everything gathered from one run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    /// What kind of evidence this is, such as "simulated".
+    pub network: String,
+    /// When it stopped, in run time.
+    pub ended: Nanos,
+    /// How long it really took.
+    pub wall_s: f64,
+    /// The newest record of each life of each subscriber.
+    pub subscribers: Vec<SubscriberRecord>,
+    /// The newest record of each life of each publisher.
+    pub publishers: Vec<PublisherRecord>,
+    /// What processes used, as far as it is known.
+    pub usage: Vec<Usage>,
+    /// What crossed hosts' links, as far as it is known.
+    pub traffic: Vec<HostTraffic>,
+    /// For each data packet that everyone lost, how many NAKs named it.
+    pub naks_per_shared_loss: Vec<u32>,
+    /// Groups that did not fit in a switch's table, if that is known.
+    pub flooded_groups: Option<u64>,
+    /// What in the workload could not be reproduced.
+    pub caveats: Vec<String>,
+    /// Anything else to quote with the result, such as the costs that a simulator charged.
+    pub notes: Vec<String>,
+    /// Copied into the JSON report.
+    #[serde(with = "as_json_text")]
+    pub extra: serde_json::Map<String, serde_json::Value>,
+}
+
+/// One life of a publisher. What it sent follows from the plan, so the record saved at its start is enough.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PublisherRecord {
+    /// An index into the plan's publishers.
+    pub publisher: usize,
+    /// The life number given to its schedule.
+    pub life: u16,
+    /// The epoch that the bus gave it.
+    pub epoch: u64,
+    /// The starting time given to its schedule.
+    pub from: Nanos,
+    /// When it was killed. Left out, this is worked out from the plan and from what desks received.
+    pub ended: Option<Nanos>,
+    pub(crate) longest_call: Nanos,
+    pub(crate) longest_lag: Nanos,
+    pub(crate) waits: Vec<Span>,
+    pub(crate) refusals: u64,
+    pub(crate) first_refusal: Option<(Nanos, String)>,
+}
+
+/// One life of a subscriber, up to some moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SubscriberRecord {
+    /// An index into the plan's subscribers.
+    pub subscriber: usize,
+    /// When the life began.
+    pub from: Nanos,
+    /// When this record was made.
+    pub until: Nanos,
+    pub(crate) clock_error: Nanos,
+    pub(crate) delivered: u64,
+    pub(crate) notices: u64,
+    pub(crate) holdings: Vec<Holding>,
+    pub(crate) visits: Vec<Visit>,
+    pub(crate) holes: Vec<Hole>,
+    /// Each publisher and epoch that it was told of.
+    pub(crate) epochs: Vec<(usize, u64)>,
+    pub(crate) timing: Timing,
+    pub(crate) violations: Violations,
+}
+
+/// One subscription to one topic.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub(crate) topic: usize,
+    pub(crate) span: Span,
+}
+
+/// What one holding saw of one stream in one epoch: numbers `first..next`, all delivered but for its holes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Visit {
+    pub(crate) holding: usize,
+    pub(crate) stream: usize,
+    pub(crate) epoch: u64,
+    pub(crate) first: u64,
+    pub(crate) next: u64,
+    /// An open notice has ended it.
+    pub(crate) closed: bool,
+    pub(crate) witness: Option<Witness>,
+}
+
+/// The first message that a visit delivered. It ties the epoch to a life, and its numbers to the schedule.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    pub(crate) life: u16,
+    pub(crate) seq: u64,
+    pub(crate) scheduled: Nanos,
+}
+
+/// Numbers of a visit that were not delivered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Hole {
+    pub(crate) visit: usize,
+    pub(crate) first: u64,
+    /// None if it is open-ended.
+    pub(crate) last: Option<u64>,
+    pub(crate) at: Nanos,
+    pub(crate) noticed: bool,
+}
+
+/// How long a subscriber's messages took.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Timing {
+    /// Healthy pairs after the warm-up, by feed.
+    pub(crate) timed: Vec<Histogram>,
+    /// Healthy pairs in the warm-up, by feed.
+    pub(crate) warming: Vec<Histogram>,
+    /// Healthy pairs, by the slice of the run in which they were delivered.
+    pub(crate) slices: Vec<Sketch>,
+    /// By publisher: when a message of theirs was on its way that would come too late to count as current.
+    pub(crate) behind: Vec<Spans>,
+    /// Owed pairs that only an impairment can excuse.
+    pub(crate) overdue: Vec<Overdue>,
+}
+
+/// The slowest of the overdue messages that a publisher had scheduled at about one time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Overdue {
+    pub(crate) stream: usize,
+    pub(crate) scheduled: Nanos,
+    pub(crate) delivered: Nanos,
+}
+
+impl PublisherRecord {
+    /// A life that has just begun.
+    pub fn new(publisher: usize, life: u16, epoch: u64, from: Nanos) -> Self {
+        PublisherRecord { publisher, life, epoch, from, ..PublisherRecord::default() }
+    }
+
+    /// Notes a call to `publish`, or a batch of them.
+    #[inline]
+    pub fn published(&mut self, scheduled: Nanos, began: Nanos, returned: Nanos) {
+        self.longest_lag = self.longest_lag.max(began - scheduled);
+        self.longest_call = self.longest_call.max(returned - began);
+        if returned - began >= LONGEST_PUBLISH {
+            self.waits.push(Span { from: began, until: returned });
+        }
+    }
+
+    /// Notes that `publish` gave an error. The same message must be tried again.
+    pub fn refused(&mut self, now: Nanos, why: &str) {
+        self.refusals += 1;
+        self.first_refusal.get_or_insert_with(|| (now, why.to_owned()));
+    }
+}
+
+macro_rules! compact_bytes {
+    ($($record:ty),*) => {$(
+        impl $record {
+            /// A compact encoding, for the same build to read.
+            pub fn to_bytes(&self) -> Vec<u8> {
+                postcard::to_stdvec(self).expect("every sequence in a record knows its length")
+            }
+
+            /// Reads what [`to_bytes`](Self::to_bytes) wrote.
+            pub fn from_bytes(bytes: &[u8]) -> std::io::Result<Self> {
+                postcard::from_bytes(bytes).map_err(|error| std::io::Error::new(std::io::ErrorKind::InvalidData, error))
+            }
+        }
+    )*};
+}
+compact_bytes!(Run, PublisherRecord, SubscriberRecord, Usage);
+
+/// A compact encoding does not describe itself, so it cannot hold free-form values except as text.
+mod as_json_text {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+    use serde_json::{Map, Value};
+
+    pub(super) fn serialize<S: Serializer>(map: &Map<String, Value>, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&Value::Object(map.clone()))
+    }
+
+    pub(super) fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Map<String, Value>, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,180 @@
+//! The report in words and tables, which the terminal and the page share.
+
+use std::fmt;
+
+use super::{Latency, Rate, Report, Role};
+use crate::usage::Purpose;
+use crate::violation::PROMISES;
+
+/// A longer list is cut off here. The JSON has all of it.
+const LISTED: usize = 12;
+
+/// Its first row is the heading. Its first column is words, and the rest are figures.
+pub(super) type Table = Vec<Vec<String>>;
+
+macro_rules! row {
+    ($($cell:expr),* $(,)?) => { vec![$($cell.to_string()),*] };
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}: {}", self.workload, self.setting())?;
+        for table in self.tables() {
+            writeln!(f)?;
+            let width = |column: usize| table.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+            for row in &table {
+                write!(f, "{:<1$}", row[0], width(0))?;
+                (1..row.len()).try_for_each(|column| write!(f, "  {:>1$}", row[column], width(column)))?;
+                writeln!(f)?;
+            }
+        }
+        for (heading, items) in self.lists() {
+            writeln!(f, "\n{heading}")?;
+            items.iter().try_for_each(|item| writeln!(f, "  {item}"))?;
+        }
+        write!(f, "\n{}", self.verdict())
+    }
+}
+
+impl Report {
+    pub(super) fn setting(&self) -> String {
+        let Report { network, publisher_count, subscriber_count, duration_s, rate_div, desk_div, seed, wall_s, .. } =
+            self;
+        format!(
+            "{network}; {publisher_count} publishers, {subscriber_count} subscribers, {duration_s} s; \
+             rate-div {rate_div}, desk-div {desk_div}, seed {seed}; took {wall_s:.1} s"
+        )
+    }
+
+    pub(super) fn verdict(&self) -> String {
+        let checked = format!("{} deliveries and {} notices checked", grouped(self.delivered), grouped(self.notices));
+        match (self.violations, self.missing.len()) {
+            (0, 0) => format!("PASSED: every promise kept; {checked}"),
+            (0, _) => format!("INCOMPLETE: no promise broken, but records are missing; {checked}"),
+            (violations, _) => format!("FAILED: {} violations; {checked}", grouped(violations)),
+        }
+    }
+
+    pub(super) fn tables(&self) -> Vec<Table> {
+        let tables = [self.latencies(), self.fault_table(), self.costs(), self.packets(), self.promises()];
+        tables.into_iter().filter(|table| table.len() > 1).collect()
+    }
+
+    pub(super) fn lists(&self) -> Vec<(&'static str, Vec<String>)> {
+        let clock =
+            (self.clock_error_ms > 0.0).then(|| format!("clocks may be wrong by {:.2} ms", self.clock_error_ms));
+        let mut lists = vec![
+            ("Notes", self.notes.iter().cloned().chain(clock).collect::<Vec<_>>()),
+            ("Not as the workload says", self.caveats.clone()),
+            ("Missing records", self.missing.clone()),
+            ("First violations", self.examples.iter().map(ToString::to_string).collect()),
+        ];
+        lists.retain(|(_, items)| !items.is_empty());
+        for (_, items) in lists.iter_mut().filter(|(_, items)| items.len() > LISTED) {
+            let more = items.drain(LISTED..).count();
+            items.push(format!("and {more} more"));
+        }
+        lists
+    }
+
+    fn promises(&self) -> Table {
+        let verdicts = PROMISES.iter().map(|(promise, breaches)| {
+            match breaches.iter().filter_map(|breach| self.violations_by_kind.get(breach)).sum() {
+                0 => row![promise, "kept"],
+                times => row![promise, format!("BROKEN {} times", grouped(times))],
+            }
+        });
+        [row!["Promise", "verdict"]].into_iter().chain(verdicts).collect()
+    }
+
+    fn latencies(&self) -> Table {
+        let Report { healthy_pairs, healthy_lost, p50_ms, p99_ms, p999_ms, freeze_ms, .. } = *self;
+        let all = Latency { name: String::new(), healthy_pairs, healthy_lost, p50_ms, p99_ms, p999_ms, freeze_ms };
+        let line = |kind: &str, of: &Latency| {
+            let [p50, p99, p999, freeze] =
+                [of.p50_ms, of.p99_ms, of.p999_ms, of.freeze_ms].map(|ms| latency(ms, of.healthy_lost));
+            row![
+                format!("{kind} {}", of.name),
+                grouped(of.healthy_pairs),
+                grouped(of.healthy_lost),
+                p50,
+                p99,
+                p999,
+                freeze
+            ]
+        };
+        let mut table = vec![row!["Healthy pairs", "count", "lost", "p50 ms", "p99 ms", "p99.9 ms", "freeze ms"]];
+        table.push(line("all", &all));
+        table.extend(self.worst_subscriber.iter().map(|worst| line("worst:", worst)));
+        table.extend(self.feeds.iter().map(|feed| line("feed", feed)));
+        table.extend(self.desk_groups.iter().map(|group| line("desks", group)));
+        table
+    }
+
+    fn fault_table(&self) -> Table {
+        let mut table = vec![row!["Fault", "during s", "pairs lost", "from survivors", "after its end", "catch-up s"]];
+        for fault in &self.faults {
+            let (from_s, until_s) = (fault.during_s[0][0], fault.during_s[fault.during_s.len() - 1][1]);
+            table.push(row![
+                fault.what,
+                format!("{from_s:.1} to {until_s:.1}"),
+                grouped(fault.impaired_lost),
+                grouped(fault.lost_from_survivors),
+                grouped(fault.lost_after_end),
+                fault.catch_up_s.map_or("never".to_owned(), |s| format!("{s:.2}")),
+            ]);
+        }
+        table
+    }
+
+    fn costs(&self) -> Table {
+        let real = |value: Option<f64>| value.map(|value| format!("{value:.2}"));
+        let packets = |rate: Option<Rate>| rate.map(|rate| grouped(rate.packets_per_s as u64));
+        let megabits = |rate: Option<Rate>| rate.map(|rate| format!("{:.1}", rate.bits_per_s / 1e6));
+        let cores = |role: &Role| role.cores_mean.zip(role.cores_max).map(|(mean, max)| format!("{mean:.3}, {max:.3}"));
+        let memory =
+            |role: &Role| (role.processes > 0).then(|| format!("{:.1}", role.memory_bytes_max as f64 / 1_048_576.0));
+        let shared = self.naks_per_shared_loss.zip(self.naks_per_shared_loss_p99);
+        let (desk_link, publisher_link) = (self.busiest_desk_link, self.busiest_publisher_link);
+        let figures = [
+            ("wire bytes over payload", real(self.desk_wire_ratio), real(self.publisher_wire_ratio)),
+            ("busiest link, packets/s", packets(desk_link), packets(publisher_link)),
+            ("busiest link, Mbit/s", megabits(desk_link), megabits(publisher_link)),
+            ("cores: mean, most", cores(&self.desks), cores(&self.publishers)),
+            ("most memory, MiB", memory(&self.desks), memory(&self.publishers)),
+            ("most NAKs heard in a second", None, self.max_naks_per_s.map(grouped)),
+            ("NAKs per shared loss: mean, p99", None, shared.map(|(mean, p99)| format!("{mean:.2}, {p99}"))),
+            ("flooded groups", self.flooded_groups.map(grouped), None),
+        ];
+        let known = figures.into_iter().filter(|(_, desks, publishers)| desks.is_some() || publishers.is_some());
+        let rows = known
+            .map(|(what, desks, publishers)| row![what, desks.unwrap_or_default(), publishers.unwrap_or_default()]);
+        [row!["Cost", "desks", "publishers"]].into_iter().chain(rows).collect()
+    }
+
+    fn packets(&self) -> Table {
+        let mut table = vec![row!["Sent", "desks' packets", "publishers' packets", "MB in all"]];
+        for purpose in Purpose::ALL {
+            let [desks, publishers] =
+                [&self.desks, &self.publishers].map(|role| role.sent.get(&purpose).copied().unwrap_or_default());
+            if desks.packets + publishers.packets > 0 {
+                let megabytes = format!("{:.1}", (desks.bytes + publishers.bytes) as f64 / 1e6);
+                table.push(row![name_of(purpose), grouped(desks.packets), grouped(publishers.packets), megabytes]);
+            }
+        }
+        table
+    }
+}
+
+pub(super) fn name_of(purpose: Purpose) -> &'static str {
+    ["data", "parity", "repair", "probe", "NAK", "fetch", "catch-up", "control"][purpose as usize]
+}
+
+pub(super) fn latency(ms: Option<f64>, lost: u64) -> String {
+    ms.map_or(if lost > 0 { "infinite" } else { "-" }.to_owned(), |ms| format!("{ms:.3}"))
+}
+
+/// With commas between the thousands.
+pub(super) fn grouped(number: u64) -> String {
+    if number < 1_000 { number.to_string() } else { format!("{},{:03}", grouped(number / 1_000), number % 1_000) }
+}

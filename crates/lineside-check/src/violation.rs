@@ -1,0 +1,100 @@
+//! The ways in which a promise can be broken.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use lineside_workload::{Nanos, seconds};
+use serde::{Deserialize, Serialize};
+
+/// Examples kept of each kind. The rest are only counted.
+const EXAMPLES: usize = 3;
+
+/// A kind of violation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Breach {
+    /// The bytes, number, topic or publisher of a message are not those published.
+    Content,
+    /// A message or notice on a topic that the subscriber did not hold.
+    Unwanted,
+    /// A message came twice.
+    Duplicate,
+    /// A message came after a later one, or after a notice of its loss.
+    Order,
+    /// Messages were passed over without a notice.
+    SilentGap,
+    /// The last owed messages of a stream were neither delivered nor noticed.
+    Unsettled,
+    /// An owed message was delivered or noticed after its deadline.
+    Late,
+    /// A notice came while its messages should still have been repairable.
+    EarlyNotice,
+    /// A notice named messages that were delivered, noticed before, never published or never subscribed to.
+    WrongRange,
+    /// A message came after a later epoch's, or under another life's epoch.
+    MixedEpochs,
+    /// An epoch's first message came before the news of it.
+    UnannouncedEpoch,
+    /// A call to `publish` did not return promptly.
+    PublishWaited,
+}
+
+/// The promises, and what breaks each.
+pub(crate) const PROMISES: [(&str, &[Breach]); 6] = [
+    ("Subscribers get what was published", &[Breach::Content, Breach::Unwanted]),
+    ("In order, without duplicates", &[Breach::Duplicate, Breach::Order]),
+    ("No gap is skipped silently", &[Breach::SilentGap, Breach::Unsettled, Breach::Late, Breach::WrongRange]),
+    ("Repairable for the whole window", &[Breach::EarlyNotice]),
+    ("No publisher waits", &[Breach::PublishWaited]),
+    ("Epochs are announced and never mixed", &[Breach::MixedEpochs, Breach::UnannouncedEpoch]),
+];
+
+/// One broken promise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    /// Its kind.
+    pub breach: Breach,
+    /// Where it was seen.
+    pub process: String,
+    /// When, in run time.
+    pub at_s: f64,
+    /// What happened.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} at {}, {:.6} s: {}", self.breach, self.process, self.at_s, self.detail)
+    }
+}
+
+/// Counts of each kind, and the earliest examples.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Violations {
+    pub(crate) counts: BTreeMap<Breach, u64>,
+    pub(crate) examples: Vec<Violation>,
+}
+
+impl Violations {
+    pub(crate) fn add(&mut self, breach: Breach, process: &str, at: Nanos, detail: fmt::Arguments) {
+        let count = self.counts.entry(breach).or_default();
+        *count += 1;
+        if *count <= EXAMPLES as u64 {
+            let (process, detail) = (process.to_owned(), detail.to_string());
+            self.examples.push(Violation { breach, process, at_s: seconds(at), detail });
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: &Violations) {
+        other.counts.iter().for_each(|(&breach, count)| *self.counts.entry(breach).or_default() += count);
+        self.examples.extend_from_slice(&other.examples);
+        self.examples.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        let mut kept = BTreeMap::new();
+        self.examples
+            .retain(|example| *kept.entry(example.breach).and_modify(|kept| *kept += 1).or_insert(1) <= EXAMPLES);
+    }
+
+    pub(crate) fn total(&self) -> u64 {
+        self.counts.values().sum()
+    }
+}
