@@ -1,0 +1,310 @@
+//! Breaks a bus in each way that the promises forbid and sees the checker fire, and in each way they allow and sees it not.
+
+mod bus;
+mod scoring;
+
+use bus::{Bus, Event, Message, epoch_of};
+use lineside_check::Breach::*;
+use lineside_check::{Breach, Clock, is_settled, judge};
+use lineside_workload::{MILLISECOND, SECOND, nanos};
+
+const PUBLISHER_CRASH: &str = "kind = 'crash', on = 'feed', pick = [0, 0], at_s = 5, for_s = 1";
+const DESK_CUT: &str = "kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 3, for_s = 5";
+const CHURN: &str = "kind = 'resubscribe', on = 'desk', topics = 2, at_s = 1, repeat = 10, every_s = 1";
+
+#[track_caller]
+fn assert_breaches(bus: &Bus, expected: &[Breach]) {
+    let report = bus.report();
+    assert_eq!(report.violations_by_kind.keys().copied().collect::<Vec<_>>(), expected, "{report}");
+    assert_eq!(report.passed(), expected.is_empty(), "{report}");
+}
+
+#[test]
+fn a_faultless_bus_passes() {
+    assert_breaches(&Bus::with(&[]), &[]);
+    assert_breaches(&Bus::with(&[PUBLISHER_CRASH]), &[]);
+    assert_breaches(&Bus::holding(4, &[CHURN]), &[]);
+}
+
+#[test]
+fn a_garbled_renumbered_or_mislabelled_message() {
+    let spoilers: [fn(&mut Message); 4] = [|m| m.garbled = true, |m| m.seq += 1, |m| m.stream = 1, |m| m.stream = 4];
+    for spoil in spoilers {
+        let mut bus = Bus::with(&[]);
+        spoil(bus.message_after(4.0).1);
+        assert_breaches(&bus, &[Content, SilentGap]);
+    }
+}
+
+#[test]
+fn messages_on_a_topic_not_held() {
+    let mut bus = Bus::with(&[]);
+    bus.add(6.0, Event::Unsubscribe(0));
+    assert_breaches(&bus, &[Unwanted]);
+}
+
+#[test]
+fn a_duplicate() {
+    let mut bus = Bus::with(&[]);
+    let again = *bus.message_after(4.0).1;
+    bus.add(7.0, Event::Message(again));
+    assert_breaches(&bus, &[Duplicate]);
+}
+
+#[test]
+fn a_duplicate_across_subscriptions() {
+    let mut bus = Bus::with(&[]);
+    let (&mut at, &mut again) = bus.message_after(4.0);
+    bus.events.extend([Event::Unsubscribe(0), Event::Subscribe(0)].map(|event| (at, event)));
+    assert_breaches(&bus, &[]);
+    bus.events.push((at, Event::Message(again)));
+    assert_breaches(&bus, &[Duplicate]);
+}
+
+#[test]
+fn a_message_out_of_order() {
+    let mut bus = Bus::with(&[]);
+    *bus.message_after(4.0).0 += SECOND;
+    assert_breaches(&bus, &[Order, SilentGap]);
+}
+
+#[test]
+fn a_silent_gap_at_the_head_in_the_middle_or_at_the_tail() {
+    for (from_s, until_s, breach) in
+        [(0.0, 0.1, SilentGap), (6.0, 6.1, SilentGap), (11.9, 12.0, Unsettled), (0.0, 12.0, Unsettled)]
+    {
+        let mut bus = Bus::with(&[]);
+        let lost = bus.withhold(0, from_s, until_s).len() as u64;
+        assert_breaches(&bus, &[breach]);
+        assert_eq!(bus.report().healthy_lost, lost);
+    }
+}
+
+#[test]
+fn impairment_does_not_excuse_a_silent_gap() {
+    let mut bus = Bus::with(&[DESK_CUT]);
+    bus.withhold(0, 4.0, 5.0);
+    assert_breaches(&bus, &[SilentGap]);
+}
+
+#[test]
+fn a_new_subscription_may_miss_only_its_first_quarter_second() {
+    for (missed_until_s, breaches) in [(5.25, &[][..]), (5.4, &[SilentGap])] {
+        let mut bus = Bus::with(&[]);
+        bus.withhold(0, 3.75, missed_until_s);
+        bus.add(4.0, Event::Unsubscribe(0));
+        bus.add(5.0, Event::Subscribe(0));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn a_topic_dropped_before_it_was_settled_needs_an_impairment() {
+    for (faults, breaches) in [(&[][..], &[Unsettled][..]), (&[DESK_CUT], &[])] {
+        let mut bus = Bus::with(faults);
+        bus.withhold(0, 3.0, 12.0);
+        bus.add(4.0, Event::Unsubscribe(0));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn a_notice_comes_after_the_window_and_within_a_second_of_it() {
+    for (noticed_s, breaches) in [(6.1, &[EarlyNotice][..]), (6.5, &[]), (7.2, &[Late])] {
+        let mut bus = Bus::with(&[]);
+        bus.lose(4.0, 4.3, noticed_s);
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn a_late_notice_is_late_by_itself() {
+    let mut bus = Bus::with(&[]);
+    bus.lose(11.5, 12.0, 15.0);
+    bus.events.retain(|(at, event)| *at < 15 * SECOND || matches!(event, Event::Loss { .. }));
+    bus.events.extend(
+        Bus::with(&[])
+            .events
+            .iter()
+            .filter(|(at, e)| *at >= nanos(11.5) && matches!(e, Event::Message(m) if m.stream > 0)),
+    );
+    assert_breaches(&bus, &[Late]);
+}
+
+#[test]
+fn a_delivery_is_due_by_the_end_of_the_impairment() {
+    for (faults, until_s, breaches) in
+        [(&[][..], 8.0, &[Late][..]), (&[DESK_CUT], 11.9, &[]), (&[DESK_CUT], 12.1, &[Late])]
+    {
+        let mut bus = Bus::with(faults);
+        bus.stall(3.0, until_s);
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn a_notice_that_names_the_wrong_range() {
+    type Spoiler = fn(&mut u64, &mut Option<u64>);
+    let cases: [(Spoiler, &[Breach]); 5] = [
+        (|first, _| *first += 1, &[SilentGap]),
+        (|first, _| *first -= 1, &[SilentGap, WrongRange]),
+        (|_, last| *last = last.map(|last| last - 1), &[SilentGap]),
+        (|_, last| *last = last.map(|last| last + 1), &[Order]),
+        (|_, last| *last = Some(1_000_000), &[Order, WrongRange]),
+    ];
+    for (spoil, breaches) in cases {
+        let mut bus = Bus::with(&[]);
+        bus.lose(4.0, 4.3, 6.6);
+        let (first, last) = bus.notice();
+        spoil(first, last);
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn a_notice_of_history_needs_an_impairment() {
+    for (faults, breaches) in [(&[][..], &[WrongRange][..]), (&[DESK_CUT], &[])] {
+        let mut bus = Bus::with(faults);
+        let history = bus.withhold(0, 0.0, 5.0);
+        bus.events.retain(|(_, event)| !matches!(event, Event::Subscribe(0)));
+        bus.stall(5.0, 7.5);
+        bus.add(5.0, Event::Subscribe(0));
+        bus.add(7.5, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first: 1, last: Some(history.len() as u64) });
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn an_open_notice_while_the_publisher_lives() {
+    let mut bus = Bus::with(&[]);
+    let first = bus.withhold(0, 11.0, 12.0)[0].seq;
+    bus.add(13.9, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first, last: None });
+    assert_breaches(&bus, &[EarlyNotice]);
+}
+
+#[test]
+fn a_notice_for_an_epoch_that_never_was() {
+    let mut bus = Bus::with(&[]);
+    bus.add(5.0, Event::Loss { stream: 0, epoch: 77, first: 1, last: None });
+    assert_breaches(&bus, &[WrongRange]);
+}
+
+#[test]
+fn what_dies_with_a_publisher_needs_an_open_notice() {
+    let mut bus = Bus::with(&[PUBLISHER_CRASH]);
+    let lost = bus.withhold(0, 4.8, 5.0);
+    *bus.notice().0 = lost[0].seq;
+    assert_breaches(&bus, &[]);
+    assert_eq!((bus.report().faults[0].impaired_lost, bus.report().healthy_lost), (lost.len() as u64, 0));
+
+    bus.events.retain(|(_, event)| !matches!(event, Event::Loss { .. }));
+    assert_breaches(&bus, &[Unsettled]);
+}
+
+#[test]
+fn a_straggler_of_a_dead_epoch() {
+    let mut bus = Bus::with(&[PUBLISHER_CRASH]);
+    let stragglers = bus.withhold(0, 4.8, 5.0);
+    bus.events.retain(|(_, event)| !matches!(event, Event::Loss { .. }));
+    bus.events.extend(stragglers.into_iter().map(|message| (7 * SECOND, Event::Message(message))));
+    assert_breaches(&bus, &[Unsettled, MixedEpochs]);
+}
+
+#[test]
+fn an_old_message_passed_off_as_the_new_epochs() {
+    let mut bus = Bus::with(&[PUBLISHER_CRASH]);
+    let seq = bus.message_after(8.0).1.seq;
+    let old = bus.events.iter().find_map(|&(_, event)| match event {
+        Event::Message(message) if (message.stream, message.seq) == (0, seq) => Some(message),
+        _ => None,
+    });
+    *bus.message_after(8.0).1 = Message { epoch: epoch_of(0, 1), ..old.unwrap() };
+    assert_breaches(&bus, &[SilentGap, MixedEpochs]);
+}
+
+#[test]
+fn an_epoch_that_was_not_announced() {
+    let mut bus = Bus::with(&[PUBLISHER_CRASH]);
+    bus.events.retain(|(_, event)| !matches!(event, Event::NewEpoch { epoch, .. } if *epoch == epoch_of(0, 1)));
+    assert_breaches(&bus, &[UnannouncedEpoch]);
+}
+
+#[test]
+fn an_epoch_may_pass_unseen_only_while_a_desk_cannot_hear() {
+    let twice = "kind = 'crash', on = 'feed', pick = [0, 0], at_s = 4, for_s = 1, repeat = 2, every_s = 2";
+    for (faults, breaches) in [(&[twice, DESK_CUT][..], &[][..]), (&[twice], &[Unsettled])] {
+        let mut bus = Bus::with(faults);
+        bus.events.retain(|&(_, event)| match event {
+            Event::NewEpoch { epoch, .. } | Event::Loss { epoch, .. } | Event::Message(Message { epoch, .. }) => {
+                epoch != epoch_of(0, 1)
+            }
+            _ => true,
+        });
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn a_publish_that_waits_is_excused_only_by_a_pause() {
+    let cut = "kind = 'link', on = 'feed', loss = 1, at_s = 4, for_s = 1";
+    let pause = "kind = 'pause', on = 'feed', at_s = 4, for_s = 1";
+    for (fault, breaches) in [(cut, &[PublishWaited][..]), (pause, &[])] {
+        let mut bus = Bus::with(&[fault]);
+        bus.publishers[0].published(nanos(3.99), nanos(3.99), 5 * SECOND);
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn a_clock_is_corrected_and_its_error_allowed_for() {
+    let mut bus = Bus::with(&[]);
+    bus.clock = Clock { offset: -54 * MILLISECOND, error: 0 };
+    assert_eq!(bus.report().freeze_ms, Some(0.2));
+    bus.lose(4.0, 4.3, 6.2);
+    assert_breaches(&bus, &[EarlyNotice]);
+    bus.clock.error = 100 * MILLISECOND;
+    assert_breaches(&bus, &[]);
+}
+
+#[test]
+fn a_killed_publisher_needs_no_last_word_nor_any_record() {
+    let mut bus = Bus::with(&[PUBLISHER_CRASH]);
+    let whole = bus.report();
+    bus.publishers[0].ended = None;
+    let mut run = bus.run();
+    run.subscribers = Bus::with(&[PUBLISHER_CRASH]).run().subscribers;
+    run.publishers.remove(1);
+    let pieced = judge(&bus.plan, &run);
+    assert!(pieced.passed(), "{pieced}");
+    assert_eq!((pieced.owed_pairs, pieced.caveats.len()), (whole.owed_pairs, 1));
+}
+
+#[test]
+fn a_missing_or_short_record_is_named() {
+    let bus = Bus::with(&[]);
+    let mut run = bus.run();
+    run.subscribers = vec![bus.record(6 * SECOND)];
+    let report = judge(&bus.plan, &run);
+    assert_eq!(report.missing, ["desk-0 after 6.0 s", "1 of 1 lives of desk-1"]);
+    assert!(report.violations == 0 && !report.passed());
+}
+
+#[test]
+fn a_killed_desk_answers_for_what_fell_due_in_its_life() {
+    for (from_s, breaches) in [(7.0, 0), (4.0, 1)] {
+        let mut bus = Bus::with(&["kind = 'crash', on = 'desk', pick = [0, 0], at_s = 8, for_s = 5"]);
+        bus.withhold(0, from_s, 12.0);
+        let mut run = bus.run();
+        run.subscribers[0] = bus.record(nanos(7.9));
+        let report = judge(&bus.plan, &run);
+        assert_eq!((report.violations, report.missing.len()), (breaches, 0), "{report}");
+    }
+}
+
+#[test]
+fn a_run_may_end_only_once_everything_is_settled() {
+    let mut bus = Bus::with(&[]);
+    bus.stall(11.9, 12.5);
+    let settled = |at_s| is_settled(&bus.plan, &bus.publishers, &bus.record(nanos(at_s)));
+    assert_eq!([settled(6.0), settled(12.4), settled(12.5)], [false, false, true]);
+}

@@ -1,0 +1,105 @@
+//! The figures of a report, against sums done the slow way.
+
+use lineside_check::{Flow, HostTraffic, Purpose, Usage, judge};
+use lineside_workload::{MARGIN, Process, SECOND, nanos};
+
+use crate::bus::{Bus, Event};
+use crate::{CHURN, DESK_CUT, PUBLISHER_CRASH};
+
+#[test]
+fn owed_and_healthy_pairs_are_those_that_the_format_defines() {
+    let bus = Bus::holding(4, &[CHURN, DESK_CUT, PUBLISHER_CRASH]);
+    let (plan, mut owed, mut healthy) = (&bus.plan, 0, 0);
+    for subscriber in 0..2 {
+        let (interest, impaired) = (plan.interest(subscriber), plan.impairment(Process::Subscriber(subscriber)));
+        for publisher in 0..2 {
+            let lives = plan.lives(Process::Publisher(publisher));
+            for message in plan.schedule(publisher, 0, 0).filter(|m| lives.iter().any(|life| life.contains(m.at))) {
+                let held = |at| interest.topics_at(at).contains(&plan.streams[message.stream].topic);
+                if held(message.at - MARGIN) && held(message.at + MARGIN) {
+                    let theirs = plan.impairment(Process::Publisher(publisher));
+                    owed += 1;
+                    healthy += u64::from(!impaired.contains(message.at) && !theirs.contains(message.at));
+                }
+            }
+        }
+    }
+    let report = bus.report();
+    assert!(healthy > 1_000 && owed > healthy);
+    assert_eq!((report.owed_pairs, report.healthy_pairs), (owed, healthy));
+}
+
+#[test]
+fn the_warm_up_counts_for_the_freeze_but_not_for_percentiles() {
+    let mut bus = Bus::with(&[]);
+    bus.stall(0.1, 0.9);
+    let report = bus.report();
+    assert!(report.freeze_ms.unwrap() > 700.0);
+    assert_eq!(report.worst_p999_ms, Some(0.2));
+}
+
+#[test]
+fn a_lost_pair_is_infinite_and_makes_its_desk_the_worst() {
+    let mut bus = Bus::with(&[]);
+    let lost = bus.lose(4.0, 4.5, 6.6);
+    let report = bus.report();
+    assert_eq!((report.healthy_lost, report.freeze_ms, report.worst_p999_ms), (lost, None, None));
+    assert_eq!(report.worst_subscriber.as_ref().unwrap().name, "desk-0");
+    assert!(report.to_json().contains("\"freeze_ms\": null") && report.to_string().contains("infinite"));
+}
+
+#[test]
+fn a_fault_reports_its_losses_and_its_catching_up() {
+    let mut bus = Bus::with(&[DESK_CUT]);
+    let lost = bus.lose(3.0, 6.5, 8.7);
+    let report = bus.report();
+    let fault = &report.faults[0];
+    assert_eq!((report.violations, report.healthy_lost, report.freeze_ms), (0, 0, Some(0.2)));
+    assert_eq!((fault.impaired_lost, fault.lost_from_survivors, fault.lost_after_end), (lost, lost, 0));
+    assert_eq!((fault.what.as_str(), fault.catch_up_s), ("cut at desk 0", Some(0.7)));
+
+    let mut bus = Bus::with(&[DESK_CUT]);
+    let after_end = bus.withhold(0, 8.0, 12.0).len() as u64;
+    let fault = &bus.report().faults[0];
+    assert_eq!((fault.lost_after_end, fault.catch_up_s), (after_end, None));
+}
+
+#[test]
+fn traffic_is_set_against_the_payload() {
+    let bus = Bus::with(&["kind = 'pause', on = 'desk', pick = [1, 1], at_s = 3, for_s = 1"]);
+    let sizes = bus.events.iter().map(|(_, event)| if let Event::Message(m) = event { m.sent.size as u64 } else { 0 });
+    let payload: u64 = sizes.sum();
+    let flow = |times| Flow { packets: 1_200, bytes: times * payload };
+    let mut run = bus.run();
+    run.traffic = [(0, 1), (0, 2), (2, 0), (9, 0)]
+        .into_iter()
+        .enumerate()
+        .map(|(host, (down, up))| HostTraffic { host, down: flow(down), up: flow(up) })
+        .collect();
+    let mut usage = Usage::new(Process::Publisher(1));
+    [(1.0, 40), (4.5, 30), (5.4, 20), (5.5, 10)]
+        .into_iter()
+        .for_each(|(at_s, naks)| usage.heard_naks(nanos(at_s), naks));
+    usage.sent(SECOND, Purpose::Repair, 2, 3_000);
+    run.usage = vec![usage.clone(), Usage::new(Process::Subscriber(0))];
+    run.usage[1].cpu_s = 6.0;
+    run.naks_per_shared_loss = [vec![1; 98], vec![52, 50]].concat();
+
+    let report = judge(&bus.plan, &run);
+    assert_eq!((report.desk_wire_ratio, report.publisher_wire_ratio), (Some(2.0), Some(3.0)));
+    assert_eq!((report.max_naks_per_s, report.desk_cores_max), (Some(50), Some(0.5)));
+    assert_eq!((report.naks_per_shared_loss, report.naks_per_shared_loss_p99), (Some(2.0), Some(50)));
+    assert_eq!(report.busiest_desk_link.unwrap().packets_per_s, 100.0);
+    assert_eq!(report.publishers.sent[&Purpose::Repair], Flow { packets: 2, bytes: 3_000 });
+}
+
+#[test]
+fn the_page_stands_alone_and_escapes_what_it_quotes() {
+    let bus = Bus::with(&[DESK_CUT]);
+    let mut run = bus.run();
+    run.notes.push("<script>".to_owned());
+    let page = judge(&bus.plan, &run).to_html();
+    assert_eq!(page.matches("<svg").count(), 2);
+    assert!(page.contains("cut at desk 0") && page.contains("&lt;script&gt;"));
+    assert!(!page.contains("src=") && !page.contains("href="));
+}
