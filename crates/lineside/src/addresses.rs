@@ -1,0 +1,63 @@
+//! Where on the network a bus lives.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use lineside_proto::Group;
+
+/// The organisation-local scope, 239.192.0.0/14 (RFC 2365, section 6.2).
+const SCOPE: Ipv4Addr = Ipv4Addr::new(239, 192, 0, 0);
+const BLOCK_GROUPS: u32 = 1024;
+/// The last quarter of the scope is left as room for a bus with more groups than one block.
+const BLOCKS: u64 = 192;
+/// Below Linux's ephemeral ports, so that no unrelated socket is handed ours.
+const FIRST_PORT: u16 = 20_000;
+const PORTS: u64 = 10_000;
+
+/// A bus's UDP port and its range of multicast groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Addresses {
+    /// The control group. The others follow it.
+    pub first_group: Ipv4Addr,
+    /// The destination port of everything that is multicast.
+    pub port: u16,
+}
+
+impl Addresses {
+    /// The addresses that a bus's name picks. Two buses that land on the same ones share bandwidth, never messages.
+    pub fn of_bus(name: &str) -> Self {
+        let hash = xxhash_rust::xxh3::xxh3_64(name.as_bytes());
+        Self {
+            first_group: Ipv4Addr::from_bits(SCOPE.to_bits() + (hash % BLOCKS) as u32 * BLOCK_GROUPS),
+            port: FIRST_PORT + ((hash >> 32) % PORTS) as u16,
+        }
+    }
+
+    /// A group's multicast address.
+    pub fn address(&self, group: Group) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.first_group.to_bits().saturating_add(group.0.into()))
+    }
+
+    /// Where a datagram for a group is sent.
+    pub fn socket_address(&self, group: Group) -> SocketAddrV4 {
+        SocketAddrV4::new(self.address(group), self.port)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Firewall rules and running processes depend on these.
+    #[test]
+    fn the_default_bus_never_moves() {
+        assert_eq!(Addresses::of_bus("lineside").socket_address(Group(0)).to_string(), "239.192.136.0:27091");
+    }
+
+    #[test]
+    fn every_group_of_every_bus_is_in_the_organisation_local_scope() {
+        for bus in 0..2000 {
+            let last = Addresses::of_bus(&format!("bus-{bus}")).address(Group(u16::MAX));
+            assert_eq!(last.to_bits() >> 18, SCOPE.to_bits() >> 18);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Settings: the defaults, then a TOML file, then the environment, then whatever the program sets.
+
+use std::fmt::Display;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::str::FromStr;
+use std::time::Duration;
+use std::{env, fs};
+
+use lineside_proto::{Group, Settings};
+use serde::{Serialize, Serializer};
+
+use crate::{Addresses, Error, Result};
+
+const SYSTEM_FILE: &str = "/etc/lineside.toml";
+const FILE_VARIABLE: &str = "LINESIDE_CONFIG";
+
+/// Everything that can be set. The defaults are meant for real load, and most programs change nothing.
+///
+/// All processes on a bus must agree on `bus`, `first_group`, `port`, `groups` and `max_datagram`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Config {
+    /// The bus's name. Buses with different names never see each other's messages.
+    pub bus: String,
+    /// A network interface's name or IPv4 address. By default, the one that the routing table gives for the bus.
+    pub interface: Option<String>,
+    /// The first of the bus's consecutive multicast groups. By default the bus's name picks it.
+    pub first_group: Option<Ipv4Addr>,
+    /// The UDP port for multicast. By default the bus's name picks it.
+    pub port: Option<u16>,
+    /// How many multicast groups the bus may use in all. Keep it within what the switches can track.
+    pub groups: u16,
+    /// The time to live of multicast packets: 1 keeps them on the local network, and each more crosses a router.
+    pub ttl: u8,
+    /// The largest UDP payload: the network's MTU less 28 bytes.
+    pub max_datagram: usize,
+    /// How long a published message stays repairable.
+    #[serde(serialize_with = "duration_as_text")]
+    pub window: Duration,
+    /// The most memory a publisher's window may take. When it is reached, `publish` fails.
+    pub window_bytes: usize,
+    /// The most memory a subscriber may spend on messages that wait behind a gap. The rest is fetched again.
+    pub held_bytes: usize,
+    /// How long a closing publisher stays to answer requests for repair.
+    #[serde(serialize_with = "duration_as_text")]
+    pub close_linger: Duration,
+    /// The size asked of the kernel for each socket buffer. It is used only while datagrams wait.
+    pub socket_buffer_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        let protocol = Settings::default();
+        Self {
+            bus: protocol.bus,
+            interface: None,
+            first_group: None,
+            port: None,
+            groups: protocol.groups,
+            ttl: 1,
+            max_datagram: protocol.max_datagram,
+            window: protocol.window,
+            window_bytes: protocol.window_bytes,
+            held_bytes: protocol.held_bytes,
+            close_linger: protocol.close_linger,
+            socket_buffer_bytes: 16 << 20,
+        }
+    }
+}
+
+impl Config {
+    /// The names of the settings, as a file and [`set`](Self::set) know them.
+    pub const KEYS: &[&str] = &[
+        "bus",
+        "interface",
+        "first_group",
+        "port",
+        "groups",
+        "ttl",
+        "max_datagram",
+        "window",
+        "window_bytes",
+        "held_bytes",
+        "close_linger",
+        "socket_buffer_bytes",
+    ];
+
+    /// Reads the file named by `LINESIDE_CONFIG`, or `/etc/lineside.toml` if there is one, and then the environment,
+    /// in which `LINESIDE_WINDOW=30s` sets `window`.
+    pub fn load() -> Result<Self> {
+        Self::load_from(None)
+    }
+
+    /// Like [`load`](Self::load), but a file given here is read in place of the usual one.
+    pub fn load_from(file: Option<&Path>) -> Result<Self> {
+        let mut config = Self::default();
+        let named = env::var_os(FILE_VARIABLE);
+        let system = || Some(Path::new(SYSTEM_FILE)).filter(|path| path.exists());
+        if let Some(path) = file.or(named.as_ref().map(Path::new)).or_else(system) {
+            let failed = |problem| Error::ConfigFile { path: path.to_owned(), problem };
+            let text = fs::read_to_string(path).map_err(|error| failed(error.to_string()))?;
+            config.set_from_toml(&text).map_err(failed)?;
+        }
+        for key in Self::KEYS {
+            if let Some(value) = env::var_os(format!("LINESIDE_{}", key.to_uppercase())) {
+                config.set(key, &value.to_string_lossy())?;
+            }
+        }
+        Ok(config)
+    }
+
+    /// Sets one setting from text. Durations are written like `500ms`, and sizes like `1024` or `32MiB`.
+    pub fn set(&mut self, key: &str, value: &str) -> Result<()> {
+        let size = || parse(key, value).map(|size: bytesize::ByteSize| size.0.try_into().unwrap_or(usize::MAX));
+        let duration = || parse::<humantime::Duration>(key, value).map(Duration::from);
+        match key {
+            "bus" => self.bus = value.to_owned(),
+            "interface" => self.interface = Some(value.to_owned()),
+            "first_group" => self.first_group = Some(parse(key, value)?),
+            "port" => self.port = Some(parse(key, value)?),
+            "groups" => self.groups = parse(key, value)?,
+            "ttl" => self.ttl = parse(key, value)?,
+            "max_datagram" => self.max_datagram = size()?,
+            "window" => self.window = duration()?,
+            "window_bytes" => self.window_bytes = size()?,
+            "held_bytes" => self.held_bytes = size()?,
+            "close_linger" => self.close_linger = duration()?,
+            "socket_buffer_bytes" => self.socket_buffer_bytes = size()?,
+            _ => return Err(Error::UnknownSetting { key: key.to_owned() }),
+        }
+        Ok(())
+    }
+
+    /// Checks the settings against each other. Opening a publisher or a subscriber does this too.
+    pub fn validate(&self) -> Result<()> {
+        self.protocol_settings().validate()?;
+        let addresses = self.addresses();
+        let last_group = addresses.address(Group(self.groups - 1));
+        if !addresses.first_group.is_multicast() || !last_group.is_multicast() {
+            let problem = format!("all {} groups must lie in 224.0.0.0/4; try 239.192.0.0", self.groups);
+            return Err(Error::bad_setting("first_group", addresses.first_group, problem));
+        }
+        if addresses.port == 0 {
+            return Err(Error::bad_setting("port", 0, "every process on the bus must use the same, fixed port"));
+        }
+        Ok(())
+    }
+
+    /// The port and the groups in force.
+    pub fn addresses(&self) -> Addresses {
+        let by_name = Addresses::of_bus(&self.bus);
+        Addresses {
+            first_group: self.first_group.unwrap_or(by_name.first_group),
+            port: self.port.unwrap_or(by_name.port),
+        }
+    }
+
+    pub(crate) fn protocol_settings(&self) -> Settings {
+        Settings {
+            bus: self.bus.clone(),
+            groups: self.groups,
+            max_datagram: self.max_datagram,
+            window: self.window,
+            window_bytes: self.window_bytes,
+            held_bytes: self.held_bytes,
+            close_linger: self.close_linger,
+        }
+    }
+
+    fn set_from_toml(&mut self, text: &str) -> Result<(), String> {
+        for (key, value) in text.parse::<toml::Table>().map_err(|error| error.to_string())? {
+            let value = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+            self.set(&key, &value).map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    }
+}
+
+fn parse<T: FromStr<Err: Display>>(key: &str, value: &str) -> Result<T> {
+    value.parse().map_err(|problem| Error::bad_setting(key, value, problem))
+}
+
+fn duration_as_text<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&humantime::format_duration(*duration))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(text: &str) -> Result<Config, String> {
+        let mut config = Config::default();
+        config.set_from_toml(text)?;
+        config.validate().map_err(|error| error.to_string())?;
+        Ok(config)
+    }
+
+    #[test]
+    fn every_setting_is_read_back_as_it_was_written() {
+        let config = Config {
+            bus: "yard".into(),
+            interface: Some("eth7".into()),
+            first_group: Some(Ipv4Addr::new(239, 1, 2, 0)),
+            port: Some(4000),
+            groups: 64,
+            ttl: 3,
+            max_datagram: 8972,
+            window: Duration::from_millis(2500),
+            window_bytes: 123_456_789,
+            held_bytes: 7 << 20,
+            close_linger: Duration::from_secs(2),
+            socket_buffer_bytes: 1 << 20,
+        };
+        let text = toml::to_string(&config).unwrap();
+        assert_eq!(text.lines().map(|line| line.split(' ').next().unwrap()).collect::<Vec<_>>(), Config::KEYS);
+        assert_eq!(read(&text), Ok(config));
+    }
+
+    #[test]
+    fn sizes_may_have_units() {
+        assert_eq!(read("held_bytes = '8MiB'").unwrap().held_bytes, 8 << 20);
+    }
+
+    #[test]
+    fn mistakes_name_the_setting() {
+        for (text, expected) in [
+            ("windw = '10s'", "unknown setting `windw`"),
+            ("window = 10", "bad value `10` for the setting `window`"),
+            ("ttl = 300", "`ttl`"),
+            ("port = 0", "`port`"),
+            ("groups = 0", "groups"),
+            ("first_group = '10.0.0.1'", "`first_group`"),
+            ("first_group = '239.255.255.0'", "all 1024 groups"),
+        ] {
+            let error = read(text).unwrap_err();
+            assert!(error.contains(expected), "{text}: {error}");
+        }
+    }
+}

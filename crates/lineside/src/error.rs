@@ -1,0 +1,73 @@
+//! What can go wrong. Lost messages are not errors: they are [events](crate::Event).
+
+use std::io;
+use std::path::PathBuf;
+
+/// The result of a call to this library.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed. Each message names the value at fault and, where there is one, the cure.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The protocol refused a topic, a name, a message or a setting.
+    #[error(transparent)]
+    Protocol(#[from] lineside_proto::Error),
+    /// There is no setting of this name.
+    #[error("unknown setting `{key}`; the settings are {}", crate::Config::KEYS.join(", "))]
+    UnknownSetting {
+        /// The name given.
+        key: String,
+    },
+    /// A setting has a value that cannot be used.
+    #[error("bad value `{value}` for the setting `{key}`: {problem}")]
+    BadSetting {
+        /// The setting.
+        key: String,
+        /// The value given.
+        value: String,
+        /// What is wrong with it.
+        problem: String,
+    },
+    /// The configuration file cannot be read, or holds a mistake.
+    #[error("{}: {problem}", path.display())]
+    ConfigFile {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        problem: String,
+    },
+    /// No network interface fits the `interface` setting.
+    #[error("{problem}; set `interface` to one of: {}", available.join(", "))]
+    NoInterface {
+        /// What was looked for.
+        problem: String,
+        /// The interfaces that have an IPv4 address.
+        available: Vec<String>,
+    },
+    /// A system call failed.
+    #[error("cannot {action}: {cause}")]
+    Io {
+        /// What the library was doing.
+        action: &'static str,
+        /// What the kernel said.
+        cause: io::Error,
+    },
+}
+
+impl Error {
+    pub(crate) fn bad_setting(key: &str, value: impl ToString, problem: impl ToString) -> Self {
+        Self::BadSetting { key: key.to_owned(), value: value.to_string(), problem: problem.to_string() }
+    }
+}
+
+/// Says what a failed system call was for.
+pub(crate) trait Doing<T> {
+    fn doing(self, action: &'static str) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> Doing<T> for Result<T, E> {
+    fn doing(self, action: &'static str) -> Result<T> {
+        self.map_err(|cause| Error::Io { action, cause: cause.into() })
+    }
+}

@@ -1,0 +1,51 @@
+//! A publish/subscribe bus on reliable IP multicast, with no broker and nothing to start first.
+//!
+//! ```no_run
+//! let publisher = lineside::Publisher::open(&lineside::Config::load()?, "signals-north")?;
+//! let topic = publisher.declare("signal.north.017")?;
+//! publisher.publish(topic, b"clear")?;
+//! # Ok::<(), lineside::Error>(())
+//! ```
+//!
+//! ```no_run
+//! use lineside::{Config, Event, Subscriber};
+//!
+//! let mut subscriber = Subscriber::open(&Config::load()?)?;
+//! subscriber.subscribe("signal.*.017")?;
+//! loop {
+//!     for event in subscriber.poll(std::time::Duration::from_secs(1))? {
+//!         match event {
+//!             Event::Message(message) => println!("{}: {:?}", message.topic, message.payload),
+//!             notice => eprintln!("{notice:?}"),
+//!         }
+//!     }
+//! }
+//! # Ok::<(), lineside::Error>(())
+//! ```
+//!
+//! The protocol itself is in `lineside-proto`. This crate gives it sockets, a clock and, for a publisher, a thread.
+//! Warnings, such as a socket buffer that is too small, go to [`tracing`].
+
+#![deny(unsafe_code)]
+
+mod addresses;
+mod clock;
+mod config;
+mod error;
+mod link;
+mod publisher;
+mod subscriber;
+#[allow(unsafe_code)]
+mod sys;
+pub mod transport;
+
+pub use addresses::Addresses;
+pub use config::Config;
+pub use error::{Error, Result};
+pub use lineside_proto::{
+    Cause, Counter, Epoch, Error as ProtocolError, Event, Events, Loss, MAX_MESSAGE_BYTES, Message, PublisherCounters,
+    Seq, Source, SubscriberCounters, SubscriptionId, TopicId,
+};
+pub use publisher::Publisher;
+pub use subscriber::{Batch, Subscriber};
+pub use transport::SocketCounters;

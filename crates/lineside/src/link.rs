@@ -1,0 +1,81 @@
+//! The one door between the protocol and the transport: every datagram, in or out, passes through a [`Link`].
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use lineside_proto::{Destination, Group, Instant, Purpose, Settings, Transmit};
+
+use crate::transport::{BATCH, Datagram, Transport};
+use crate::{Config, Result, clock};
+
+/// How often the transport may look for changes in the host's network.
+pub(crate) const TEND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A transport, and the datagrams waiting to go out on it together.
+pub(crate) struct Link {
+    pub(crate) transport: Box<dyn Transport>,
+    /// [`BATCH`] slots of `slot_bytes` each; `queued` describes those in use.
+    slots: Box<[u8]>,
+    slot_bytes: usize,
+    queued: Vec<Transmit>,
+    tended_at: Instant,
+}
+
+impl Link {
+    /// Also returns the settings under which the protocol's datagrams fit this link.
+    pub(crate) fn new(config: &Config, transport: Box<dyn Transport>) -> Result<(Self, Settings)> {
+        config.validate()?;
+        let link = Self {
+            transport,
+            slots: vec![0; BATCH * config.max_datagram].into(),
+            slot_bytes: config.max_datagram,
+            queued: Vec::with_capacity(BATCH),
+            tended_at: clock::now(),
+        };
+        Ok((link, config.protocol_settings()))
+    }
+
+    /// Lends `write` a slot, and queues the datagram it wrote there, if any. A full link must [`send`](Self::send) first.
+    pub(crate) fn queue(&mut self, write: impl FnOnce(&mut [u8]) -> Option<Transmit>) -> Option<Purpose> {
+        let slot = &mut self.slots[self.queued.len() * self.slot_bytes..][..self.slot_bytes];
+        let transmit = write(slot)?;
+        let purpose = transmit.purpose;
+        self.queued.push(transmit);
+        Some(purpose)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.queued.len() == BATCH
+    }
+
+    /// Sends what is queued.
+    pub(crate) fn send(&mut self) {
+        let count = self.queued.len();
+        if count == 0 {
+            return;
+        }
+        let unused = Datagram { to: Destination::Group(Group::CONTROL), purpose: Purpose::Control, bytes: &[] };
+        let mut batch = [unused; BATCH];
+        for ((datagram, transmit), slot) in
+            batch.iter_mut().zip(self.queued.drain(..)).zip(self.slots.chunks_exact_mut(self.slot_bytes))
+        {
+            *datagram = Datagram { to: transmit.to, purpose: transmit.purpose, bytes: &slot[..transmit.len] };
+        }
+        self.transport.send(&batch[..count]);
+    }
+
+    /// Hands one batch of arrivals to `handle`, and returns how many there were.
+    pub(crate) fn receive(&mut self, mut handle: impl FnMut(Instant, SocketAddrV4, &[u8])) -> std::io::Result<usize> {
+        // Read after the system call, so that no datagram seems to arrive before it was sent.
+        let mut now = None;
+        self.transport.receive(&mut |from, bytes| handle(*now.get_or_insert_with(clock::now), from, bytes))
+    }
+
+    /// Lets the transport do its housekeeping, if that is due.
+    pub(crate) fn tend(&mut self, now: Instant) {
+        if now - self.tended_at >= TEND_INTERVAL {
+            self.tended_at = now;
+            self.transport.tend();
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! A subscriber has no thread: the application's [`poll`](Subscriber::poll) does all its work.
+
+use std::cell::Cell;
+use std::io::ErrorKind;
+use std::iter::Take;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use lineside_proto::{self as proto, Event, Events, Instant, Membership, SubscriberCounters, SubscriptionId};
+use nix::sys::epoll::Epoll;
+
+use crate::clock::{self, Alarm};
+use crate::error::Doing;
+use crate::link::{Link, TEND_INTERVAL};
+use crate::transport::{Multicast, Transport};
+use crate::{Config, Result, SocketCounters, sys};
+
+/// Receives one ordered sequence of messages and notices.
+///
+/// Nothing happens between calls to [`poll`](Self::poll). An application that stops calling it is like a paused
+/// process: it troubles nobody else, and later gets all that is still in the publishers' windows.
+///
+/// For a foreign event loop, wait until the descriptor from [`AsFd`] is readable (level-triggered), and then poll with
+/// a timeout of zero.
+pub struct Subscriber {
+    protocol: proto::Subscriber,
+    link: Link,
+    /// Events that the last batch lent to the application.
+    lent: usize,
+    descriptor: Descriptor,
+}
+
+/// The events of one [`Subscriber::poll`], borrowed until the next call. That call discards them, read or not.
+#[derive(Clone)]
+#[must_use = "the next poll discards these events"]
+pub struct Batch<'a>(Take<Events<'a>>);
+
+impl Subscriber {
+    /// Joins the bus.
+    pub fn open(config: &Config) -> Result<Self> {
+        Self::with_transport(config, Multicast::open(config)?)
+    }
+
+    /// Joins a bus that runs over something other than the kernel's multicast.
+    pub fn with_transport(config: &Config, transport: impl Transport + 'static) -> Result<Self> {
+        let descriptor = Descriptor::new(transport.as_fd())?;
+        let (mut link, settings) = Link::new(config, Box::new(transport))?;
+        let mut protocol = proto::Subscriber::new(settings, clock::seed()?, clock::now())?;
+        // Later joins are retried, but without the control group there is no bus.
+        while let Some(Membership::Join(group)) = protocol.poll_membership() {
+            link.transport.join(group).doing("join the bus's control group")?;
+        }
+        link.transport.settle();
+        Ok(Self { protocol, link, lent: 0, descriptor })
+    }
+
+    /// Asks for everything published from now on, by any publisher, on the topics that match `pattern`.
+    /// In a pattern, `*` stands for one token and a final `>` for one or more.
+    pub fn subscribe(&mut self, pattern: &str) -> Result<SubscriptionId> {
+        self.subscribe_from(pattern, Duration::ZERO)
+    }
+
+    /// Like [`subscribe`](Self::subscribe), but starts up to `rewind` ago, as far as the publishers' windows reach.
+    pub fn subscribe_from(&mut self, pattern: &str, rewind: Duration) -> Result<SubscriptionId> {
+        self.take_back_events();
+        let now = clock::now();
+        let id = self.protocol.subscribe(now, pattern, rewind)?;
+        self.descriptor.wake_at(|| now);
+        Ok(id)
+    }
+
+    /// Ends a subscription, and says whether it existed.
+    pub fn unsubscribe(&mut self, id: SubscriptionId) -> Result<bool> {
+        self.take_back_events();
+        let now = clock::now();
+        let existed = self.protocol.unsubscribe(now, id);
+        self.update_memberships();
+        self.descriptor.wake_at(|| now);
+        Ok(existed)
+    }
+
+    /// Returns the next events, waiting up to `timeout` for the first. The batch is empty if the time ran out, or if
+    /// a signal arrived.
+    pub fn poll(&mut self, timeout: Duration) -> Result<Batch<'_>> {
+        self.poll_at_most(usize::MAX, timeout)
+    }
+
+    /// Like [`poll`](Self::poll), but leaves any events beyond `limit` for the next call.
+    pub fn poll_at_most(&mut self, limit: usize, timeout: Duration) -> Result<Batch<'_>> {
+        self.take_back_events();
+        // Reading only when the application has taken everything is what bounds the queue of events.
+        if self.pending() == 0 {
+            self.work_until_events(timeout)?;
+        }
+        self.lent = self.pending().min(limit);
+        let has_more = self.lent < self.pending();
+        self.descriptor.wake_at(|| if has_more { clock::now() } else { self.next_deadline(clock::now()) });
+        Ok(Batch(self.protocol.events().take(self.lent)))
+    }
+
+    /// What the protocol has done so far.
+    pub fn counters(&self) -> &SubscriberCounters {
+        self.protocol.counters()
+    }
+
+    /// What the sockets have done so far.
+    pub fn socket_counters(&self) -> SocketCounters {
+        self.link.transport.counters()
+    }
+
+    /// The memory that the protocol holds.
+    pub fn memory_bytes(&self) -> usize {
+        self.protocol.memory_bytes()
+    }
+
+    fn pending(&self) -> usize {
+        self.protocol.events().len()
+    }
+
+    fn take_back_events(&mut self) {
+        self.protocol.consume_events(std::mem::take(&mut self.lent));
+    }
+
+    fn next_deadline(&self, now: Instant) -> Instant {
+        self.protocol.next_deadline().min(now + TEND_INTERVAL)
+    }
+
+    fn work_until_events(&mut self, timeout: Duration) -> Result<()> {
+        let start = clock::now();
+        let mut now = start;
+        loop {
+            let patience = timeout.saturating_sub(now - start);
+            match self.link.transport.wait(patience.min(self.next_deadline(now) - now)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
+                outcome => outcome.doing("wait for datagrams")?,
+            }
+            // Datagrams come before timers: what looks overdue may be waiting in the socket.
+            self.link.receive(|now, from, bytes| self.protocol.handle_datagram(now, from, bytes)).doing("receive")?;
+            now = clock::now();
+            self.respond(now);
+            if self.pending() > 0 || now - start >= timeout {
+                return Ok(());
+            }
+        }
+    }
+
+    fn respond(&mut self, now: Instant) {
+        while self.link.queue(|slot| self.protocol.poll_transmit(now, slot)).is_some() {
+            if self.link.is_full() {
+                self.link.send();
+            }
+        }
+        // Joins go first, since a request may be answered on the group just joined.
+        self.update_memberships();
+        self.link.send();
+        self.link.tend(now);
+    }
+
+    fn update_memberships(&mut self) {
+        let (mut changed, mut failure) = (false, None);
+        while let Some(change) = self.protocol.poll_membership() {
+            changed = true;
+            let outcome = match change {
+                Membership::Join(group) => self.link.transport.join(group),
+                Membership::Leave(group) => self.link.transport.leave(group),
+            };
+            failure = failure.or(outcome.err());
+        }
+        if changed {
+            self.link.transport.settle();
+        }
+        if let Some(error) = failure {
+            // Heartbeats still show what is missing, so a group that is not heard costs time, never messages.
+            tracing::warn!("cannot change multicast groups: {error}; check the interface and the limit on open files");
+        }
+    }
+}
+
+impl AsFd for Subscriber {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        if !self.descriptor.is_watched.replace(true) {
+            self.descriptor.wake_at(clock::now);
+        }
+        self.descriptor.readable.0.as_fd()
+    }
+}
+
+impl Batch<'_> {
+    /// Whether no events are left.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+impl<'a> Iterator for Batch<'a> {
+    type Item = Event<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Event<'a>> {
+        self.0.next()
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.0.size_hint()
+    }
+}
+
+impl ExactSizeIterator for Batch<'_> {}
+
+/// One descriptor for a foreign event loop, readable when a datagram has come or a timer is due.
+struct Descriptor {
+    readable: Epoll,
+    alarm: Alarm,
+    /// Setting the alarm costs a system call, which is spared until somebody asks for the descriptor.
+    is_watched: Cell<bool>,
+    alarm_at: Cell<Option<Instant>>,
+}
+
+impl Descriptor {
+    fn new(transport: BorrowedFd<'_>) -> Result<Self> {
+        let alarm = Alarm::new()?;
+        let readable = sys::any_readable([transport, alarm.as_fd()]).doing("watch the sockets")?;
+        Ok(Self { readable, alarm, is_watched: Cell::new(false), alarm_at: Cell::new(None) })
+    }
+
+    fn wake_at(&self, when: impl FnOnce() -> Instant) {
+        if self.is_watched.get() {
+            let at = when();
+            if self.alarm_at.replace(Some(at)) != Some(at) {
+                self.alarm.set(at);
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! System calls behind safe faces. All of the library's `unsafe` is in this module.
+
+mod batch;
+mod options;
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+
+pub(crate) use self::batch::{Inbox, Outbox};
+pub(crate) use self::options::{
+    drops, interface_index, interface_mtu, namespace_of, never_fragment, send_multicast_through,
+};
+
+/// Sleeps until a descriptor is readable or the time is up, and says which are.
+pub(crate) fn wait_readable<const N: usize>(fds: [BorrowedFd<'_>; N], timeout: Duration) -> io::Result<[bool; N]> {
+    let mut fds = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+    ppoll(&mut fds, Some(timeout.into()), None)?;
+    Ok(fds.map(|fd| fd.any().unwrap_or(true)))
+}
+
+/// Sleeps until a socket has room, or for at most `timeout`. The next send tells which it was.
+pub(crate) fn wait_writable(fd: BorrowedFd<'_>, timeout: Duration) {
+    let _ = ppoll(&mut [PollFd::new(fd, PollFlags::POLLOUT)], Some(timeout.into()), None);
+}
+
+/// One descriptor that is readable whenever one of these is.
+pub(crate) fn any_readable<const N: usize>(fds: [BorrowedFd<'_>; N]) -> io::Result<Epoll> {
+    let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+    for fd in fds {
+        epoll.add(fd, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+    }
+    Ok(epoll)
+}

@@ -1,0 +1,73 @@
+//! The socket options and interface queries that neither `socket2` nor `nix` offers.
+
+use std::io;
+use std::os::fd::AsRawFd;
+
+use nix::errno::Errno;
+use socket2::Socket;
+
+use crate::transport::Interface;
+
+/// Makes an oversized datagram an error rather than IP fragments, and ignores ICMP's claims about the path.
+pub(crate) fn never_fragment(socket: &Socket) -> io::Result<()> {
+    set_ip_option(socket, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)
+}
+
+/// Chooses the interface by index, which needs no route, and the source address with it.
+pub(crate) fn send_multicast_through(socket: &Socket, interface: &Interface) -> io::Result<()> {
+    let request = libc::ip_mreqn {
+        imr_multiaddr: libc::in_addr { s_addr: 0 },
+        imr_address: libc::in_addr { s_addr: interface.address.to_bits().to_be() },
+        imr_ifindex: interface.index as i32,
+    };
+    set_ip_option(socket, libc::IP_MULTICAST_IF, &request)
+}
+
+/// How many datagrams the kernel has discarded at this socket.
+pub(crate) fn drops(socket: &Socket) -> io::Result<u64> {
+    const DROPS: usize = libc::SK_MEMINFO_DROPS as usize;
+    socket_option::<{ DROPS + 1 }>(socket, libc::SO_MEMINFO).map(|info| info[DROPS].into())
+}
+
+/// Identifies the socket's network namespace, on Linux 5.14 and later.
+pub(crate) fn namespace_of(socket: &Socket) -> Option<[u32; 2]> {
+    socket_option(socket, libc::SO_NETNS_COOKIE).ok()
+}
+
+/// The MTU of an interface in the socket's network namespace.
+pub(crate) fn interface_mtu(socket: &Socket, name: &str) -> io::Result<usize> {
+    ask_interface(socket, name, libc::SIOCGIFMTU).map(|mtu| mtu as usize)
+}
+
+/// The index of an interface in the socket's network namespace.
+pub(crate) fn interface_index(socket: &Socket, name: &str) -> io::Result<u32> {
+    ask_interface(socket, name, libc::SIOCGIFINDEX).map(|index| index as u32)
+}
+
+/// Asks a question whose answer is one integer.
+fn ask_interface(socket: &Socket, name: &str, question: libc::c_ulong) -> io::Result<libc::c_int> {
+    // SAFETY: `ifreq` is plain data, valid when zeroed.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    for (to, from) in request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(name.bytes()) {
+        *to = from as libc::c_char;
+    }
+    // SAFETY: both questions that we ask write only within `request`, whose name ends in a zero.
+    Errno::result(unsafe { libc::ioctl(socket.as_raw_fd(), question as _, &mut request) })?;
+    // SAFETY: the union is initialised, and all its integers start at its first byte.
+    Ok(unsafe { request.ifr_ifru.ifru_mtu })
+}
+
+fn socket_option<const N: usize>(socket: &Socket, option: libc::c_int) -> io::Result<[u32; N]> {
+    let mut words = [0; N];
+    let (pointer, mut size) = (words.as_mut_ptr().cast(), size_of::<[u32; N]>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size` bytes to `words`, for which any bytes are valid.
+    Errno::result(unsafe { libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, option, pointer, &mut size) })?;
+    Ok(words)
+}
+
+fn set_ip_option<T>(socket: &Socket, option: libc::c_int, value: &T) -> io::Result<()> {
+    let (pointer, size) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the kernel only reads, and only the `size` bytes of `value`.
+    Errno::result(unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, option, pointer, size) })?;
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! A socket filter that passes only the groups this process joined.
+//!
+//! The receiving socket hears every group that anyone on the host has joined. Filtered in the kernel, a neighbour's
+//! traffic takes no room in our buffer and never wakes us. Classic BPF needs no privilege, but has no tables: the
+//! program is a binary search over the words of a bitmap, which are constants in it.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use libc::{
+    BPF_ABS, BPF_ALU, BPF_AND, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_MISC, BPF_RET, BPF_RSH,
+    BPF_TAX, BPF_W, BPF_X, SKF_NET_OFF,
+};
+use socket2::SockFilter;
+
+const DESTINATION_ADDRESS: u32 = (SKF_NET_OFF + 16) as u32;
+const PASS: u32 = u32::MAX;
+const DROP: u32 = 0;
+
+/// The program that passes datagrams sent to these addresses, and no others.
+pub(super) fn passing(groups: impl Iterator<Item = Ipv4Addr>) -> Vec<SockFilter> {
+    let mut bitmap = BTreeMap::<u32, u32>::new();
+    for address in groups.map(Ipv4Addr::to_bits) {
+        *bitmap.entry(address / 32).or_default() |= 1 << (address % 32);
+    }
+    let mut program = vec![
+        step(BPF_LD | BPF_W | BPF_ABS, DESTINATION_ADDRESS),
+        step(BPF_ALU | BPF_AND | BPF_K, 31),
+        step(BPF_MISC | BPF_TAX, 0),
+        step(BPF_LD | BPF_W | BPF_ABS, DESTINATION_ADDRESS),
+        step(BPF_ALU | BPF_RSH | BPF_K, 5),
+    ];
+    program.extend(search(&Vec::from_iter(bitmap)));
+    program
+}
+
+/// With the word's number in A and the bit's in X, finds the word among `words` and returns the verdict.
+fn search(words: &[(u32, u32)]) -> Vec<SockFilter> {
+    match *words {
+        [] => vec![step(BPF_RET, DROP)],
+        [(number, bits)] => vec![
+            branch(BPF_JEQ, number, 0, 5),
+            step(BPF_LD | BPF_IMM, bits),
+            step(BPF_ALU | BPF_RSH | BPF_X, 0),
+            step(BPF_ALU | BPF_AND | BPF_K, 1),
+            branch(BPF_JEQ, 1, 0, 1),
+            step(BPF_RET, PASS),
+            step(BPF_RET, DROP),
+        ],
+        _ => {
+            let (low, high) = words.split_at(words.len() / 2);
+            let low = search(low);
+            // A branch reaches only 255 instructions, so the long way goes through a jump.
+            let mut program = vec![branch(BPF_JGE, high[0].0, 0, 1), step(BPF_JMP | BPF_JA, low.len() as u32)];
+            program.extend(low);
+            program.extend(search(high));
+            program
+        }
+    }
+}
+
+fn step(code: u32, operand: u32) -> SockFilter {
+    SockFilter::new(code as u16, 0, 0, operand)
+}
+
+fn branch(test: u32, operand: u32, skip_if_true: u8, skip_if_false: u8) -> SockFilter {
+    SockFilter::new((BPF_JMP | test | BPF_K) as u16, skip_if_true, skip_if_false, operand)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The filter looks only at the destination address, so loopback addresses can stand in for groups.
+    #[test]
+    fn the_kernel_passes_exactly_the_chosen_addresses() {
+        let address = |n: u32| Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 5).to_bits() + n);
+        let wanted = |n: u32| (100..1124).contains(&n) && !(500..600).contains(&n) && n.count_ones() % 2 == 1;
+        let receiver = UdpSocket::bind("0.0.0.0:0").unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        let program = passing((0..1200).filter(|&n| wanted(n)).map(address));
+        socket2::SockRef::from(&receiver).attach_filter(&program).unwrap();
+
+        let (sender, port) = (UdpSocket::bind("127.0.0.1:0").unwrap(), receiver.local_addr().unwrap().port());
+        for n in (0..1200u32).chain([100]) {
+            sender.send_to(&n.to_be_bytes(), (address(n), port)).unwrap();
+            if wanted(n) {
+                let mut bytes = [0; 4];
+                receiver.recv(&mut bytes).unwrap();
+                assert_eq!(u32::from_be_bytes(bytes), n);
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Choosing the network interface that carries the bus.
+
+use std::net::{IpAddr, Ipv4Addr, UdpSocket};
+
+use lineside_proto::Group;
+use nix::net::if_::{InterfaceFlags, if_nametoindex};
+
+use crate::error::Doing;
+use crate::{Config, Error, Result};
+
+/// A network interface with an IPv4 address.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Interface {
+    /// Its name, such as `eth0`.
+    pub name: String,
+    /// The kernel's number for it.
+    pub index: u32,
+    /// Its address.
+    pub address: Ipv4Addr,
+}
+
+impl Interface {
+    /// The interface that `config` names. If it names none: the one that the routing table gives for the bus, or
+    /// else the only one there is, or else the loopback interface.
+    pub fn find(config: &Config) -> Result<Self> {
+        let candidates = candidates()?;
+        let chosen = match &config.interface {
+            Some(wanted) => named(&candidates, wanted),
+            None => routed_source(config).map_or_else(|| sole(&candidates), |it| named(&candidates, &it.to_string())),
+        };
+        let chosen = chosen.map_err(|problem| Error::NoInterface {
+            problem,
+            available: candidates.iter().map(|it| format!("{} ({})", it.name, it.address)).collect(),
+        })?;
+        if config.interface.is_none() && chosen.address.is_loopback() {
+            tracing::warn!(
+                "there is no network, so the bus stays on this host; set `interface` to `lo` if you mean it"
+            );
+        }
+        let index = if_nametoindex(chosen.name.as_str()).doing("look up the interface")?;
+        Ok(Self { name: chosen.name.clone(), index, address: chosen.address })
+    }
+}
+
+struct Candidate {
+    name: String,
+    address: Ipv4Addr,
+    flags: InterfaceFlags,
+}
+
+fn candidates() -> Result<Vec<Candidate>> {
+    let all = nix::ifaddrs::getifaddrs().doing("list the network interfaces")?;
+    let with_ipv4 = all.filter_map(|it| {
+        Some(Candidate { address: it.address?.as_sockaddr_in()?.ip(), name: it.interface_name, flags: it.flags })
+    });
+    Ok(with_ipv4.collect())
+}
+
+/// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
+fn routed_source(config: &Config) -> Option<IpAddr> {
+    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
+    probe.connect(config.addresses().socket_address(Group::CONTROL)).ok()?;
+    Some(probe.local_addr().ok()?.ip()).filter(|source| !source.is_unspecified())
+}
+
+fn named<'a>(candidates: &'a [Candidate], wanted: &str) -> Result<&'a Candidate, String> {
+    let found = candidates.iter().find(|it| it.name == wanted || wanted.parse() == Ok(it.address));
+    found.ok_or_else(|| format!("there is no interface `{wanted}` with an IPv4 address"))
+}
+
+fn sole(candidates: &[Candidate]) -> Result<&Candidate, String> {
+    let mut networks = candidates.iter().filter(|it| {
+        it.flags.contains(InterfaceFlags::IFF_MULTICAST) && !it.flags.contains(InterfaceFlags::IFF_LOOPBACK)
+    });
+    match networks.next() {
+        Some(first) if networks.all(|other| other.name == first.name) => Ok(first),
+        Some(_) => Err("there are several interfaces, and no route for multicast".to_owned()),
+        None => named(candidates, "lo"),
+    }
+}

@@ -1,0 +1,107 @@
+//! How datagrams travel. [`Multicast`] is the kernel's way; a test bed may bring its own [`Transport`].
+
+mod filter;
+mod interface;
+mod memberships;
+mod multicast;
+
+use std::io;
+use std::net::SocketAddrV4;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use lineside_proto::Counter;
+pub use lineside_proto::{Destination, Group, Purpose};
+
+pub use self::interface::Interface;
+pub use self::multicast::Multicast;
+
+/// The most datagrams in a batch that is sent, and a good size for one that is received.
+pub const BATCH: usize = 64;
+
+/// One datagram on its way out.
+#[derive(Clone, Copy, Debug)]
+pub struct Datagram<'a> {
+    /// Where it goes.
+    pub to: Destination,
+    /// Why it is sent, for transports that keep statistics.
+    pub purpose: Purpose,
+    /// The UDP payload.
+    pub bytes: &'a [u8],
+}
+
+/// An unreliable datagram service with groups. Its descriptor is readable while [`receive`](Self::receive) has
+/// something to deliver. No method may wait for another process, except [`wait`](Self::wait).
+pub trait Transport: Send + AsFd {
+    /// The address that others see this process's datagrams come from.
+    fn local_address(&self) -> SocketAddrV4;
+
+    /// Sends a batch. What cannot be sent is lost, like any datagram.
+    fn send(&mut self, batch: &[Datagram<'_>]);
+
+    /// Delivers one bounded batch of what has arrived, each datagram with its sender, and returns how many.
+    fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize>;
+
+    /// Starts receiving a group.
+    fn join(&mut self, group: Group) -> io::Result<()>;
+
+    /// Stops receiving a group.
+    fn leave(&mut self, group: Group) -> io::Result<()>;
+
+    /// Ends a run of joins and leaves. They need not take effect before this call.
+    fn settle(&mut self) {}
+
+    /// Sleeps until there is something to receive, the time is up, or a signal comes ([`io::ErrorKind::Interrupted`]).
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        crate::sys::wait_readable([self.as_fd()], timeout).map(drop)
+    }
+
+    /// Called about once a second, to notice changes in the host's network.
+    fn tend(&mut self) {}
+
+    /// What has happened so far.
+    fn counters(&self) -> SocketCounters {
+        SocketCounters::default()
+    }
+}
+
+/// What happened on this host, as opposed to on the network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`entries` describes each")]
+pub struct SocketCounters {
+    pub datagrams_sent: u64,
+    pub datagrams_received: u64,
+    pub send_calls: u64,
+    pub receive_calls: u64,
+    pub send_failures: u64,
+    pub join_failures: u64,
+    pub dropped_oversize: u64,
+    pub kernel_drops: u64,
+    pub groups_joined: u64,
+    pub receive_buffer_bytes: u64,
+}
+
+impl SocketCounters {
+    /// Every counter with its name and meaning.
+    pub fn entries(&self) -> impl Iterator<Item = Counter> + use<> {
+        let total = |name, value, help| Counter { name, help, value, is_gauge: false };
+        let gauge = |name, value, help| Counter { name, help, value, is_gauge: true };
+        [
+            total("socket_datagrams_sent", self.datagrams_sent, "Datagrams that the kernel accepted."),
+            total("socket_datagrams_received", self.datagrams_received, "Datagrams read from the kernel."),
+            total("socket_send_calls", self.send_calls, "System calls made to send."),
+            total("socket_receive_calls", self.receive_calls, "System calls made to receive."),
+            total("socket_send_failures", self.send_failures, "Datagrams that the kernel refused to send."),
+            total("socket_join_failures", self.join_failures, "Attempts to join a group that the kernel refused."),
+            total("socket_dropped_oversize", self.dropped_oversize, "Datagrams longer than max_datagram."),
+            total(
+                "socket_kernel_drops",
+                self.kernel_drops,
+                "Datagrams that the kernel discarded: the buffer was full, or only another process here wanted them.",
+            ),
+            gauge("socket_groups_joined", self.groups_joined, "Multicast groups held."),
+            gauge("socket_receive_buffer_bytes", self.receive_buffer_bytes, "The receive buffer the kernel granted."),
+        ]
+        .into_iter()
+    }
+}

@@ -1,0 +1,261 @@
+//! The kernel's IP multicast, as an ordinary user gets it on stock settings.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Once;
+use std::time::Duration;
+
+use nix::sys::epoll::Epoll;
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::{Domain, Socket, Type};
+
+use super::memberships::Memberships;
+use super::{Datagram, Destination, Group, Interface, SocketCounters, Transport, filter};
+use crate::error::Doing;
+use crate::sys::{self, Inbox, Outbox};
+use crate::{Addresses, Config, Error, Result};
+
+const IP_AND_UDP_HEADER_BYTES: usize = 28;
+/// How long one batch may wait for this host's own network card to make room.
+const SEND_PATIENCE: Duration = Duration::from_millis(5);
+
+/// The sockets of one publisher or subscriber.
+pub struct Multicast {
+    addresses: Addresses,
+    interface: Interface,
+    local_address: SocketAddrV4,
+    /// Receives every joined group, on the bus's port.
+    from_groups: Socket,
+    /// Sends to and receives from single peers, on a port of its own.
+    peers: Socket,
+    /// Sends to groups from that same port. Datagrams for an unreachable peer sit in their socket's buffer until ARP
+    /// gives up, and must not take the room of everyone else's.
+    to_groups: Socket,
+    readable: Epoll,
+    /// Which of `from_groups` and `peers` are worth reading: both, unless `wait` has just said otherwise.
+    worth_reading: [bool; 2],
+    memberships: Memberships,
+    inbox: Inbox,
+    outbox: Outbox,
+    counters: SocketCounters,
+    multicast_is_failing: bool,
+}
+
+impl Multicast {
+    /// Opens the sockets. Nothing is sent or joined yet.
+    pub fn open(config: &Config) -> Result<Self> {
+        config.validate()?;
+        let (addresses, interface) = (config.addresses(), Interface::find(config)?);
+        let from_groups = open_receiver(addresses.port).doing("open the bus's port")?;
+        let (peers, local_address) = open_own_port(interface.address).doing("open a socket")?;
+        let shared_port = SocketAddrV4::new(addresses.first_group, local_address.port());
+        let to_groups = open_group_sender(shared_port, config.ttl).doing("open a socket")?;
+        sys::send_multicast_through(&to_groups, &interface).doing("choose the interface")?;
+
+        let mtu = sys::interface_mtu(&peers, &interface.name).doing("read the interface's MTU")?;
+        let room = mtu.saturating_sub(IP_AND_UDP_HEADER_BYTES);
+        if config.max_datagram > room {
+            let problem = format!("{} has an MTU of {mtu}; set it to {room} or less on the whole bus", interface.name);
+            return Err(Error::bad_setting("max_datagram", config.max_datagram, problem));
+        }
+        let granted = size_buffers([&from_groups, &peers, &to_groups], config.socket_buffer_bytes);
+        Ok(Self {
+            counters: SocketCounters {
+                receive_buffer_bytes: granted.doing("size the socket buffers")? as u64,
+                ..SocketCounters::default()
+            },
+            readable: sys::any_readable([from_groups.as_fd(), peers.as_fd()]).doing("watch the sockets")?,
+            worth_reading: [true; 2],
+            memberships: Memberships::new(&from_groups, interface.index),
+            inbox: Inbox::new(config.max_datagram),
+            outbox: Outbox::new(),
+            multicast_is_failing: false,
+            addresses,
+            interface,
+            local_address,
+            from_groups,
+            peers,
+            to_groups,
+        })
+    }
+
+    /// The interface in use.
+    pub fn interface(&self) -> &Interface {
+        &self.interface
+    }
+
+    /// Sends datagrams that are all for groups, or all for peers.
+    fn send_alike(&mut self, mut rest: &[Datagram<'_>]) {
+        let multicast = is_multicast(&rest[0]);
+        let socket = if multicast { &self.to_groups } else { &self.peers };
+        let mut may_wait = multicast;
+        while !rest.is_empty() {
+            let addressed = rest.iter().map(|datagram| match datagram.to {
+                Destination::Group(group) => (self.addresses.socket_address(group), datagram.bytes),
+                Destination::Peer(peer) => (peer, datagram.bytes),
+            });
+            self.counters.send_calls += 1;
+            match self.outbox.send(socket, addressed) {
+                Ok(sent) => {
+                    self.counters.datagrams_sent += sent as u64;
+                    rest = &rest[sent..];
+                    if multicast && std::mem::take(&mut self.multicast_is_failing) {
+                        tracing::info!("sending on {} again", self.interface.name);
+                    }
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && may_wait => {
+                    may_wait = false;
+                    sys::wait_writable(socket.as_fd(), SEND_PATIENCE);
+                }
+                Err(error) => {
+                    self.counters.send_failures += 1;
+                    rest = &rest[1..];
+                    let is_outage = matches!(error.raw_os_error(), Some(libc::ENETUNREACH | libc::ENODEV));
+                    if multicast && is_outage && !std::mem::replace(&mut self.multicast_is_failing, true) {
+                        tracing::warn!("cannot send on {}: {error}; will keep trying", self.interface.name);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Transport for Multicast {
+    fn local_address(&self) -> SocketAddrV4 {
+        self.local_address
+    }
+
+    fn send(&mut self, batch: &[Datagram<'_>]) {
+        for alike in batch.chunk_by(|a, b| is_multicast(a) == is_multicast(b)) {
+            self.send_alike(alike);
+        }
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+        let worth_reading = std::mem::replace(&mut self.worth_reading, [true; 2]);
+        let mut count = 0;
+        for (socket, _) in [&self.from_groups, &self.peers].into_iter().zip(worth_reading).filter(|it| it.1) {
+            self.counters.receive_calls += 1;
+            for arrival in self.inbox.receive(socket)? {
+                count += 1;
+                match arrival {
+                    Some((from, bytes)) => deliver(from, bytes),
+                    None => self.counters.dropped_oversize += 1,
+                }
+            }
+        }
+        self.counters.datagrams_received += count as u64;
+        Ok(count)
+    }
+
+    fn join(&mut self, group: Group) -> io::Result<()> {
+        self.memberships.join(self.addresses.address(group)).inspect_err(|_| self.counters.join_failures += 1)
+    }
+
+    fn leave(&mut self, group: Group) -> io::Result<()> {
+        self.memberships.leave(self.addresses.address(group))
+    }
+
+    /// Compiling a filter is slow, so a run of joins shares one.
+    fn settle(&mut self) {
+        if let Err(error) = self.from_groups.attach_filter(&filter::passing(self.memberships.wanted()))
+            // The old filter would shut new groups out. With none, the protocol drops what it does not want.
+            && self.from_groups.detach_filter().is_ok()
+        {
+            tracing::warn!("no socket filter ({error}), so neighbours' groups cost CPU; raise net.core.optmem_max");
+        }
+    }
+
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        self.worth_reading = sys::wait_readable([self.from_groups.as_fd(), self.peers.as_fd()], timeout)?;
+        Ok(())
+    }
+
+    /// Memberships outlive an interface's going down and up, but not its being deleted and made again.
+    fn tend(&mut self) {
+        if let Ok(index) = sys::interface_index(&self.peers, &self.interface.name)
+            && index != self.interface.index
+        {
+            let replacement = Interface { index, ..self.interface.clone() };
+            if sys::send_multicast_through(&self.to_groups, &replacement).is_ok() {
+                tracing::info!("{} was replaced; joining its groups again", replacement.name);
+                self.memberships.move_to(index);
+                self.interface = replacement;
+            }
+        }
+        self.counters.join_failures += u64::from(self.memberships.retry().is_err());
+    }
+
+    fn counters(&self) -> SocketCounters {
+        SocketCounters {
+            kernel_drops: [&self.from_groups, &self.peers].into_iter().flat_map(sys::drops).sum(),
+            groups_joined: self.memberships.held() as u64,
+            ..self.counters
+        }
+    }
+}
+
+impl AsFd for Multicast {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.readable.0.as_fd()
+    }
+}
+
+fn is_multicast(datagram: &Datagram<'_>) -> bool {
+    matches!(datagram.to, Destination::Group(_))
+}
+
+fn udp_socket() -> io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM.nonblocking(), None)?;
+    sys::never_fragment(&socket)?;
+    Ok(socket)
+}
+
+fn open_receiver(port: u16) -> io::Result<Socket> {
+    let socket = udp_socket()?;
+    socket.set_reuse_address(true)?;
+    socket.set_multicast_all_v4(true)?;
+    socket.bind(&SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, port).into())?;
+    Ok(socket)
+}
+
+fn open_own_port(address: Ipv4Addr) -> io::Result<(Socket, SocketAddrV4)> {
+    let socket = udp_socket()?;
+    socket.bind(&SocketAddrV4::new(address, 0).into())?;
+    let bound = socket.local_addr()?.as_socket_ipv4().expect("the socket is IPv4");
+    Ok((socket, bound))
+}
+
+/// A second socket on this process's port. Being bound to a group's address, it never gets a peer's reply.
+fn open_group_sender(group_and_port: SocketAddrV4, ttl: u8) -> io::Result<Socket> {
+    let socket = udp_socket()?;
+    socket.set_multicast_all_v4(false)?;
+    socket.set_multicast_ttl_v4(ttl.into())?;
+    // A process on another interface may have been given the same port.
+    socket.set_reuse_address(true)?;
+    socket.bind(&group_and_port.into())?;
+    Ok(socket)
+}
+
+/// Returns the size granted for receiving.
+fn size_buffers(sockets: [&Socket; 3], wanted: usize) -> io::Result<usize> {
+    let wanted = wanted.min(i32::MAX as usize / 2);
+    for socket in sockets {
+        // A privileged process may exceed the host's limit. Any other is given the limit, without an error.
+        setsockopt(socket, sockopt::RcvBufForce, &wanted).or_else(|_| socket.set_recv_buffer_size(wanted))?;
+        setsockopt(socket, sockopt::SndBufForce, &wanted).or_else(|_| socket.set_send_buffer_size(wanted))?;
+    }
+    // The kernel reports twice what it granted, the other half being for its own bookkeeping.
+    let granted = sockets[0].recv_buffer_size()? / 2;
+    if granted < wanted / 4 {
+        static WARNED: Once = Once::new();
+        WARNED.call_once(|| {
+            tracing::warn!(
+                "the kernel granted a socket buffer of {granted} bytes, not {wanted}, so bursts will need repair; \
+                 cure: sysctl -w net.core.rmem_max={wanted} net.core.wmem_max={wanted}"
+            );
+        });
+    }
+    Ok(granted)
+}

@@ -1,0 +1,144 @@
+//! The public API, end to end, on private networks.
+
+use std::os::fd::AsFd;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lineside::{Config, Error, Event, MAX_MESSAGE_BYTES, ProtocolError, Publisher, Seq, Subscriber};
+use lineside_testnet::{Direction, Link, Namespace, Network};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Long enough that a busy machine loses nothing.
+fn config() -> Config {
+    Config { window: PATIENCE, ..Config::default() }
+}
+
+/// Runs a test on host 1 of two, with a publisher on host 0.
+fn on_two_hosts(loss: f64, test: impl FnOnce(Publisher, Subscriber) + Send) {
+    let network = Network::with_hosts(2).unwrap();
+    network.set_loss(Link::Host(1), Direction::Down, loss).unwrap();
+    let publisher = network.host(0).run(|| Publisher::open(&config(), "feed")).unwrap();
+    network.host(1).run(|| test(publisher, Subscriber::open(&config()).unwrap()));
+}
+
+fn message_of(event: Event<'_>) -> Option<(String, Vec<u8>)> {
+    match event {
+        Event::Message(message) => Some((message.topic.to_owned(), message.payload.to_vec())),
+        Event::Loss(loss) => panic!("{loss:?}"),
+        _ => None,
+    }
+}
+
+fn collect(subscriber: &mut Subscriber, count: usize) -> Vec<(String, Vec<u8>)> {
+    let (started, mut messages) = (Instant::now(), Vec::new());
+    while messages.len() < count {
+        assert!(started.elapsed() < PATIENCE, "only {} of {count} messages came", messages.len());
+        messages.extend(subscriber.poll_at_most(7, Duration::from_secs(1)).unwrap().filter_map(message_of));
+    }
+    messages
+}
+
+#[test]
+fn messages_of_every_size_arrive_whole_and_in_order_despite_loss() {
+    on_two_hosts(0.05, |publisher, mut subscriber| {
+        subscriber.subscribe("track.>").unwrap();
+        let topic = publisher.declare("track.north").unwrap();
+        let sizes = (0..3000).step_by(7).chain([MAX_MESSAGE_BYTES, 0, 65_536]);
+        let sent: Vec<Vec<u8>> = sizes.map(|size| (0..size).map(|n| (n * 31 + size) as u8).collect()).collect();
+        for payload in &sent {
+            publisher.publish(topic, payload).unwrap();
+        }
+        assert!(collect(&mut subscriber, sent.len()).into_iter().map(|(_, payload)| payload).eq(sent));
+    });
+}
+
+#[test]
+fn two_thousand_topics_work_on_stock_settings() {
+    on_two_hosts(0.0, |publisher, mut subscriber| {
+        let mut names: Vec<_> = (0..2000).map(|n| format!("signal.{n}")).collect();
+        for name in &names {
+            subscriber.subscribe(name).unwrap();
+            publisher.publish(publisher.declare(name).unwrap(), b"clear").unwrap();
+        }
+        let mut heard: Vec<_> = collect(&mut subscriber, 2000).into_iter().map(|(topic, _)| topic).collect();
+        heard.sort();
+        names.sort();
+        assert_eq!(heard, names);
+    });
+}
+
+#[test]
+fn threads_may_share_a_publisher() {
+    on_two_hosts(0.01, |publisher, mut subscriber| {
+        subscriber.subscribe("shared").unwrap();
+        let topic = publisher.declare("shared").unwrap();
+        let publish = |thread: u8, n: u8| {
+            let seq = publisher.publish(topic, &[thread, n]).unwrap();
+            if n.is_multiple_of(16) {
+                publisher.flush();
+            }
+            (seq, vec![thread, n])
+        };
+        let mut sent: Vec<_> = thread::scope(|scope| {
+            let threads = [0, 1, 2, 3].map(|id| scope.spawn(move || Vec::from_iter((0..250).map(|n| publish(id, n)))));
+            threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        });
+        sent.sort();
+        assert!(collect(&mut subscriber, 1000).into_iter().map(|it| it.1).eq(sent.into_iter().map(|it| it.1)));
+    });
+}
+
+#[test]
+fn the_descriptor_alone_drives_discovery_repair_and_leftover_events() {
+    on_two_hosts(0.1, |publisher, mut subscriber| {
+        subscriber.subscribe("points").unwrap();
+        let topic = publisher.declare("points").unwrap();
+        for n in 0..200 {
+            publisher.publish(topic, &[n; 500]).unwrap();
+        }
+        let (started, mut firsts) = (Instant::now(), Vec::new());
+        while firsts.len() < 200 {
+            assert!(started.elapsed() < PATIENCE);
+            let mut watched = [PollFd::new(subscriber.as_fd(), PollFlags::POLLIN)];
+            assert_eq!(poll(&mut watched, PollTimeout::try_from(PATIENCE).unwrap()), Ok(1));
+            let events = subscriber.poll_at_most(1, Duration::ZERO).unwrap();
+            firsts.extend(events.filter_map(message_of).map(|(_, payload)| payload[0]));
+        }
+        assert!(firsts.into_iter().eq(0..200));
+    });
+}
+
+#[test]
+fn buses_stay_apart_even_on_the_same_groups_and_port() {
+    Namespace::new().unwrap().run(|| {
+        let addresses = config().addresses();
+        let (first_group, port) = (Some(addresses.first_group), Some(addresses.port));
+        let other = Config { bus: "other".into(), first_group, port, ..config() };
+        let mut buses = [config(), other].map(|config| {
+            let mut subscriber = Subscriber::open(&config).unwrap();
+            subscriber.subscribe(">").unwrap();
+            (Publisher::open(&config, "feed").unwrap(), subscriber, config.bus)
+        });
+        for (publisher, _, bus) in buses.iter().cycle().take(200) {
+            publisher.publish(publisher.declare("topic").unwrap(), bus.as_bytes()).unwrap();
+        }
+        for (_, subscriber, bus) in &mut buses {
+            assert!(collect(subscriber, 100).iter().all(|(_, payload)| payload == bus.as_bytes()));
+        }
+    });
+}
+
+#[test]
+fn an_oversized_message_and_a_full_window_are_errors() {
+    Namespace::new().unwrap().run(|| {
+        let publisher = Publisher::open(&Config { window_bytes: 8 << 20, ..config() }, "feed").unwrap();
+        let topic = publisher.declare("plan").unwrap();
+        let too_large = publisher.publish(topic, &vec![0; MAX_MESSAGE_BYTES + 1]);
+        assert!(matches!(too_large, Err(Error::Protocol(ProtocolError::MessageTooLarge { .. }))));
+        let outcomes: Vec<_> = (0..9).map(|_| publisher.publish(topic, &vec![0; MAX_MESSAGE_BYTES])).collect();
+        assert!(matches!(outcomes[0], Ok(Seq(1))));
+        assert!(matches!(outcomes[8], Err(Error::Protocol(ProtocolError::WindowFull { .. }))));
+    });
+}

@@ -1,0 +1,133 @@
+//! The kernel transport alone, on private networks with stock settings.
+
+use std::net::SocketAddrV4;
+use std::time::{Duration, Instant};
+
+use lineside::transport::{Datagram, Destination, Group, Multicast, Purpose, Transport};
+use lineside::{Config, Error};
+use lineside_testnet::{Namespace, Network};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn open(host: &Namespace) -> Multicast {
+    host.run(|| Multicast::open(&Config::default())).unwrap()
+}
+
+fn join(host: &Namespace, transport: &mut Multicast, groups: impl Iterator<Item = u16> + Send) {
+    host.run(|| groups.map(Group).try_for_each(|group| transport.join(group))).unwrap();
+    transport.settle();
+}
+
+fn send(transport: &mut Multicast, to: Destination, bytes: &[u8]) {
+    transport.send(&[Datagram { to, purpose: Purpose::Data, bytes }]);
+}
+
+fn receive(transport: &mut Multicast) -> Vec<(SocketAddrV4, Vec<u8>)> {
+    let mut arrivals = Vec::new();
+    transport.wait(Duration::from_millis(10)).unwrap();
+    transport.receive(&mut |from, bytes| arrivals.push((from, bytes.to_vec()))).unwrap();
+    arrivals
+}
+
+/// Sends a group's number to it until that arrives, since a switch takes a moment to learn of a join.
+/// Returns every number that arrived meanwhile.
+fn hear(sender: &mut Multicast, receiver: &mut Multicast, group: u16) -> Vec<u16> {
+    let (started, mut heard) = (Instant::now(), Vec::new());
+    while !heard.contains(&group) {
+        assert!(started.elapsed() < PATIENCE, "group {group} never arrived");
+        send(sender, Destination::Group(Group(group)), &group.to_be_bytes());
+        heard.extend(receive(receiver).iter().map(|(_, bytes)| u16::from_be_bytes([bytes[0], bytes[1]])));
+    }
+    heard
+}
+
+#[test]
+fn one_process_holds_the_whole_bus_despite_the_limit_of_twenty_groups() {
+    let network = Network::with_hosts(2).unwrap();
+    assert_eq!(network.host(1).shell("cat /proc/sys/net/ipv4/igmp_max_memberships").unwrap().trim(), "20");
+    let (mut sender, mut receiver) = (open(network.host(0)), open(network.host(1)));
+    join(network.host(1), &mut receiver, 0..1024);
+    assert_eq!(receiver.counters().groups_joined, 1024);
+    for group in 0..1024 {
+        hear(&mut sender, &mut receiver, group);
+    }
+}
+
+#[test]
+fn a_process_is_not_handed_its_neighbours_groups() {
+    let network = Network::with_hosts(2).unwrap();
+    let host = network.host(1);
+    let (mut sender, mut ours, mut neighbour) = (open(network.host(0)), open(host), open(host));
+    join(host, &mut ours, [5, 6].into_iter());
+    join(host, &mut neighbour, [6, 7].into_iter());
+    ours.leave(Group(6)).unwrap();
+    ours.settle();
+    hear(&mut sender, &mut neighbour, 6);
+    hear(&mut sender, &mut neighbour, 7);
+    assert!(hear(&mut sender, &mut ours, 5).iter().all(|&group| group == 5));
+}
+
+#[test]
+fn a_reply_to_a_multicast_reaches_its_sender() {
+    let network = Network::with_hosts(2).unwrap();
+    let (mut sender, mut receiver) = (open(network.host(0)), open(network.host(1)));
+    join(network.host(1), &mut receiver, 0..1);
+    hear(&mut sender, &mut receiver, 0);
+    send(&mut sender, Destination::Group(Group(0)), b"who");
+    let (from, _) = (0..3000).find_map(|_| receive(&mut receiver).pop()).unwrap();
+    assert_eq!(from, sender.local_address());
+    send(&mut receiver, Destination::Peer(from), b"me");
+    assert_eq!((0..3000).find_map(|_| receive(&mut sender).pop()), Some((receiver.local_address(), b"me".to_vec())));
+}
+
+#[test]
+fn datagrams_for_a_vanished_peer_do_not_crowd_out_multicast() {
+    let network = Network::with_hosts(2).unwrap();
+    let config = Config { socket_buffer_bytes: 32 << 10, ..Config::default() };
+    let mut sender = network.host(0).run(|| Multicast::open(&config)).unwrap();
+    for _ in 0..100 {
+        send(&mut sender, Destination::Peer("10.201.99.99:9".parse().unwrap()), &[0; 1400]);
+    }
+    let failures = sender.counters().send_failures;
+    assert!(failures > 0, "the datagrams waiting for ARP should have filled their buffer");
+    send(&mut sender, Destination::Group(Group(1)), &[0; 1400]);
+    assert_eq!(sender.counters().send_failures, failures);
+}
+
+#[test]
+fn groups_outlive_their_interface_going_down_and_up() {
+    let network = Network::with_hosts(2).unwrap();
+    let (mut sender, mut receiver) = (open(network.host(0)), open(network.host(1)));
+    join(network.host(1), &mut receiver, 1..2);
+    (0..2).for_each(|host| network.host(host).set_interface_up(false).unwrap());
+    join(network.host(1), &mut receiver, 2..3);
+    send(&mut sender, Destination::Group(Group(1)), &[0, 1]);
+    assert_eq!(sender.counters().send_failures, 1);
+    (0..2).for_each(|host| network.host(host).set_interface_up(true).unwrap());
+    hear(&mut sender, &mut receiver, 1);
+    hear(&mut sender, &mut receiver, 2);
+}
+
+#[test]
+fn groups_are_joined_again_on_an_interface_that_was_replaced() {
+    const PLUG_IN: &str = "ip link add usb0 type veth peer name far; ip address add 10.201.0.1/24 dev usb0
+                           ip link set far up; ip link set usb0 up";
+    let host = Namespace::new().unwrap();
+    host.shell(PLUG_IN).unwrap();
+    let (mut sender, mut receiver) = (open(&host), open(&host));
+    assert_eq!(receiver.interface().name, "usb0");
+    join(&host, &mut receiver, 1..2);
+    host.shell(&format!("ip link delete usb0; {PLUG_IN}")).unwrap();
+    host.run(|| [&mut sender, &mut receiver].into_iter().for_each(Transport::tend));
+    hear(&mut sender, &mut receiver, 1);
+}
+
+#[test]
+fn a_network_that_cannot_carry_the_bus_is_refused_with_the_cure() {
+    let network = Network::with_hosts(1).unwrap();
+    let refusal = |config: Config| network.host(0).run(|| Multicast::open(&config)).err().unwrap();
+    let missing = refusal(Config { interface: Some("eth9".into()), ..Config::default() });
+    assert!(matches!(missing, Error::NoInterface { .. }) && missing.to_string().contains("eth0 (10.201.0.1)"));
+    let fragments = refusal(Config { max_datagram: 1473, ..Config::default() });
+    assert!(fragments.to_string().contains("set it to 1472 or less"), "{fragments}");
+}
