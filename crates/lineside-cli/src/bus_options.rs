@@ -1,0 +1,43 @@
+//! The flags that every subcommand shares.
+
+use std::path::PathBuf;
+
+use lineside::Config;
+
+// Flags override the environment, which overrides the file.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Bus settings (flags override LINESIDE_* variables, which override the file)")]
+#[group(skip)]
+pub struct BusOptions {
+    /// The TOML file to read [default: $LINESIDE_CONFIG, or /etc/lineside.toml if it exists]
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The bus's name, which picks its groups and port [default: lineside]
+    #[arg(long, global = true, value_name = "NAME")]
+    bus: Option<String>,
+    /// The network interface, by name or IPv4 address [default: from the routing table]
+    #[arg(long, global = true, value_name = "NAME")]
+    interface: Option<String>,
+    /// Any setting, such as window=30s; may be repeated
+    #[arg(long, global = true, value_name = "KEY=VALUE", value_parser = key_and_value)]
+    set: Vec<(String, String)>,
+}
+
+impl BusOptions {
+    /// The settings in force.
+    pub fn config(&self) -> lineside::Result<Config> {
+        let mut config = Config::load_from(self.config.as_deref())?;
+        for (key, value) in &self.set {
+            config.set(key, value)?;
+        }
+        config.bus = self.bus.clone().unwrap_or(config.bus);
+        config.interface = self.interface.clone().or(config.interface);
+        config.validate()?;
+        Ok(config)
+    }
+}
+
+fn key_and_value(text: &str) -> Result<(String, String), &'static str> {
+    let (key, value) = text.split_once('=').ok_or("write KEY=VALUE, as in window=30s")?;
+    Ok((key.to_owned(), value.to_owned()))
+}

@@ -1,0 +1,25 @@
+//! One file for each subcommand.
+
+mod publish;
+mod subscribe;
+
+use std::process::ExitCode;
+
+use crate::bus_options::BusOptions;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Publish a message, or each line of standard input
+    Pub(publish::Arguments),
+    /// Print the messages on some topics, and notices about their publishers
+    Sub(subscribe::Arguments),
+}
+
+impl Command {
+    pub fn run(self, bus: &BusOptions) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Pub(arguments) => publish::run(&bus.config()?, arguments),
+            Self::Sub(arguments) => subscribe::run(&bus.config()?, arguments),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! `lineside pub`
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::fd::AsFd;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+
+use crate::interrupt::Interrupt;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  lineside pub signal.north.017 clear
+  lineside pub train.1A23 'position {n}' --count 1000 --rate 100
+  tail -F track.log | lineside pub track.log --name track-feed")]
+pub struct Arguments {
+    /// A dotted topic, such as signal.north.017
+    topic: String,
+    /// The message, in which {n} stands for its number [default: each line of standard input]
+    message: Option<String>,
+    /// The publisher's name. Keep it across restarts, so that subscribers see a new epoch [default: HOST-PID]
+    #[arg(long)]
+    name: Option<String>,
+    /// Send the message this many times, or at most this many lines
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
+    /// Messages a second [default: as fast as they come]
+    #[arg(long, value_name = "R", value_parser = interval_of_rate)]
+    rate: Option<Duration>,
+    /// Send all of standard input as one message
+    #[arg(long, conflicts_with_all = ["message", "count"])]
+    whole: bool,
+    /// When done, print what was published as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    let name = arguments.name.map_or_else(default_name, Ok)?;
+    let interrupt = Interrupt::watch()?;
+    let publisher = Publisher::open(config, &name)?;
+    let mut feed = Feed {
+        topic: publisher.declare(&arguments.topic)?,
+        publisher: &publisher,
+        interrupt: &interrupt,
+        interval: arguments.rate,
+        started: Instant::now(),
+        sent: 0,
+    };
+    match arguments.message {
+        Some(template) => feed.repeat(&template, arguments.count.unwrap_or(1))?,
+        None => feed.copy_input(arguments.whole, arguments.count.unwrap_or(u64::MAX))?,
+    }
+    let summary = serde_json::json!({
+        "publisher": name,
+        "epoch": format!("{:016x}", publisher.epoch().0),
+        "topic": arguments.topic,
+        "messages": feed.sent,
+    });
+    publisher.close();
+    if arguments.json {
+        println!("{summary}");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Messages on one topic, at a steady pace.
+struct Feed<'a> {
+    publisher: &'a Publisher,
+    topic: TopicId,
+    interrupt: &'a Interrupt,
+    interval: Option<Duration>,
+    started: Instant,
+    sent: u64,
+}
+
+impl Feed<'_> {
+    fn repeat(&mut self, template: &str, count: u64) -> Result<()> {
+        while self.sent < count && !self.interrupt.is_requested() {
+            self.send(template.replace("{n}", &(self.sent + 1).to_string()).as_bytes())?;
+        }
+        Ok(())
+    }
+
+    fn copy_input(&mut self, whole: bool, count: u64) -> Result<()> {
+        let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+        let mut input = BufReader::with_capacity(1 << 16, Input { file, interrupt: self.interrupt });
+        let mut message = Vec::new();
+        while self.sent < count {
+            message.clear();
+            let mut bounded = input.by_ref().take(MAX_MESSAGE_BYTES as u64 + 1);
+            let read = if whole { bounded.read_to_end(&mut message) } else { bounded.read_until(b'\n', &mut message) };
+            // An interrupted read may have returned part of a message.
+            if (read.context("cannot read standard input")? == 0 && !whole) || self.interrupt.is_requested() {
+                break;
+            }
+            message.pop_if(|last| *last == b'\n' && !whole);
+            ensure!(
+                message.len() <= MAX_MESSAGE_BYTES,
+                "message {} is longer than the limit of {MAX_MESSAGE_BYTES} bytes",
+                self.sent + 1
+            );
+            self.send(&message)?;
+            if whole {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, message: &[u8]) -> Result<()> {
+        if let Some(interval) = self.interval {
+            let due = interval.mul_f64(self.sent as f64);
+            while let Some(early) = due.checked_sub(self.started.elapsed()) {
+                if self.interrupt.is_requested() {
+                    return Ok(());
+                }
+                std::thread::sleep(early.min(Interrupt::CHECK_INTERVAL));
+            }
+        }
+        self.publisher.publish(self.topic, message).with_context(|| format!("message {}", self.sent + 1))?;
+        self.sent += 1;
+        Ok(())
+    }
+}
+
+/// Standard input, which ends early on Ctrl-C so that the publisher can close its stream.
+struct Input<'a> {
+    file: File,
+    interrupt: &'a Interrupt,
+}
+
+impl Read for Input<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while !self.interrupt.is_requested() {
+            let mut watched = [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)];
+            match ppoll(&mut watched, Some(Interrupt::CHECK_INTERVAL.into()), None) {
+                Ok(0) | Err(Errno::EINTR) => {}
+                Ok(_) => return self.file.read(buffer),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(0)
+    }
+}
+
+fn default_name() -> Result<String> {
+    let host = nix::unistd::gethostname().context("cannot read the host's name; give --name")?;
+    let plain = |c: &char| c.is_ascii_alphanumeric() || *c == '-';
+    let host: String = host.to_string_lossy().chars().take_while(plain).take(32).collect();
+    Ok(format!("{host}-{}", std::process::id()))
+}
+
+fn interval_of_rate(text: &str) -> Result<Duration, &'static str> {
+    let rate = text.parse::<f64>().ok().filter(|rate| (1e-6..=1e9).contains(rate));
+    rate.map(|rate| Duration::from_secs_f64(1.0 / rate)).ok_or("give a positive number of messages a second")
+}

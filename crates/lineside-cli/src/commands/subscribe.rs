@@ -1,0 +1,99 @@
+//! `lineside sub`
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use lineside::{Config, Event, Subscriber};
+
+use crate::event_output::Format;
+use crate::interrupt::Interrupt;
+
+const EXIT_LOSS: u8 = 3;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Messages go to standard output and notices to standard error; with --json, both go to standard \
+output, in order. The exit code is 3 if there was a loss notice, and otherwise 1 if the time ran out before --count.
+
+Examples:
+  lineside sub 'signal.*.017' 'position.>'
+  lineside sub track.log --raw --rewind 5s | grep points
+  lineside sub 'train.>' --json --count 100 --timeout 10s"
+)]
+pub struct Arguments {
+    /// Topics, in which * stands for one token and a final > for one or more
+    #[arg(required = true, value_name = "PATTERN")]
+    patterns: Vec<String>,
+    /// Print every event as one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Print each message's bytes and a newline, without its topic
+    #[arg(long, conflicts_with = "json")]
+    raw: bool,
+    /// Stop after this many messages
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
+    /// Stop after this long, such as 10s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+    /// Start this far back in the publishers' windows
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    rewind: Option<Duration>,
+}
+
+pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    let interrupt = Interrupt::watch()?;
+    let mut subscriber = Subscriber::open(config)?;
+    for pattern in &arguments.patterns {
+        subscriber.subscribe_from(pattern, arguments.rewind.unwrap_or_default())?;
+    }
+    let format = match (arguments.json, arguments.raw) {
+        (true, _) => Format::Json,
+        (_, true) => Format::Raw,
+        _ => Format::Text,
+    };
+    let mut tally = Tally { messages: 0, wanted: arguments.count.unwrap_or(u64::MAX), saw_loss: false };
+    let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    let started = Instant::now();
+    while !tally.is_complete() && !interrupt.is_requested() {
+        let Some(left) = arguments.timeout.unwrap_or(Duration::MAX).checked_sub(started.elapsed()) else {
+            if arguments.count.is_some() && !tally.saw_loss {
+                bail!("only {} of {} messages came in time", tally.messages, tally.wanted);
+            }
+            break;
+        };
+        let events = subscriber.poll(left.min(Interrupt::CHECK_INTERVAL))?;
+        match tally.print(events, format, &mut out) {
+            // The reader has had enough, as `head` does.
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+            outcome => outcome.context("cannot write the output")?,
+        }
+    }
+    Ok(if tally.saw_loss { ExitCode::from(EXIT_LOSS) } else { ExitCode::SUCCESS })
+}
+
+struct Tally {
+    messages: u64,
+    wanted: u64,
+    saw_loss: bool,
+}
+
+impl Tally {
+    fn is_complete(&self) -> bool {
+        self.messages == self.wanted
+    }
+
+    fn print(&mut self, events: lineside::Batch<'_>, format: Format, out: &mut impl Write) -> io::Result<()> {
+        for event in events {
+            self.messages += u64::from(matches!(event, Event::Message(_)));
+            self.saw_loss |= matches!(event, Event::Loss(_));
+            format.write(event, out)?;
+            if self.is_complete() {
+                break;
+            }
+        }
+        out.flush()
+    }
+}

@@ -1,0 +1,112 @@
+//! `lineside pub` and `lineside sub`, as a shell script would use them.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use lineside_testnet::{Namespace, Process};
+use serde_json::Value;
+
+/// A command on the loopback interface, with a window that a busy machine will not overrun.
+fn lineside(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lineside"));
+    command.args(arguments.split(' ')).env("LINESIDE_INTERFACE", "lo").env("LINESIDE_WINDOW", "60s");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+/// The exit code, standard output and standard error.
+fn finish(mut process: Process) -> (i32, String, String) {
+    let out = std::io::read_to_string(process.stdout.take().unwrap()).unwrap();
+    let errors = std::io::read_to_string(process.stderr.take().unwrap()).unwrap();
+    (process.wait().unwrap().code().unwrap(), out, errors)
+}
+
+/// Starts a publisher, which lives until its input is closed, and feeds it.
+fn publishing(host: &Namespace, arguments: &str, input: &str) -> Process {
+    let mut publisher = host.spawn(&mut lineside(arguments)).unwrap();
+    publisher.stdin.as_mut().unwrap().write_all(input.as_bytes()).unwrap();
+    publisher
+}
+
+fn events(subscriber: &mut Process) -> impl Iterator<Item = Value> + use<> {
+    let lines = BufReader::new(subscriber.stdout.take().unwrap()).lines();
+    lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap())
+}
+
+fn interrupt(host: &Namespace, process: &Process) {
+    host.shell(&format!("kill -INT {}", process.id())).unwrap();
+}
+
+#[test]
+fn lines_go_through_a_pipe_unchanged() {
+    let host = Namespace::new().unwrap();
+    let _publisher = publishing(&host, "pub track.log", "one\n\nthree\nfour\n");
+    let subscriber = host.spawn(&mut lineside("sub track.* --raw --count 3 --rewind 60s --timeout 60s")).unwrap();
+    let (code, out, errors) = finish(subscriber);
+    assert_eq!((code, out.as_str()), (0, "one\n\nthree\n"), "{errors}");
+}
+
+#[test]
+fn ctrl_c_closes_the_stream_and_is_no_loss() {
+    let host = Namespace::new().unwrap();
+    let mut publisher = publishing(&host, "pub a.b --name feed --set close_linger=3s", "whole\nhalf a li");
+    let mut subscriber = host.spawn(&mut lineside("sub > --json --rewind 60s --timeout 60s")).unwrap();
+    let mut events = events(&mut subscriber).filter(|it| it["event"] != "silent" && it["event"] != "back");
+    assert_eq!(events.next().unwrap()["event"], "new_epoch");
+    assert_eq!(events.next().unwrap()["payload"], "whole");
+    interrupt(&host, &publisher);
+    assert_eq!(events.next().unwrap()["event"], "closed");
+    interrupt(&host, &subscriber);
+    assert_eq!(subscriber.wait().unwrap().code(), Some(0));
+    assert_eq!(publisher.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn a_publishers_crash_gives_exit_code_three() {
+    let host = Namespace::new().unwrap();
+    let mut publisher = publishing(&host, "pub a.b --name feed", "before\n");
+    let mut subscriber = host.spawn(&mut lineside("sub a.b --json --count 2 --rewind 60s --timeout 60s")).unwrap();
+    let mut events = events(&mut subscriber);
+    events.find(|event| event["payload"] == "before").unwrap();
+    publisher.crash().unwrap();
+    let _restarted = publishing(&host, "pub a.b --name feed", "after\n");
+    let rest: Vec<_> = events.collect();
+    assert!(rest.iter().any(|event| event["event"] == "loss" && event["first"] == 2), "{rest:?}");
+    assert_eq!(rest.last().unwrap()["payload"], "after");
+    assert_eq!(subscriber.wait().unwrap().code(), Some(3));
+}
+
+#[test]
+fn failures_are_explained_and_give_exit_code_one() {
+    let host = Namespace::new().unwrap();
+    for (arguments, expected) in [
+        ("sub a --count 1 --timeout 10ms", "only 0 of 1 messages"),
+        ("pub a..b hello", "a..b"),
+        ("pub a hello --set windw=1s", "unknown setting `windw`"),
+        ("sub a --config /no/such/file", "/no/such/file"),
+    ] {
+        let (code, _, errors) = finish(host.spawn(&mut lineside(arguments)).unwrap());
+        assert!(code == 1 && errors.contains(expected), "{arguments}: {code}: {errors}");
+    }
+}
+
+#[test]
+fn flags_override_the_environment_which_overrides_the_file() {
+    let host = Namespace::new().unwrap();
+    let file = format!("{}/interface.toml", env!("CARGO_TARGET_TMPDIR"));
+    std::fs::write(&file, "interface = 'by-file'").unwrap();
+    let complaint = |command: &mut Command| finish(host.spawn(command.env("LINESIDE_CONFIG", &file)).unwrap()).2;
+    assert!(complaint(lineside("sub a").env_remove("LINESIDE_INTERFACE")).contains("`by-file`"));
+    assert!(complaint(lineside("sub a").env("LINESIDE_INTERFACE", "by-variable")).contains("`by-variable`"));
+    assert!(complaint(&mut lineside("sub a --interface by-flag")).contains("`by-flag`"));
+}
+
+#[test]
+fn an_unprivileged_user_is_told_how_to_get_a_larger_buffer() {
+    let host = Namespace::new().unwrap();
+    let mut command = Command::new("setpriv");
+    command.args(["--bounding-set=-all", env!("CARGO_BIN_EXE_lineside")]);
+    command.args("sub a --timeout 10ms --interface lo --set socket_buffer_bytes=1000MB".split(' '));
+    let (code, _, errors) = finish(host.spawn(command.stdout(Stdio::piped()).stderr(Stdio::piped())).unwrap());
+    assert!(code == 0 && errors.contains("sysctl -w net.core.rmem_max=1000000000"), "{errors}");
+}
