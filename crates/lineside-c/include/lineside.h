@@ -1,0 +1,338 @@
+/* Lineside: publish and subscribe over reliable IP multicast, with no broker. Link with -llineside.
+ *
+ * Errors     A call returns LINESIDE_OK or a negative status, and lineside_last_error() then says why.
+ *            NULL is refused with LINESIDE_BAD_ARGUMENT, except where a function allows it.
+ * Ownership  The library copies what it is given. Each handle is released by its own _free or _close function.
+ * Threads    Threads may share a publisher. A subscriber or a config belongs to one thread at a time.
+ *            A handle must not be used after fork(), nor while or after it is released.
+ * Warnings   go to standard error, unless lineside_on_warning() says otherwise. */
+
+#ifndef LINESIDE_H
+#define LINESIDE_H
+
+/* Generated from crates/lineside-c by `make header`. Do not edit. */
+
+#include <stddef.h>
+#include <stdint.h>
+
+/**
+ * The longest message, in bytes.
+ */
+#define LINESIDE_MAX_MESSAGE_BYTES 1048576
+
+/**
+ * The outcome of a call.
+ */
+typedef enum lineside_status {
+    LINESIDE_OK = 0,
+    /**
+     * A null pointer, a string that is not UTF-8, a malformed topic or name, or an id that does not exist.
+     */
+    LINESIDE_BAD_ARGUMENT = -1,
+    /**
+     * A setting is unknown or has a bad value, its file cannot be read, or the interface does not exist.
+     */
+    LINESIDE_BAD_SETTING = -2,
+    /**
+     * The message is longer than LINESIDE_MAX_MESSAGE_BYTES.
+     */
+    LINESIDE_TOO_LARGE = -3,
+    /**
+     * The window has reached `window_bytes`. There will be room again as old messages leave it.
+     */
+    LINESIDE_WINDOW_FULL = -4,
+    /**
+     * A system call failed.
+     */
+    LINESIDE_SYSTEM_ERROR = -5,
+    /**
+     * A bug in the library. Release the handle.
+     */
+    LINESIDE_INTERNAL_ERROR = -6,
+} lineside_status;
+
+/**
+ * What an event says.
+ */
+typedef enum lineside_event_kind {
+    LINESIDE_MESSAGE = 1,
+    /**
+     * Messages `seq` to `last_seq` of `stream` will never come.
+     */
+    LINESIDE_LOSS = 2,
+    /**
+     * A publisher has been found, or has restarted. This comes before the epoch's first message.
+     */
+    LINESIDE_NEW_EPOCH = 3,
+    /**
+     * The publisher cannot be heard, so what it last said may be stale.
+     */
+    LINESIDE_SILENT = 4,
+    /**
+     * A silent publisher can be heard again.
+     */
+    LINESIDE_BACK = 5,
+    /**
+     * The publisher has closed, and all it sent is accounted for.
+     */
+    LINESIDE_CLOSED = 6,
+    /**
+     * Two live processes use this publisher's name. Their epochs tell their messages apart.
+     */
+    LINESIDE_NAME_CONFLICT = 7,
+} lineside_event_kind;
+
+/**
+ * Why messages were lost.
+ */
+typedef enum lineside_cause {
+    /**
+     * The event is not a loss.
+     */
+    LINESIDE_CAUSE_NONE = 0,
+    /**
+     * They left the publisher's window before they could be repaired.
+     */
+    LINESIDE_CAUSE_EXPIRED = 1,
+    /**
+     * The publisher has gone, and its window with it.
+     */
+    LINESIDE_CAUSE_PUBLISHER_GONE = 2,
+} lineside_cause;
+
+/**
+ * Settings for opening publishers and subscribers.
+ */
+typedef struct lineside_config lineside_config;
+
+/**
+ * A publisher, with a background thread that sends heartbeats and repairs.
+ */
+typedef struct lineside_publisher lineside_publisher;
+
+/**
+ * A subscriber. It has no thread: lineside_poll() does all its work.
+ */
+typedef struct lineside_subscriber lineside_subscriber;
+
+/**
+ * One message of a batch.
+ */
+typedef struct lineside_outgoing {
+    uint32_t topic_id;
+    const void *payload;
+    size_t payload_size;
+} lineside_outgoing;
+
+/**
+ * UTF-8 text. It does NOT end in a zero: print it with "%.*s".
+ */
+typedef struct lineside_text {
+    const char *data;
+    size_t size;
+} lineside_text;
+
+/**
+ * One counter. Its name and help last for ever.
+ */
+typedef struct lineside_counter {
+    struct lineside_text name;
+    struct lineside_text help;
+    uint64_t value;
+    /**
+     * 1 if the value may go down as well as up.
+     */
+    uint8_t is_gauge;
+} lineside_counter;
+
+/**
+ * A message or a notice. Fields that do not apply are zero or empty; no pointer is NULL.
+ */
+typedef struct lineside_event {
+    enum lineside_event_kind kind;
+    enum lineside_cause cause;
+    struct lineside_text publisher;
+    uint64_t epoch;
+    /**
+     * For a message or a loss.
+     */
+    struct lineside_text stream;
+    /**
+     * A message's number in its stream, from 1, or the first number lost.
+     */
+    uint64_t seq;
+    /**
+     * The last number lost, or UINT64_MAX if nobody can know: everything from `seq` on may be lost.
+     */
+    uint64_t last_seq;
+    struct lineside_text topic;
+    /**
+     * Together with `epoch` this identifies the topic, so it makes a cheap key for a cache.
+     */
+    uint32_t topic_id;
+    const uint8_t *payload;
+    size_t payload_size;
+} lineside_event;
+
+/**
+ * Takes one warning, which lasts only for the call. It may be called from any thread, and must not call the library.
+ */
+typedef void (*lineside_warning_handler)(void *context, const char *warning);
+
+#ifdef __cplusplus
+extern "C" {
+#endif // __cplusplus
+
+/**
+ * The library's version, such as "0.1.0".
+ */
+const char *lineside_version(void);
+
+/**
+ * Reads a TOML file and then the LINESIDE_* variables. If `path` is NULL, the file is the one named by
+ * LINESIDE_CONFIG, or /etc/lineside.toml if it exists.
+ */
+enum lineside_status lineside_config_load(const char *path, struct lineside_config **config);
+
+/**
+ * Changes one setting, as in lineside_config_set(config, "window", "30s").
+ */
+enum lineside_status lineside_config_set(struct lineside_config *config, const char *key, const char *value);
+
+/**
+ * Releases settings. What was opened with them is not affected. NULL is allowed.
+ */
+void lineside_config_free(struct lineside_config *config);
+
+/**
+ * Starts a new epoch of the publisher `name`. A NULL `config` stands for lineside_config_load(NULL, ...).
+ */
+enum lineside_status lineside_publisher_open(const struct lineside_config *config,
+                                             const char *name,
+                                             struct lineside_publisher **publisher);
+
+/**
+ * Declares a topic, as a stream of its own. Declaring it again gives the same id.
+ */
+enum lineside_status lineside_declare(const struct lineside_publisher *publisher,
+                                      const char *topic,
+                                      uint32_t *topic_id);
+
+/**
+ * Declares `count` topics that form one stream, so that their messages keep their order against each other.
+ */
+enum lineside_status lineside_declare_stream(const struct lineside_publisher *publisher,
+                                             const char *stream,
+                                             const char *const *topics,
+                                             size_t count,
+                                             uint32_t *topic_ids);
+
+/**
+ * Copies a message into the window. It never waits for a subscriber or for the network, and a refused message uses
+ * up no number. `seq` may be NULL, and so may the payload of an empty message.
+ */
+enum lineside_status lineside_publish(const struct lineside_publisher *publisher,
+                                      uint32_t topic_id,
+                                      const void *payload,
+                                      size_t payload_size,
+                                      uint64_t *seq);
+
+/**
+ * Publishes messages in order, up to the first that is refused. `accepted`, which may be NULL, says how many went.
+ */
+enum lineside_status lineside_publish_batch(const struct lineside_publisher *publisher,
+                                            const struct lineside_outgoing *messages,
+                                            size_t count,
+                                            size_t *accepted);
+
+/**
+ * Sends what has been published, from this thread, without waiting for fuller packets. It is never needed, but at
+ * the end of a burst it saves a little latency.
+ */
+enum lineside_status lineside_flush(const struct lineside_publisher *publisher);
+
+/**
+ * Gives the epoch that subscribers see in this publisher's events.
+ */
+enum lineside_status lineside_publisher_epoch(const struct lineside_publisher *publisher, uint64_t *epoch);
+
+/**
+ * Stores up to `capacity` counters, and sets `count` to how many there are in all.
+ */
+enum lineside_status lineside_publisher_counters(const struct lineside_publisher *publisher,
+                                                 struct lineside_counter *counters,
+                                                 size_t capacity,
+                                                 size_t *count);
+
+/**
+ * Ends every stream exactly, waits for `close_linger` to repair the last messages, and releases the publisher.
+ * NULL is allowed.
+ */
+void lineside_publisher_close(struct lineside_publisher *publisher);
+
+/**
+ * Explains this thread's latest failure. The string is never NULL, and lasts until the thread's next failure.
+ */
+const char *lineside_last_error(void);
+
+/**
+ * Joins the bus. A NULL `config` stands for lineside_config_load(NULL, ...).
+ */
+enum lineside_status lineside_subscriber_open(const struct lineside_config *config,
+                                              struct lineside_subscriber **subscriber);
+
+/**
+ * Asks for everything published on the matching topics from now on, or from up to `rewind_ns` ago. In a pattern, an
+ * asterisk stands for one token and a final ">" for one or more. `subscription_id` may be NULL.
+ */
+enum lineside_status lineside_subscribe(struct lineside_subscriber *subscriber,
+                                        const char *pattern,
+                                        uint64_t rewind_ns,
+                                        uint64_t *subscription_id);
+
+/**
+ * Ends a subscription.
+ */
+enum lineside_status lineside_unsubscribe(struct lineside_subscriber *subscriber, uint64_t subscription_id);
+
+/**
+ * Stores the next events, at most `capacity`, waiting up to `timeout_ns` for the first (for ever, if it is
+ * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
+ * subscriber next polls, subscribes, unsubscribes or closes.
+ */
+enum lineside_status lineside_poll(struct lineside_subscriber *subscriber,
+                                   struct lineside_event *events,
+                                   size_t capacity,
+                                   int64_t timeout_ns,
+                                   size_t *count);
+
+/**
+ * Gives a descriptor for your own event loop. Whenever it is readable (level-triggered), call lineside_poll() with a
+ * timeout of 0. It belongs to the subscriber: do not read or close it.
+ */
+enum lineside_status lineside_subscriber_fd(const struct lineside_subscriber *subscriber, int *fd);
+
+/**
+ * Stores up to `capacity` counters, and sets `count` to how many there are in all.
+ */
+enum lineside_status lineside_subscriber_counters(const struct lineside_subscriber *subscriber,
+                                                  struct lineside_counter *counters,
+                                                  size_t capacity,
+                                                  size_t *count);
+
+/**
+ * Leaves the bus and releases the subscriber. NULL is allowed.
+ */
+void lineside_subscriber_close(struct lineside_subscriber *subscriber);
+
+/**
+ * Sends the whole process's warnings to `handler`, or to standard error again if it is NULL.
+ * When this returns, the previous handler is no longer running.
+ */
+void lineside_on_warning(lineside_warning_handler handler, void *context);
+
+#ifdef __cplusplus
+}  // extern "C"
+#endif  // __cplusplus
+
+#endif  /* LINESIDE_H */

@@ -1,0 +1,162 @@
+//! Publishing.
+
+use std::ffi::{c_char, c_void};
+use std::mem::MaybeUninit;
+
+use bus::TopicId;
+
+use crate::arguments::{array, give, required, room, text};
+use crate::config::{self, Config};
+use crate::counters::{self, Counter};
+use crate::status::{Status, guard};
+
+/// A publisher, with a background thread that sends heartbeats and repairs.
+pub struct Publisher(bus::Publisher);
+
+/// One message of a batch.
+#[repr(C)]
+pub struct Outgoing {
+    pub topic_id: u32,
+    pub payload: *const c_void,
+    pub payload_size: usize,
+}
+
+/// Starts a new epoch of the publisher `name`. A NULL `config` stands for lineside_config_load(NULL, ...).
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publisher_open(
+    config: Option<&Config>,
+    name: *const c_char,
+    publisher: Option<&mut MaybeUninit<*mut Publisher>>,
+) -> Status {
+    guard(|| {
+        let publisher = required("publisher", publisher)?.write(std::ptr::null_mut());
+        // SAFETY: the header's contract.
+        let name = unsafe { text("name", name) }?;
+        *publisher = Box::into_raw(Box::new(Publisher(bus::Publisher::open(&config::given_or_usual(config)?, name)?)));
+        Ok(())
+    })
+}
+
+/// Declares a topic, as a stream of its own. Declaring it again gives the same id.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_declare(
+    publisher: Option<&Publisher>,
+    topic: *const c_char,
+    topic_id: Option<&mut MaybeUninit<u32>>,
+) -> Status {
+    guard(|| {
+        let (publisher, topic_id) = (required("publisher", publisher)?, required("topic_id", topic_id)?);
+        // SAFETY: the header's contract.
+        topic_id.write(publisher.0.declare(unsafe { text("topic", topic) }?)?.0);
+        Ok(())
+    })
+}
+
+/// Declares `count` topics that form one stream, so that their messages keep their order against each other.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_declare_stream(
+    publisher: Option<&Publisher>,
+    stream: *const c_char,
+    topics: *const *const c_char,
+    count: usize,
+    topic_ids: *mut u32,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let (stream, topics, places) = unsafe {
+            let topics = array("topics", topics, count)?.iter().map(|&topic| text("topics[]", topic));
+            (text("stream", stream)?, topics.collect::<Result<Vec<_>, _>>()?, room("topic_ids", topic_ids, count)?)
+        };
+        for (place, id) in places.iter_mut().zip(required("publisher", publisher)?.0.declare_stream(stream, &topics)?) {
+            place.write(id.0);
+        }
+        Ok(())
+    })
+}
+
+/// Copies a message into the window. It never waits for a subscriber or for the network, and a refused message uses
+/// up no number. `seq` may be NULL, and so may the payload of an empty message.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publish(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    payload: *const c_void,
+    payload_size: usize,
+    seq: Option<&mut MaybeUninit<u64>>,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let payload = unsafe { array("payload", payload.cast(), payload_size) }?;
+        give(seq, required("publisher", publisher)?.0.publish(TopicId(topic_id), payload)?.0);
+        Ok(())
+    })
+}
+
+/// Publishes messages in order, up to the first that is refused. `accepted`, which may be NULL, says how many went.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publish_batch(
+    publisher: Option<&Publisher>,
+    messages: *const Outgoing,
+    count: usize,
+    accepted: Option<&mut MaybeUninit<usize>>,
+) -> Status {
+    let mut published = 0;
+    let status = guard(|| {
+        let publisher = required("publisher", publisher)?;
+        // SAFETY: the header's contract.
+        for message in unsafe { array("messages", messages, count) }? {
+            // SAFETY: likewise.
+            let payload = unsafe { array("payload", message.payload.cast(), message.payload_size) }?;
+            publisher.0.publish(TopicId(message.topic_id), payload)?;
+            published += 1;
+        }
+        Ok(())
+    });
+    give(accepted, published);
+    status
+}
+
+/// Sends what has been published, from this thread, without waiting for fuller packets. It is never needed, but at
+/// the end of a burst it saves a little latency.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_flush(publisher: Option<&Publisher>) -> Status {
+    guard(|| required("publisher", publisher).map(|publisher| publisher.0.flush()))
+}
+
+/// Gives the epoch that subscribers see in this publisher's events.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publisher_epoch(
+    publisher: Option<&Publisher>,
+    epoch: Option<&mut MaybeUninit<u64>>,
+) -> Status {
+    guard(|| {
+        required("epoch", epoch)?.write(required("publisher", publisher)?.0.epoch().0);
+        Ok(())
+    })
+}
+
+/// Stores up to `capacity` counters, and sets `count` to how many there are in all.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publisher_counters(
+    publisher: Option<&Publisher>,
+    counters: *mut Counter,
+    capacity: usize,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> Status {
+    guard(|| {
+        let publisher = &required("publisher", publisher)?.0;
+        let (protocol, sockets) = (publisher.counters(), publisher.socket_counters());
+        // SAFETY: the header's contract.
+        unsafe { counters::copy_out(protocol.entries().chain(sockets.entries()), counters, capacity, count) }
+    })
+}
+
+/// Ends every stream exactly, waits for `close_linger` to repair the last messages, and releases the publisher.
+/// NULL is allowed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publisher_close(publisher: Option<Box<Publisher>>) {
+    guard(|| {
+        drop(publisher);
+        Ok(())
+    });
+}

@@ -1,0 +1,150 @@
+/* The C API as a C program sees it. `make test-c` runs this in a network namespace of its own. */
+#include <lineside.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static int checks;
+
+#define CHECK(condition) \
+    (checks++, (condition) ? (void)0 \
+                           : (fprintf(stderr, "line %d: %s\n%s\n", __LINE__, #condition, lineside_last_error()), exit(1)))
+#define OK(call) CHECK((call) == LINESIDE_OK)
+#define REFUSED(call) CHECK((call) == LINESIDE_BAD_ARGUMENT)
+
+static int is(lineside_text text, const char *expected) {
+    return text.size == strlen(expected) && !memcmp(text.data, expected, text.size);
+}
+
+/* Waits as a foreign event loop would. Silent and Back depend on how busy the machine is, so they are skipped. */
+static lineside_event next_event(lineside_subscriber *subscriber) {
+    struct pollfd watched = {.events = POLLIN};
+    lineside_event event;
+    size_t count = 0;
+    OK(lineside_subscriber_fd(subscriber, &watched.fd));
+    while (!count || event.kind == LINESIDE_SILENT || event.kind == LINESIDE_BACK)
+        if (poll(&watched, 1, -1) != 1 || lineside_poll(subscriber, &event, 1, 0, &count)) CHECK(0);
+    return event;
+}
+
+static void null_handles_are_refused(void) {
+    lineside_publisher *publisher;
+    lineside_event event;
+    size_t count;
+    uint64_t epoch;
+    uint32_t id;
+    int fd;
+    const char *topic = "a";
+    REFUSED(lineside_config_load(NULL, NULL));
+    REFUSED(lineside_config_set(NULL, "ttl", "1"));
+    REFUSED(lineside_publisher_open(NULL, "name", NULL));
+    REFUSED(lineside_publisher_open(NULL, NULL, &publisher));
+    CHECK(!publisher && strstr(lineside_last_error(), "`name` is NULL"));
+    REFUSED(lineside_declare(NULL, "a", &id));
+    REFUSED(lineside_declare_stream(NULL, "s", &topic, 1, &id));
+    REFUSED(lineside_publish(NULL, 0, "x", 1, NULL));
+    REFUSED(lineside_publish_batch(NULL, NULL, 0, NULL));
+    REFUSED(lineside_flush(NULL));
+    REFUSED(lineside_publisher_epoch(NULL, &epoch));
+    REFUSED(lineside_publisher_counters(NULL, NULL, 0, &count));
+    REFUSED(lineside_subscriber_open(NULL, NULL));
+    REFUSED(lineside_subscribe(NULL, "a", 0, NULL));
+    REFUSED(lineside_unsubscribe(NULL, 0));
+    REFUSED(lineside_poll(NULL, &event, 1, 0, &count));
+    REFUSED(lineside_subscriber_fd(NULL, &fd));
+    REFUSED(lineside_subscriber_counters(NULL, NULL, 0, &count));
+    lineside_config_free(NULL);
+    lineside_publisher_close(NULL);
+    lineside_subscriber_close(NULL);
+}
+
+static void bad_arguments_are_refused(lineside_publisher *publisher, lineside_subscriber *subscriber) {
+    lineside_event event;
+    size_t count;
+    uint32_t id;
+    const char *no_topic = NULL;
+    REFUSED(lineside_declare(publisher, NULL, &id));
+    REFUSED(lineside_declare(publisher, "a", NULL));
+    REFUSED(lineside_declare(publisher, "a..b", &id));
+    REFUSED(lineside_declare(publisher, "\xff", &id));
+    REFUSED(lineside_declare_stream(publisher, "s", &no_topic, 1, &id));
+    REFUSED(lineside_publish(publisher, 0, NULL, 1, NULL));
+    REFUSED(lineside_publish(publisher, 0, "x", SIZE_MAX, NULL));
+    REFUSED(lineside_publish(publisher, 12345, "x", 1, NULL));
+    REFUSED(lineside_publish_batch(publisher, NULL, 1, NULL));
+    REFUSED(lineside_subscribe(subscriber, NULL, 0, NULL));
+    REFUSED(lineside_subscribe(subscriber, "a.>.b", 0, NULL));
+    REFUSED(lineside_unsubscribe(subscriber, 12345));
+    REFUSED(lineside_poll(subscriber, NULL, 1, 0, &count));
+    REFUSED(lineside_poll(subscriber, &event, 0, 0, &count));
+    REFUSED(lineside_poll(subscriber, &event, 1, 0, NULL));
+}
+
+static void messages_arrive_in_order(lineside_publisher *publisher, lineside_subscriber *subscriber) {
+    static char large[LINESIDE_MAX_MESSAGE_BYTES + 1];
+    const char *topics[] = {"points.1", "points.2"};
+    uint32_t ids[2];
+    uint64_t epoch, seq;
+    size_t accepted;
+    memset(large, 'x', sizeof large);
+    OK(lineside_subscribe(subscriber, "points.*", 0, NULL));
+    OK(lineside_declare_stream(publisher, "route", topics, 2, ids));
+    OK(lineside_publisher_epoch(publisher, &epoch));
+
+    lineside_outgoing batch[] = {{ids[0], "normal", 6}, {ids[1], NULL, 0}, {ids[0], large, sizeof large}};
+    CHECK(lineside_publish_batch(publisher, batch, 3, &accepted) == LINESIDE_TOO_LARGE && accepted == 2);
+    OK(lineside_publish(publisher, ids[0], large, sizeof large - 1, &seq));
+    CHECK(seq == 3);
+    OK(lineside_flush(publisher));
+
+    lineside_event event = next_event(subscriber);
+    CHECK(event.kind == LINESIDE_NEW_EPOCH && event.epoch == epoch && is(event.publisher, "interlocking"));
+    event = next_event(subscriber);
+    CHECK(event.kind == LINESIDE_MESSAGE && event.seq == 1 && is(event.topic, "points.1") && is(event.stream, "route"));
+    CHECK(event.payload_size == 6 && !memcmp(event.payload, "normal", 6));
+    event = next_event(subscriber);
+    CHECK(event.seq == 2 && event.topic_id == ids[1] && event.payload && event.payload_size == 0);
+    event = next_event(subscriber);
+    CHECK(event.seq == 3 && event.payload_size == sizeof large - 1 && !memcmp(event.payload, large, sizeof large - 1));
+}
+
+static void counters_have_names(lineside_subscriber *subscriber) {
+    size_t count, found = 0;
+    OK(lineside_subscriber_counters(subscriber, NULL, 0, &count));
+    lineside_counter *counters = malloc(count * sizeof *counters);
+    OK(lineside_subscriber_counters(subscriber, counters, count, &count));
+    for (size_t i = 0; i < count; i++) found += is(counters[i].name, "socket_datagrams_received") && counters[i].value;
+    CHECK(found == 1);
+    free(counters);
+}
+
+static void note_loopback_warning(void *seen, const char *warning) { *(int *)seen |= !!strstr(warning, "no network"); }
+
+int main(void) {
+    lineside_config *config;
+    lineside_publisher *publisher;
+    lineside_subscriber *subscriber;
+    int warned = 0;
+    alarm(60);
+    null_handles_are_refused();
+
+    CHECK(lineside_config_load("/no/such/file", &config) == LINESIDE_BAD_SETTING && !config);
+    OK(lineside_config_load(NULL, &config));
+    CHECK(lineside_config_set(config, "windw", "1s") == LINESIDE_BAD_SETTING);
+    lineside_on_warning(note_loopback_warning, &warned);
+    OK(lineside_subscriber_open(NULL, &subscriber));
+    OK(lineside_publisher_open(config, "interlocking", &publisher));
+    lineside_config_free(config);
+    lineside_on_warning(NULL, NULL);
+    CHECK(warned);
+
+    bad_arguments_are_refused(publisher, subscriber);
+    messages_arrive_in_order(publisher, subscriber);
+    counters_have_names(subscriber);
+    lineside_publisher_close(publisher);
+    CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);
+    lineside_subscriber_close(subscriber);
+    printf("C API %s: %d checks passed\n", lineside_version(), checks);
+}
