@@ -56,7 +56,11 @@ impl Settings {
         let day = Duration::from_secs(86_400);
         topic::check_name(&self.bus)?;
         require(self.groups >= 2, "groups", "at least 2")?;
-        require((480..=65_507).contains(&self.max_datagram), "max_datagram", "from 480 to 65,507 bytes")?;
+        require(
+            (480..=65_507).contains(&self.max_datagram),
+            "max_datagram",
+            "from 480 (520 with a key) to 65,507 bytes",
+        )?;
         require((ms(100)..=day).contains(&self.window), "window", "from 100 ms to a day")?;
         require(self.window_bytes >= 1 << 20, "window_bytes", "at least 1 MiB")?;
         require(self.held_bytes >= 1 << 16, "held_bytes", "at least 64 KiB")?;

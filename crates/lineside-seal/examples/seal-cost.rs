@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use lineside_seal::{Keyring, OVERHEAD_BYTES, Opener, Route, Sealer};
 
@@ -20,15 +20,15 @@ fn main() {
     for bytes in [100, 400, 750, 1432] {
         let mut wires = vec![vec![0; bytes + OVERHEAD_BYTES]; GROUPS];
         let rounds = (0..ROUNDS).map(|_| {
-            let now = Instant::now();
             let seal = time_each(&mut wires, |group, wire| {
                 sealers[group % SENDERS].seal_in_place(Route::Group(group as u16), wire, bytes);
             });
             let open = time_each(&mut wires, |group, wire| {
-                black_box(opener.open(now, address(group % SENDERS), wire).expect("it is genuine"));
+                black_box(opener.open(Duration::ZERO, address(group % SENDERS), wire).expect("it is genuine"));
             });
             // An unknown sender under a known key costs a key derivation as well as a decryption.
-            let refuse = time_each(&mut wires, |_, wire| assert!(opener.open(now, address(99), wire).is_err()));
+            let refuse =
+                time_each(&mut wires, |_, wire| assert!(opener.open(Duration::ZERO, address(99), wire).is_err()));
             [seal, open, refuse]
         });
         let mut rounds: Vec<_> = rounds.collect();

@@ -12,7 +12,7 @@
 //! let (mut sealer, mut opener) = (Sealer::new(&keys, feed), Opener::new(&keys, desk));
 //!
 //! let wire = sealer.seal(Route::Group(7), b"signal 12 at danger");
-//! assert_eq!(opener.open(std::time::Instant::now(), feed, &wire)?, b"signal 12 at danger");
+//! assert_eq!(opener.open(std::time::Duration::ZERO, feed, &wire)?, b"signal 12 at danger");
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 

@@ -1,7 +1,7 @@
 //! The receiving side. Only a datagram that has proved itself can change any state here.
 
 use std::net::SocketAddrV4;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use aws_lc_rs::aead::LessSafeKey;
 use rustc_hash::FxHashMap;
@@ -44,7 +44,7 @@ pub struct Opener {
     /// Only a key holder can add an entry, so the hash need not resist chosen keys.
     senders: FxHashMap<Sender, Heard>,
     windows: usize,
-    last_sweep: Option<Instant>,
+    last_sweep: Option<Duration>,
     untracked: u64,
     plaintext: Vec<u8>,
 }
@@ -52,7 +52,7 @@ pub struct Opener {
 struct Heard {
     cipher: LessSafeKey,
     windows: FxHashMap<u16, ReplayWindow>,
-    last: Instant,
+    last: Duration,
 }
 
 impl Opener {
@@ -68,8 +68,8 @@ impl Opener {
         self.forget(|sender, _| keys.find(sender.key) != old.find(sender.key));
     }
 
-    /// Authenticates and decrypts a datagram that arrived from `from`.
-    pub fn open(&mut self, now: Instant, from: SocketAddrV4, datagram: &[u8]) -> Result<&[u8], Refusal> {
+    /// Authenticates and decrypts a datagram that arrived from `from`. `now` is a monotonic clock, of any origin.
+    pub fn open(&mut self, now: Duration, from: SocketAddrV4, datagram: &[u8]) -> Result<&[u8], Refusal> {
         let (header, sealed) = Header::parse(from, datagram).ok_or(Refusal::NotSealed)?;
         self.plaintext.clear();
         self.plaintext.extend_from_slice(sealed);
@@ -105,12 +105,14 @@ impl Opener {
     }
 
     /// Starts a replay window for a channel's first datagram. A sender not yet known comes with its cipher.
-    fn remember(&mut self, now: Instant, header: &Header, cipher: Option<LessSafeKey>) {
+    fn remember(&mut self, now: Duration, header: &Header, cipher: Option<LessSafeKey>) {
         let is_new = cipher.is_some();
         let is_full = |this: &Self| this.windows == MAX_WINDOWS || (is_new && this.senders.len() == MAX_SENDERS);
-        if is_full(self) && self.last_sweep.is_none_or(|last| now - last >= SWEEP_INTERVAL) {
+        if is_full(self) && self.last_sweep.is_none_or(|last| now.saturating_sub(last) >= SWEEP_INTERVAL) {
             self.last_sweep = Some(now);
-            self.forget(|sender, heard| *sender != header.sender && now - heard.last >= FORGETTABLE_AFTER);
+            self.forget(|sender, heard| {
+                *sender != header.sender && now.saturating_sub(heard.last) >= FORGETTABLE_AFTER
+            });
         }
         if is_full(self) {
             self.untracked += 1;
@@ -149,14 +151,14 @@ mod tests {
         let (mut opener, mut wire) = (Opener::new(&keys, HERE), first_words(&keys));
         for _ in 0..1000 {
             crate::fill_random(&mut wire[4..12]);
-            assert_eq!(opener.open(Instant::now(), HERE, &wire), Err(Refusal::Forged));
+            assert_eq!(opener.open(Duration::ZERO, HERE, &wire), Err(Refusal::Forged));
         }
         assert_eq!((opener.senders.len(), opener.windows), (0, 0));
     }
 
     #[test]
     fn a_crowd_of_recorded_senders_neither_evicts_the_living_nor_bars_newcomers() {
-        let (keys, start) = (Keyring::generate(), Instant::now());
+        let (keys, start) = (Keyring::generate(), Duration::ZERO);
         let (mut opener, living) = (Opener::new(&keys, HERE), first_words(&keys));
         opener.open(start, HERE, &living).unwrap();
         for _ in 1..MAX_SENDERS + 100 {
@@ -174,7 +176,7 @@ mod tests {
         let keys = Keyring::generate();
         let (mut sealer, mut opener) = (Sealer::new(&keys, HERE), Opener::new(&keys, HERE));
         for channel in 0..20_000 {
-            opener.open(Instant::now(), HERE, &sealer.seal(Route::Group(channel), b"")).unwrap();
+            opener.open(Duration::ZERO, HERE, &sealer.seal(Route::Group(channel), b"")).unwrap();
         }
         assert_eq!(opener.senders.values().map(|heard| heard.windows.len()).sum::<usize>(), MAX_WINDOWS);
     }

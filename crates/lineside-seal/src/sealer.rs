@@ -79,7 +79,7 @@ impl Sealer {
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
-    use std::time::Instant;
+    use std::time::Duration;
 
     use super::*;
     use crate::Opener;
@@ -120,7 +120,7 @@ mod tests {
         sealer.datagrams_left = 2;
         let mut ids = HashSet::new();
         for _ in 0..4 {
-            assert!(opener.open(Instant::now(), HERE, &sealed(&mut sealer, Route::Group(1))).is_ok());
+            assert!(opener.open(Duration::ZERO, HERE, &sealed(&mut sealer, Route::Group(1))).is_ok());
             ids.insert(sealer.sender.id);
         }
         assert_eq!(ids.len(), 2);

@@ -1,7 +1,7 @@
 //! What a host without the key can and cannot do with sealed datagrams.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Instant;
+use std::time::Duration;
 
 use lineside_seal::{Keyring, OVERHEAD_BYTES, Opener, Refusal, Route, Sealer};
 
@@ -15,7 +15,7 @@ fn seal(sealer: &mut Sealer, route: Route) -> Vec<u8> {
 }
 
 fn open(opener: &mut Opener, from: SocketAddrV4, wire: &[u8]) -> Result<(), Refusal> {
-    opener.open(Instant::now(), from, wire).map(|words| assert_eq!(words, WORDS))
+    opener.open(Duration::ZERO, from, wire).map(|words| assert_eq!(words, WORDS))
 }
 
 fn pair(keys: &Keyring) -> (Sealer, Opener) {

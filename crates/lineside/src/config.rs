@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::net::Ipv4Addr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 use std::{env, fs};
@@ -22,6 +22,9 @@ const FILE_VARIABLE: &str = "LINESIDE_CONFIG";
 pub struct Config {
     /// The bus's name. Buses with different names never see each other's messages.
     pub bus: String,
+    /// The file of bus keys that `lineside keygen` wrote. With it, every datagram is authenticated and encrypted.
+    /// It is read again each second, so keys can change while the bus runs.
+    pub key_file: Option<PathBuf>,
     /// A network interface's name or IPv4 address. By default, the one that the routing table gives for the bus.
     pub interface: Option<String>,
     /// The first of the bus's consecutive multicast groups. By default the bus's name picks it.
@@ -53,6 +56,7 @@ impl Default for Config {
         let protocol = Settings::default();
         Self {
             bus: protocol.bus,
+            key_file: None,
             interface: None,
             first_group: None,
             port: None,
@@ -72,6 +76,7 @@ impl Config {
     /// The names of the settings, as a file and [`set`](Self::set) know them.
     pub const KEYS: &[&str] = &[
         "bus",
+        "key_file",
         "interface",
         "first_group",
         "port",
@@ -115,6 +120,7 @@ impl Config {
         let duration = || parse::<humantime::Duration>(key, value).map(Duration::from);
         match key {
             "bus" => self.bus = value.to_owned(),
+            "key_file" => self.key_file = Some(value.into()),
             "interface" => self.interface = Some(value.to_owned()),
             "first_group" => self.first_group = Some(parse(key, value)?),
             "port" => self.port = Some(parse(key, value)?),
@@ -156,10 +162,11 @@ impl Config {
     }
 
     pub(crate) fn protocol_settings(&self) -> Settings {
+        let envelope_bytes = if self.key_file.is_some() { lineside_seal::OVERHEAD_BYTES } else { 0 };
         Settings {
             bus: self.bus.clone(),
             groups: self.groups,
-            max_datagram: self.max_datagram,
+            max_datagram: self.max_datagram.saturating_sub(envelope_bytes),
             window: self.window,
             window_bytes: self.window_bytes,
             held_bytes: self.held_bytes,
@@ -199,6 +206,7 @@ mod tests {
     fn every_setting_is_read_back_as_it_was_written() {
         let config = Config {
             bus: "yard".into(),
+            key_file: Some("/etc/yard.key".into()),
             interface: Some("eth7".into()),
             first_group: Some(Ipv4Addr::new(239, 1, 2, 0)),
             port: Some(4000),

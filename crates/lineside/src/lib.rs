@@ -31,6 +31,7 @@
 mod addresses;
 mod clock;
 mod config;
+mod envelope;
 mod error;
 mod link;
 mod publisher;

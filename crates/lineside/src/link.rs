@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use lineside_proto::{Destination, Group, Instant, Purpose, Settings, Transmit};
 
+use crate::envelope::Envelope;
 use crate::transport::{BATCH, Datagram, Transport};
-use crate::{Config, Result, clock};
+use crate::{Config, Result, SocketCounters, clock};
 
-/// How often the transport may look for changes in the host's network.
+/// How often to look for changes in the host's network and in the key file.
 pub(crate) const TEND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A transport, and the datagrams waiting to go out on it together.
 pub(crate) struct Link {
     pub(crate) transport: Box<dyn Transport>,
+    envelope: Envelope,
     /// [`BATCH`] slots of `slot_bytes` each; `queued` describes those in use.
     slots: Box<[u8]>,
     slot_bytes: usize,
@@ -26,6 +28,7 @@ impl Link {
     pub(crate) fn new(config: &Config, transport: Box<dyn Transport>) -> Result<(Self, Settings)> {
         config.validate()?;
         let link = Self {
+            envelope: Envelope::new(config.key_file.as_deref(), transport.local_address())?,
             transport,
             slots: vec![0; BATCH * config.max_datagram].into(),
             slot_bytes: config.max_datagram,
@@ -59,7 +62,8 @@ impl Link {
         for ((datagram, transmit), slot) in
             batch.iter_mut().zip(self.queued.drain(..)).zip(self.slots.chunks_exact_mut(self.slot_bytes))
         {
-            *datagram = Datagram { to: transmit.to, purpose: transmit.purpose, bytes: &slot[..transmit.len] };
+            let len = self.envelope.wrap(transmit.to, slot, transmit.len);
+            *datagram = Datagram { to: transmit.to, purpose: transmit.purpose, bytes: &slot[..len] };
         }
         self.transport.send(&batch[..count]);
     }
@@ -68,14 +72,24 @@ impl Link {
     pub(crate) fn receive(&mut self, mut handle: impl FnMut(Instant, SocketAddrV4, &[u8])) -> std::io::Result<usize> {
         // Read after the system call, so that no datagram seems to arrive before it was sent.
         let mut now = None;
-        self.transport.receive(&mut |from, bytes| handle(*now.get_or_insert_with(clock::now), from, bytes))
+        self.transport.receive(&mut |from, bytes| {
+            let now = *now.get_or_insert_with(clock::now);
+            if let Some(bytes) = self.envelope.unwrap(now, from, bytes) {
+                handle(now, from, bytes);
+            }
+        })
     }
 
-    /// Lets the transport do its housekeeping, if that is due.
+    pub(crate) fn counters(&self) -> SocketCounters {
+        self.envelope.count(self.transport.counters())
+    }
+
+    /// Lets the transport and the envelope do their housekeeping, if that is due.
     pub(crate) fn tend(&mut self, now: Instant) {
         if now - self.tended_at >= TEND_INTERVAL {
             self.tended_at = now;
             self.transport.tend();
+            self.envelope.tend(now);
         }
     }
 }

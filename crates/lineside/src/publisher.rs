@@ -99,7 +99,7 @@ impl Publisher {
 
     /// What the sockets have done so far.
     pub fn socket_counters(&self) -> SocketCounters {
-        lock(&self.shared.link).transport.counters()
+        lock(&self.shared.link).counters()
     }
 
     /// The memory that the protocol holds, most of it the window.

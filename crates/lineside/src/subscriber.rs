@@ -105,7 +105,7 @@ impl Subscriber {
 
     /// What the sockets have done so far.
     pub fn socket_counters(&self) -> SocketCounters {
-        self.link.transport.counters()
+        self.link.counters()
     }
 
     /// The memory that the protocol holds.

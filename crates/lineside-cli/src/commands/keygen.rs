@@ -1,0 +1,81 @@
+//! `lineside keygen`. Keys go only to files: a terminal's scrollback and a shell's history are not secret.
+
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use lineside_seal::Keyring;
+use tempfile::NamedTempFile;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "To replace the key of a running bus with nothing lost, take the steps add, promote and retire \
+    in turn. After each, copy the file to every host and wait two seconds: running processes read it again by themselves."
+)]
+pub struct Arguments {
+    /// The key file, which every host then names in the setting `key_file`
+    file: PathBuf,
+    /// Change an existing file
+    #[arg(long, value_name = "STEP")]
+    rotate: Option<Step>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Step {
+    /// Add a new key, which is accepted but not yet used
+    Add,
+    /// Send with the new key, and still accept the old
+    Promote,
+    /// Stop accepting the old key
+    Retire,
+}
+
+pub fn run(Arguments { file, rotate }: Arguments) -> Result<ExitCode> {
+    let keys = match rotate {
+        None => create(&file),
+        Some(step) => take_step(&file, step),
+    };
+    println!("{}: {}", file.display(), keys.with_context(|| file.display().to_string())?);
+    let next = match rotate {
+        None => "set key_file there to its path",
+        Some(Step::Add) => "then use --rotate promote",
+        Some(Step::Promote) => "then use --rotate retire",
+        Some(Step::Retire) => "the rotation is done",
+    };
+    println!("Copy it to every host, and {next}.");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn create(file: &Path) -> Result<Keyring> {
+    ensure!(!file.exists(), "it exists; to replace its key without stopping the bus, begin with --rotate add");
+    let keys = Keyring::generate();
+    draft_beside(file, &keys)?.persist_noclobber(file)?;
+    Ok(keys)
+}
+
+fn take_step(file: &Path, step: Step) -> Result<Keyring> {
+    let mut keys = Keyring::read(file)?;
+    match step {
+        Step::Add => keys.add(),
+        Step::Promote => keys.promote(),
+        Step::Retire => keys.retire(),
+    }?;
+    // Whoever could read the old file, through whatever link, must be able to read the new one.
+    let file = fs::canonicalize(file)?;
+    let (old, draft) = (file.metadata()?, draft_beside(&file, &keys)?);
+    fchown(draft.as_file(), Some(old.uid()), Some(old.gid()))?;
+    draft.as_file().set_permissions(old.permissions())?;
+    draft.persist(file)?;
+    Ok(keys)
+}
+
+/// A file that only its owner can read, to be renamed into place so that no reader sees half of it.
+fn draft_beside(file: &Path, keys: &Keyring) -> io::Result<NamedTempFile> {
+    let mut draft = NamedTempFile::new_in(file.parent().unwrap_or(file))?;
+    draft.write_all(keys.to_secret_text().as_bytes())?;
+    draft.as_file().sync_all()?;
+    Ok(draft)
+}

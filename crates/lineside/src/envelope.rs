@@ -1,0 +1,142 @@
+//! Sealing and opening under the bus key, following its file as it changes, and saying why a datagram was refused.
+
+use std::fmt::Display;
+use std::net::SocketAddrV4;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use lineside_proto::{Destination, Instant};
+use lineside_seal::{Keyring, Opener, Refusal, Route, Sealer};
+
+use crate::{Error, Result, SocketCounters};
+
+/// Anyone can cause a refusal, so each kind is logged this seldom, and counted always.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What happens to datagrams between the protocol and the transport. With no key they pass unchanged.
+pub(crate) struct Envelope {
+    keyed: Option<Keyed>,
+    tallies: Tallies,
+}
+
+struct Keyed {
+    file: PathBuf,
+    keys: Keyring,
+    sealer: Sealer,
+    opener: Opener,
+}
+
+#[derive(Default)]
+struct Tallies {
+    key_missing: Tally,
+    not_sealed: Tally,
+    unknown_key: Tally,
+    forged: Tally,
+    replayed: Tally,
+    key_file_errors: Tally,
+}
+
+impl Envelope {
+    pub(crate) fn new(key_file: Option<&Path>, address: SocketAddrV4) -> Result<Self> {
+        let keyed = key_file.map(|file| Keyed::new(file, address)).transpose()?;
+        Ok(Self { keyed, tallies: Tallies::default() })
+    }
+
+    /// Turns the datagram in `slot[..len]` into what goes on the wire, and returns the new length.
+    pub(crate) fn wrap(&mut self, to: Destination, slot: &mut [u8], len: usize) -> usize {
+        let route = match to {
+            Destination::Group(group) => Route::Group(group.0),
+            Destination::Peer(peer) => Route::Peer(peer),
+        };
+        self.keyed.as_mut().map_or(len, |keyed| keyed.sealer.seal_in_place(route, slot, len))
+    }
+
+    /// What the protocol may see of a datagram from the wire, if anything.
+    #[inline]
+    pub(crate) fn unwrap<'a>(&'a mut self, now: Instant, from: SocketAddrV4, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let tallies = &mut self.tallies;
+        let Some(keyed) = &mut self.keyed else {
+            if !lineside_seal::is_sealed(bytes) {
+                return Some(bytes);
+            }
+            let why = "it is sealed with a bus key, and this process has none: set key_file to the sender's key file";
+            tallies.key_missing.note(now, format_args!("dropped a datagram from {from}: {why}"));
+            return None;
+        };
+        let count = |why: &Refusal| {
+            let tally = match why {
+                Refusal::NotSealed => &mut tallies.not_sealed,
+                Refusal::UnknownKey(_) => &mut tallies.unknown_key,
+                Refusal::Forged => &mut tallies.forged,
+                Refusal::Replayed => &mut tallies.replayed,
+            };
+            tally.note(now, format_args!("dropped a datagram from {from}: {why}"));
+        };
+        keyed.opener.open(Duration::from_nanos(now.as_nanos()), from, bytes).inspect_err(count).ok()
+    }
+
+    /// Reads the key file again. A file that is half written or gone must not stop the bus.
+    pub(crate) fn tend(&mut self, now: Instant) {
+        let Some(keyed) = &mut self.keyed else { return };
+        match read_keys(&keyed.file) {
+            Ok(keys) if keys == keyed.keys => {}
+            Ok(keys) => {
+                tracing::info!("{} has changed: {keys}", keyed.file.display());
+                keyed.sealer.set_keys(&keys);
+                keyed.opener.set_keys(&keys);
+                keyed.keys = keys;
+            }
+            Err(error) => {
+                self.tallies.key_file_errors.note(now, format_args!("{error}; keeping the keys in use"));
+            }
+        }
+    }
+
+    /// Adds the envelope's counts to the transport's.
+    pub(crate) fn count(&self, transport: SocketCounters) -> SocketCounters {
+        SocketCounters {
+            dropped_key_missing: self.tallies.key_missing.count,
+            dropped_not_sealed: self.tallies.not_sealed.count,
+            dropped_unknown_key: self.tallies.unknown_key.count,
+            dropped_forged: self.tallies.forged.count,
+            dropped_replayed: self.tallies.replayed.count,
+            replay_unchecked: self.keyed.as_ref().map_or(0, |keyed| keyed.opener.untracked()),
+            key_file_errors: self.tallies.key_file_errors.count,
+            sealing_key_id: self.keyed.as_ref().map_or(0, |keyed| u32::from(keyed.keys.sealing_id()).into()),
+            ..transport
+        }
+    }
+}
+
+impl Keyed {
+    fn new(file: &Path, address: SocketAddrV4) -> Result<Self> {
+        let keys = read_keys(file)?;
+        if file.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o006 != 0) {
+            tracing::warn!("every user of this host can use the bus key; cure: chmod o= {}", file.display());
+        }
+        // The application may change directory, and the file is read again every second.
+        let file = std::path::absolute(file).unwrap_or_else(|_| file.to_owned());
+        Ok(Self { file, sealer: Sealer::new(&keys, address), opener: Opener::new(&keys, address), keys })
+    }
+}
+
+fn read_keys(file: &Path) -> Result<Keyring> {
+    Keyring::read(file).map_err(|problem| Error::bad_setting("key_file", file.display(), problem))
+}
+
+#[derive(Default)]
+struct Tally {
+    count: u64,
+    warned_at: Option<Instant>,
+}
+
+impl Tally {
+    fn note(&mut self, now: Instant, warning: impl Display) {
+        self.count += 1;
+        if self.warned_at.is_none_or(|then| now - then >= WARNING_INTERVAL) {
+            self.warned_at = Some(now);
+            tracing::warn!("{warning} ({} so far)", self.count);
+        }
+    }
+}
