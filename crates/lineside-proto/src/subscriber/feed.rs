@@ -256,6 +256,10 @@ impl Feed {
             // Old news could only move a route back. A little is allowed, as a welcome can overtake a heartbeat.
             return;
         }
+        if self.standing == Standing::Current && self.told.silence {
+            // That it is back comes before whatever it has to say.
+            self.tell(desk);
+        }
         if !self.is_over() {
             self.window = beat.window;
             self.topics_declared = self.topics_declared.max(beat.topics);
