@@ -1,7 +1,9 @@
 //! `lineside-lab`: runs a workload in the simulator or on real processes, and checks every promise.
 
 mod commands;
+mod multicast;
 mod options;
+mod real;
 
 use std::process::ExitCode;
 
@@ -21,11 +23,21 @@ struct Arguments {
 enum Command {
     /// Run a workload on real processes
     Run(commands::run::Arguments),
+    /// Watch a small control centre come through loss, a pause and a crash
+    Demo(commands::demo::Arguments),
+    /// Run for a long time under random faults, watching memory and descriptors
+    Soak(commands::soak::Arguments),
+    /// One publisher or desk of a run
+    #[command(hide = true)]
+    Worker,
 }
 
 fn main() -> ExitCode {
     let outcome = match Arguments::parse().command {
         Command::Run(arguments) => commands::run::main(arguments),
+        Command::Demo(arguments) => commands::demo::main(arguments),
+        Command::Soak(arguments) => commands::soak::main(arguments),
+        Command::Worker => real::worker::main().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

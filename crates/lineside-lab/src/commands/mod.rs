@@ -1,3 +1,5 @@
 //! One file for each subcommand, with its `Arguments` and its `main`.
 
+pub mod demo;
 pub mod run;
+pub mod soak;

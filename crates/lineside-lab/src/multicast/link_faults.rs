@@ -1,0 +1,120 @@
+//! Keeps the kernel's links in the state that the workload's `link` faults call for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+
+use lineside_testnet::{Direction, Link, Network, Rate};
+use lineside_workload::{Effect, Nanos, Plan, START, Target};
+
+use crate::real::RunClock;
+
+pub struct LinkFaults<'a> {
+    plan: &'a Plan,
+    network: &'a Network,
+    in_force: Conditions,
+}
+
+type Conditions = BTreeMap<(Link, Direction), Condition>;
+
+/// All the faults on one direction of one link, taken together.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Condition {
+    loss: f64,
+    gbit: Option<f64>,
+    buffer_kib: Option<f64>,
+}
+
+/// An uplink's queues are this many times a host link's.
+const UPLINK_BUFFERS: f64 = 4.0;
+
+impl<'a> LinkFaults<'a> {
+    pub fn new(plan: &'a Plan, network: &'a Network) -> Self {
+        Self { plan, network, in_force: Conditions::new() }
+    }
+
+    /// Makes each change when it is due, until the sender of `finished` is dropped.
+    pub fn follow(mut self, clock: RunClock, finished: Receiver<()>) -> io::Result<()> {
+        let faults = self.plan.faults.iter().filter(|fault| matches!(fault.effect, Effect::Link(_)));
+        let times: BTreeSet<Nanos> = faults.flat_map(|fault| [fault.span.from, fault.span.until]).collect();
+        for &time in times.range(START + 1..self.plan.end) {
+            if finished.recv_timeout(clock.until(time)) != Err(RecvTimeoutError::Timeout) {
+                break;
+            }
+            self.apply(time.max(clock.now()))?;
+        }
+        Ok(())
+    }
+
+    pub fn apply(&mut self, time: Nanos) -> io::Result<()> {
+        let wanted = conditions_at(self.plan, time);
+        let (mut losses, mut rates) = (Vec::new(), Vec::new());
+        for key @ &(link, direction) in wanted.keys().chain(self.in_force.keys()).collect::<BTreeSet<_>>() {
+            let [old, new] =
+                [&self.in_force, &wanted].map(|conditions| conditions.get(key).copied().unwrap_or_default());
+            if new.loss != old.loss {
+                losses.push((link, direction, new.loss));
+            }
+            if self.rate(link, new) != self.rate(link, old) {
+                rates.push((link, direction, self.rate(link, new)));
+            }
+        }
+        self.in_force = wanted;
+        self.network.set_losses(&losses)?;
+        rates.into_iter().try_for_each(|(link, direction, rate)| self.network.set_rate(link, direction, rate))
+    }
+
+    fn rate(&self, link: Link, condition: Condition) -> Option<Rate> {
+        let usual_kib = self.plan.network.buffer_kib * if matches!(link, Link::Rack(_)) { UPLINK_BUFFERS } else { 1.0 };
+        let buffer_bytes = (condition.buffer_kib.unwrap_or(usual_kib) * 1024.0) as u64;
+        Some(Rate { bits_per_s: (condition.gbit? * 1e9) as u64, buffer_bytes })
+    }
+}
+
+fn conditions_at(plan: &Plan, time: Nanos) -> Conditions {
+    let mut active: Vec<_> = plan.faults.iter().filter(|fault| fault.span.contains(time)).collect();
+    active.sort_by_key(|fault| fault.entry);
+    let mut conditions = Conditions::new();
+    for fault in active {
+        let Effect::Link(effect) = &fault.effect else { continue };
+        let link = match fault.target {
+            Target::Host(host) => Link::Host(host),
+            Target::Rack(rack) if plan.hosts.iter().any(|host| host.rack == rack) => Link::Rack(rack),
+            _ => continue,
+        };
+        for direction in
+            [effect.down.then_some(Direction::Down), effect.up.then_some(Direction::Up)].into_iter().flatten()
+        {
+            let condition = conditions.entry((link, direction)).or_default();
+            condition.loss = 1.0 - (1.0 - condition.loss) * (1.0 - effect.loss);
+            condition.gbit = effect.gbit.or(condition.gbit);
+            condition.buffer_kib = effect.buffer_kib.or(condition.buffer_kib);
+        }
+    }
+    conditions
+}
+
+#[cfg(test)]
+mod tests {
+    use lineside_workload::{SECOND, Scale, Workload};
+
+    use super::*;
+
+    #[test]
+    fn overlapping_losses_compound_and_the_later_entry_sets_the_speed() {
+        let text = r#"
+            duration_s = 9
+            feed = [{ name = "f", publishers = 1, racks = [0, 0], topics = 8, rate = 1 }]
+            desks = [{ name = "d", count = 1, racks = [1, 1], topics = 1 }]
+            fault = [
+                { kind = "link", on = "d", at_s = 2, for_s = 2, loss = 0.5, gbit = 1, buffer_kib = 64 },
+                { kind = "link", on = "d", at_s = 1, for_s = 2, loss = 0.5, gbit = 2, dir = "both" },
+            ]"#;
+        let plan = Plan::new(&Workload::parse(text).unwrap(), Scale::default());
+        let at = |second, direction| conditions_at(&plan, second * SECOND).get(&(Link::Host(1), direction)).copied();
+        assert_eq!(at(2, Direction::Down), Some(Condition { loss: 0.75, gbit: Some(2.0), buffer_kib: Some(64.0) }));
+        assert_eq!(at(2, Direction::Up), Some(Condition { loss: 0.5, gbit: Some(2.0), buffer_kib: None }));
+        assert_eq!(at(3, Direction::Down), Some(Condition { loss: 0.5, gbit: Some(1.0), buffer_kib: Some(64.0) }));
+        assert_eq!(at(4, Direction::Down), None);
+    }
+}

@@ -1,0 +1,105 @@
+//! A workload on the kernel's own multicast: a namespace for each host and a snooping bridge for each rack.
+
+mod link_faults;
+
+use std::ops::ControlFlow;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lineside_check::{Flow, HostTraffic, Run};
+use lineside_testnet::{HostPlan, Link, Namespace, Network};
+use lineside_workload::{Effect, Plan, START};
+
+use self::link_faults::LinkFaults;
+use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
+
+/// From telling the workers the time to their starting, which the format puts a second before the feeds.
+const LEAD: Duration = Duration::from_millis(1300);
+/// What a frame takes on a wire beyond what a port counts: preamble, checksum and gap.
+const FRAMING_BYTES: u64 = 24;
+
+/// Builds the network, runs the plan on it and takes it down. `watch` is called a few times a second.
+pub fn run(plan: &Arc<Plan>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<Run> {
+    lineside_testnet::become_root_in_user_namespace()?;
+    let began = Instant::now();
+    let is_desk = |index: usize| index >= plan.publishers.len();
+    let hosts = plan.hosts.iter().enumerate().map(|(index, host)| HostPlan { rack: host.rack, leaf: is_desk(index) });
+    let network = Network::build(&lineside_testnet::Plan { hosts: hosts.collect(), mtu: plan.network.mtu as u32 })?;
+    let switching = match network.spread_racks_over_cpus() {
+        Ok(()) => "each rack's packets are copied on a CPU of its own",
+        Err(_) => "senders pay for every copy of their packets, since only real root may hand that to other CPUs",
+    };
+    let mut link_faults = LinkFaults::new(plan, &network);
+    link_faults.apply(START)?;
+
+    let directory = records::scratch_directory()?;
+    let namespaces: Vec<Namespace> = (0..plan.hosts.len()).map(|index| Namespace::clone(network.host(index))).collect();
+    let setup = Setup {
+        hosts: (0..plan.hosts.len()).collect(),
+        attachment: Attachment::Multicast,
+        directory: directory.path().to_owned(),
+        left_to_others: Vec::new(),
+        namespace_of: Box::new(move |host| Some(namespaces[host].clone())),
+    };
+    let crew = Crew::hire(plan.clone(), setup)?;
+    let clock = RunClock::starting_in(LEAD);
+    let mut run = thread::scope(|scope| {
+        // Changing a link takes a process start, which must not make a signal late.
+        let (running, finished) = mpsc::channel();
+        let links = scope.spawn(move || link_faults.follow(clock, finished));
+        let run = crew.run(clock, &mut |view| {
+            watch(view);
+            let is_over = view.now > plan.duration && records::all_settled(plan, directory.path())?;
+            Ok(if is_over { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        });
+        drop(running);
+        links.join().expect("following the plan does not panic")?;
+        run
+    })?;
+
+    run.network = "kernel multicast, one machine".to_owned();
+    run.wall_s = began.elapsed().as_secs_f64();
+    run.caveats = caveats(plan);
+    let cpus = thread::available_parallelism()?;
+    run.notes.push(format!("{} processes on {cpus} CPUs; offloads off; {switching}", plan.processes().count()));
+    add_traffic(&mut run, plan, &network)?;
+    Ok(run)
+}
+
+fn add_traffic(run: &mut Run, plan: &Plan, network: &Network) -> anyhow::Result<()> {
+    let on_the_wire =
+        |flow: lineside_testnet::Flow| Flow { packets: flow.packets, bytes: flow.bytes + flow.packets * FRAMING_BYTES };
+    let (mut overflowed, mut shared_losses) = (0, 0);
+    for (link, traffic) in network.traffic()? {
+        overflowed += traffic.down.overflowed + traffic.up.overflowed;
+        if let Link::Host(host) = link {
+            run.traffic.push(HostTraffic { host, down: on_the_wire(traffic.down), up: on_the_wire(traffic.up) });
+            shared_losses += if host < plan.publishers.len() { traffic.up.dropped } else { 0 };
+        }
+    }
+    run.extra.insert("packets_dropped_leaving_publishers".to_owned(), shared_losses.into());
+    if overflowed > 0 {
+        run.caveats.push(format!("the machine fell behind with its switching and lost {overflowed} more packets"));
+    }
+    Ok(())
+}
+
+/// What the file asks for and the kernel cannot do.
+fn caveats(plan: &Plan) -> Vec<String> {
+    let on_a_link = |has: fn(&lineside_workload::Link) -> bool| {
+        plan.faults.iter().any(|fault| matches!(&fault.effect, Effect::Link(link) if has(link)))
+    };
+    let steps_a_clock = plan.faults.iter().any(|fault| matches!(fault.effect, Effect::Clock { .. }));
+    let caveats = [
+        (true, "[network]: link speeds, buffers, delay, jitter and join time are the machine's own"),
+        (true, "max_groups is given to the bus as its budget, but the bridges' tables are larger and never flood"),
+        (on_a_link(|link| link.burst_ms > 0.0), "burst_ms: the same share of packets is lost, but independently"),
+        (on_a_link(|link| link.duplicate > 0.0), "duplicate: no packet is duplicated"),
+        (on_a_link(|link| link.reorder > 0.0), "reorder: no packet is held back"),
+        (on_a_link(|link| link.delay_us.is_some()), "delay_us: no link is given more delay"),
+        (on_a_link(|link| link.buffer_kib.is_some() && link.gbit.is_none()), "buffer_kib: applies only with gbit"),
+        (steps_a_clock, "clock: namespaces share the machine's wall clock, which is left alone"),
+    ];
+    caveats.into_iter().filter(|&(applies, _)| applies).map(|(_, caveat)| caveat.to_owned()).collect()
+}

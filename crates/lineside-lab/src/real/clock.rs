@@ -1,0 +1,39 @@
+//! The run's time, which all processes of a machine share.
+
+use std::thread;
+use std::time::Duration;
+
+use lineside_workload::Nanos;
+use nix::time::{ClockId, clock_gettime};
+
+/// Tells the time as a workload does: feeds start at 0.
+#[derive(Clone, Copy, Debug)]
+pub struct RunClock {
+    /// What `CLOCK_MONOTONIC` reads at time 0.
+    pub origin_ns: i64,
+}
+
+impl RunClock {
+    /// A clock on which time 0 is `delay` from now.
+    pub fn starting_in(delay: Duration) -> Self {
+        Self { origin_ns: monotonic_ns() + delay.as_nanos() as i64 }
+    }
+
+    pub fn now(self) -> Nanos {
+        monotonic_ns() - self.origin_ns
+    }
+
+    /// Zero if `time` has passed.
+    pub fn until(self, time: Nanos) -> Duration {
+        Duration::from_nanos(time.saturating_sub(self.now()).max(0) as u64)
+    }
+
+    pub fn sleep_until(self, time: Nanos) {
+        thread::sleep(self.until(time));
+    }
+}
+
+fn monotonic_ns() -> i64 {
+    let now = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has a monotonic clock");
+    Duration::from(now).as_nanos() as i64
+}

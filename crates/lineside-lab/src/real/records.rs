@@ -1,0 +1,59 @@
+//! What workers leave on disk: one file for each life of each process, replaced whole so that SIGKILL cannot tear it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use lineside_check::{PublisherRecord, Run, SubscriberRecord, Usage, is_settled};
+use lineside_workload::{Plan, Process};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Publisher(Box<PublisherRecord>),
+    Subscriber(Box<SubscriberRecord>),
+}
+
+const EXTENSION: &str = "record";
+
+/// A directory for one run's records. It is in memory if possible, so that a busy disk does not show as latency.
+pub fn scratch_directory() -> std::io::Result<TempDir> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix("lineside-lab-");
+    builder.tempdir_in("/dev/shm").or_else(|_| builder.tempdir())
+}
+
+pub fn path(directory: &Path, plan: &Plan, process: Process, life: usize) -> PathBuf {
+    directory.join(format!("{}.{life}.{EXTENSION}", plan.name_of(process)))
+}
+
+pub fn save(path: &Path, record: &Record, usage: &Usage) -> anyhow::Result<()> {
+    let draft = path.with_extension("draft");
+    fs::write(&draft, postcard::to_stdvec(&(record, usage))?)?;
+    fs::rename(&draft, path).with_context(|| format!("saving {}", path.display()))
+}
+
+/// The newest record of every life so far.
+pub fn collect(directory: &Path) -> anyhow::Result<Run> {
+    let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
+    paths.sort();
+    let mut run = Run::default();
+    for path in paths {
+        let (record, usage) =
+            postcard::from_bytes(&fs::read(&path)?).with_context(|| format!("reading {}", path.display()))?;
+        match record {
+            Record::Publisher(record) => run.publishers.push(*record),
+            Record::Subscriber(record) => run.subscribers.push(*record),
+        }
+        run.usage.push(usage);
+    }
+    Ok(run)
+}
+
+/// Whether every desk has all that it is owed, so that the run may end early.
+pub fn all_settled(plan: &Plan, directory: &Path) -> anyhow::Result<bool> {
+    let run = collect(directory)?;
+    Ok(run.subscribers.iter().all(|record| is_settled(plan, &run.publishers, record)))
+}

@@ -1,0 +1,143 @@
+//! Counts what a process sends and uses, from outside the protocol.
+
+use std::io;
+use std::net::SocketAddrV4;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use lineside::transport::{Datagram, Group, Purpose, Transport};
+use lineside::{Counter, SocketCounters};
+use lineside_check::Usage;
+use lineside_proto::trace::nak_targets;
+use lineside_workload::Process;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+
+use crate::real::RunClock;
+
+/// UDP, IP and Ethernet around each datagram.
+const OVERHEAD_BYTES: u64 = 66;
+
+#[derive(Clone)]
+pub struct Meter {
+    tally: Arc<Mutex<Tally>>,
+    clock: RunClock,
+    hears_naks: bool,
+}
+
+struct Tally {
+    usage: Usage,
+    naks: u64,
+    repairs: u64,
+}
+
+impl Meter {
+    pub fn new(process: Process, clock: RunClock) -> Self {
+        let tally = Tally { usage: Usage::new(process), naks: 0, repairs: 0 };
+        Self { tally: Arc::new(Mutex::new(tally)), clock, hears_naks: matches!(process, Process::Publisher(_)) }
+    }
+
+    pub fn wrap(&self, transport: Box<dyn Transport>) -> Metered {
+        Metered { transport, meter: self.clone() }
+    }
+
+    pub fn naks_and_repairs_sent(&self) -> (u64, u64) {
+        let tally = self.tally();
+        (tally.naks, tally.repairs)
+    }
+
+    pub fn usage(&self, counters: impl Iterator<Item = Counter>) -> anyhow::Result<Usage> {
+        let resources = getrusage(UsageWho::RUSAGE_SELF)?;
+        let mut usage = self.tally().usage.clone();
+        usage.cpu_s = (resources.user_time() + resources.system_time()).num_microseconds() as f64 / 1e6;
+        usage.memory_bytes = crate::real::resources::Resources::of(std::process::id())?.peak_bytes;
+        usage.counters = counters.map(|counter| (counter.name.to_owned(), counter.value)).collect();
+        Ok(usage)
+    }
+
+    fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().expect("counting does not panic")
+    }
+}
+
+/// A transport that tells its [`Meter`] what passes through.
+pub struct Metered {
+    transport: Box<dyn Transport>,
+    meter: Meter,
+}
+
+impl Transport for Metered {
+    fn send(&mut self, batch: &[Datagram<'_>]) {
+        self.transport.send(batch);
+        let (now, mut tally) = (self.meter.clock.now(), self.meter.tally());
+        for datagram in batch {
+            tally.usage.sent(now, reported_as(datagram.purpose), 1, datagram.bytes.len() as u64 + OVERHEAD_BYTES);
+            tally.naks += u64::from(datagram.purpose == Purpose::Nak);
+            tally.repairs += u64::from(matches!(datagram.purpose, Purpose::Repair | Purpose::CatchUp));
+        }
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+        if !self.meter.hears_naks {
+            return self.transport.receive(deliver);
+        }
+        let mut naks = 0;
+        let received = self.transport.receive(&mut |from, bytes| {
+            naks += u64::from(!nak_targets(bytes).is_empty());
+            deliver(from, bytes);
+        });
+        if naks > 0 {
+            self.meter.tally().usage.heard_naks(self.meter.clock.now(), naks);
+        }
+        received
+    }
+
+    fn join(&mut self, group: Group) -> io::Result<()> {
+        self.transport.join(group)
+    }
+
+    fn leave(&mut self, group: Group) -> io::Result<()> {
+        self.transport.leave(group)
+    }
+
+    fn settle(&mut self) {
+        self.transport.settle();
+    }
+
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        self.transport.wait(timeout)
+    }
+
+    fn tend(&mut self) {
+        self.transport.tend();
+    }
+
+    fn local_address(&self) -> SocketAddrV4 {
+        self.transport.local_address()
+    }
+
+    fn counters(&self) -> SocketCounters {
+        self.transport.counters()
+    }
+}
+
+impl AsFd for Metered {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.transport.as_fd()
+    }
+}
+
+fn reported_as(purpose: Purpose) -> lineside_check::Purpose {
+    use lineside_check::Purpose as Reported;
+    match purpose {
+        Purpose::Data => Reported::Data,
+        Purpose::Parity => Reported::Parity,
+        Purpose::Repair => Reported::Repair,
+        Purpose::Probe => Reported::Probe,
+        Purpose::Nak => Reported::Nak,
+        Purpose::Fetch => Reported::Fetch,
+        Purpose::CatchUp => Reported::CatchUp,
+        Purpose::Control => Reported::Control,
+    }
+}
