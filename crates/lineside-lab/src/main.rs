@@ -21,6 +21,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a workload in the simulator
+    Sim(commands::sim::Arguments),
+    /// Look for broken promises in many small, random simulations
+    Swarm(commands::swarm::Arguments),
     /// Run a workload on real processes
     Run(commands::run::Arguments),
     /// Watch a small control centre come through loss, a pause and a crash
@@ -34,6 +38,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Arguments::parse().command {
+        Command::Sim(arguments) => commands::sim::main(arguments),
+        Command::Swarm(arguments) => commands::swarm::main(arguments),
         Command::Run(arguments) => commands::run::main(arguments),
         Command::Demo(arguments) => commands::demo::main(arguments),
         Command::Soak(arguments) => commands::soak::main(arguments),

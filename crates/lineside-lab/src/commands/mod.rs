@@ -2,4 +2,6 @@
 
 pub mod demo;
 pub mod run;
+pub mod sim;
+pub mod swarm;
 pub mod soak;

@@ -1,0 +1,101 @@
+//! `lineside-lab sim`: one workload in the simulator.
+
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Instant;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use lineside_check::judge;
+use lineside_sim::{Charges, Options, Outcome};
+use lineside_workload::{Plan, START, Workload, seconds};
+
+use crate::options::RunOptions;
+
+/// A thread is worth its barriers from about this many deliveries a simulated second.
+const DELIVERIES_PER_THREAD: f64 = 2e6;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    options: RunOptions,
+    #[command(flatten)]
+    simulator: Simulator,
+}
+
+/// The flags of every command that simulates a workload file.
+#[derive(clap::Args)]
+pub struct Simulator {
+    /// Stop the feeds after this many seconds; the warm-up shrinks to half of that if need be
+    #[arg(long, value_name = "S", value_parser = positive)]
+    duration: Option<f64>,
+    /// The result is the same for any number [default: as many as help, up to the number of cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Multiply the CPU charged for packets received and sent
+    #[arg(long, default_value_t = 1.0, value_name = "FACTOR", value_parser = positive)]
+    packet_cost: f64,
+    /// Multiply the CPU charged for messages published and delivered
+    #[arg(long, default_value_t = 1.0, value_name = "FACTOR", value_parser = positive)]
+    message_cost: f64,
+    /// Multiply the CPU charged for repair coding
+    #[arg(long, default_value_t = 1.0, value_name = "FACTOR", value_parser = positive)]
+    coding_cost: f64,
+}
+
+pub fn main(Arguments { options, simulator }: Arguments) -> anyhow::Result<ExitCode> {
+    let Plan { mut workload, scale, .. } = options.plan()?;
+    simulator.shorten(&mut workload);
+    let plan = Arc::new(Plan::new(&workload, scale));
+    let Outcome { run, costs } = simulator.simulate(&plan)?;
+    println!("{costs}");
+    options.conclude(&judge(&plan, &run))
+}
+
+impl Simulator {
+    pub fn shorten(&self, workload: &mut Workload) {
+        if let Some(duration_s) = self.duration {
+            workload.duration_s = duration_s;
+            workload.warmup_s = workload.warmup_s.min(duration_s / 2.0);
+        }
+    }
+
+    pub fn simulate(&self, plan: &Arc<Plan>) -> anyhow::Result<Outcome> {
+        let stated = Charges::default();
+        let charges = Charges {
+            receive_ns: stated.receive_ns * self.packet_cost,
+            send_ns: stated.send_ns * self.packet_cost,
+            message_ns: stated.message_ns * self.message_cost,
+            coded_byte_ns: stated.coded_byte_ns * self.coding_cost,
+        };
+        let threads = self.threads.map_or_else(|| useful_threads(plan), NonZero::get);
+
+        let bar = ProgressBar::new((plan.duration - START) as u64);
+        bar.set_style(ProgressStyle::with_template("simulated {msg} {wide_bar} {elapsed}, about {eta} to go")?);
+        let began = Instant::now();
+        let mut outcome = lineside_sim::simulate(plan, &Options { threads, charges }, |now| {
+            bar.set_message(format!("{:.1} s of {} s", seconds(now), seconds(plan.duration)));
+            bar.set_position((now - START) as u64);
+        })?;
+        bar.finish_and_clear();
+
+        outcome.run.wall_s = began.elapsed().as_secs_f64();
+        if let Some(duration_s) = self.duration {
+            outcome.run.caveats.push(format!("the feeds were stopped after {duration_s} s"));
+        }
+        Ok(outcome)
+    }
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+fn useful_threads(plan: &Plan) -> usize {
+    let first_desk: f64 = plan.interest(0).first.iter().map(|&topic| plan.topics[topic].rate).sum();
+    ((first_desk * plan.subscribers.len() as f64 / DELIVERIES_PER_THREAD) as usize).clamp(1, cores())
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|value: &f64| value.is_finite() && *value > 0.0).ok_or("expected a number above 0")
+}

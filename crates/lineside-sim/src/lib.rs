@@ -1,0 +1,83 @@
+//! A deterministic discrete-event simulation of a workload, running the real publisher and subscriber.
+//!
+//! [`simulate`] gives the same result for the same plan, on any number of threads. The network is in `network`, what
+//! runs on it in `host` and `process`, and the order in which it all runs in `layout`, `zone` and `world`.
+//! [`swarm`] makes up small workloads to look for broken promises.
+
+mod costs;
+mod crew;
+mod host;
+mod layout;
+mod network;
+mod process;
+pub mod swarm;
+mod time;
+mod world;
+mod zone;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lineside_check::Run;
+use lineside_proto::Settings;
+use lineside_workload::{Nanos, Plan};
+
+pub use crate::costs::{Costs, Side, Traffic};
+pub use crate::process::Charges;
+use crate::world::World;
+
+/// The largest payload of a UDP datagram.
+const LARGEST_DATAGRAM: usize = 65_507;
+
+/// How to run a simulation.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How many threads to use. It changes nothing but the time taken.
+    pub threads: usize,
+    /// What each process pays for its work.
+    pub charges: Charges,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { threads: 1, charges: Charges::default() }
+    }
+}
+
+/// What a simulation leaves behind.
+pub struct Outcome {
+    /// What every application saw, for [`lineside_check::judge`].
+    pub run: Run,
+    /// What it cost.
+    pub costs: Costs,
+}
+
+/// Runs `plan`, now and then telling `progress` the simulated time.
+///
+/// # Errors
+/// If the bus cannot work with the plan's window, MTU or number of groups.
+pub fn simulate(plan: &Arc<Plan>, options: &Options, progress: impl FnMut(Nanos)) -> Result<Outcome, lineside_proto::Error> {
+    settings(plan).validate()?;
+    let mut world = World::new(plan, options);
+    let ended = world.run(progress);
+    let mut outcome = world.finish(ended);
+    outcome.run.notes.push(format!("Each process has one core, charged {}.", options.charges));
+    Ok(outcome)
+}
+
+/// All that a workload may tell the bus.
+fn settings(plan: &Plan) -> Settings {
+    let defaults = Settings::default();
+    Settings {
+        window: Duration::from_nanos(plan.window as u64),
+        groups: plan.network.max_groups.min(defaults.groups.into()) as u16,
+        max_datagram: plan.network.mtu.saturating_sub(host::IP_OVERHEAD).min(LARGEST_DATAGRAM),
+        ..defaults
+    }
+}
+
+/// A generator of its own for each user of chance, so that no draw depends on the order in which hosts run.
+fn chance(seed: u64, user: &str, place: [usize; 2]) -> fastrand::Rng {
+    let parts = user.bytes().map(u64::from).chain(place.map(|part| part as u64));
+    fastrand::Rng::with_seed(parts.fold(seed, |state, part| fastrand::Rng::with_seed(state).u64(..) ^ part)).fork()
+}

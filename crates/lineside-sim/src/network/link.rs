@@ -1,0 +1,221 @@
+//! One direction of a link: a queue that drops at the tail, then a wire, and whatever faults act on them.
+
+use fastrand::Rng;
+use lineside_proto::Purpose;
+use lineside_workload::{self as workload, Effect, Nanos, Plan, START, Span, Target};
+
+use crate::chance;
+use crate::costs::Traffic;
+use crate::time::{Phases, micros, millis};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    /// Towards the hosts.
+    Down,
+    Up,
+}
+
+pub(crate) struct Link {
+    shape: Phases<Shape>,
+    /// When the queue will be empty.
+    drained_at: Nanos,
+    jitter: Nanos,
+    last_arrival: Nanos,
+    rng: Rng,
+    damage: Vec<Damage>,
+    /// Indices into `damage`.
+    active_damage: Phases<Vec<usize>>,
+    /// What got through the queue, whether or not it was then lost.
+    pub carried: Traffic,
+    pub overflowed: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Shape {
+    nanos_per_byte: f64,
+    /// The time it takes to send a full queue.
+    depth: Nanos,
+    delay: Nanos,
+}
+
+/// What one fault does to the packets that leave the queue.
+struct Damage {
+    fault: workload::Link,
+    /// The current or next outage, if loss comes in bursts.
+    outage: Span,
+}
+
+impl Link {
+    /// The link of a host or the uplink of a rack.
+    pub fn new(plan: &Plan, owner: Target, direction: Direction) -> Self {
+        let network = &plan.network;
+        let (gbit, buffer_kib, jitter_us, place) = match owner {
+            Target::Rack(rack) => (network.uplink_gbit, 4.0 * network.buffer_kib, 0.0, 2 * rack + 1),
+            Target::Host(host) => (network.host_gbit, network.buffer_kib, network.jitter_us, 2 * host),
+            Target::Process(_) => unreachable!("a process has no link of its own"),
+        };
+        let mut faults: Vec<_> = (plan.faults.iter().filter(|fault| fault.target == owner))
+            .filter_map(|fault| match &fault.effect {
+                Effect::Link(link) if [link.down, link.up][direction as usize] => Some((fault.entry, fault.span, link)),
+                _ => None,
+            })
+            .collect();
+        faults.sort_by_key(|&(entry, ..)| entry);
+
+        let spans = || faults.iter().map(|&(_, span, _)| span);
+        let shape_at = |at| {
+            let latest = |value: fn(&workload::Link) -> Option<f64>| {
+                faults.iter().rev().filter(|(_, span, _)| span.contains(at)).find_map(|(.., link)| value(link))
+            };
+            let nanos_per_byte = 8.0 / latest(|link| link.gbit).unwrap_or(gbit);
+            let depth = latest(|link| link.buffer_kib).unwrap_or(buffer_kib) * 1024.0 * nanos_per_byte;
+            let delay = micros(latest(|link| link.delay_us).unwrap_or(network.delay_us));
+            Shape { nanos_per_byte, depth: depth as Nanos, delay: delay.max(Self::LEAST_DELAY) }
+        };
+        let active_at = |at| (0..faults.len()).filter(|&index| faults[index].1.contains(at)).collect();
+        let before = |span: Span| Span { from: span.from, until: span.from };
+        Self {
+            shape: Phases::new(shape_at(START), spans(), shape_at),
+            drained_at: START,
+            jitter: if direction == Direction::Down { micros(jitter_us) } else { 0 },
+            last_arrival: START,
+            rng: chance(plan.seed, "link", [place, direction as usize]),
+            damage: faults.iter().map(|&(_, span, link)| Damage { fault: *link, outage: before(span) }).collect(),
+            active_damage: Phases::new(Vec::new(), spans(), active_at),
+            carried: Traffic::default(),
+            overflowed: 0,
+        }
+    }
+
+    /// Hosts run side by side for as long as no packet can pass between them, so no link may be instant.
+    pub const LEAST_DELAY: Nanos = 1_000;
+
+    /// Offers a packet at `now`, which never goes back. `arrive` is told when each copy, if any, reaches the far end.
+    #[inline]
+    pub fn carry(&mut self, now: Nanos, wire_bytes: u32, purpose: Purpose, mut arrive: impl FnMut(Nanos)) {
+        let Some(sent_at) = self.enqueue(now, wire_bytes) else {
+            self.overflowed += 1;
+            return;
+        };
+        self.carried.add(purpose, wire_bytes);
+
+        while self.active_damage.advance(sent_at).is_some() {}
+        let (mut copies, mut held) = (1, 0);
+        for &index in self.active_damage.current() {
+            let damage = &mut self.damage[index];
+            if damage.loses(sent_at, &mut self.rng) {
+                return;
+            }
+            if happens(damage.fault.duplicate, &mut self.rng) {
+                copies += 1;
+            }
+            if happens(damage.fault.reorder, &mut self.rng) {
+                held += self.rng.i64(0..=millis(damage.fault.reorder_ms));
+            }
+        }
+
+        let mut at = sent_at + self.shape.current().delay;
+        if self.jitter > 0 {
+            at = (at + self.rng.i64(0..=self.jitter)).max(self.last_arrival);
+            self.last_arrival = at;
+        }
+        (0..copies).for_each(|_| arrive(at + held));
+    }
+
+    /// When the packet's last bit leaves, unless the queue has no room for it.
+    #[inline]
+    fn enqueue(&mut self, now: Nanos, wire_bytes: u32) -> Option<Nanos> {
+        while self.shape.next_change() <= now {
+            // The queue holds bytes, so a change of speed changes how long it takes to drain.
+            let changed_at = self.shape.next_change();
+            let Some(old) = self.shape.advance(now) else { break };
+            let backlog_bytes = (self.drained_at - changed_at).max(0) as f64 / old.nanos_per_byte;
+            self.drained_at = changed_at + (backlog_bytes * self.shape.current().nanos_per_byte) as Nanos;
+        }
+        let shape = self.shape.current();
+        let sent_at = self.drained_at.max(now) + (f64::from(wire_bytes) * shape.nanos_per_byte + 0.5) as Nanos;
+        (sent_at - now <= shape.depth).then(|| {
+            self.drained_at = sent_at;
+            sent_at
+        })
+    }
+}
+
+impl Damage {
+    #[inline]
+    fn loses(&mut self, now: Nanos, rng: &mut Rng) -> bool {
+        let workload::Link { loss, burst_ms, .. } = self.fault;
+        if burst_ms == 0.0 || loss == 0.0 || loss == 1.0 {
+            return happens(loss, rng);
+        }
+        while self.outage.until <= now {
+            let gap_ms = -(1.0 - rng.f64()).ln() * burst_ms * (1.0 - loss) / loss;
+            let from = self.outage.until.saturating_add(millis(gap_ms));
+            self.outage = Span { from, until: from.saturating_add(millis(burst_ms).max(1)) };
+        }
+        self.outage.from <= now
+    }
+}
+
+#[inline]
+fn happens(probability: f64, rng: &mut Rng) -> bool {
+    probability > 0.0 && rng.f64() < probability
+}
+
+#[cfg(test)]
+mod tests {
+    use lineside_workload::{MILLISECOND, Scale, Workload};
+
+    use super::*;
+
+    /// The link into the only desk, under one fault.
+    fn link(fault: &str) -> Link {
+        let text = format!(
+            "duration_s = 9\n\
+             feed = [{{ name = 'f', publishers = 1, racks = [0, 0], topics = 8, rate = 1 }}]\n\
+             desks = [{{ name = 'd', count = 1, racks = [0, 0], topics = 1 }}]\n\
+             [[fault]]\nkind = 'link'\non = 'desks'\n{fault}"
+        );
+        Link::new(&Plan::new(&Workload::parse(&text).unwrap(), Scale::default()), Target::Host(1), Direction::Down)
+    }
+
+    /// Offers 1,000-byte packets `gap` apart, and returns each arrival with its packet's number.
+    fn arrivals(link: &mut Link, packets: i64, gap: Nanos) -> Vec<(Nanos, i64)> {
+        let mut arrivals = Vec::new();
+        for number in 0..packets {
+            link.carry(number * gap, 1000, Purpose::Data, |at| arrivals.push((at, number)));
+        }
+        arrivals
+    }
+
+    #[test]
+    fn a_slow_port_fills_its_queue_then_drops_at_the_tail() {
+        let mut link = link("gbit = 0.008\nbuffer_kib = 20");
+        let arrivals = arrivals(&mut link, 100, 0);
+        assert_eq!((arrivals.len(), link.overflowed), (20, 80));
+        assert!((25_000..=45_000).contains(&(arrivals[19].0 - 20 * MILLISECOND)), "{arrivals:?}");
+    }
+
+    #[test]
+    fn jitter_keeps_order_and_a_reorder_fault_does_not() {
+        assert!(arrivals(&mut link("loss = 0"), 1000, 1000).is_sorted());
+        assert!(!arrivals(&mut link("reorder = 0.1"), 1000, 1000).is_sorted());
+    }
+
+    #[test]
+    fn loss_and_duplication_happen_as_often_as_asked() {
+        let count = |fault| arrivals(&mut link(fault), 100_000, 10_000).len();
+        assert!((98_850..99_150).contains(&count("loss = 0.01")));
+        assert!((109_500..110_500).contains(&count("duplicate = 0.1")));
+        assert_eq!(count("loss = 1\ndir = 'up'"), 100_000);
+        assert_eq!(count("loss = 1\nat_s = 0.25\nfor_s = 0.5"), 50_000);
+    }
+
+    #[test]
+    fn bursts_last_exactly_as_long_as_asked() {
+        let arrivals = arrivals(&mut link("loss = 0.05\nburst_ms = 1"), 500_000, 10_000);
+        assert!((470_000..480_000).contains(&arrivals.len()));
+        let runs = arrivals.windows(2).map(|pair| pair[1].1 - pair[0].1 - 1);
+        assert_eq!(runs.filter(|&lost| lost > 0).min(), Some(100));
+    }
+}

@@ -1,0 +1,11 @@
+//! Links, switches and the packets that cross them.
+
+mod group_table;
+mod link;
+mod packet;
+mod rack;
+
+pub(crate) use group_table::GroupChange;
+pub(crate) use link::{Direction, Link};
+pub(crate) use packet::{Datagram, PacketCopy, PacketStore, Route, WIRE_OVERHEAD, socket_address};
+pub(crate) use rack::{CoreArrival, Rack};

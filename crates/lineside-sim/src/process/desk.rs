@@ -1,0 +1,108 @@
+//! One life of a subscribing application.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lineside_check::{Checker, Delivery, Notice};
+use lineside_proto::{Event, Settings, Subscriber, SubscriptionId};
+use lineside_workload::{Change, Nanos, Plan};
+
+use super::cpu::Cpu;
+use super::io::{BATCH, Io};
+
+pub(super) struct Desk {
+    pub subscriber: Subscriber,
+    pub checker: Checker,
+    plan: Arc<Plan>,
+    /// By topic.
+    subscriptions: BTreeMap<usize, SubscriptionId>,
+    changes: VecDeque<Change>,
+    has_events: bool,
+}
+
+impl Desk {
+    pub fn start(plan: &Arc<Plan>, index: usize, settings: Settings, seed: [u8; 32], cpu: &Cpu) -> Self {
+        let interest = plan.interest(index);
+        let first = Change { at: cpu.now, dropped: Vec::new(), added: interest.topics_at(cpu.now) };
+        let later = interest.changes.into_iter().filter(|change| change.at > cpu.now);
+        Self {
+            subscriber: Subscriber::new(settings, seed, cpu.instant()).expect("the settings were validated"),
+            checker: Checker::new(plan.clone(), index, cpu.now),
+            plan: plan.clone(),
+            subscriptions: BTreeMap::new(),
+            changes: std::iter::once(first).chain(later).collect(),
+            has_events: false,
+        }
+    }
+
+    /// One turn of the loop. Returns when the next is due, if no packet comes first.
+    #[inline]
+    pub fn turn(&mut self, io: &mut Io<'_>, time_per_message: Nanos) -> Nanos {
+        // A slow application does not poll again until it has worked through the last batch.
+        if !self.has_events {
+            while let Some(change) = self.changes.pop_front_if(|change| change.at <= io.cpu.now) {
+                self.resubscribe(&change, io.cpu);
+            }
+            io.receive(&mut self.subscriber, |_| {});
+            for _ in 0..BATCH {
+                if !io.may_go_on() || !io.transmit(&mut self.subscriber) {
+                    break;
+                }
+            }
+            while let Some(membership) = self.subscriber.poll_membership() {
+                io.change_membership(membership);
+            }
+        }
+        self.deliver(io, time_per_message);
+        if self.has_events {
+            return io.cpu.now;
+        }
+        let deadline = io.cpu.run_time(self.subscriber.next_deadline());
+        self.changes.front().map_or(deadline, |change| change.at.min(deadline))
+    }
+
+    #[inline]
+    fn deliver(&mut self, io: &mut Io<'_>, time_per_message: Nanos) {
+        let mut delivered = 0;
+        for event in self.subscriber.events() {
+            if !io.may_go_on() {
+                break;
+            }
+            delivered += 1;
+            match event {
+                Event::Message(message) => {
+                    io.cpu.charge(io.cpu.message);
+                    let (publisher, epoch) = (message.source.publisher, message.source.epoch.0);
+                    let (topic, seq, payload) = (message.topic, message.seq.0, message.payload);
+                    self.checker.message(io.cpu.now, Delivery { publisher, epoch, topic, seq, payload });
+                    io.cpu.now += time_per_message;
+                }
+                Event::Loss(loss) => {
+                    let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);
+                    let (first, last) = (loss.first.0, loss.last.map(|last| last.0));
+                    self.checker.loss(io.cpu.now, Notice { publisher, epoch, stream: loss.stream, first, last });
+                }
+                Event::NewEpoch(source) => self.checker.new_epoch(io.cpu.now, source.publisher, source.epoch.0),
+                _ => {}
+            }
+        }
+        if delivered > 0 {
+            self.subscriber.consume_events(delivered);
+        }
+        self.has_events = self.subscriber.events().len() > 0;
+    }
+
+    fn resubscribe(&mut self, change: &Change, cpu: &Cpu) {
+        for topic in &change.dropped {
+            let subscription = self.subscriptions.remove(topic).expect("a desk drops only topics that it holds");
+            self.subscriber.unsubscribe(cpu.instant(), subscription);
+            self.checker.unsubscribed(cpu.now, *topic);
+        }
+        for &topic in &change.added {
+            let subscription = self.subscriber.subscribe(cpu.instant(), &self.plan.topics[topic].name, Duration::ZERO);
+            self.subscriptions.insert(topic, subscription.expect("a workload's topic names are valid"));
+            self.checker.subscribed(cpu.now, topic);
+        }
+    }
+}

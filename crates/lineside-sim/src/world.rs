@@ -1,0 +1,134 @@
+//! The main loop: which zone runs next and how far, and when the run is over.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use lineside_check::{HostTraffic, Run, is_settled};
+use lineside_workload::{MILLISECOND, Nanos, Plan};
+
+use crate::costs::Costs;
+use crate::crew::Crew;
+use crate::layout::{FAR, Layout, NEAR};
+use crate::network::{CoreArrival, PacketStore, Route};
+use crate::process::Process;
+use crate::zone::Zone;
+use crate::{Options, Outcome};
+
+/// How often progress is reported and, once the feeds have stopped, the desks are asked whether they have everything.
+const STRIDE: Nanos = 100 * MILLISECOND;
+
+pub(crate) struct World {
+    plan: Arc<Plan>,
+    layout: Layout,
+    zones: [Zone; 2],
+    store: PacketStore,
+    crew: Crew,
+    reaching_core: Vec<(Nanos, CoreArrival)>,
+}
+
+impl World {
+    pub fn new(plan: &Arc<Plan>, options: &Options) -> Self {
+        let layout = Layout::new(plan);
+        let crew = Crew::new(options.threads.min(plan.hosts.len()));
+        let zones = [NEAR, FAR].map(|zone| Zone::new(plan, options, &layout, zone, crew.workers()));
+        Self { plan: plan.clone(), layout, zones, store: PacketStore::default(), crew, reaching_core: Vec::new() }
+    }
+
+    /// Returns the time at which the run ended.
+    pub fn run(&mut self, mut progress: impl FnMut(Nanos)) -> Nanos {
+        let mut now = lineside_workload::START;
+        while now < self.plan.end && !(now >= self.plan.duration && self.is_settled(now)) {
+            now = (now + STRIDE).min(self.plan.end);
+            self.run_until(now);
+            progress(now);
+        }
+        now
+    }
+
+    fn run_until(&mut self, stop: Nanos) {
+        let link = self.layout.link_delay;
+        loop {
+            // Time in which nothing happens anywhere is skipped.
+            let next = self.zones.each_ref().map(|zone| zone.next_time(&self.layout));
+            let quiet_until = next[NEAR].min(next[FAR]).min(stop);
+            let [near, far] = self.zones.each_ref().map(|zone| zone.done_until.max(quiet_until));
+            [self.zones[NEAR].done_until, self.zones[FAR].done_until] = [near, far];
+            if near.min(far) >= stop {
+                return;
+            }
+
+            let near_limit = (near + 2 * link).min(far + 4 * link).min(stop);
+            let (zone, until) = if near_limit > near { (NEAR, near_limit) } else { (FAR, (near + 4 * link).min(stop)) };
+            if next[zone] < until {
+                self.round(zone, until);
+            }
+            self.zones[zone].done_until = until;
+        }
+    }
+
+    fn round(&mut self, zone: usize, until: Nanos) {
+        self.zones[zone].run(until, &self.layout, &self.store, &mut self.crew);
+        self.zones[zone].collect(until, &self.layout, &mut self.store, &mut self.reaching_core);
+
+        self.reaching_core.sort_by_key(|&(at, _)| at);
+        for (at, arrival) in self.reaching_core.drain(..) {
+            let zones = match arrival.copy.to {
+                Route::Group(_) => NEAR..=FAR,
+                Route::Socket { host, .. } => self.layout.place(host).zone..=self.layout.place(host).zone,
+            };
+            for to in zones {
+                assert!(zone == NEAR || to == NEAR, "the zones rely on desks sending to publishers alone");
+                self.zones[to].core.add(at, arrival);
+            }
+        }
+        if self.store.wants_sweep() {
+            self.store.sweep(self.zones.iter().flat_map(Zone::copies));
+        }
+    }
+
+    fn processes(&self) -> impl Iterator<Item = &Process> {
+        self.zones.iter().flat_map(|zone| &zone.hosts).flat_map(|host| &host.processes)
+    }
+
+    fn is_settled(&mut self, now: Nanos) -> bool {
+        if self.processes().any(|process| process.has_more_to_do(self.plan.end)) {
+            return false;
+        }
+        let publishers: Vec<_> = self.processes().flat_map(Process::publisher_records).cloned().collect();
+        let all_are = AtomicBool::new(true);
+        for zone in &mut self.zones {
+            self.crew.for_each(&mut zone.hosts, |_, host| {
+                let mut records = host.processes.iter().filter_map(|process| process.subscriber_record(now));
+                if all_are.load(Relaxed) && !records.all(|record| is_settled(&self.plan, &publishers, &record)) {
+                    all_are.store(false, Relaxed);
+                }
+            });
+        }
+        all_are.into_inner()
+    }
+
+    pub fn finish(self, ended: Nanos) -> Outcome {
+        let mut run = Run { network: "simulated".to_owned(), ended, caveats: self.layout.caveats, ..Run::default() };
+        let mut costs = Costs::new(&self.plan);
+        let mut flooded = BTreeSet::new();
+        let mut hosts = Vec::new();
+        for zone in self.zones {
+            for rack in &zone.racks {
+                flooded.extend(rack.groups.flooded());
+                costs.add_uplink(&rack.up, &rack.down);
+            }
+            hosts.extend(zone.hosts);
+        }
+        run.flooded_groups = Some(flooded.len() as u64);
+        hosts.sort_by_key(|host| host.number);
+        for host in hosts {
+            let number = usize::from(host.number);
+            run.traffic.push(HostTraffic { host: number, down: host.down.carried.total(), up: host.up.carried.total() });
+            costs.add_host(&self.plan, number, &host.up, &host.down);
+            host.processes.into_iter().for_each(|process| process.finish(&mut run));
+        }
+        run.usage.iter().for_each(|usage| costs.add_process(&self.plan, usage));
+        Outcome { run, costs }
+    }
+}

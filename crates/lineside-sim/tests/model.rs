@@ -1,0 +1,91 @@
+//! The simulator does what the workload format says, and does it the same way every time.
+
+use std::sync::Arc;
+
+use lineside_check::judge;
+use lineside_proto::Purpose;
+use lineside_sim::{Charges, Options, Outcome, simulate, swarm};
+use lineside_workload::{Plan, Scale, Workload};
+
+fn plan(text: &str) -> Arc<Plan> {
+    Arc::new(Plan::new(&Workload::parse(text).unwrap(), Scale::default()))
+}
+
+/// Two publishers in one rack, and desks in that rack and two others.
+fn centre(rate: u32, rest: &str) -> Arc<Plan> {
+    plan(&format!(
+        "duration_s = 0.5\nwarmup_s = 0\nwindow_s = 2\n\
+         feed = [{{ name = 'f', publishers = 2, racks = [0, 0], topics = 16, rate = {rate} }}]\n\
+         desks = [{{ name = 'd', count = 12, racks = [0, 2], subscribers = 2, topics = 8 }}]\n{rest}"
+    ))
+}
+
+fn run(plan: &Arc<Plan>, options: Options) -> Outcome {
+    simulate(plan, &options, |_| {}).unwrap()
+}
+
+const LOSS: &str = "[[fault]]\nkind = 'link'\non = 'desks'\ndir = 'both'\nloss = 0.02\n";
+
+#[test]
+fn the_report_depends_on_the_seed_and_not_on_the_threads() {
+    let report = |plan: &Arc<Plan>, threads| {
+        let outcome = run(plan, Options { threads, ..Options::default() });
+        format!("{}{}", outcome.costs, judge(plan, &outcome.run).to_json())
+    };
+    let busy = centre(200_000, LOSS);
+    assert!(report(&busy, 1) == report(&busy, 3));
+    for seed in 0..20 {
+        let plan = plan(&swarm::scenario(seed));
+        assert!(report(&plan, 1) == report(&plan, 2), "seed {seed}");
+    }
+    assert!(report(&centre(1000, LOSS), 1) != report(&centre(1000, &format!("seed = 2\n{LOSS}")), 1));
+}
+
+#[test]
+fn a_message_crosses_two_links_within_a_rack_and_four_between_racks() {
+    let median_ms = |rack: usize, delay_us: u32| {
+        let plan = plan(&format!(
+            "duration_s = 2\nwarmup_s = 0\nnetwork = {{ delay_us = {delay_us} }}\n\
+             feed = [{{ name = 'f', publishers = 1, racks = [0, 0], topics = 8, rate = 50 }}]\n\
+             desks = [{{ name = 'd', count = 1, racks = [{rack}, {rack}], topics = 8 }}]"
+        ));
+        judge(&plan, &run(&plan, Options::default()).run).p50_ms.unwrap()
+    };
+    let links = |rack| (median_ms(rack, 1025) - median_ms(rack, 25)).round();
+    assert_eq!((links(0), links(1)), (2.0, 4.0));
+}
+
+#[test]
+fn a_desk_pays_for_each_packet_and_message() {
+    let plan = plan(
+        "duration_s = 1\nwarmup_s = 0\n\
+         feed = [{ name = 'f', publishers = 1, racks = [0, 0], topics = 8, rate = 20000 }]\n\
+         desks = [{ name = 'd', count = 1, racks = [1, 1], topics = 8 }]",
+    );
+    let Outcome { run, costs } = run(&plan, Options::default());
+    let (received, sent) = (costs.desks.incoming.total().packets, costs.desks.outgoing.total().packets);
+    let expected_us = 2.0 * received as f64 + 3.0 * sent as f64 + 0.1 * judge(&plan, &run).healthy_pairs as f64;
+    assert!((costs.desks.cpu_s * 1e6 / expected_us - 1.0).abs() < 0.01, "{expected_us} µs\n{costs}");
+}
+
+#[test]
+fn a_desk_that_cannot_keep_up_overflows_its_socket() {
+    let plan = centre(20_000, "network = { socket_kib = 64 }");
+    let overflows = |receive_ns| {
+        let charges = Charges { receive_ns, ..Charges::default() };
+        run(&plan, Options { charges, ..Options::default() }).costs.desks.counters["socket_overflows"]
+    };
+    assert_eq!(overflows(2_000.0), 0);
+    assert!(overflows(1_000_000.0) > 0);
+}
+
+#[test]
+fn only_loss_brings_naks_and_only_a_publishers_own_loss_is_shared() {
+    let outcome = |fault| run(&centre(20_000, fault), Options::default());
+    let naks = |outcome: &Outcome| outcome.costs.publishers.incoming.of(Purpose::Nak).packets;
+    assert_eq!(naks(&outcome("")), 0);
+    let independent = outcome(LOSS);
+    assert!(naks(&independent) > 0 && independent.run.naks_per_shared_loss.is_empty());
+    let shared = outcome(&LOSS.replace("desks", "publishers"));
+    assert!(shared.run.naks_per_shared_loss.iter().any(|&naks| naks > 0));
+}
