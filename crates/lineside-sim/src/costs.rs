@@ -31,7 +31,10 @@ impl Traffic {
 
     /// Of all purposes together.
     pub fn total(&self) -> Flow {
-        Flow { packets: self.0.iter().map(|flow| flow.packets).sum(), bytes: self.0.iter().map(|flow| flow.bytes).sum() }
+        Flow {
+            packets: self.0.iter().map(|flow| flow.packets).sum(),
+            bytes: self.0.iter().map(|flow| flow.bytes).sum(),
+        }
     }
 
     #[inline]
@@ -85,7 +88,12 @@ pub struct Costs {
 
 impl Costs {
     pub(crate) fn new(plan: &Plan) -> Self {
-        Self { publishers: Side::default(), desks: Side::default(), uplink_drops: 0, duration_s: seconds(plan.duration) }
+        Self {
+            publishers: Side::default(),
+            desks: Side::default(),
+            uplink_drops: 0,
+            duration_s: seconds(plan.duration),
+        }
     }
 
     fn side(&mut self, process: Process) -> &mut Side {

@@ -56,7 +56,11 @@ pub struct Outcome {
 ///
 /// # Errors
 /// If the bus cannot work with the plan's window, MTU or number of groups.
-pub fn simulate(plan: &Arc<Plan>, options: &Options, progress: impl FnMut(Nanos)) -> Result<Outcome, lineside_proto::Error> {
+pub fn simulate(
+    plan: &Arc<Plan>,
+    options: &Options,
+    progress: impl FnMut(Nanos),
+) -> Result<Outcome, lineside_proto::Error> {
     settings(plan).validate()?;
     let mut world = World::new(plan, options);
     let ended = world.run(progress);

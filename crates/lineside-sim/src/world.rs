@@ -124,7 +124,11 @@ impl World {
         hosts.sort_by_key(|host| host.number);
         for host in hosts {
             let number = usize::from(host.number);
-            run.traffic.push(HostTraffic { host: number, down: host.down.carried.total(), up: host.up.carried.total() });
+            run.traffic.push(HostTraffic {
+                host: number,
+                down: host.down.carried.total(),
+                up: host.up.carried.total(),
+            });
             costs.add_host(&self.plan, number, &host.up, &host.down);
             host.processes.into_iter().for_each(|process| process.finish(&mut run));
         }

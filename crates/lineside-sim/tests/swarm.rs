@@ -1,4 +1,4 @@
-//! A fixed set of the swarm's seeds.
+//! A fixed set of the swarm's seeds, and the failures that it has found.
 
 use lineside_sim::swarm::{scenario, trial};
 
@@ -7,4 +7,20 @@ fn the_first_seeds_keep_every_promise() {
     let failure = |seed| Some(format!("lineside-lab swarm --replay {seed}  # {}", trial(&scenario(seed)).err()?));
     let failures: Vec<_> = (0..1500).filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// Each file in `found/` once broke a promise, and says how. They are kept as text because seeds change their meaning.
+macro_rules! found {
+    ($($name:ident,)*) => {$(
+        #[test]
+        fn $name() {
+            if let Err(failure) = trial(include_str!(concat!("found/", stringify!($name), ".toml"))) {
+                panic!("{failure}");
+            }
+        }
+    )*};
+}
+
+found! {
+    data_after_a_long_cut_is_not_expired,
 }

@@ -3,5 +3,5 @@
 pub mod demo;
 pub mod run;
 pub mod sim;
-pub mod swarm;
 pub mod soak;
+pub mod swarm;

@@ -47,7 +47,8 @@ fn search(arguments: &Arguments) -> anyhow::Result<bool> {
     let [taken, failed, pairs] = [0; 3].map(AtomicU64::new);
     let work = || {
         while failed.load(Relaxed) < arguments.max_failures && began.elapsed() < time_limit {
-            let Ok(index) = taken.fetch_update(Relaxed, Relaxed, |taken| (taken < arguments.seeds).then_some(taken + 1))
+            let Ok(index) =
+                taken.fetch_update(Relaxed, Relaxed, |taken| (taken < arguments.seeds).then_some(taken + 1))
             else {
                 return;
             };

@@ -54,6 +54,8 @@ pub(super) struct Feed {
     pub lag: Lag,
     told: Told,
     window: Duration,
+    /// When a record last showed a hole. After an outage, data can do that before any heartbeat ends the silence.
+    hole_seen_at: Instant,
     topics_declared: u32,
     leaves_at: Option<Instant>,
     streams: Streams,
@@ -89,6 +91,7 @@ impl Feed {
             lag: Lag::default(),
             told: Told::default(),
             window: Duration::ZERO,
+            hole_seen_at: now,
             topics_declared: 0,
             leaves_at: None,
             streams: Streams::new(slot),
@@ -207,7 +210,8 @@ impl Feed {
                 return self.end(now, desk);
             }
         }
-        if self.is_silent() && now - self.contact.heard_at() > self.window.saturating_add(SILENT_AFTER) {
+        let news_at = self.contact.heard_at().max(self.hole_seen_at);
+        if self.is_silent() && now - news_at > self.window.saturating_add(SILENT_AFTER) {
             self.streams.expire(desk);
         }
         let lag_changed = self.lag.review(now, self.streams.backlog());
@@ -244,6 +248,7 @@ impl Feed {
             return;
         }
         if self.streams.receive(records, arrival, desk) {
+            self.hole_seen_at = now;
             self.fetcher.wake(now);
             self.wake_at = self.wake_at.min(self.fetcher.deadline());
         }

@@ -106,7 +106,9 @@ mod tests {
     fn a_group_that_found_the_table_full_floods_until_its_last_member_leaves() {
         let (one, two) = (Group(1), Group(2));
         let mut table = GroupTable::new(1);
-        for (at, membership) in (0..).zip([Join(one), Join(two), Join(two), Leave(one), Leave(two), Leave(two), Join(two)]) {
+        for (at, membership) in
+            (0..).zip([Join(one), Join(two), Join(two), Leave(one), Leave(two), Leave(two), Join(two)])
+        {
             table.schedule(at, GroupChange { port: 0, membership });
         }
         let flooded = (0..7).map(|now| matches!(table.audience(now, two), Audience::Everyone));

@@ -29,7 +29,10 @@ impl fmt::Display for Charges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [receive, send, message] = [self.receive_ns, self.send_ns, self.message_ns].map(|ns| ns / 1e3);
         let coded = self.coded_byte_ns;
-        write!(f, "{receive} µs a packet received, {send} µs a packet sent, {message} µs a message, {coded} ns a byte coded")
+        write!(
+            f,
+            "{receive} µs a packet received, {send} µs a packet sent, {message} µs a message, {coded} ns a byte coded"
+        )
     }
 }
 

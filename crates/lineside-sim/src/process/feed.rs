@@ -24,7 +24,15 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub fn start(plan: &Plan, index: usize, life: u16, born: Nanos, settings: Settings, seed: [u8; 32], cpu: &Cpu) -> Self {
+    pub fn start(
+        plan: &Plan,
+        index: usize,
+        life: u16,
+        born: Nanos,
+        settings: Settings,
+        seed: [u8; 32],
+        cpu: &Cpu,
+    ) -> Self {
         let (name, streams) = (&plan.publishers[index].name, &plan.publishers[index].streams);
         let mut publisher = Publisher::new(settings, name, seed, cpu.instant()).expect("a workload's names are valid");
         let topics = streams.iter().map(|&stream| {

@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use lineside_check::{PublisherRecord, Run, SubscriberRecord, Usage};
 use lineside_proto::{Counter, Membership, Settings};
-use lineside_workload::{self as workload, Effect, FOREVER, MILLISECOND, Nanos, Plan, START, Spans, Target, nanos, seconds};
+use lineside_workload::{
+    self as workload, Effect, FOREVER, MILLISECOND, Nanos, Plan, START, Spans, Target, nanos, seconds,
+};
 
 pub use self::cpu::Charges;
 use self::cpu::Cpu;

@@ -47,7 +47,9 @@ impl Sockets {
     pub fn close(&mut self) -> impl Iterator<Item = Group> + use<> {
         self.port = None;
         self.buffers = Default::default();
-        (0..=u16::MAX).zip(std::mem::take(&mut self.joined)).filter_map(|(group, joined)| joined.then_some(Group(group)))
+        (0..=u16::MAX)
+            .zip(std::mem::take(&mut self.joined))
+            .filter_map(|(group, joined)| joined.then_some(Group(group)))
     }
 
     /// The kernel's filter changes at once, unlike the switch's.

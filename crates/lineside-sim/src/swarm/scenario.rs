@@ -66,8 +66,20 @@ enum Trouble {
 const TROUBLES: [Trouble; 14] = {
     use Trouble::*;
     [
-        LightLoss, HeavyLoss, Cut, Cut, Disorder, Congestion, Distance, Pause, Slow, DeskCrash, PublisherCrash,
-        PublisherCrash, Clock, Churn,
+        LightLoss,
+        HeavyLoss,
+        Cut,
+        Cut,
+        Disorder,
+        Congestion,
+        Distance,
+        Pause,
+        Slow,
+        DeskCrash,
+        PublisherCrash,
+        PublisherCrash,
+        Clock,
+        Churn,
     ]
 };
 
@@ -212,7 +224,8 @@ impl Scenario {
     fn timing(&mut self, lasts: bool) {
         let at_s = if self.rng.u32(..8) == 0 { -1.0 } else { self.between(-0.3, self.duration_s) };
         let repeat = self.pick(&[1, 1, 1, 2, 3, 6]);
-        let longest_s = ((self.duration_s + self.window_s - at_s) / 2.0).min(self.duration_s + 1.0).max(self.duration_s - at_s);
+        let longest_s =
+            ((self.duration_s + self.window_s - at_s) / 2.0).min(self.duration_s + 1.0).max(self.duration_s - at_s);
         let room_s = 0.9 * longest_s / f64::from(repeat);
         let for_s = match self.rng.bool() {
             true => self.spread(room_s / 500.0, room_s),
