@@ -31,6 +31,8 @@ enum Command {
     Demo(commands::demo::Arguments),
     /// Run for a long time under random faults, watching memory and descriptors
     Soak(commands::soak::Arguments),
+    /// Set the JSON reports of several runs side by side
+    Compare(commands::compare::Arguments),
     /// One publisher or desk of a run
     #[command(hide = true)]
     Worker,
@@ -43,6 +45,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => commands::run::main(arguments),
         Command::Demo(arguments) => commands::demo::main(arguments),
         Command::Soak(arguments) => commands::soak::main(arguments),
+        Command::Compare(arguments) => commands::compare::main(arguments),
         Command::Worker => real::worker::main().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use plotters::prelude::*;
 
-use super::summary::grouped;
+use super::table::{escaped, grouped};
 
 /// Okabe and Ito's colours, which stay distinct to colour-blind eyes.
 const COLOURS: [RGBColor; 7] = [
@@ -42,7 +42,7 @@ impl Chart<'_> {
 
         let drawn = self.lines.iter().zip(COLOURS).filter(|((_, points), _)| points.iter().any(|&[_, y]| y > 0.0));
         let key = |((name, _), RGBColor(r, g, b)): (&(&str, _), _)| {
-            format!("<span style=\"--line:rgb({r},{g},{b})\">{name}</span>")
+            format!("<span style=\"--line:rgb({r},{g},{b})\">{}</span>", escaped(name))
         };
         format!(
             "<figure><figcaption><b>{}</b>{}</figcaption>{svg}</figure>",
@@ -54,7 +54,7 @@ impl Chart<'_> {
     fn draw(&self, svg: &mut String, y_range: Range<f64>) -> Result<(), Box<dyn Error>> {
         let area = SVGBackend::with_string(svg, (1000, 290)).into_drawing_area();
         let mut plot = (ChartBuilder::on(&area).margin(8).margin_right(30).x_label_area_size(42).y_label_area_size(90))
-            .build_cartesian_2d(self.x_range.clone(), y_range.clone().log_scale())?;
+            .build_cartesian_2d(self.x_range.clone(), y_range.clone().log_scale().with_key_points(marks(&y_range)))?;
         plot.configure_mesh()
             .light_line_style(TRANSPARENT)
             .bold_line_style(BLACK.mix(0.08))
@@ -83,6 +83,13 @@ impl Chart<'_> {
         }
         Ok(area.present()?)
     }
+}
+
+/// Round values for a logarithmic axis, few enough not to collide.
+fn marks(range: &Range<f64>) -> Vec<f64> {
+    let steps: &[f64] = if range.end / range.start > 3e3 { &[1.0] } else { &[1.0, 2.0, 5.0] };
+    let all = (-6..12).flat_map(|decade| steps.iter().map(move |step| step * 10f64.powi(decade)));
+    all.filter(|mark| range.contains(mark)).collect()
 }
 
 /// Without the noise of binary fractions, or zeros at the end.

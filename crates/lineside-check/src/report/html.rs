@@ -1,14 +1,14 @@
 //! The report as one page that needs no other file and no network.
 
 use super::chart::{Chart, plain};
-use super::summary::{Table, grouped, latency, name_of};
+use super::summary::{latency, name_of};
+use super::table::{Table, escaped, grouped};
 use super::{Moment, Report};
 use crate::usage::Purpose;
 
 impl Report {
     /// A self-contained page with the summary's tables, and plots.
     pub fn to_html(&self) -> String {
-        let (title, style) = (escaped(&self.workload), include_str!("page.css"));
         let outcome = if self.passed() { "passed" } else { "failed" };
         let (setting, verdict) = (escaped(&self.setting()), escaped(&self.verdict()));
         let headlines = [
@@ -19,32 +19,14 @@ impl Report {
         ];
         let headlines = headlines.map(|(figure, meaning)| format!("<div><b>{figure}</b>{meaning}</div>")).concat();
         let lists: String = self.lists().iter().map(|(heading, items)| list(heading, items)).collect();
-        let tables: String = self.tables().iter().map(table).collect();
-        let charts = self.tail_chart() + &self.time_charts();
-        format!(
-            "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\">\
-             <meta name=\"viewport\" content=\"width=device-width\">\
-             <title>Lineside: {title}</title><style>{style}</style>\n\
-             <h1>{title}</h1><p>{setting}</p><p class=\"{outcome}\">{verdict}</p>\n\
-             <section class=\"headlines\">{headlines}</section>\n{lists}\n\
-             <section class=\"tables\">{tables}</section>\n{charts}</html>\n"
-        )
-    }
-
-    fn tail_chart(&self) -> String {
-        let nines = self.tail.last().map_or(1.0, |&[nines, _]| nines.ceil());
-        let chart = Chart {
-            title: "Latency of healthy pairs",
-            x_title: "percentile",
-            x_range: 0.0..nines,
-            x_label: |nines| {
-                if nines.fract() == 0.0 { plain(100.0 - 100.0 * 0.1f64.powf(nines)) } else { String::new() }
-            },
-            y_title: "ms",
-            lines: vec![("all desks", self.tail.clone()), ("the worst desk", self.worst_tail.clone())],
-            bands: &[],
-        };
-        chart.to_html()
+        let tables: String = self.tables().iter().map(Table::to_html).collect();
+        let tails = tail_chart(vec![("all desks", self.tail.clone()), ("the worst desk", self.worst_tail.clone())]);
+        let body = format!(
+            "<p>{setting}</p><p class=\"{outcome}\">{verdict}</p>\n<section class=\"headlines\">{headlines}</section>\n\
+             {lists}\n<section class=\"tables\">{tables}</section>\n{tails}{}",
+            self.time_charts()
+        );
+        page(&self.workload, &body)
     }
 
     fn time_charts(&self) -> String {
@@ -89,12 +71,26 @@ impl Report {
     }
 }
 
-fn table(rows: &Table) -> String {
-    let row = |(index, cells): (usize, &Vec<String>)| {
-        let tag = if index == 0 { "th" } else { "td" };
-        format!("<tr>{}</tr>", cells.iter().map(|cell| format!("<{tag}>{}</{tag}>", escaped(cell))).collect::<String>())
+pub(super) fn page(title: &str, body: &str) -> String {
+    let (title, style) = (escaped(title), include_str!("page.css"));
+    format!(
+        "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\"><meta name=\"viewport\" content=\"width=device-width\">\
+         <title>Lineside: {title}</title><style>{style}</style>\n<h1>{title}</h1>{body}</html>\n"
+    )
+}
+
+pub(super) fn tail_chart(lines: Vec<(&str, Vec<[f64; 2]>)>) -> String {
+    let nines = lines.iter().filter_map(|(_, tail)| tail.last()).map(|&[nines, _]| nines.ceil()).fold(1.0, f64::max);
+    let chart = Chart {
+        title: "Latency of healthy pairs",
+        x_title: "percentile",
+        x_range: 0.0..nines,
+        x_label: |nines| if nines.fract() == 0.0 { plain(100.0 - 100.0 * 0.1f64.powf(nines)) } else { String::new() },
+        y_title: "ms",
+        lines,
+        bands: &[],
     };
-    format!("<table>{}</table>\n", rows.iter().enumerate().map(row).collect::<String>())
+    chart.to_html()
 }
 
 fn list(heading: &str, items: &[String]) -> String {
@@ -102,8 +98,4 @@ fn list(heading: &str, items: &[String]) -> String {
         "<h2>{heading}</h2><ul>{}</ul>",
         items.iter().map(|item| format!("<li>{}</li>", escaped(item))).collect::<String>()
     )
-}
-
-fn escaped(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }

@@ -1,13 +1,16 @@
 //! The verdict and the score of a run, as JSON, as text and as a page.
 
 mod chart;
+mod comparison;
 mod html;
 mod summary;
+mod table;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::comparison::Comparison;
 use crate::usage::{Flow, Purpose};
 use crate::violation::{Breach, Violation};
 

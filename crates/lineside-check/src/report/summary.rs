@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::table::{Rows, Table, grouped, row};
 use super::{Latency, Rate, Report, Role};
 use crate::usage::Purpose;
 use crate::violation::PROMISES;
@@ -9,25 +10,10 @@ use crate::violation::PROMISES;
 /// A longer list is cut off here. The JSON has all of it.
 const LISTED: usize = 12;
 
-/// Its first row is the heading. Its first column is words, and the rest are figures.
-pub(super) type Table = Vec<Vec<String>>;
-
-macro_rules! row {
-    ($($cell:expr),* $(,)?) => { vec![$($cell.to_string()),*] };
-}
-
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}: {}", self.workload, self.setting())?;
-        for table in self.tables() {
-            writeln!(f)?;
-            let width = |column: usize| table.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-            for row in &table {
-                write!(f, "{:<1$}", row[0], width(0))?;
-                (1..row.len()).try_for_each(|column| write!(f, "  {:>1$}", row[column], width(column)))?;
-                writeln!(f)?;
-            }
-        }
+        self.tables().iter().try_for_each(|table| write!(f, "\n{table}"))?;
         for (heading, items) in self.lists() {
             writeln!(f, "\n{heading}")?;
             items.iter().try_for_each(|item| writeln!(f, "  {item}"))?;
@@ -57,7 +43,7 @@ impl Report {
 
     pub(super) fn tables(&self) -> Vec<Table> {
         let tables = [self.latencies(), self.fault_table(), self.costs(), self.packets(), self.promises()];
-        tables.into_iter().filter(|table| table.len() > 1).collect()
+        tables.into_iter().filter(|rows| rows.len() > 1).map(Table).collect()
     }
 
     pub(super) fn lists(&self) -> Vec<(&'static str, Vec<String>)> {
@@ -77,7 +63,7 @@ impl Report {
         lists
     }
 
-    fn promises(&self) -> Table {
+    fn promises(&self) -> Rows {
         let verdicts = PROMISES.iter().map(|(promise, breaches)| {
             match breaches.iter().filter_map(|breach| self.violations_by_kind.get(breach)).sum() {
                 0 => row![promise, "kept"],
@@ -87,7 +73,7 @@ impl Report {
         [row!["Promise", "verdict"]].into_iter().chain(verdicts).collect()
     }
 
-    fn latencies(&self) -> Table {
+    fn latencies(&self) -> Rows {
         let Report { healthy_pairs, healthy_lost, p50_ms, p99_ms, p999_ms, freeze_ms, .. } = *self;
         let all = Latency { name: String::new(), healthy_pairs, healthy_lost, p50_ms, p99_ms, p999_ms, freeze_ms };
         let line = |kind: &str, of: &Latency| {
@@ -111,7 +97,7 @@ impl Report {
         table
     }
 
-    fn fault_table(&self) -> Table {
+    fn fault_table(&self) -> Rows {
         let mut table = vec![row!["Fault", "during s", "pairs lost", "from survivors", "after its end", "catch-up s"]];
         for fault in &self.faults {
             let (from_s, until_s) = (fault.during_s[0][0], fault.during_s[fault.during_s.len() - 1][1]);
@@ -127,7 +113,7 @@ impl Report {
         table
     }
 
-    fn costs(&self) -> Table {
+    fn costs(&self) -> Rows {
         let real = |value: Option<f64>| value.map(|value| format!("{value:.2}"));
         let packets = |rate: Option<Rate>| rate.map(|rate| grouped(rate.packets_per_s as u64));
         let megabits = |rate: Option<Rate>| rate.map(|rate| format!("{:.1}", rate.bits_per_s / 1e6));
@@ -152,7 +138,7 @@ impl Report {
         [row!["Cost", "desks", "publishers"]].into_iter().chain(rows).collect()
     }
 
-    fn packets(&self) -> Table {
+    fn packets(&self) -> Rows {
         let mut table = vec![row!["Sent", "desks' packets", "publishers' packets", "MB in all"]];
         for purpose in Purpose::ALL {
             let [desks, publishers] =
@@ -172,9 +158,4 @@ pub(super) fn name_of(purpose: Purpose) -> &'static str {
 
 pub(super) fn latency(ms: Option<f64>, lost: u64) -> String {
     ms.map_or(if lost > 0 { "infinite" } else { "-" }.to_owned(), |ms| format!("{ms:.3}"))
-}
-
-/// With commas between the thousands.
-pub(super) fn grouped(number: u64) -> String {
-    if number < 1_000 { number.to_string() } else { format!("{},{:03}", grouped(number / 1_000), number % 1_000) }
 }

@@ -1,6 +1,6 @@
 //! The figures of a report, against sums done the slow way.
 
-use lineside_check::{Flow, HostTraffic, Purpose, Usage, judge};
+use lineside_check::{Comparison, Flow, HostTraffic, Purpose, Usage, judge};
 use lineside_workload::{MARGIN, Process, SECOND, nanos};
 
 use crate::bus::{Bus, Event};
@@ -102,4 +102,15 @@ fn the_page_stands_alone_and_escapes_what_it_quotes() {
     assert_eq!(page.matches("<svg").count(), 2);
     assert!(page.contains("cut at desk 0") && page.contains("&lt;script&gt;"));
     assert!(!page.contains("src=") && !page.contains("href="));
+}
+
+#[test]
+fn two_reports_read_back_from_json_are_compared_as_a_ratio() {
+    let (quick, mut slow) = (Bus::with(&[]), Bus::with(&[]));
+    *slow.message_after(0.5).0 += 100_000;
+    let runs = [("quick", quick), ("slow", slow)];
+    let read_back = runs.map(|(name, bus)| (name.to_owned(), serde_json::from_str(&bus.report().to_json()).unwrap()));
+    let text = Comparison(read_back.into()).to_string();
+    let ratios: Vec<&str> = text.lines().nth(3).unwrap().split_whitespace().collect();
+    assert_eq!(ratios, ["ratio", "-", "-", "1.00", "1.00", "1.00", "1.50", "-"], "{text}");
 }

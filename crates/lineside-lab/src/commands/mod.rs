@@ -1,5 +1,6 @@
 //! One file for each subcommand, with its `Arguments` and its `main`.
 
+pub mod compare;
 pub mod demo;
 pub mod run;
 pub mod sim;
