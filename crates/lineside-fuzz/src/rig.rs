@@ -1,0 +1,210 @@
+//! A publisher and two subscribers on a network with no delay, which keeps a tape of what it carries.
+//!
+//! The limits are small, so that a short script reaches them. Every step checks that nothing spins or grows.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use lineside_proto::{
+    Destination, Group, Instant, Membership, Publisher, Purpose, Settings, Subscriber, SubscriptionId, Transmit,
+};
+
+use crate::witness::{Witness, payload};
+
+pub const MAX_DATAGRAM: usize = 480;
+const HELD_BYTES: usize = 1 << 16;
+/// The hold, one largest message being assembled, and the event queue's resting size.
+const MAX_DESK_BYTES: usize = 2 * HELD_BYTES + (3 << 20);
+const TAPE_LENGTH: usize = 256;
+/// More than any burst that the budgets allow at one instant.
+const SPIN: u32 = 20_000;
+/// A script stops after this many steps, so that the fuzzer keeps its pace.
+const FUEL: u32 = 3000;
+
+/// Streams differ in their first letter.
+const TOPICS: [(&str, &str); 6] = [("a", "a"), ("b", "b"), ("c", "c.1"), ("c", "c.2"), ("d", "d"), ("e", "e")];
+const PATTERNS: [&str; 4] = [">", "a", "c.1", "*"];
+
+#[derive(Clone)]
+pub struct Datagram {
+    pub from: SocketAddrV4,
+    /// A desk, or the publisher.
+    pub to: Option<usize>,
+    pub purpose: Purpose,
+    pub bytes: Vec<u8>,
+}
+
+pub struct Desk {
+    pub witness: Witness,
+    /// Bit 0 says whether the next datagram for it is lost.
+    pub losses: u32,
+    pub is_cut_off: bool,
+    subscriber: Subscriber,
+    subscription: SubscriptionId,
+    groups: BTreeSet<Group>,
+}
+
+pub struct Rig {
+    pub desks: [Desk; 2],
+    /// Newest first, and with what was lost.
+    pub tape: VecDeque<Datagram>,
+    now: Instant,
+    publisher: Publisher,
+    lives: u8,
+    published: [u64; 5],
+    in_flight: VecDeque<Datagram>,
+    fuel: u32,
+}
+
+pub fn address(host: u8) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, host), 4000)
+}
+
+fn settings() -> Settings {
+    let (window, close_linger) = (Duration::from_millis(400), Duration::from_millis(60));
+    let (max_datagram, window_bytes, held_bytes) = (MAX_DATAGRAM, 1 << 20, HELD_BYTES);
+    Settings { groups: 16, max_datagram, window, window_bytes, held_bytes, close_linger, ..Settings::default() }
+}
+
+impl Rig {
+    /// Everyone has been introduced, and knows of topic `a`.
+    pub fn new() -> Self {
+        let now = Instant::from_nanos(1 << 40);
+        let desks = [100, 101].map(|seed| {
+            let mut subscriber = Subscriber::new(settings(), [seed; 32], now).unwrap();
+            let subscription = subscriber.subscribe(now, ">", Duration::ZERO).unwrap();
+            let (witness, groups) = (Witness::default(), BTreeSet::from([Group::CONTROL]));
+            Desk { witness, losses: 0, is_cut_off: false, subscriber, subscription, groups }
+        });
+        let publisher = Publisher::new(settings(), "feed", [0; 32], now).unwrap();
+        let (tape, in_flight) = Default::default();
+        let mut rig = Self { desks, tape, now, publisher, lives: 0, published: [0; 5], in_flight, fuel: FUEL };
+        rig.publish(0, 10);
+        rig.run(Duration::from_millis(70));
+        rig
+    }
+
+    pub fn has_fuel(&self) -> bool {
+        self.fuel > 0
+    }
+
+    pub fn publish(&mut self, topic: u8, len: usize) {
+        self.fuel = self.fuel.saturating_sub(1 + (len / MAX_DATAGRAM) as u32);
+        let (stream, topic) = TOPICS[usize::from(topic) % TOPICS.len()];
+        let Ok(ids) = self.publisher.declare_stream(self.now, stream, &[topic]) else { return };
+        let newest = &mut self.published[usize::from(stream.as_bytes()[0] - b'a')];
+        let message = payload(self.publisher.epoch(), stream, *newest + 1, len);
+        *newest += u64::from(self.publisher.publish(self.now, ids[0], &message).is_ok());
+    }
+
+    pub fn flush(&mut self) {
+        self.publisher.flush();
+    }
+
+    pub fn close(&mut self) {
+        self.publisher.close(self.now);
+    }
+
+    pub fn restart(&mut self) {
+        (self.lives, self.published) = ((self.lives + 1).min(99), [0; 5]);
+        self.fuel = if self.lives == 99 { 0 } else { self.fuel };
+        self.publisher = Publisher::new(settings(), "feed", [self.lives; 32], self.now).unwrap();
+    }
+
+    pub fn resubscribe(&mut self, desk: usize, pattern: u8, rewind: Duration) {
+        let (desk, pattern) = (&mut self.desks[desk], PATTERNS[usize::from(pattern) % PATTERNS.len()]);
+        desk.subscriber.unsubscribe(self.now, desk.subscription);
+        desk.subscription = desk.subscriber.subscribe(self.now, pattern, rewind).unwrap();
+        desk.witness.has_resubscribed = true;
+    }
+
+    /// Stops every process for a while.
+    pub fn freeze(&mut self, time: Duration) {
+        self.now += time;
+    }
+
+    pub fn deliver(&mut self, datagram: &Datagram) {
+        self.fuel = self.fuel.saturating_sub(1);
+        let Some(desk) = datagram.to else {
+            return self.publisher.handle_datagram(self.now, datagram.from, &datagram.bytes);
+        };
+        self.desks[desk].subscriber.handle_datagram(self.now, datagram.from, &datagram.bytes);
+        self.desks[desk].tend();
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let (end, mut idle_steps) = (self.now + time, 0);
+        while self.has_fuel() {
+            self.fuel -= 1;
+            self.collect();
+            idle_steps = if self.in_flight.is_empty() { idle_steps + 1 } else { 0 };
+            assert!(idle_steps < 100, "a deadline stays due, and nothing comes of it");
+            while let Some(datagram) = self.in_flight.pop_front() {
+                if !datagram.to.is_some_and(|desk| self.desks[desk].loses_next()) {
+                    self.deliver(&datagram);
+                }
+                self.tape.truncate(TAPE_LENGTH - 1);
+                self.tape.push_front(datagram);
+            }
+            let deadlines = self.desks.iter().map(|desk| desk.subscriber.next_deadline());
+            let next = deadlines.fold(self.publisher.next_deadline(), Instant::min);
+            if next > self.now {
+                (self.now, idle_steps) = (next.min(end), 0);
+            }
+            if next > end {
+                return;
+            }
+        }
+    }
+
+    /// Takes whatever anyone has to send.
+    fn collect(&mut self) {
+        let (mut buffer, mut sent) = ([0; MAX_DATAGRAM], 0);
+        let mut launch = |from, to, transmit: &Transmit, buffer: &[u8]| {
+            sent += 1;
+            assert!(sent < SPIN, "it never stops sending");
+            let (purpose, bytes) = (transmit.purpose, buffer[..transmit.len].to_vec());
+            self.in_flight.push_back(Datagram { from, to, purpose, bytes });
+        };
+        let publisher = address(100 + self.lives);
+        while let Some(transmit) = self.publisher.poll_transmit(self.now, &mut buffer) {
+            for (index, desk) in self.desks.iter().enumerate() {
+                let hears = match transmit.to {
+                    Destination::Group(group) => desk.groups.contains(&group),
+                    Destination::Peer(peer) => peer == address(index as u8),
+                };
+                if hears {
+                    launch(publisher, Some(index), &transmit, &buffer);
+                }
+            }
+        }
+        for (index, desk) in self.desks.iter_mut().enumerate() {
+            while let Some(transmit) = desk.subscriber.poll_transmit(self.now, &mut buffer) {
+                launch(address(index as u8), None, &transmit, &buffer);
+            }
+            desk.tend();
+        }
+    }
+}
+
+impl Desk {
+    fn loses_next(&mut self) -> bool {
+        let is_lost = self.is_cut_off || self.losses & 1 == 1;
+        self.losses >>= 1;
+        is_lost
+    }
+
+    fn tend(&mut self) {
+        while let Some(change) = self.subscriber.poll_membership() {
+            match change {
+                Membership::Join(group) => self.groups.insert(group),
+                Membership::Leave(group) => self.groups.remove(&group),
+            };
+        }
+        assert!(self.groups.last().is_some_and(|group| group.0 < 16), "{:?} is outside the bus", self.groups);
+        self.subscriber.events().for_each(|event| self.witness.see(event));
+        self.subscriber.consume_events(usize::MAX);
+        assert!(self.subscriber.memory_bytes() < MAX_DESK_BYTES);
+    }
+}

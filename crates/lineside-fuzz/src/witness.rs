@@ -1,0 +1,42 @@
+//! What one subscriber's events must satisfy for as long as nobody has lied to it.
+
+use std::collections::BTreeMap;
+
+use lineside_proto::{Epoch, Event};
+
+/// The message of this number and length. It differs between epochs and streams, and all along its length.
+pub fn payload(epoch: Epoch, stream: &str, seq: u64, len: usize) -> Vec<u8> {
+    let key = epoch.0 ^ seq << 24 ^ (len as u64) << 8 ^ u64::from(stream.as_bytes()[0]);
+    let mut bytes = Vec::with_capacity(len + 8);
+    for word in 0..len.div_ceil(8) as u64 {
+        bytes.extend((key ^ word << 44).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes());
+    }
+    bytes.truncate(len);
+    bytes
+}
+
+#[derive(Default)]
+pub struct Witness {
+    pub was_lied_to: bool,
+    /// After that, numbers may rightly skip.
+    pub has_resubscribed: bool,
+    /// The last number that each stream has delivered or reported lost.
+    settled: BTreeMap<(Epoch, u8), u64>,
+}
+
+impl Witness {
+    pub fn see(&mut self, event: Event<'_>) {
+        let (source, stream, first, last) = match event {
+            _ if self.was_lied_to => return,
+            Event::Message(it) => {
+                assert!(it.payload == payload(it.source.epoch, it.stream, it.seq.0, it.payload.len()), "{it:?}");
+                (it.source, it.stream, it.seq.0, it.seq.0)
+            }
+            Event::Loss(it) => (it.source, it.stream, it.first.0, it.last.map_or(it.first.0 - 1, |last| last.0)),
+            _ => return,
+        };
+        let settled = self.settled.insert((source.epoch, stream.as_bytes()[0]), last).unwrap_or(0);
+        assert!(first > settled, "{event:?} comes after {settled}");
+        assert!(first == settled + 1 || self.has_resubscribed, "{event:?} skips from {settled}");
+    }
+}
