@@ -81,6 +81,13 @@ pub struct SubscriberRecord {
     pub(crate) violations: Violations,
 }
 
+impl SubscriberRecord {
+    /// Admits an error in the clock that only came to light after the run, such as drift.
+    pub fn allow_for_clock_error(&mut self, error: Nanos) {
+        self.clock_error = self.clock_error.max(error);
+    }
+}
+
 /// One subscription to one topic.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Holding {

@@ -1,6 +1,7 @@
 //! `lineside-lab`: runs a workload in the simulator or on real processes, and checks every promise.
 
 mod commands;
+mod fabric;
 mod multicast;
 mod options;
 mod real;
@@ -27,6 +28,8 @@ enum Command {
     Swarm(commands::swarm::Arguments),
     /// Run a workload on real processes
     Run(commands::run::Arguments),
+    /// Merge what the machines of a run recorded, and check every promise
+    Report(commands::report::Arguments),
     /// Watch a small control centre come through loss, a pause and a crash
     Demo(commands::demo::Arguments),
     /// Run for a long time under random faults, watching memory and descriptors
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
         Command::Sim(arguments) => commands::sim::main(arguments),
         Command::Swarm(arguments) => commands::swarm::main(arguments),
         Command::Run(arguments) => commands::run::main(arguments),
+        Command::Report(arguments) => commands::report::main(arguments),
         Command::Demo(arguments) => commands::demo::main(arguments),
         Command::Soak(arguments) => commands::soak::main(arguments),
         Command::Compare(arguments) => commands::compare::main(arguments),

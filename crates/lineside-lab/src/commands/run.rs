@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use lineside_check::judge;
 
-use crate::multicast;
 use crate::options::RunOptions;
 use crate::real::progress;
+use crate::{fabric, multicast};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,20 +16,33 @@ pub struct Arguments {
     /// What joins the processes
     #[arg(long, value_enum, default_value_t = Net::Multicast)]
     net: Net,
+    #[command(flatten)]
+    many: fabric::machines::Options,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Net {
     /// The kernel's multicast, between network namespaces on IGMP-snooping bridges
     Multicast,
+    /// Switches made of unicast UDP. It needs no privileges, and can span machines
+    Fabric,
 }
 
-pub fn main(Arguments { options, net }: Arguments) -> anyhow::Result<ExitCode> {
+pub fn main(Arguments { options, net, many }: Arguments) -> anyhow::Result<ExitCode> {
     let plan = Arc::new(options.plan()?);
+    if many.machines.is_some() {
+        anyhow::ensure!(matches!(net, Net::Fabric), "only --net fabric can span machines");
+        let mut line = progress::Line::new(&plan);
+        let share = fabric::machines::run(&plan, &many, &mut |view| line.show(view))?;
+        drop(line);
+        println!("This machine's records, for `lineside-lab report`: {}", share.display());
+        return Ok(ExitCode::SUCCESS);
+    }
     eprintln!("starting {} publishers and {} desks", plan.publishers.len(), plan.subscribers.len());
     let mut line = progress::Line::new(&plan);
     let run = match net {
         Net::Multicast => multicast::run(&plan, &mut |view| line.show(view))?,
+        Net::Fabric => fabric::run(&plan, &mut |view| line.show(view))?,
     };
     drop(line);
     options.conclude(&judge(&plan, &run))

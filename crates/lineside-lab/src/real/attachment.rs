@@ -1,20 +1,29 @@
 //! How a worker reaches the network.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+
 use lineside::Config;
 use lineside::transport::{Multicast, Transport};
+use lineside_fabric::Port;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Attachment {
     /// The kernel's multicast, in whatever namespace the worker was started.
     Multicast,
+    /// The UDP fabric, through the switch of the worker's host.
+    Fabric { switches: BTreeMap<usize, SocketAddrV4> },
 }
 
 impl Attachment {
     /// `host` is an index into the plan's hosts.
-    pub fn open(&self, config: &Config, _host: usize) -> anyhow::Result<Box<dyn Transport>> {
+    pub fn open(&self, config: &Config, host: usize) -> anyhow::Result<Box<dyn Transport>> {
         match self {
             Attachment::Multicast => Ok(Box::new(Multicast::open(config)?)),
+            Attachment::Fabric { switches } => {
+                Ok(Box::new(Port::attach(switches[&host], host, config.socket_buffer_bytes)?))
+            }
         }
     }
 }

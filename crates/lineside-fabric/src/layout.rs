@@ -1,0 +1,149 @@
+//! Which switch has which hosts, and the paths between switches.
+//!
+//! No machine can send a busy group to a hundred others, so relays do the copying. They form a grid. Desks' machines
+//! are divided into *blocks* of neighbours, which want much the same groups, and publishers' machines into *stripes*.
+//! One relay carries one stripe's traffic to one block, and the answers back. More blocks lighten the relays' output;
+//! more stripes lighten their input and output both, at no cost to the publishers. All that one process sends to another
+//! takes the same path, and so stays in order.
+
+use std::net::SocketAddrV4;
+use std::str::FromStr;
+
+use lineside_workload::Plan;
+use serde::{Deserialize, Serialize};
+
+/// What a machine is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It has no hosts, and only copies.
+    Relay,
+    /// It has an equal share of the publishers.
+    Publishers,
+    /// It has an equal share of the desks.
+    Desks,
+}
+
+impl FromStr for Role {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "relay" => Ok(Self::Relay),
+            "publishers" => Ok(Self::Publishers),
+            "desks" => Ok(Self::Desks),
+            _ => Err(format!("`{text}` is not a role: use relay, publishers or desks")),
+        }
+    }
+}
+
+/// The shape of a fabric. Every switch works out the same one from the same arguments.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    switches: Vec<Place>,
+    /// The switch of each host.
+    homes: Vec<usize>,
+    /// By block, then stripe. With none, switches send to each other directly.
+    relays: Vec<Vec<usize>>,
+}
+
+#[derive(Clone, Debug)]
+struct Place {
+    address: SocketAddrV4,
+    role: Role,
+    block: usize,
+    stripe: usize,
+}
+
+impl Layout {
+    /// One switch on each of `machines`, whose relays make blocks of `stripes` each.
+    pub fn across(plan: &Plan, machines: &[(SocketAddrV4, Role)], stripes: usize) -> Result<Self, String> {
+        let having = |role| (0..machines.len()).filter(|&index| machines[index].1 == role).collect::<Vec<_>>();
+        let (relays, publishers, desks) = (having(Role::Relay), having(Role::Publishers), having(Role::Desks));
+        if publishers.is_empty() || desks.is_empty() {
+            return Err("at least one machine must have publishers, and one desks".into());
+        }
+        if stripes == 0 || relays.len() % stripes != 0 {
+            return Err(format!("{} relays do not make whole blocks of {stripes} stripes", relays.len()));
+        }
+
+        let mut switches: Vec<_> =
+            machines.iter().map(|&(address, role)| Place { address, role, block: 0, stripe: 0 }).collect();
+        let blocks = relays.len() / stripes;
+        for (nth, &switch) in relays.iter().enumerate() {
+            (switches[switch].block, switches[switch].stripe) = (nth / stripes, nth % stripes);
+        }
+        for leaves in [&publishers, &desks] {
+            for (nth, &switch) in leaves.iter().enumerate() {
+                (switches[switch].block, switches[switch].stripe) = (nth * blocks / leaves.len(), nth % stripes);
+            }
+        }
+
+        // Publishers are dealt out in turn, as neighbours share an audience and would make one stripe a bottleneck.
+        // Desks stay with their neighbours, for the same reason.
+        let mut homes: Vec<_> = publishers.iter().copied().cycle().take(plan.publishers.len()).collect();
+        let mut subscribers_before = 0;
+        for host in &plan.hosts[plan.publishers.len()..] {
+            homes.push(desks[subscribers_before * desks.len() / plan.subscribers.len()]);
+            subscribers_before += host.processes.len();
+        }
+        Ok(Self { switches, homes, relays: relays.chunks(stripes).map(<[usize]>::to_vec).collect() })
+    }
+
+    /// Several switches on one machine, sharing the work. No rack is split between two.
+    pub fn together(plan: &Plan, addresses: &[SocketAddrV4]) -> Self {
+        let (mut hosts_before, mut rack_homes) = (0, Vec::new());
+        for rack in 0..plan.racks {
+            rack_homes.push(hosts_before * addresses.len() / plan.hosts.len());
+            hosts_before += plan.hosts.iter().filter(|host| host.rack == rack).count();
+        }
+        let homes: Vec<_> = plan.hosts.iter().map(|host| rack_homes[host.rack]).collect();
+        let place = |(switch, &address)| {
+            let role = if homes[..plan.publishers.len()].contains(&switch) { Role::Publishers } else { Role::Desks };
+            Place { address, role, block: 0, stripe: 0 }
+        };
+        Self { switches: addresses.iter().enumerate().map(place).collect(), homes, relays: Vec::new() }
+    }
+
+    /// The hosts that attach to a switch.
+    pub fn hosts_at(&self, switch: usize) -> Vec<usize> {
+        (0..self.homes.len()).filter(|&host| self.homes[host] == switch).collect()
+    }
+
+    /// The switch that a host attaches to.
+    pub fn home_of(&self, host: usize) -> Option<usize> {
+        self.homes.get(host).copied()
+    }
+
+    /// What a switch is for.
+    pub fn role_of(&self, switch: usize) -> Role {
+        self.switches[switch].role
+    }
+
+    /// Where each switch listens.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddrV4> {
+        self.switches.iter().map(|place| place.address)
+    }
+
+    /// Where switch `at` sends a packet for one host on switch `to`.
+    pub(crate) fn next_hop(&self, at: usize, to: usize) -> usize {
+        let (here, there) = (&self.switches[at], &self.switches[to]);
+        match here.role {
+            _ if self.relays.is_empty() => to,
+            Role::Relay => to,
+            Role::Publishers => self.relays[there.block][here.stripe],
+            Role::Desks => self.relays[here.block][there.stripe],
+        }
+    }
+
+    /// Whether switch `at` copies multicast to switch `to`, which must then tell it what it wants.
+    pub(crate) fn feeds(&self, at: usize, to: usize) -> bool {
+        let (here, there) = (&self.switches[at], &self.switches[to]);
+        match here.role {
+            Role::Desks => false,
+            Role::Publishers if self.relays.is_empty() => at != to,
+            Role::Publishers => there.role == Role::Relay && there.stripe == here.stripe,
+            Role::Relay => there.role != Role::Relay && there.block == here.block,
+        }
+    }
+}

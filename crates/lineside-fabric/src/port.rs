@@ -1,0 +1,124 @@
+//! A process's connection to the switch on its machine.
+
+use std::io;
+use std::net::{SocketAddrV4, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use fixedbitset::FixedBitSet;
+use lineside::SocketCounters;
+use lineside::transport::{BATCH, Datagram, Destination, Group, Transport};
+
+use crate::bundle::{self, Bundle, Endpoint, Inbox, Label, Outbox, Packet, Reach, Recipient, Sender};
+use crate::{clock, socket};
+
+/// The fabric as a [`Transport`]. Like a real socket, it fills up and overflows while its process does not read.
+pub struct Port {
+    socket: UdpSocket,
+    switch: SocketAddrV4,
+    endpoint: Endpoint,
+    groups: FixedBitSet,
+    groups_changed: bool,
+    outbox: Outbox,
+    inbox: Inbox,
+    buffer: Box<[u8]>,
+    counters: SocketCounters,
+}
+
+impl Port {
+    /// Attaches to `switch` as a process on `host`, an index into the workload's hosts.
+    pub fn attach(switch: SocketAddrV4, host: usize, receive_buffer_bytes: usize) -> io::Result<Self> {
+        let socket = socket::bind(SocketAddrV4::new(bundle::host_address(host), 0), receive_buffer_bytes)?;
+        let endpoint = Endpoint::from_address(socket::address_of(&socket)?).ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(Self {
+            socket,
+            switch,
+            endpoint,
+            groups: FixedBitSet::new(),
+            groups_changed: true,
+            outbox: Outbox::new(Sender::Port),
+            inbox: Inbox::default(),
+            buffer: vec![0; 1 << 16].into(),
+            counters: SocketCounters::default(),
+        })
+    }
+
+    fn set_membership(&mut self, group: Group, is_member: bool) -> io::Result<()> {
+        self.groups.grow(usize::from(group.0) + 1);
+        self.groups.set(group.0.into(), is_member);
+        self.groups_changed = true;
+        Ok(())
+    }
+}
+
+impl Transport for Port {
+    fn local_address(&self) -> SocketAddrV4 {
+        self.endpoint.address()
+    }
+
+    fn send(&mut self, batch: &[Datagram<'_>]) {
+        let sent_us = Some(bundle::wrapping_micros(clock::monotonic()));
+        for datagram in batch {
+            let to = match datagram.to {
+                Destination::Group(group) => Some(Recipient::Group(group.0)),
+                Destination::Peer(address) => Endpoint::from_address(address).map(Recipient::Process),
+            };
+            let Some(to) = to else { continue };
+            let serial = self.counters.datagrams_sent as u32;
+            let label = Label { from: self.endpoint, to, reach: Reach::Everywhere, serial, sent_us };
+            self.outbox.push(Packet { label, payload: datagram.bytes });
+            self.counters.datagrams_sent += 1;
+        }
+        let posted = self.outbox.post(|bundle| self.socket.send_to(bundle, self.switch));
+        self.counters.send_calls += posted.bundles;
+        self.counters.send_failures += posted.packets_unsent;
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+        let mut delivered = 0;
+        while delivered < BATCH {
+            self.counters.receive_calls += 1;
+            let len = match self.socket.recv(&mut self.buffer) {
+                Ok(len) => len,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            };
+            let Some((_, Bundle::Packets(packets))) = bundle::parse(&self.buffer[..len]) else { continue };
+            self.inbox.count_missing(&packets, &mut self.counters.kernel_drops);
+            for packet in packets {
+                deliver(packet.label.from.address(), packet.payload);
+                delivered += 1;
+            }
+        }
+        self.counters.datagrams_received += delivered as u64;
+        Ok(delivered)
+    }
+
+    fn join(&mut self, group: Group) -> io::Result<()> {
+        self.set_membership(group, true)
+    }
+
+    fn leave(&mut self, group: Group) -> io::Result<()> {
+        self.set_membership(group, false)
+    }
+
+    fn settle(&mut self) {
+        if self.groups_changed {
+            self.tend();
+        }
+    }
+
+    fn tend(&mut self) {
+        let list = bundle::list_groups(Sender::Port, &self.groups);
+        self.groups_changed = self.socket.send_to(&list, self.switch).is_err();
+    }
+
+    fn counters(&self) -> SocketCounters {
+        SocketCounters { groups_joined: self.groups.count_ones(..) as u64, ..self.counters }
+    }
+}
+
+impl AsFd for Port {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}

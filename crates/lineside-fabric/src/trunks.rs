@@ -1,0 +1,105 @@
+//! A switch's dealings with other switches: who wants which groups, and what is on its way to each.
+
+use std::net::{SocketAddrV4, UdpSocket};
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+
+use crate::bundle::{self, Inbox, Outbox, Packet, Packets, Recipient, Sender};
+use crate::{Layout, Statistics};
+
+pub(crate) struct Trunks {
+    layout: Arc<Layout>,
+    here: usize,
+    /// One for every switch, though most are never used.
+    trunks: Vec<Trunk>,
+    /// The switches that we copy multicast to, and those that copy it to us.
+    fed: Vec<usize>,
+    feeders: Vec<usize>,
+    /// What some switch that we feed wants may have changed.
+    pub(crate) groups_changed: bool,
+}
+
+struct Trunk {
+    address: SocketAddrV4,
+    /// Kept however long the switch is silent: otherwise a one-way cut would become a cut both ways.
+    groups: FixedBitSet,
+    outbox: Outbox,
+    inbox: Inbox,
+}
+
+impl Trunks {
+    pub(crate) fn new(layout: Arc<Layout>, here: usize) -> Self {
+        let trunk = |address| Trunk {
+            address,
+            groups: FixedBitSet::new(),
+            outbox: Outbox::new(Sender::Switch(here)),
+            inbox: Inbox::default(),
+        };
+        let trunks: Vec<_> = layout.addresses().map(trunk).collect();
+        let fed = (0..trunks.len()).filter(|&other| layout.feeds(here, other)).collect();
+        let feeders = (0..trunks.len()).filter(|&other| layout.feeds(other, here)).collect();
+        Self { layout, here, trunks, fed, feeders, groups_changed: false }
+    }
+
+    /// Queues a copy for each switch that is on the way to someone who wants the packet.
+    pub(crate) fn forward(&mut self, packet: Packet<'_>) {
+        match packet.label.to {
+            Recipient::Group(group) => {
+                let origin = self.layout.home_of(packet.label.from.host());
+                for &switch in &self.fed {
+                    let trunk = &mut self.trunks[switch];
+                    if trunk.groups.contains(group.into()) && Some(switch) != origin {
+                        trunk.outbox.push(packet);
+                    }
+                }
+            }
+            Recipient::Process(endpoint) => {
+                if let Some(home) = self.layout.home_of(endpoint.host()).filter(|&home| home != self.here) {
+                    self.trunks[self.layout.next_hop(self.here, home)].outbox.push(packet);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn count_missing(&mut self, switch: usize, packets: &Packets<'_>, missing: &mut u64) {
+        if let Some(trunk) = self.trunks.get_mut(switch) {
+            trunk.inbox.count_missing(packets, missing);
+        }
+    }
+
+    pub(crate) fn set_groups(&mut self, switch: usize, groups: FixedBitSet) {
+        if let Some(trunk) = self.trunks.get_mut(switch) {
+            self.groups_changed |= trunk.groups != groups;
+            trunk.groups = groups;
+        }
+    }
+
+    /// Every group that some switch that we feed wants.
+    pub(crate) fn groups(&self) -> FixedBitSet {
+        let mut groups = FixedBitSet::new();
+        self.fed.iter().for_each(|&switch| groups.union_with(&self.trunks[switch].groups));
+        groups
+    }
+
+    /// Tells those that feed us what we want.
+    pub(crate) fn ask_for(&self, socket: &UdpSocket, groups: &FixedBitSet) {
+        let list = bundle::list_groups(Sender::Switch(self.here), groups);
+        for &switch in &self.feeders {
+            let _repeated_soon = socket.send_to(&list, self.trunks[switch].address);
+        }
+    }
+
+    /// Sends what is queued, and returns in how many bundles.
+    pub(crate) fn post(&mut self, socket: &UdpSocket, statistics: &mut Statistics) -> u64 {
+        let mut bundles = 0;
+        for trunk in &mut self.trunks {
+            // The receiver counts what could not be sent, with all else that does not reach it.
+            let posted = trunk.outbox.post(|bundle| socket.send_to(bundle, trunk.address));
+            bundles += posted.bundles;
+            statistics.trunk_bytes_out += posted.bytes;
+        }
+        statistics.trunk_bundles_out += bundles;
+        bundles
+    }
+}

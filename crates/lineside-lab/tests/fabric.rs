@@ -1,0 +1,78 @@
+//! The lab over the UDP fabric: on one machine, and as several pretend machines on loopback addresses.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+const WORKLOAD: &str = r#"
+duration_s = 3
+warmup_s = 0
+window_s = 3
+feed = [{ name = "signal", publishers = 2, racks = [0, 0], topics = 16, rate = 2000 }]
+desks = [{ name = "dispatch", count = 4, racks = [1, 2], topics = 8 }]
+fault = [
+    { kind = "link", on = "desks", dir = "both", loss = 0.02, duplicate = 0.02, reorder = 0.02 },
+    { kind = "link", on = "publishers", dir = "up", loss = 0.02 },
+    { kind = "link", on = "racks", pick = [2, 2], dir = "both", loss = 1, at_s = 1, for_s = 0.5 },
+]
+"#;
+
+fn lab(folder: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lineside-lab"));
+    command.current_dir(folder).args(arguments.split(' ')).stdin(Stdio::null());
+    command
+}
+
+/// Whether the run passed, and its report.
+fn verdict(folder: &Path, arguments: &str) -> (bool, Value) {
+    let output = lab(folder, arguments).args(["--json", "report.json"]).output().unwrap();
+    println!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    (output.status.success(), serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap())
+}
+
+fn assert_losses_were_mended(report: &Value) {
+    assert!(report["healthy_pairs"].as_u64().unwrap() > 5000);
+    assert_eq!(report["healthy_lost"], 0);
+    assert!(report["extra"]["fabric"]["dropped_by_faults"].as_u64().unwrap() > 100);
+    assert!(report["naks_per_shared_loss"].is_number());
+}
+
+#[test]
+fn promises_hold_on_an_untidy_fabric() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("untidy.toml"), WORKLOAD).unwrap();
+    let (passed, report) = verdict(folder.path(), "run untidy.toml --net fabric");
+    assert!(passed);
+    assert_losses_were_mended(&report);
+}
+
+#[test]
+fn machines_run_their_shares_and_the_report_names_one_that_is_missing() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    fs::write(folder.join("untidy.toml"), WORKLOAD).unwrap();
+    let roles = ["relay", "publishers", "desks", "desks"];
+    let list: String = (1..).zip(roles).map(|(number, role)| format!("127.2.0.{number} {role}\n")).collect();
+    fs::write(folder.join("machines"), list).unwrap();
+    let port = UdpSocket::bind("127.2.0.1:0").unwrap().local_addr().unwrap().port();
+
+    let start = |index| {
+        let share = format!("--machines machines --index {index} --out {index} --port {port} --start-in 5");
+        lab(folder, &format!("run untidy.toml --net fabric {share}")).stdout(Stdio::null()).spawn().unwrap()
+    };
+    let machines: Vec<_> = (0..roles.len()).map(start).collect();
+    let exits: Vec<_> = machines.into_iter().map(|mut machine| machine.wait().unwrap()).collect();
+    assert!(exits.iter().all(|exit| exit.success()));
+
+    let (passed, report) = verdict(folder, "report 0 1 2 3");
+    assert!(passed);
+    assert_losses_were_mended(&report);
+
+    let (passed, report) = verdict(folder, "report 0 1 2");
+    assert!(!passed);
+    assert_eq!(report["extra"]["missing_machines"], serde_json::json!([3]));
+    assert_eq!(report["missing"].as_array().unwrap().len(), 2);
+}
