@@ -28,6 +28,7 @@ mod host;
 mod namespace;
 mod network;
 mod process;
+mod routed;
 mod tap;
 mod traffic;
 
@@ -36,5 +37,6 @@ pub use host::Host;
 pub use namespace::{Namespace, become_root_in_user_namespace};
 pub use network::{Direction, HostPlan, Link, Network, Plan};
 pub use process::Process;
+pub use routed::Routed;
 pub use tap::{Packet, Tap};
 pub use traffic::{Flow, Traffic};

@@ -108,6 +108,11 @@ impl Network {
         &self.hosts[index]
     }
 
+    /// Where the bridges are, for changing them by hand. The one called `core` is the IGMP querier.
+    pub fn switches(&self) -> &Namespace {
+        &self.switches
+    }
+
     /// Gives each rack's copying to a CPU of its own, as if the switch were hardware. Otherwise the sender pays for
     /// every copy and every wake-up, one after another. Only real root may do this.
     pub fn spread_racks_over_cpus(&self) -> io::Result<()> {
