@@ -35,6 +35,9 @@ pub struct Config {
     pub groups: u16,
     /// The time to live of multicast packets: 1 keeps them on the local network, and each more crosses a router.
     pub ttl: u8,
+    /// The addresses of all publishers' hosts, for source-specific multicast, which wants a `first_group` in 232.0.0.0/8.
+    /// Groups are then joined for these senders only. By default they are joined for any.
+    pub sources: Vec<Ipv4Addr>,
     /// The largest UDP payload: the network's MTU less 28 bytes.
     pub max_datagram: usize,
     /// How long a published message stays repairable.
@@ -62,6 +65,7 @@ impl Default for Config {
             port: None,
             groups: protocol.groups,
             ttl: 1,
+            sources: Vec::new(),
             max_datagram: protocol.max_datagram,
             window: protocol.window,
             window_bytes: protocol.window_bytes,
@@ -82,6 +86,7 @@ impl Config {
         "port",
         "groups",
         "ttl",
+        "sources",
         "max_datagram",
         "window",
         "window_bytes",
@@ -114,7 +119,8 @@ impl Config {
         Ok(config)
     }
 
-    /// Sets one setting from text. Durations are written like `500ms`, and sizes like `1024` or `32MiB`.
+    /// Sets one setting from text. Durations are written like `500ms`, sizes like `1024` or `32MiB`, and lists with
+    /// commas.
     pub fn set(&mut self, key: &str, value: &str) -> Result<()> {
         let size = || parse(key, value).map(|size: bytesize::ByteSize| size.0.try_into().unwrap_or(usize::MAX));
         let duration = || parse::<humantime::Duration>(key, value).map(Duration::from);
@@ -126,6 +132,10 @@ impl Config {
             "port" => self.port = Some(parse(key, value)?),
             "groups" => self.groups = parse(key, value)?,
             "ttl" => self.ttl = parse(key, value)?,
+            "sources" => {
+                let addresses = value.split([',', ' ']).filter(|address| !address.is_empty());
+                self.sources = addresses.map(|address| parse(key, address)).collect::<Result<_>>()?;
+            }
             "max_datagram" => self.max_datagram = size()?,
             "window" => self.window = duration()?,
             "window_bytes" => self.window_bytes = size()?,
@@ -145,6 +155,13 @@ impl Config {
         if !addresses.first_group.is_multicast() || !last_group.is_multicast() {
             let problem = format!("all {} groups must lie in 224.0.0.0/4; try 239.192.0.0", self.groups);
             return Err(Error::bad_setting("first_group", addresses.first_group, problem));
+        }
+        if addresses.first_group.octets()[0] == 232 && self.sources.is_empty() {
+            let problem = "routers carry 232.0.0.0/8 only from named senders; list the publishers' hosts in `sources`";
+            return Err(Error::bad_setting("first_group", addresses.first_group, problem));
+        }
+        if let Some(source) = self.sources.iter().find(|it| it.is_multicast() || it.is_unspecified()) {
+            return Err(Error::bad_setting("sources", source, "each must be the address of a publisher's host"));
         }
         if addresses.port == 0 {
             return Err(Error::bad_setting("port", 0, "every process on the bus must use the same, fixed port"));
@@ -176,7 +193,9 @@ impl Config {
 
     fn set_from_toml(&mut self, text: &str) -> Result<(), String> {
         for (key, value) in text.parse::<toml::Table>().map_err(|error| error.to_string())? {
-            let value = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+            let plain = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+            let list = value.as_array().map(|items| items.iter().map(plain).collect::<Vec<_>>().join(","));
+            let value = list.unwrap_or_else(|| plain(&value));
             self.set(&key, &value).map_err(|error| error.to_string())?;
         }
         Ok(())
@@ -212,6 +231,7 @@ mod tests {
             port: Some(4000),
             groups: 64,
             ttl: 3,
+            sources: vec![Ipv4Addr::new(192, 0, 2, 1), Ipv4Addr::new(192, 0, 2, 2)],
             max_datagram: 8972,
             window: Duration::from_millis(2500),
             window_bytes: 123_456_789,
@@ -236,6 +256,8 @@ mod tests {
             ("window = 10", "bad value `10` for the setting `window`"),
             ("ttl = 300", "`ttl`"),
             ("port = 0", "`port`"),
+            ("first_group = '232.1.0.0'", "`sources`"),
+            ("sources = ['feed1']", "`sources`"),
             ("groups = 0", "groups"),
             ("first_group = '10.0.0.1'", "`first_group`"),
             ("first_group = '239.255.255.0'", "all 1024 groups"),

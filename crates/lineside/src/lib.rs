@@ -31,6 +31,7 @@
 mod addresses;
 mod clock;
 mod config;
+pub mod counter_page;
 mod envelope;
 mod error;
 mod link;

@@ -13,6 +13,7 @@ use lineside_proto::{self as proto, Epoch, Group, Instant, PublisherCounters, Pu
 use nix::sys::signal::{SigSet, SigmaskHow};
 
 use crate::clock::{self, Alarm};
+use crate::counter_page::CounterPage;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::transport::{Multicast, Transport};
@@ -44,12 +45,14 @@ impl Publisher {
         link.transport.settle();
         let now = clock::now();
         let protocol = proto::Publisher::new(settings, name, clock::seed()?, now)?;
+        let counters = protocol.counters().entries().chain(link.counters().entries());
+        let page = CounterPage::new(&config.bus, Some(name), link.transport.local_address(), counters);
         let alarm = Alarm::new()?;
         alarm.set(now);
         let shared =
             Arc::new(Shared { state: Mutex::new(State { protocol, alarm_at: now }), link: Mutex::new(link), alarm });
         let (theirs, name) = (Arc::clone(&shared), name.to_owned());
-        let thread = spawn_without_signals(move || theirs.serve(&name, &arrivals)).doing("start a thread")?;
+        let thread = spawn_without_signals(move || theirs.serve(&name, &arrivals, page)).doing("start a thread")?;
         Ok(Self { shared, thread: Some(thread) })
     }
 
@@ -150,7 +153,7 @@ impl Shared {
     }
 
     /// The background thread.
-    fn serve(&self, name: &str, arrivals: &OwnedFd) {
+    fn serve(&self, name: &str, arrivals: &OwnedFd, mut page: CounterPage) {
         let mut had_twin = false;
         loop {
             let ready = sys::wait_readable([arrivals.as_fd(), self.alarm.as_fd()], TEND_INTERVAL);
@@ -165,7 +168,12 @@ impl Shared {
                 }
             }
             self.send_batch(&mut link);
-            link.tend(clock::now());
+            let now = clock::now();
+            link.tend(now);
+            page.update(now, || {
+                let sockets = link.counters().entries();
+                lock(&self.state).protocol.counters().entries().chain(sockets)
+            });
             drop(link);
 
             let mut state = lock(&self.state);

@@ -10,6 +10,7 @@ use lineside_proto::{self as proto, Event, Events, Instant, Membership, Subscrib
 use nix::sys::epoll::Epoll;
 
 use crate::clock::{self, Alarm};
+use crate::counter_page::CounterPage;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::transport::{Multicast, Transport};
@@ -28,6 +29,7 @@ pub struct Subscriber {
     /// Events that the last batch lent to the application.
     lent: usize,
     descriptor: Descriptor,
+    page: CounterPage,
 }
 
 /// The events of one [`Subscriber::poll`], borrowed until the next call. That call discards them, read or not.
@@ -51,7 +53,9 @@ impl Subscriber {
             link.transport.join(group).doing("join the bus's control group")?;
         }
         link.transport.settle();
-        Ok(Self { protocol, link, lent: 0, descriptor })
+        let counters = protocol.counters().entries().chain(link.counters().entries());
+        let page = CounterPage::new(&config.bus, None, link.transport.local_address(), counters);
+        Ok(Self { protocol, link, lent: 0, descriptor, page })
     }
 
     /// Asks for everything published from now on, by any publisher, on the topics that match `pattern`.
@@ -154,6 +158,7 @@ impl Subscriber {
         self.update_memberships();
         self.link.send();
         self.link.tend(now);
+        self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
     }
 
     fn update_memberships(&mut self) {

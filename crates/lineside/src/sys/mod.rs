@@ -2,6 +2,7 @@
 
 mod batch;
 mod options;
+mod shared_words;
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -12,8 +13,9 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub(crate) use self::batch::{Inbox, Outbox};
 pub(crate) use self::options::{
-    drops, interface_index, interface_mtu, namespace_of, never_fragment, send_multicast_through,
+    interface_index, interface_mtu, namespace_of, never_fragment, receive_buffer, send_multicast_through,
 };
+pub(crate) use self::shared_words::SharedWords;
 
 /// Sleeps until a descriptor is readable or the time is up, and says which are.
 pub(crate) fn wait_readable<const N: usize>(fds: [BorrowedFd<'_>; N], timeout: Duration) -> io::Result<[bool; N]> {

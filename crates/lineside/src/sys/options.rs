@@ -23,10 +23,21 @@ pub(crate) fn send_multicast_through(socket: &Socket, interface: &Interface) -> 
     set_ip_option(socket, libc::IP_MULTICAST_IF, &request)
 }
 
-/// How many datagrams the kernel has discarded at this socket.
-pub(crate) fn drops(socket: &Socket) -> io::Result<u64> {
+/// The state of a socket's receive buffer, in the kernel's own accounting.
+pub(crate) struct ReceiveBuffer {
+    pub(crate) queued_bytes: u32,
+    pub(crate) capacity_bytes: u32,
+    /// Datagrams discarded at the socket, for whatever reason.
+    pub(crate) drops: u32,
+}
+
+pub(crate) fn receive_buffer(socket: &Socket) -> io::Result<ReceiveBuffer> {
     const DROPS: usize = libc::SK_MEMINFO_DROPS as usize;
-    socket_option::<{ DROPS + 1 }>(socket, libc::SO_MEMINFO).map(|info| info[DROPS].into())
+    socket_option::<{ DROPS + 1 }>(socket, libc::SO_MEMINFO).map(|info| ReceiveBuffer {
+        queued_bytes: info[libc::SK_MEMINFO_RMEM_ALLOC as usize],
+        capacity_bytes: info[libc::SK_MEMINFO_RCVBUF as usize],
+        drops: info[DROPS],
+    })
 }
 
 /// Identifies the socket's network namespace, on Linux 5.14 and later.

@@ -4,6 +4,7 @@ mod filter;
 mod interface;
 mod memberships;
 mod multicast;
+mod overflow;
 
 use std::io;
 use std::net::SocketAddrV4;
@@ -77,6 +78,7 @@ pub struct SocketCounters {
     pub join_failures: u64,
     pub dropped_oversize: u64,
     pub kernel_drops: u64,
+    pub overflow_drops: u64,
     pub dropped_key_missing: u64,
     pub dropped_not_sealed: u64,
     pub dropped_unknown_key: u64,
@@ -107,6 +109,7 @@ impl SocketCounters {
                 self.kernel_drops,
                 "Datagrams that the kernel discarded: the buffer was full, or only another process here wanted them.",
             ),
+            total("socket_overflow_drops", self.overflow_drops, "Those of them discarded while the buffer was full."),
             total("dropped_key_missing", self.dropped_key_missing, "Sealed datagrams, where we have no key_file."),
             total("dropped_not_sealed", self.dropped_not_sealed, "Unsealed datagrams, where we have a key_file."),
             total("dropped_unknown_key", self.dropped_unknown_key, "Datagrams sealed with a key that we lack."),

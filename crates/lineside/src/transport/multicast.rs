@@ -11,7 +11,8 @@ use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
 
 use super::memberships::Memberships;
-use super::{Datagram, Destination, Group, Interface, SocketCounters, Transport, filter};
+use super::overflow::Overflow;
+use super::{BATCH, Datagram, Destination, Group, Interface, SocketCounters, Transport, filter};
 use crate::error::Doing;
 use crate::sys::{self, Inbox, Outbox};
 use crate::{Addresses, Config, Error, Result};
@@ -35,6 +36,8 @@ pub struct Multicast {
     readable: Epoll,
     /// Which of `from_groups` and `peers` are worth reading: both, unless `wait` has just said otherwise.
     worth_reading: [bool; 2],
+    /// Of the same two.
+    overflow: [Overflow; 2],
     memberships: Memberships,
     inbox: Inbox,
     outbox: Outbox,
@@ -67,7 +70,8 @@ impl Multicast {
             },
             readable: sys::any_readable([from_groups.as_fd(), peers.as_fd()]).doing("watch the sockets")?,
             worth_reading: [true; 2],
-            memberships: Memberships::new(&from_groups, interface.index),
+            overflow: Default::default(),
+            memberships: Memberships::new(&from_groups, &interface, &config.sources),
             inbox: Inbox::new(config.max_datagram),
             outbox: Outbox::new(),
             multicast_is_failing: false,
@@ -135,7 +139,9 @@ impl Transport for Multicast {
     fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
         let worth_reading = std::mem::replace(&mut self.worth_reading, [true; 2]);
         let mut count = 0;
-        for (socket, _) in [&self.from_groups, &self.peers].into_iter().zip(worth_reading).filter(|it| it.1) {
+        let sockets = [&self.from_groups, &self.peers].into_iter().zip(&mut self.overflow);
+        for ((socket, overflow), _) in sockets.zip(worth_reading).filter(|it| it.1) {
+            let before = count;
             self.counters.receive_calls += 1;
             for arrival in self.inbox.receive(socket)? {
                 count += 1;
@@ -143,6 +149,9 @@ impl Transport for Multicast {
                     Some((from, bytes)) => deliver(from, bytes),
                     None => self.counters.dropped_oversize += 1,
                 }
+            }
+            if count - before >= BATCH {
+                overflow.sample(socket);
             }
         }
         self.counters.datagrams_received += count as u64;
@@ -185,11 +194,14 @@ impl Transport for Multicast {
             }
         }
         self.counters.join_failures += u64::from(self.memberships.retry().is_err());
+        self.overflow.iter_mut().zip([&self.from_groups, &self.peers]).for_each(|(it, socket)| it.sample(socket));
     }
 
     fn counters(&self) -> SocketCounters {
+        let buffers = [&self.from_groups, &self.peers].into_iter().flat_map(sys::receive_buffer);
         SocketCounters {
-            kernel_drops: [&self.from_groups, &self.peers].into_iter().flat_map(sys::drops).sum(),
+            kernel_drops: buffers.map(|it| u64::from(it.drops)).sum(),
+            overflow_drops: self.overflow.iter().map(|it| it.drops).sum(),
             groups_joined: self.memberships.held() as u64,
             ..self.counters
         }

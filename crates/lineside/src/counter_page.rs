@@ -1,0 +1,198 @@
+//! Counters that can be read from outside, even while their process hangs.
+//!
+//! Every publisher and subscriber copies its counters to a page of shared memory, several times a second. A reader
+//! finds the pages among the open files in `/proc` and needs nothing of their owners, so it must be the same user, or
+//! root. A page has no name in any directory, and goes when its process does, however that ends.
+//!
+//! A page describes itself, so a reader need not be of the same version. It is a run of 64-bit words:
+//!
+//! ```text
+//! count | CLOCK_MONOTONIC at the last update | count values | a description in text, padded with zeros
+//! ```
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::fs::{self, File};
+use std::io;
+use std::net::SocketAddrV4;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use lineside_proto::{Counter, Instant};
+
+use crate::clock;
+use crate::sys::SharedWords;
+
+/// The number is that of the layout.
+const FILE_NAME: &str = "lineside-counters-1";
+const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_PAGE_BYTES: u64 = 1 << 20;
+
+/// One publisher's or subscriber's counters, as it last wrote them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reading {
+    /// The process.
+    pub pid: u32,
+    /// Its bus.
+    pub bus: String,
+    /// The publisher's name, or `None` for a subscriber.
+    pub publisher: Option<String>,
+    /// The address by which the rest of the bus knows it.
+    pub address: SocketAddrV4,
+    /// The time since they were written. More than a second or two means that it is stopped, or is not being polled.
+    pub age: Duration,
+    /// The counters. Each is whole, but they need not all be of the same instant.
+    pub values: Vec<Value>,
+}
+
+/// A [`Counter`] of another process.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are `Counter`'s")]
+pub struct Value {
+    pub name: String,
+    pub help: String,
+    pub value: u64,
+    pub is_gauge: bool,
+}
+
+/// The ids of the processes on this host, in order.
+pub fn processes() -> io::Result<Vec<u32>> {
+    let mut pids: Vec<u32> =
+        fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).collect();
+    pids.sort_unstable();
+    Ok(pids)
+}
+
+/// Reads the pages of these processes, passing over any that have ended or are not ours to see.
+pub fn read(pids: &[u32]) -> Vec<Reading> {
+    let link = format!("/memfd:{FILE_NAME} (deleted)");
+    // A forked child holds its parent's page.
+    let mut seen = BTreeSet::new();
+    let mut readings = Vec::new();
+    for &pid in pids {
+        for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
+            if fs::read_link(entry.path()).is_ok_and(|target| target == Path::new(&link))
+                && let Ok(file) = File::open(entry.path())
+                && file.metadata().is_ok_and(|it| it.len() <= MAX_PAGE_BYTES && seen.insert(it.ino()))
+                && let Ok(words) = SharedWords::copy(file)
+            {
+                readings.extend(Reading::parse(pid, &words));
+            }
+        }
+    }
+    readings
+}
+
+impl Reading {
+    /// The counter of this name, or 0.
+    pub fn get(&self, name: &str) -> u64 {
+        self.values.iter().find(|it| it.name == name).map_or(0, |it| it.value)
+    }
+
+    fn parse(pid: u32, words: &[u64]) -> Option<Self> {
+        let (&[count, updated_at], rest) = words.split_first_chunk()?;
+        let (values, text) = rest.split_at_checked(count.try_into().ok()?)?;
+        let text = String::from_utf8(text.iter().flat_map(|word| word.to_ne_bytes()).collect()).ok()?;
+        // The text is shown on an operator's terminal, and another user may have written it.
+        let mut lines = text.lines().take_while(|line| !line.contains(char::is_control));
+        let (bus, publisher, address) = (lines.next()?, lines.next()?, lines.next()?.parse().ok()?);
+        let values = values.iter().map(|&value| {
+            let (kind, rest) = lines.next()?.split_once(' ')?;
+            let (name, help) = rest.split_once(' ')?;
+            let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+            is_plain.then(|| Value { name: name.to_owned(), help: help.to_owned(), value, is_gauge: kind == "gauge" })
+        });
+        Some(Self {
+            pid,
+            bus: bus.to_owned(),
+            publisher: Some(publisher.to_owned()).filter(|name| !name.is_empty()),
+            address,
+            age: clock::now() - Instant::from_nanos(updated_at),
+            values: values.collect::<Option<_>>()?,
+        })
+    }
+}
+
+/// The writing side.
+pub(crate) struct CounterPage {
+    /// `None` where the host forbids it: the bus matters more than its counters.
+    shared: Option<SharedWords>,
+    due_at: Instant,
+}
+
+impl CounterPage {
+    pub(crate) fn new(
+        bus: &str,
+        publisher: Option<&str>,
+        address: SocketAddrV4,
+        counters: impl Iterator<Item = Counter>,
+    ) -> Self {
+        let mut words = vec![0, clock::now().as_nanos()];
+        let mut text = format!("{bus}\n{}\n{address}\n", publisher.unwrap_or_default());
+        for Counter { name, help, value, is_gauge } in counters {
+            words[0] += 1;
+            words.push(value);
+            let _ = writeln!(text, "{} {name} {help}", if is_gauge { "gauge" } else { "total" });
+        }
+        let mut contents: Vec<u8> = words.iter().flat_map(|word| word.to_ne_bytes()).chain(text.bytes()).collect();
+        contents.resize(contents.len().next_multiple_of(8), 0);
+        let shared = SharedWords::create(FILE_NAME, &contents)
+            .inspect_err(|error| tracing::warn!("`lineside stat` will not see this process: {error}"));
+        Self { shared: shared.ok(), due_at: Instant::default() }
+    }
+
+    /// If an update is due, asks for the counters, which must be those that the page was made with.
+    #[inline]
+    pub(crate) fn update<I: Iterator<Item = Counter>>(&mut self, now: Instant, counters: impl FnOnce() -> I) {
+        if now >= self.due_at
+            && let Some([_, updated_at, values @ ..]) = self.shared.as_ref().map(SharedWords::words)
+        {
+            self.due_at = now + UPDATE_INTERVAL;
+            values.iter().zip(counters()).for_each(|(word, counter)| word.store(counter.value, Relaxed));
+            updated_at.store(now.as_nanos(), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn counters(value: u64) -> impl Iterator<Item = Counter> {
+        [("sent", false), ("held", true)].into_iter().map(move |(name, is_gauge)| Counter {
+            name,
+            help: "Some help.",
+            value,
+            is_gauge,
+        })
+    }
+
+    fn pages_of(bus: &str) -> Vec<Reading> {
+        read(&[std::process::id()]).into_iter().filter(|reading| reading.bus == bus).collect()
+    }
+
+    #[test]
+    fn a_page_shows_its_last_update_and_goes_with_its_owner() {
+        let mut page = CounterPage::new("paged", Some("north"), "192.0.2.1:7".parse().unwrap(), counters(0));
+        let now = clock::now();
+        page.update(now, || counters(5));
+        page.update(now + UPDATE_INTERVAL / 2, || counters(6));
+        let [reading] = &pages_of("paged")[..] else { panic!("one page was made") };
+        assert_eq!(reading.publisher.as_deref(), Some("north"));
+        assert_eq!(
+            reading.values[1],
+            Value { name: "held".into(), help: "Some help.".into(), value: 5, is_gauge: true }
+        );
+        drop(page);
+        assert_eq!(pages_of("paged"), []);
+    }
+
+    #[test]
+    fn a_page_that_makes_no_sense_is_passed_over() {
+        let _hostile = CounterPage::new("hostile", Some("\x1b[2J"), "192.0.2.1:7".parse().unwrap(), counters(0));
+        assert_eq!(pages_of("hostile"), []);
+        assert_eq!(Reading::parse(1, &[u64::MAX, 0, 0]), None);
+    }
+}

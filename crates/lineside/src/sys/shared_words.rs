@@ -1,0 +1,41 @@
+//! Words in a nameless file in memory, which another process can map by way of `/proc`.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::sync::atomic::AtomicU64;
+
+use memmap2::{MmapOptions, MmapRaw};
+use nix::fcntl::{FcntlArg, SealFlag, fcntl};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+
+/// A mapping of a file that can never shrink, so no access to it can fault.
+pub(crate) struct SharedWords {
+    mapping: MmapRaw,
+    /// Held open so that `/proc` lists it.
+    _file: File,
+}
+
+impl SharedWords {
+    pub(crate) fn create(name: &str, contents: &[u8]) -> io::Result<Self> {
+        let mut file = File::from(memfd_create(name, MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING)?);
+        file.write_all(contents)?;
+        fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_SHRINK | SealFlag::F_SEAL_GROW))?;
+        Ok(Self { mapping: MmapOptions::new().map_raw(&file)?, _file: file })
+    }
+
+    /// Copies the words of another process's file, each one whole.
+    pub(crate) fn copy(file: File) -> io::Result<Vec<u64>> {
+        if !SealFlag::from_bits_retain(fcntl(&file, FcntlArg::F_GET_SEALS)?).contains(SealFlag::F_SEAL_SHRINK) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let theirs = Self { mapping: MmapOptions::new().map_raw_read_only(&file)?, _file: file };
+        // A relaxed load is the one atomic operation that read-only memory allows.
+        Ok(theirs.words().iter().map(|word| word.load(std::sync::atomic::Ordering::Relaxed)).collect())
+    }
+
+    pub(crate) fn words(&self) -> &[AtomicU64] {
+        // SAFETY: the mapping is aligned to a page, lives as long as `self` and is sealed against shrinking. Any bits
+        // are a valid word, and since all access is atomic, another process may write at any time.
+        unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.mapping.len() / 8) }
+    }
+}
