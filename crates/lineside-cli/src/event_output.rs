@@ -72,7 +72,7 @@ fn kind_and_source(event: Event<'_>) -> (&'static str, Source<'_>) {
 }
 
 #[derive(Serialize)]
-struct Json<'a> {
+pub struct Json<'a> {
     event: &'static str,
     publisher: &'a str,
     /// In hexadecimal, since many JSON readers round 64-bit numbers.
@@ -90,7 +90,7 @@ enum Details<'a> {
 }
 
 impl<'a> Json<'a> {
-    fn of(event: Event<'a>) -> Self {
+    pub fn of(event: Event<'a>) -> Self {
         let details = match event {
             Event::Message(message) => {
                 let (topic, stream, seq) = (message.topic, message.stream, message.seq.0);

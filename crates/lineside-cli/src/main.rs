@@ -6,6 +6,10 @@ mod bus_options;
 mod commands;
 mod event_output;
 mod interrupt;
+mod prometheus;
+mod recording;
+mod restaging;
+mod table;
 
 use std::io;
 use std::process::ExitCode;

@@ -2,11 +2,16 @@
 
 mod keygen;
 mod publish;
+mod record;
+mod replay;
+mod stat;
 mod subscribe;
 
 use std::process::ExitCode;
 
 use crate::bus_options::BusOptions;
+
+const EXIT_LOSS: u8 = 3;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -14,6 +19,12 @@ pub enum Command {
     Pub(publish::Arguments),
     /// Print the messages on some topics, and notices about their publishers
     Sub(subscribe::Arguments),
+    /// Show the counters of the publishers and subscribers on this host, even if they hang
+    Stat(stat::Arguments),
+    /// Save messages and notices to a file, with their timing
+    Record(record::Arguments),
+    /// Play a recording back, to the terminal or onto another bus
+    Replay(replay::Arguments),
     /// Make a bus key, or take one step in replacing it
     Keygen(keygen::Arguments),
 }
@@ -22,8 +33,11 @@ impl Command {
     pub fn run(self, bus: &BusOptions) -> anyhow::Result<ExitCode> {
         match self {
             Self::Pub(arguments) => publish::run(&bus.config()?, arguments),
-            Self::Keygen(arguments) => keygen::run(arguments),
             Self::Sub(arguments) => subscribe::run(&bus.config()?, arguments),
+            Self::Stat(arguments) => stat::run(arguments),
+            Self::Record(arguments) => record::run(&bus.config()?, arguments),
+            Self::Replay(arguments) => replay::run(bus.config()?, arguments),
+            Self::Keygen(arguments) => keygen::run(arguments),
         }
     }
 }

@@ -10,8 +10,6 @@ use lineside::{Config, Event, Subscriber};
 use crate::event_output::Format;
 use crate::interrupt::Interrupt;
 
-const EXIT_LOSS: u8 = 3;
-
 #[derive(clap::Args)]
 #[command(
     after_help = "Messages go to standard output and notices to standard error; with --json, both go to standard \
@@ -71,7 +69,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             outcome => outcome.context("cannot write the output")?,
         }
     }
-    Ok(if tally.saw_loss { ExitCode::from(EXIT_LOSS) } else { ExitCode::SUCCESS })
+    Ok(if tally.saw_loss { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
 }
 
 struct Tally {

@@ -1,0 +1,123 @@
+//! The file that `record` writes and `replay` reads: JSON lines, so that `jq` and `grep` can read it too.
+//!
+//! The first line is a [`Header`]. Each of the rest is an event as `sub --json` prints it, with `at_us`, the
+//! microseconds from the start to its delivery.
+
+use std::borrow::Cow;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use lineside::{Cause, Epoch, Event, Loss, Message, Seq, Source, TopicId};
+use serde::{Deserialize, Serialize};
+
+use crate::event_output::Json;
+
+pub const FORMAT: &str = "lineside-recording-1";
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub format: String,
+    pub bus: String,
+    pub patterns: Vec<String>,
+    /// On the wall clock, in RFC 3339.
+    pub started: String,
+}
+
+pub fn write_event(out: &mut impl Write, at: Duration, event: Event<'_>) -> io::Result<()> {
+    #[derive(Serialize)]
+    struct Timed<'a> {
+        at_us: u128,
+        #[serde(flatten)]
+        event: Json<'a>,
+    }
+    serde_json::to_writer(&mut *out, &Timed { at_us: at.as_micros(), event: Json::of(event) })?;
+    out.write_all(b"\n")
+}
+
+/// A recording, open at its next event.
+pub struct Recording {
+    pub header: Header,
+    file: BufReader<File>,
+    line_number: u64,
+}
+
+impl Recording {
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut file = BufReader::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?);
+        let mut line = Vec::new();
+        file.read_until(b'\n', &mut line)?;
+        match serde_json::from_slice::<Header>(&line) {
+            Ok(header) if header.format == FORMAT => Ok(Self { header, file, line_number: 1 }),
+            _ => bail!("{} was not written by `lineside record`", path.display()),
+        }
+    }
+
+    /// Hands over each event with its time, for as long as `visit` returns true.
+    pub fn each(mut self, mut visit: impl FnMut(Duration, Event<'_>) -> Result<bool>) -> Result<()> {
+        let (mut text, mut payload) = (Vec::new(), Vec::new());
+        // A last line without its end is what a recorder leaves when it is killed.
+        while self.file.read_until(b'\n', &mut text)? > 0 && text.ends_with(b"\n") {
+            self.line_number += 1;
+            let damaged = || format!("line {} of the recording is damaged", self.line_number);
+            let line: Line<'_> = serde_json::from_slice(&text).with_context(damaged)?;
+            if !visit(Duration::from_micros(line.at_us), line.event(&mut payload).with_context(damaged)?)? {
+                break;
+            }
+            text.clear();
+        }
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+struct Line<'a> {
+    at_us: u64,
+    event: &'a str,
+    #[serde(borrow)]
+    publisher: Cow<'a, str>,
+    epoch: &'a str,
+    #[serde(default, borrow)]
+    topic: Cow<'a, str>,
+    #[serde(default, borrow)]
+    stream: Cow<'a, str>,
+    #[serde(default, borrow)]
+    payload: Cow<'a, str>,
+    payload_base64: Option<&'a str>,
+    #[serde(default, alias = "first")]
+    seq: u64,
+    last: Option<u64>,
+    cause: Option<&'a str>,
+}
+
+impl Line<'_> {
+    fn event<'a>(&'a self, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
+        let source = Source { publisher: &self.publisher, epoch: Epoch(u64::from_str_radix(self.epoch, 16)?) };
+        let (stream, seq) = (&*self.stream, Seq(self.seq));
+        ensure!(seq.0 > 0 || !matches!(self.event, "message" | "loss"), "it has no message number");
+        let loss = |cause| Event::Loss(Loss { source, stream, first: seq, last: self.last.map(Seq), cause });
+        Ok(match (self.event, self.cause) {
+            ("message", _) => {
+                decoded.clear();
+                match self.payload_base64 {
+                    Some(text) => BASE64_STANDARD.decode_vec(text, decoded)?,
+                    None => decoded.extend(self.payload.as_bytes()),
+                }
+                // Topic ids are not recorded, and nothing that reads a recording uses them.
+                let topic_id = TopicId(0);
+                Event::Message(Message { source, topic: &self.topic, topic_id, stream, seq, payload: decoded })
+            }
+            ("loss", Some("expired")) => loss(Cause::Expired),
+            ("loss", Some("publisher_gone")) => loss(Cause::PublisherGone),
+            ("new_epoch", _) => Event::NewEpoch(source),
+            ("silent", _) => Event::Silent(source),
+            ("back", _) => Event::Back(source),
+            ("closed", _) => Event::Closed(source),
+            ("name_conflict", _) => Event::NameConflict(source),
+            (unknown, _) => bail!("unknown event `{unknown}`"),
+        })
+    }
+}

@@ -1,0 +1,78 @@
+//! Columns of figures for people.
+
+use std::fmt;
+use std::io::{self, Write};
+use std::time::Duration;
+
+/// A heading and rows. The first few columns hold names and are set left; the rest hold figures and are set right.
+pub struct Table {
+    pub heading: &'static [&'static str],
+    pub name_columns: usize,
+    pub rows: Vec<Vec<String>>,
+}
+
+impl Table {
+    /// The heading and then each row, padded so that the columns line up.
+    pub fn lines(&self) -> Vec<String> {
+        let heading: Vec<String> = self.heading.iter().map(|&title| title.to_owned()).collect();
+        let all = || std::iter::once(&heading).chain(&self.rows);
+        let widths: Vec<usize> =
+            (0..heading.len()).map(|column| all().map(|row| row[column].chars().count()).max().unwrap_or(0)).collect();
+        let line = |row: &Vec<String>| {
+            let cells = row.iter().zip(&widths).enumerate().map(|(column, (cell, width))| {
+                if column < self.name_columns { format!("{cell:<width$}") } else { format!("{cell:>width$}") }
+            });
+            cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
+        };
+        all().map(line).collect()
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.lines().iter().try_for_each(|line| writeln!(out, "{line}"))
+    }
+}
+
+/// Like `print!`, but a reader that has had enough, as `head` does, is no error.
+pub fn show(text: impl fmt::Display) -> io::Result<()> {
+    match io::stdout().write_all(text.to_string().as_bytes()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// A figure to three digits or so: 950, 9500, 95.0k, 9.50M.
+pub fn short(figure: f64) -> String {
+    match [(1e12, "T"), (1e9, "G"), (1e6, "M"), (1e3, "k")].into_iter().find(|(unit, _)| figure >= *unit) {
+        Some((unit, suffix)) if figure >= 1e4 => {
+            let scaled = figure / unit;
+            let decimals = usize::from(scaled < 100.0) + usize::from(scaled < 10.0);
+            format!("{scaled:.decimals$}{suffix}")
+        }
+        _ => format!("{figure:.0}"),
+    }
+}
+
+/// A time in its most natural unit.
+pub fn span(time: Duration) -> String {
+    match time.as_secs_f64() {
+        seconds if seconds < 1e-3 => format!("{:.0}µs", seconds * 1e6),
+        seconds if seconds < 1.0 => format!("{:.0}ms", seconds * 1e3),
+        seconds if seconds < 120.0 => format!("{seconds:.1}s"),
+        seconds if seconds < 7200.0 => format!("{:.0}min", seconds / 60.0),
+        seconds => format!("{:.0}h", seconds / 3600.0),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_are_set_left_and_figures_right() {
+        let rows = [("north", 9500.0), ("s", 95_000.0), ("w", 9.5e6)].map(|(name, n)| vec![name.into(), short(n)]);
+        let table = Table { heading: &["WHO", "N"], name_columns: 1, rows: rows.into() };
+        assert_eq!(table.to_string(), "WHO        N\nnorth   9500\ns      95.0k\nw      9.50M\n");
+    }
+}

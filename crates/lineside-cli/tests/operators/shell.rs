@@ -1,0 +1,63 @@
+//! Running the command as a script would.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use lineside_testnet::{Namespace, Process};
+use serde_json::Value;
+
+pub const LINESIDE: &str = env!("CARGO_BIN_EXE_lineside");
+
+/// Starts `lineside` with a window that a busy machine will not overrun. A publisher lives until its input is closed.
+pub fn start(host: &Namespace, arguments: &str) -> Process {
+    let mut command = Command::new(LINESIDE);
+    command.args(arguments.split_whitespace()).env("LINESIDE_WINDOW", "60s");
+    host.spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped())).unwrap()
+}
+
+pub fn feed(publisher: &mut Process, lines: impl AsRef<[u8]>) {
+    publisher.stdin.as_mut().unwrap().write_all(lines.as_ref()).unwrap();
+}
+
+/// The exit code and the output.
+pub fn finish(mut process: Process) -> (i32, String) {
+    let out = std::io::read_to_string(process.stdout.take().unwrap()).unwrap();
+    (process.wait().unwrap().code().unwrap(), out)
+}
+
+pub fn run(host: &Namespace, arguments: &str) -> (i32, String) {
+    finish(start(host, arguments))
+}
+
+pub fn parse_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// Each line as it is printed.
+pub fn follow(process: &mut Process) -> impl Iterator<Item = Value> + use<> {
+    BufReader::new(process.stdout.take().unwrap()).lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap())
+}
+
+/// Waits for something to come about.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(started.elapsed() < Duration::from_secs(60), "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// One of a process's counters, by way of `lineside stat`; 0 until it has any.
+pub fn counter(process: &Process, name: &str) -> u64 {
+    reading(process).map_or(0, |reading| reading["counters"][name].as_u64().expect(name))
+}
+
+pub fn reading(process: &Process) -> Option<Value> {
+    let output = Command::new(LINESIDE).args(["stat", "--json", &process.id().to_string()]).output().unwrap();
+    serde_json::from_slice(&output.stdout).ok()
+}

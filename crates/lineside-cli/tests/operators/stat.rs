@@ -1,0 +1,56 @@
+//! `lineside stat`
+
+use lineside_testnet::{Direction, Link, Namespace, Network, Process};
+
+use crate::shell::{counter, eventually, feed, reading, run, start};
+
+/// A desk whose output is thrown away, once it has had a first message.
+fn listening(host: &Namespace, arguments: &str) -> Process {
+    let mut desk = start(host, &format!("sub --rewind 60s {arguments}"));
+    let mut out = desk.stdout.take().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut out, &mut std::io::sink()));
+    eventually("the desk hears", || (counter(&desk, "messages_delivered") > 0).then_some(()));
+    desk
+}
+
+#[test]
+fn a_stopped_process_can_be_read_and_is_called_stalled() {
+    let host = Namespace::new().unwrap();
+    let mut publisher = start(&host, "pub signal.17 --name stopped-feed --interface lo");
+    feed(&mut publisher, "clear\ncaution\ndanger\n");
+    eventually("all three count", || (counter(&publisher, "messages_published") == 3).then_some(()));
+    publisher.pause().unwrap();
+    eventually("it is stale", || (reading(&publisher)?["age_s"].as_f64()? > 2.5).then_some(()));
+
+    let (_, table) = run(&host, "stat");
+    let row = table.lines().find(|line| line.contains(&format!(" {} ", publisher.id()))).unwrap();
+    assert!(row.starts_with("stopped-feed") && row.contains("STALLED"), "{table}");
+    let (_, metrics) = run(&host, &format!("stat --prometheus {}", publisher.id()));
+    let sample = metrics.lines().find(|line| line.starts_with("lineside_publisher_messages_published_total{")).unwrap();
+    assert!(sample.contains(r#"name="stopped-feed""#) && sample.ends_with(" 3"), "{sample}");
+
+    publisher.crash().unwrap();
+    assert_eq!(run(&host, &format!("stat {}", publisher.id())).0, 1);
+}
+
+#[test]
+fn overflow_is_told_from_network_loss_and_from_a_neighbours_traffic() {
+    let network = Network::with_hosts(3).unwrap();
+    let message = "x".repeat(1200);
+    let _busy = start(network.host(0), &format!("pub busy {message} --name busy --rate 1000 --count 120000"));
+    let _quiet = start(network.host(0), "pub quiet tick --name quiet --rate 10 --count 1200");
+    let mut stalling = listening(network.host(1), "busy --set socket_buffer_bytes=200KiB");
+    let (lossy, bystander) = (listening(network.host(2), "busy"), listening(network.host(2), "quiet"));
+
+    network.set_loss(Link::Host(2), Direction::Down, 0.05).unwrap();
+    stalling.pause().unwrap();
+    let before = counter(&lossy, "messages_delivered");
+    eventually("a thousand go by", || (counter(&lossy, "messages_delivered") > before + 1000).then_some(()));
+    stalling.resume().unwrap();
+
+    eventually("the overflow shows", || (counter(&stalling, "socket_overflow_drops") > 100).then_some(()));
+    assert!(counter(&lossy, "packets_missed") > 0);
+    assert_eq!(counter(&lossy, "socket_overflow_drops"), 0);
+    assert!(counter(&bystander, "socket_kernel_drops") > 100, "the filter's drops are in the kernel's count");
+    assert_eq!(counter(&bystander, "socket_overflow_drops"), 0);
+}
