@@ -4,6 +4,7 @@
 
 mod epochs;
 mod isolation;
+mod keys;
 mod repair;
 mod scene;
 mod window;

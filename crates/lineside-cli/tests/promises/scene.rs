@@ -15,6 +15,8 @@ pub const PATIENCE: Duration = Duration::from_secs(40);
 
 pub struct Scene {
     pub network: Network,
+    /// Whether the processes started next keep their standard error for the test to read.
+    pub keeps_logs: bool,
     window: Duration,
 }
 
@@ -25,7 +27,7 @@ impl Scene {
     }
 
     pub fn with_window(hosts: usize, window: Duration) -> Self {
-        Self { network: Network::with_hosts(hosts).unwrap(), window }
+        Self { network: Network::with_hosts(hosts).unwrap(), keeps_logs: false, window }
     }
 
     /// A publisher named `name`, of the topic `feed.<name>`.
@@ -41,7 +43,12 @@ impl Scene {
 
     /// A subscriber to every feed.
     pub fn desk(&self, host: usize) -> Desk {
+        self.desk_with(host, &[])
+    }
+
+    pub fn desk_with(&self, host: usize, environment: &[(&str, &str)]) -> Desk {
         let mut command = self.lineside(&["sub", "feed.>", "--json"]);
+        command.envs(environment.iter().copied());
         let mut process = self.network.host(host).spawn(command.stdout(Stdio::piped())).unwrap();
         let output = BufReader::new(process.stdout.take().unwrap());
         let (sender, lines) = mpsc::channel();
@@ -59,6 +66,7 @@ impl Scene {
     fn lineside(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lineside"));
         command.env_clear().args(["--set", &format!("window={}ms", self.window.as_millis())]).args(arguments);
+        command.stderr(if self.keeps_logs { Stdio::piped() } else { Stdio::inherit() });
         command
     }
 }
