@@ -31,6 +31,10 @@ impl Alarm {
         TimerFd::new(ClockId::CLOCK_MONOTONIC, flags).map(Self).doing("create a timer")
     }
 
+    pub(crate) fn clear(&self) {
+        self.0.unset().expect("an open timer can be stopped");
+    }
+
     pub(crate) fn set(&self, at: Instant) {
         // To the kernel, zero means never.
         let at = Duration::from_nanos(at.as_nanos().max(1));

@@ -35,6 +35,7 @@ pub mod counter_page;
 mod envelope;
 mod error;
 mod link;
+mod load;
 mod publisher;
 mod subscriber;
 #[allow(unsafe_code)]

@@ -13,6 +13,7 @@ use crate::clock::{self, Alarm};
 use crate::counter_page::CounterPage;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
+use crate::load::Load;
 use crate::transport::{Multicast, Transport};
 use crate::{Config, Result, SocketCounters, sys};
 
@@ -30,6 +31,7 @@ pub struct Subscriber {
     lent: usize,
     descriptor: Descriptor,
     page: CounterPage,
+    load: Load,
 }
 
 /// The events of one [`Subscriber::poll`], borrowed until the next call. That call discards them, read or not.
@@ -55,7 +57,7 @@ impl Subscriber {
         link.transport.settle();
         let counters = protocol.counters().entries().chain(link.counters().entries());
         let page = CounterPage::new(&config.bus, None, link.transport.local_address(), counters);
-        Ok(Self { protocol, link, lent: 0, descriptor, page })
+        Ok(Self { protocol, link, lent: 0, descriptor, page, load: Load::new(clock::now()) })
     }
 
     /// Asks for everything published from now on, by any publisher, on the topics that match `pattern`.
@@ -133,14 +135,17 @@ impl Subscriber {
         let start = clock::now();
         let mut now = start;
         loop {
-            let patience = timeout.saturating_sub(now - start);
-            match self.link.transport.wait(patience.min(self.next_deadline(now) - now)) {
+            let patience = timeout.saturating_sub(now - start).min(self.next_deadline(now) - now);
+            let nap = self.load.nap(now).min(patience);
+            std::thread::sleep(nap);
+            match self.link.transport.wait(patience - nap) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
                 outcome => outcome.doing("wait for datagrams")?,
             }
             // Datagrams come before timers: what looks overdue may be waiting in the socket.
-            self.link.receive(|now, from, bytes| self.protocol.handle_datagram(now, from, bytes)).doing("receive")?;
+            let received = self.link.receive(|now, from, bytes| self.protocol.handle_datagram(now, from, bytes));
             now = clock::now();
+            self.load.note_read(now, received.doing("receive")?);
             self.respond(now);
             if self.pending() > 0 || now - start >= timeout {
                 return Ok(());

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use crate::{Instant, TopicId};
 
-const CHUNK_BYTES: usize = 256 << 10;
-const ENTRY_HEADER_BYTES: usize = 16;
+pub(super) const CHUNK_BYTES: usize = 256 << 10;
+pub(super) const ENTRY_HEADER_BYTES: usize = 16;
 
 /// Freed chunks kept for reuse, so that a steady publisher neither allocates nor faults pages in.
 const MAX_SPARE_CHUNKS: usize = 64;

@@ -199,6 +199,19 @@ impl Publisher {
         &self.counters
     }
 
+    /// What each message counts against [`sure_room`](Self::sure_room), besides its payload.
+    pub const MESSAGE_OVERHEAD_BYTES: usize = Window::MESSAGE_OVERHEAD_BYTES;
+
+    /// Messages that add up to no more than this are sure to fit in the window, whatever their sizes.
+    pub fn sure_room(&self) -> usize {
+        self.window.sure_room()
+    }
+
+    /// Which stream a declared topic is in, counting streams from 0 in order of declaration.
+    pub fn stream_index(&self, topic: TopicId) -> Option<usize> {
+        self.catalog.stream_of(topic).map(StreamId::index)
+    }
+
     /// The memory that messages occupy.
     pub fn memory_bytes(&self) -> usize {
         self.window.bytes()

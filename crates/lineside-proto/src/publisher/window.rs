@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::log::{Address, Entry, Log};
+use super::log::{self, Address, Entry, Log};
 use crate::time::ms;
 use crate::wire::{self, Record};
 use crate::{Error, Instant, Position, Settings, StreamId, TopicId};
@@ -59,6 +59,13 @@ impl Window {
 
     pub fn bytes(&self) -> usize {
         self.log.bytes() + self.messages * size_of::<Address>()
+    }
+
+    pub const MESSAGE_OVERHEAD_BYTES: usize = log::ENTRY_HEADER_BYTES + size_of::<Address>();
+
+    /// A message leaves less of a chunk unused than it takes itself, and the last chunk may be all but empty.
+    pub fn sure_room(&self) -> usize {
+        self.cap_bytes.saturating_sub(self.bytes() + log::CHUNK_BYTES) / 2
     }
 
     /// Stores a message and returns its number.
@@ -197,6 +204,23 @@ mod tests {
         assert_eq!([start(25_000, 0), start(25_000, 1000), start(25_000, 60_000)], [25_000, 24_000, 20_000]);
         assert!((14_000..=15_000).contains(&start(15_000, 0)));
         assert_eq!(start(0, 0), 1);
+    }
+
+    #[test]
+    fn what_is_sure_to_fit_fits_whatever_the_sizes() {
+        for sizes in [[0, 0], [1, 262_120], [32_752, 32_753], [131_073, 100], [1 << 20, 1]] {
+            let mut window = Window::new(&Settings { window_bytes: 8 << 20, ..Settings::default() });
+            window.add_stream();
+            for _ in 0..8 {
+                let mut room = window.sure_room();
+                for size in sizes.into_iter().cycle() {
+                    let Some(rest) = room.checked_sub(size + Window::MESSAGE_OVERHEAD_BYTES) else { break };
+                    room = rest;
+                    window.append(at(0), STREAM, TopicId(0), &vec![0; size]).unwrap();
+                }
+            }
+            assert!(window.bytes() > 4 << 20, "{sizes:?}");
+        }
     }
 
     #[test]

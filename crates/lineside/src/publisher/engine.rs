@@ -1,0 +1,221 @@
+//! Driving the protocol, from the background thread or from a flush.
+//!
+//! There are three locks, always taken in this order: the link's, held while sending; the protocol's, held while
+//! building datagrams but never across a send; and the intake's, held for a moment, and the only one `publish` needs.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use lineside_proto::{self as proto, Instant, Purpose, Seq, TopicId};
+
+use super::intake::{Intake, Tray};
+use super::rhythm::{ROUND, Sleep};
+use crate::clock::{self, Alarm};
+use crate::counter_page::CounterPage;
+use crate::link::{Link, TEND_INTERVAL};
+use crate::transport::BATCH;
+use crate::{Result, SocketCounters, sys};
+
+pub(super) struct Engine {
+    /// Fair, so that a flush gets its turn while the background thread is busy with a long catch-up.
+    link: parking_lot::FairMutex<Link>,
+    core: Mutex<Core>,
+    intake: OwnCacheLines<Mutex<Intake>>,
+    alarm: Alarm,
+}
+
+#[repr(align(128))]
+struct OwnCacheLines<T>(T);
+
+struct Core {
+    protocol: proto::Publisher,
+    /// The intake's other tray.
+    tray: Tray,
+    /// The latest time that the protocol has been told.
+    now: Instant,
+}
+
+impl Core {
+    /// Time never runs backwards for the protocol, even if a message has waited in the intake.
+    fn advance(&mut self, to: Instant) -> Instant {
+        self.now = self.now.max(to);
+        self.now
+    }
+
+    fn store_tray(&mut self) {
+        self.tray.empty(|published_at, topic, payload| {
+            self.now = self.now.max(published_at);
+            self.protocol.publish(self.now, topic, payload).expect("the intake takes only what the window accepts");
+        });
+    }
+}
+
+impl Engine {
+    pub(super) fn new(link: Link, protocol: proto::Publisher, now: Instant) -> Result<Self> {
+        Ok(Self {
+            link: link.into(),
+            core: Mutex::new(Core { protocol, tray: Tray::default(), now }),
+            intake: OwnCacheLines(Mutex::new(Intake::new(now))),
+            alarm: Alarm::new()?,
+        })
+    }
+
+    pub(super) fn publish(&self, topic: TopicId, payload: &[u8]) -> Result<Seq> {
+        let (mut intake, now) = (self.intake(), clock::now());
+        if let Some(seq) = intake.offer(now, topic, payload) {
+            intake.rhythm.published(now, &self.alarm);
+            return Ok(seq);
+        }
+        drop(intake);
+        self.change(|protocol, intake, now| {
+            protocol.publish(now, topic, payload).inspect(|&seq| intake.bypassed(topic, seq))
+        })
+    }
+
+    /// Calls the protocol directly, after every message published so far.
+    pub(super) fn change<T>(
+        &self,
+        call: impl FnOnce(&mut proto::Publisher, &mut Intake, Instant) -> Result<T, proto::Error>,
+    ) -> Result<T> {
+        let (mut guard, mut intake) = (lock(&self.core), self.intake());
+        let core = &mut *guard;
+        intake.hand_over(&mut core.tray, 0);
+        core.store_tray();
+        let now = core.advance(clock::now());
+        let outcome = call(&mut core.protocol, &mut intake, now);
+        intake.reopen(&core.protocol);
+        intake.rhythm.wake_by(core.protocol.next_deadline().max(now + ROUND), &self.alarm);
+        Ok(outcome?)
+    }
+
+    /// Looks at the protocol, once it has been told of every message published so far.
+    pub(super) fn inspect<T>(&self, look: impl FnOnce(&proto::Publisher) -> T) -> T {
+        let mut core = lock(&self.core);
+        if self.collect(&mut core, |_, _| true) {
+            self.intake().rhythm.wake_by(core.protocol.next_deadline(), &self.alarm);
+        }
+        look(&core.protocol)
+    }
+
+    pub(super) fn socket_counters(&self) -> SocketCounters {
+        self.link.lock().counters()
+    }
+
+    pub(super) fn flush(&self) {
+        let mut link = self.link.lock();
+        let mut core = lock(&self.core);
+        self.collect(&mut core, |intake, _| {
+            intake.rhythm.flushed();
+            true
+        });
+        core.protocol.flush();
+        // Catch-up is the background thread's job: a lagging subscriber must not keep this call going.
+        while let Some(Purpose::Data | Purpose::Parity) = send_batch(core, &mut link) {
+            core = lock(&self.core);
+        }
+        let core = lock(&self.core);
+        self.intake().rhythm.wake_by(core.protocol.next_deadline().max(core.now + ROUND), &self.alarm);
+    }
+
+    /// Whether a call has panicked, which it will have reported.
+    pub(super) fn is_broken(&self) -> bool {
+        self.core.is_poisoned() || self.intake.0.is_poisoned()
+    }
+
+    /// The background thread. `arrivals` is the transport's descriptor.
+    pub(super) fn serve(&self, name: &str, arrivals: &OwnedFd, mut page: CounterPage) {
+        // The kernel would otherwise add 50 µs to each sleep.
+        let _ = nix::sys::prctl::set_timerslack(1000);
+        let (mut must_read, mut had_twin) = (true, false);
+        loop {
+            let began = clock::now();
+            let has_more = self.round(began, must_read);
+            page.update(began, || {
+                let sockets = self.socket_counters().entries();
+                lock(&self.core).protocol.counters().entries().chain(sockets)
+            });
+            let core = lock(&self.core);
+            if core.protocol.is_finished(began) {
+                return;
+            }
+            let due = if has_more { began } else { core.protocol.next_deadline().max(began + ROUND) };
+            let mut intake = self.intake();
+            let waiting_since = intake.waiting_since();
+            let sleep = intake.rhythm.plan(began, due, waiting_since, &self.alarm);
+            drop(intake);
+            let has_twin = core.protocol.has_twin();
+            drop(core);
+            if has_twin && !had_twin {
+                tracing::warn!("another live process publishes as `{name}`; give each publisher its own name");
+            }
+            had_twin = has_twin;
+            must_read = self.sleep(&sleep, arrivals);
+        }
+    }
+
+    /// Reads one batch and sends one. Says whether either was full.
+    fn round(&self, now: Instant, must_read: bool) -> bool {
+        let mut link = self.link.lock();
+        let mut core = lock(&self.core);
+        self.collect(&mut core, |intake, since| since.is_none_or(|since| intake.rhythm.is_overdue(now, since)));
+        let mut received = 0;
+        if must_read {
+            let outcome = link.receive(|now, from, bytes| {
+                let now = core.advance(now);
+                core.protocol.handle_datagram(now, from, bytes);
+            });
+            received = outcome.inspect_err(|error| tracing::warn!("cannot receive: {error}")).unwrap_or(0);
+        }
+        let was_full = send_batch(core, &mut link).is_some();
+        link.tend(now);
+        was_full || received >= BATCH
+    }
+
+    /// Says whether datagrams may have arrived.
+    fn sleep(&self, sleep: &Sleep, arrivals: &OwnedFd) -> bool {
+        let length = (sleep.until - clock::now()).min(TEND_INTERVAL);
+        if sleep.listens && length > Duration::ZERO {
+            return sys::wait_readable([arrivals.as_fd(), self.alarm.as_fd()], length).map_or(true, |ready| ready[0]);
+        }
+        std::thread::sleep(length);
+        true
+    }
+
+    /// Moves waiting messages into the window, if `is_time` agrees, and says whether there were any.
+    fn collect(&self, core: &mut Core, is_time: impl FnOnce(&mut Intake, Option<Instant>) -> bool) -> bool {
+        let room = core.protocol.sure_room();
+        let mut intake = self.intake();
+        let since = intake.waiting_since();
+        if !is_time(&mut intake, since) {
+            return false;
+        }
+        intake.hand_over(&mut core.tray, room);
+        drop(intake);
+        core.store_tray();
+        since.is_some()
+    }
+
+    fn intake(&self) -> MutexGuard<'_, Intake> {
+        lock(&self.intake.0)
+    }
+}
+
+/// Builds a batch, lets go of the protocol, and sends. If the batch was full, returns its last datagram's purpose.
+fn send_batch(mut core: MutexGuard<'_, Core>, link: &mut Link) -> Option<Purpose> {
+    let now = core.advance(clock::now());
+    let last = loop {
+        match link.queue(|slot| core.protocol.poll_transmit(now, slot)) {
+            Some(_) if !link.is_full() => {}
+            last => break last,
+        }
+    };
+    drop(core);
+    link.send();
+    last
+}
+
+/// A panic under a lock is a broken invariant. Carrying on could break a promise, so it spreads to the next caller.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("the publisher failed earlier")
+}

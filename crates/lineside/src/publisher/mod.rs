@@ -1,0 +1,121 @@
+//! The publisher as an application sees it. Its messages pass through the `intake` to the `engine`.
+
+mod engine;
+mod intake;
+mod rhythm;
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use lineside_proto::{self as proto, Epoch, Group, PublisherCounters, Seq, TopicId};
+use nix::sys::signal::{SigSet, SigmaskHow};
+
+use self::engine::Engine;
+use crate::counter_page::CounterPage;
+use crate::error::Doing;
+use crate::link::Link;
+use crate::transport::{Multicast, Transport};
+use crate::{Config, Result, SocketCounters, clock};
+
+/// Publishes messages, and keeps them repairable for the length of its window.
+///
+/// A background thread sends heartbeats and repairs whether or not the application calls. Threads may share a
+/// publisher. Dropping it is the same as [`close`](Self::close).
+pub struct Publisher {
+    engine: Arc<Engine>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Publisher {
+    /// Starts a new epoch of the publisher `name`, which no other live process on the bus should use.
+    pub fn open(config: &Config, name: &str) -> Result<Self> {
+        Self::with_transport(config, name, Multicast::open(config)?)
+    }
+
+    /// Like [`open`](Self::open), on a bus that runs over something other than the kernel's multicast.
+    pub fn with_transport(config: &Config, name: &str, transport: impl Transport + 'static) -> Result<Self> {
+        let arrivals = transport.as_fd().try_clone_to_owned().doing("watch the sockets")?;
+        let (mut link, settings) = Link::new(config, Box::new(transport))?;
+        link.transport.join(Group::CONTROL).doing("join the bus's control group")?;
+        link.transport.settle();
+        let now = clock::now();
+        let protocol = proto::Publisher::new(settings, name, clock::seed()?, now)?;
+        let counters = protocol.counters().entries().chain(link.counters().entries());
+        let page = CounterPage::new(&config.bus, Some(name), link.transport.local_address(), counters);
+        let engine = Arc::new(Engine::new(link, protocol, now)?);
+        let (theirs, name) = (Arc::clone(&engine), name.to_owned());
+        let thread = spawn_without_signals(move || theirs.serve(&name, &arrivals, page)).doing("start a thread")?;
+        Ok(Self { engine, thread: Some(thread) })
+    }
+
+    /// Declares a topic, as a stream of its own. Declaring it again returns the same id.
+    pub fn declare(&self, topic: &str) -> Result<TopicId> {
+        self.engine.change(|protocol, _, now| protocol.declare(now, topic))
+    }
+
+    /// Declares topics that form one stream, so that their messages keep their order against each other.
+    pub fn declare_stream(&self, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>> {
+        self.engine.change(|protocol, _, now| protocol.declare_stream(now, stream, topics))
+    }
+
+    /// Copies a message, and returns its number in its stream. It never waits for a subscriber or for
+    /// the network. A refused message uses up no number.
+    pub fn publish(&self, topic: TopicId, payload: &[u8]) -> Result<Seq> {
+        self.engine.publish(topic, payload)
+    }
+
+    /// Sends what has been published, from this thread, without waiting for fuller packets. It is never needed, but
+    /// at the end of a burst it saves a little latency and a thread's wake-up. After a flush, messages wait up
+    /// to a millisecond for the next one.
+    pub fn flush(&self) {
+        self.engine.flush();
+    }
+
+    /// Ends every stream exactly, and waits for [`Config::close_linger`] to repair the last messages.
+    pub fn close(self) {}
+
+    /// This run's epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.engine.inspect(proto::Publisher::epoch)
+    }
+
+    /// Whether another live process publishes under this name.
+    pub fn has_twin(&self) -> bool {
+        self.engine.inspect(proto::Publisher::has_twin)
+    }
+
+    /// What the protocol has done so far.
+    pub fn counters(&self) -> PublisherCounters {
+        self.engine.inspect(|protocol| protocol.counters().clone())
+    }
+
+    /// What the sockets have done so far.
+    pub fn socket_counters(&self) -> SocketCounters {
+        self.engine.socket_counters()
+    }
+
+    /// The memory that the protocol holds, most of it the window.
+    pub fn memory_bytes(&self) -> usize {
+        self.engine.inspect(proto::Publisher::memory_bytes)
+    }
+}
+
+impl Drop for Publisher {
+    fn drop(&mut self) {
+        if !self.engine.is_broken() {
+            let _ = self.engine.change(|protocol, _, now| {
+                protocol.close(now);
+                Ok(())
+            });
+            let _ = self.thread.take().map(JoinHandle::join);
+        }
+    }
+}
+
+/// The application's signals are for the application's threads.
+fn spawn_without_signals(run: impl FnOnce() + Send + 'static) -> std::io::Result<JoinHandle<()>> {
+    let usual = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
+    let thread = thread::Builder::new().name("lineside-pub".to_owned()).spawn(run);
+    usual.thread_set_mask()?;
+    thread
+}
