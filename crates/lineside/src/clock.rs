@@ -10,8 +10,11 @@ use crate::Result;
 use crate::error::Doing;
 
 /// The monotonic clock. The wall clock is never read, so setting it changes nothing.
+///
+/// It counts time spent suspended. Otherwise a desk that woke from sleep would think its subscriptions younger than
+/// they are, and skip the beginnings of streams without a notice.
 pub(crate) fn now() -> Instant {
-    let time = nix::time::ClockId::CLOCK_MONOTONIC.now().expect("Linux always has a monotonic clock");
+    let time = nix::time::ClockId::CLOCK_BOOTTIME.now().expect("Linux always has a monotonic clock");
     Instant::from_nanos(time.tv_sec() as u64 * 1_000_000_000 + time.tv_nsec() as u64)
 }
 
@@ -28,7 +31,7 @@ pub(crate) struct Alarm(TimerFd);
 impl Alarm {
     pub(crate) fn new() -> Result<Self> {
         let flags = TimerFlags::TFD_CLOEXEC | TimerFlags::TFD_NONBLOCK;
-        TimerFd::new(ClockId::CLOCK_MONOTONIC, flags).map(Self).doing("create a timer")
+        TimerFd::new(ClockId::CLOCK_BOOTTIME, flags).map(Self).doing("create a timer")
     }
 
     pub(crate) fn clear(&self) {

@@ -9,6 +9,8 @@ use crate::{Epoch, Error, MAX_TOPICS, StreamId, TopicId, topic};
 pub(super) struct Catalog {
     topics: Vec<(String, StreamId)>,
     streams: Vec<String>,
+    /// The latest topic of each stream.
+    last_topics: Vec<TopicId>,
     topic_ids: HashMap<String, TopicId>,
     stream_ids: HashMap<String, StreamId>,
 }
@@ -30,6 +32,11 @@ impl Catalog {
         self.topics.get(topic.0 as usize).map(|(_, stream)| *stream)
     }
 
+    /// Whether the stream exists, and all its topics are among the first so many.
+    pub fn lies_within(&self, stream: StreamId, topics: u32) -> bool {
+        self.last_topics.get(stream.index()).is_some_and(|last| last.0 < topics)
+    }
+
     /// Adds topics to a stream, making it if it is new. On an error nothing is added.
     pub fn declare(&mut self, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>, Error> {
         topic::check_topic(stream)?;
@@ -48,12 +55,14 @@ impl Catalog {
         }
         if id.index() == self.streams.len() && !topics.is_empty() {
             self.streams.push(stream.to_owned());
+            self.last_topics.push(TopicId(0));
             self.stream_ids.insert(stream.to_owned(), id);
         }
         let mut add = |name: &str| {
             *self.topic_ids.entry(name.to_owned()).or_insert_with(|| {
+                self.last_topics[id.index()] = TopicId(self.topics.len() as u32);
                 self.topics.push((name.to_owned(), id));
-                TopicId(self.topics.len() as u32 - 1)
+                self.last_topics[id.index()]
             })
         };
         Ok(topics.iter().map(|name| add(name)).collect())

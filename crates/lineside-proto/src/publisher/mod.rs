@@ -258,7 +258,7 @@ impl Publisher {
     }
 
     fn locate(&self, now: Instant, locate: &Locate<'_>) -> Reply {
-        let known = locate.streams.clone().filter(|since| since.stream.index() < self.window.stream_count());
+        let known = locate.streams.clone().filter(|since| self.catalog.lies_within(since.stream, locate.topics));
         let starts = known.map(|since| Start {
             stream: since.stream,
             seq: self.window.start_for(now, since.stream, self.born_at + since.uptime, since.rewind),

@@ -84,8 +84,14 @@ impl Contact {
 
     /// A time of ours at which the publisher had certainly not yet died.
     pub fn alive_until(&self) -> Instant {
-        let lived_on = self.uptime.saturating_sub(self.proof.1);
-        self.proof.0 + (lived_on - lived_on / DRIFT)
+        self.time_of(self.uptime)
+    }
+
+    /// The time of ours at which the publisher had this uptime, erring on the early side.
+    pub fn time_of(&self, uptime: Duration) -> Instant {
+        let (at, proven) = self.proof;
+        let (after, before) = (uptime.saturating_sub(proven), proven.saturating_sub(uptime));
+        at + after - (before + (after + before) / DRIFT)
     }
 
     /// Takes in an uptime that the publisher has stated, and says whether it is a new sign of life.
@@ -105,6 +111,10 @@ impl Contact {
         let sent_at = Instant::from_nanos(welcome.stamp.0);
         if welcome.nonce != self.nonce || sent_at > now || now - sent_at > STALE_AFTER {
             return false;
+        }
+        // Only a clock that has stood still, as in a frozen virtual machine, can be behind our lowest estimate.
+        if welcome.uptime < self.uptime_at(sent_at) {
+            self.clock = (now, welcome.uptime);
         }
         // Queues only ever add to a round trip, so a short sample is believed at once and a long one by degrees.
         let sample = now - sent_at;

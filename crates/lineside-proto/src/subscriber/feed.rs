@@ -3,7 +3,6 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use rand::Rng;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::contact::Contact;
@@ -11,14 +10,15 @@ use super::desk::Desk;
 use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
 use super::hold::Arrival;
-use super::inbox::Happening;
 use super::lag::Lag;
 use super::lanes::Lanes;
+use super::locator::Locator;
+use super::narrator::{Facts, Narrator};
 use super::retry::Retry;
-use super::stream::{Interest, Stream};
+use super::stream::Stream;
 use super::streams::Streams;
 use crate::time::ms;
-use crate::wire::{Body, Catalog, Heartbeat, List, Locate, Lookup, Record, Report, Since, Tag, Welcome};
+use crate::wire::{Body, Catalog, Heartbeat, List, Lookup, Record, Report, Welcome};
 use crate::{Epoch, Instant, Purpose, Source, Transmit};
 
 /// Eight heartbeats.
@@ -39,7 +39,6 @@ pub(super) enum Standing {
 
 #[derive(Debug)]
 pub(super) struct Feed {
-    slot: usize,
     pub epoch: Epoch,
     pub name: Box<str>,
     pub name_hash: u128,
@@ -50,35 +49,27 @@ pub(super) struct Feed {
     /// How long we have listened without hearing it.
     pub quiet: Duration,
     /// Whether another epoch of its name has been alive at the same time.
-    pub has_twin: bool,
+    has_twin: bool,
     pub lag: Lag,
-    told: Told,
+    narrator: Narrator,
     window: Duration,
     /// When a record last showed a hole. After an outage, data can do that before any heartbeat ends the silence.
     hole_seen_at: Instant,
     topics_declared: u32,
+    /// The latest uptime at which it had not closed.
+    open_uptime: Duration,
     leaves_at: Option<Instant>,
     streams: Streams,
     lanes: Lanes,
     fetcher: Fetcher,
     lookup: Retry,
-    locate: Retry,
-    locate_nonce: Tag,
+    locator: Locator,
     wake_at: Instant,
-}
-
-/// What the application has been told. It hears only of publishers that have a topic it wants.
-#[derive(Debug, Default)]
-struct Told {
-    epoch: bool,
-    silence: bool,
-    twin: bool,
 }
 
 impl Feed {
     pub fn new(now: Instant, slot: usize, epoch: Epoch, name: &str, address: SocketAddrV4, desk: &mut Desk) -> Self {
         Self {
-            slot,
             epoch,
             name: name.into(),
             name_hash: xxh3_128(name.as_bytes()),
@@ -89,17 +80,17 @@ impl Feed {
             quiet: Duration::ZERO,
             has_twin: false,
             lag: Lag::default(),
-            told: Told::default(),
+            narrator: Narrator::new(slot),
             window: Duration::ZERO,
             hole_seen_at: now,
             topics_declared: 0,
+            open_uptime: Duration::ZERO,
             leaves_at: None,
             streams: Streams::new(slot),
             lanes: Lanes::default(),
             fetcher: Fetcher::new(),
             lookup: Retry::IDLE,
-            locate: Retry::IDLE,
-            locate_nonce: Tag(desk.rng.random()),
+            locator: Locator::new(&mut desk.rng),
             wake_at: now,
         }
     }
@@ -126,6 +117,22 @@ impl Feed {
         self.leaves_at.is_some()
     }
 
+    /// Whether it has closed, and stayed for as long as it said it would.
+    pub fn has_left(&self, now: Instant) -> bool {
+        self.leaves_at.is_some_and(|at| now > at) && self.quiet > GONE_AFTER
+    }
+
+    /// Whether everything that it was heard to send has left its window.
+    pub fn has_expired(&self, now: Instant) -> bool {
+        self.is_silent()
+            && now - self.contact.heard_at().max(self.hole_seen_at) > self.window.saturating_add(SILENT_AFTER)
+    }
+
+    /// A time of ours at which it had certainly not yet closed.
+    pub fn open_until(&self) -> Instant {
+        self.contact.time_of(self.open_uptime)
+    }
+
     pub fn deadline(&self) -> Instant {
         self.wake_at
     }
@@ -150,11 +157,10 @@ impl Feed {
                 self.wake_at = self.wake_at.min(self.fetcher.deadline());
             }
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
-            Body::Located(located) if located.nonce == self.locate_nonce => {
-                self.streams.learn_starts(&located, desk);
-                self.restart_locating(now, desk);
+            Body::Located(located) => {
+                self.locator.handle_located(&located, &mut self.streams, desk);
+                self.follow_up(now, desk);
             }
-            Body::Located(_) => {}
             Body::Nak(_) | Body::Hello(_) | Body::Lookup(_) | Body::Locate(_) | Body::Fetch(_) => {
                 desk.counters.dropped_malformed += 1;
             }
@@ -165,7 +171,14 @@ impl Feed {
     pub fn reconsider(&mut self, now: Instant, pattern: &str, desk: &mut Desk) {
         self.streams.reconsider(pattern, desk);
         if self.streams.needs_tuning {
-            self.restart_locating(now, desk);
+            self.follow_up(now, desk);
+        }
+    }
+
+    /// Another epoch of its name has been alive at the same time.
+    pub fn note_twin(&mut self, now: Instant, desk: &mut Desk) {
+        if !std::mem::replace(&mut self.has_twin, true) {
+            self.follow_up(now, desk);
         }
     }
 
@@ -180,8 +193,8 @@ impl Feed {
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         if self.standing == Standing::Current {
             self.streams.end(desk);
-            if self.told.epoch && self.is_leaving() {
-                desk.inbox.push(self.slot, Happening::Closed);
+            if self.is_leaving() {
+                self.narrator.tell_of_close(&mut desk.inbox);
             }
         }
         self.standing = if self.is_leaving() { Standing::Closed } else { Standing::Superseded };
@@ -202,24 +215,25 @@ impl Feed {
         if self.is_over() {
             return;
         }
-        if let Some(leaves_at) = self.leaves_at
-            && self.standing == Standing::Current
-        {
+        if self.is_leaving() && self.standing == Standing::Current {
             let is_complete = self.directory().topic_count() >= self.topics_declared && self.streams.are_complete();
-            if is_complete || (now > leaves_at && self.quiet > GONE_AFTER) {
+            if is_complete || self.has_left(now) {
                 return self.end(now, desk);
             }
         }
-        let news_at = self.contact.heard_at().max(self.hole_seen_at);
-        if self.is_silent() && now - news_at > self.window.saturating_add(SILENT_AFTER) {
+        if self.standing == Standing::Current && self.has_expired(now) {
             self.streams.expire(desk);
         }
+        if self.is_silent() && !was_silent {
+            self.streams.abandon_assemblies(desk);
+        }
+        let has_resumed = desk.hold.can_assemble() && self.streams.resume_parked();
         let lag_changed = self.lag.review(now, self.streams.backlog());
         if lag_changed && self.lag.is_behind() {
             desk.counters.fell_behind += 1;
             self.streams.drop_held(desk);
         }
-        if lag_changed || self.is_silent() != was_silent {
+        if lag_changed || has_resumed || self.is_silent() != was_silent {
             self.streams.needs_tuning |= lag_changed;
             self.follow_up(now, desk);
         }
@@ -235,7 +249,7 @@ impl Feed {
         self.wake_at = self.contact.hello_due_at();
         if self.contact.token().is_some() && !self.is_over() {
             let deadlines =
-                [self.lanes.deadline(), self.fetcher.deadline(), self.lookup.due_at(), self.locate.due_at()];
+                [self.lanes.deadline(), self.fetcher.deadline(), self.lookup.due_at(), self.locator.deadline()];
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
         }
         request.map(|(len, purpose)| Transmit::unicast(self.contact.address, len, purpose))
@@ -261,14 +275,15 @@ impl Feed {
             // Old news could only move a route back. A little is allowed, as a welcome can overtake a heartbeat.
             return;
         }
-        if self.standing == Standing::Current && self.told.silence {
-            // That it is back comes before whatever it has to say.
-            self.tell(desk);
+        match beat.leaving_in {
+            Some(left) => self.leaves_at = Some(now + left),
+            None => self.open_uptime = self.open_uptime.max(beat.uptime),
         }
+        // That it is back comes before whatever it has to say.
+        self.tell(desk);
         if !self.is_over() {
             self.window = beat.window;
             self.topics_declared = self.topics_declared.max(beat.topics);
-            self.leaves_at = beat.leaving_in.map(|left| now + left).or(self.leaves_at);
             self.lanes.crowd.audience = beat.audience;
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
             self.streams.learn_states(beat, desk);
@@ -276,10 +291,10 @@ impl Feed {
         self.follow_up(now, desk);
     }
 
+    /// A welcome does not end a silence: a publisher that answers, but whose multicast is lost, is still stale.
     fn handle_welcome(&mut self, now: Instant, welcome: &Welcome, desk: &mut Desk) {
         if self.contact.accept(now, welcome, &mut desk.rng) {
             self.contact.hear(now, welcome.uptime);
-            self.quiet = Duration::ZERO;
             self.lanes.crowd.round_trip = self.contact.round_trip();
             self.follow_up(now, desk);
         }
@@ -293,12 +308,6 @@ impl Feed {
             }
             self.follow_up(now, desk);
         }
-    }
-
-    /// An answer to the locate that is out would not reflect the present subscriptions.
-    fn restart_locating(&mut self, now: Instant, desk: &mut Desk) {
-        (self.locate, self.locate_nonce) = (Retry::IDLE, Tag(desk.rng.random()));
-        self.follow_up(now, desk);
     }
 
     /// Does whatever the latest change of state calls for.
@@ -316,29 +325,17 @@ impl Feed {
             return;
         }
         self.tell(desk);
-        if self.streams.wanted().any(|(_, stream)| matches!(stream.interest(), Interest::Locating(_))) {
-            self.locate.request_by(now);
-        }
+        self.locator.reconsider(now, &self.streams);
         if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
             self.fetcher.wake(now);
         }
     }
 
     fn tell(&mut self, desk: &mut Desk) {
-        if !self.told.epoch {
-            if self.streams.wanted().next().is_none() {
-                return;
-            }
-            self.told.epoch = true;
-            desk.inbox.push(self.slot, Happening::NewEpoch);
-        }
-        if self.has_twin && !self.told.twin {
-            self.told.twin = true;
-            desk.inbox.push(self.slot, Happening::NameConflict);
-        }
-        if self.is_silent() != self.told.silence {
-            self.told.silence = self.is_silent();
-            desk.inbox.push(self.slot, if self.told.silence { Happening::Silent } else { Happening::Back });
+        if self.standing == Standing::Current {
+            let is_wanted = self.streams.wanted().next().is_some();
+            let facts = Facts { is_wanted, has_twin: self.has_twin, is_silent: self.is_silent() };
+            self.narrator.tell(facts, &mut desk.inbox);
         }
     }
 
@@ -362,8 +359,8 @@ impl Feed {
             let lookup = Lookup { token, first_topic: self.directory().topic_count() };
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
-        if now >= self.locate.due_at() {
-            return Some((self.write_locate(now, token, buffer), Purpose::Control));
+        if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, buffer) {
+            return Some((len, Purpose::Control));
         }
         if now < self.fetcher.deadline() {
             return None;
@@ -378,19 +375,6 @@ impl Feed {
         let report = Report { loss_ppm: 0, round_trip: self.contact.round_trip(), backlog: self.lag.backlog.messages };
         let mut writer = Body::Hello(self.contact.hello(now, report)).start(self.epoch, buffer);
         _ = self.lanes.groups().all(|group| writer.try_put(&group));
-        writer.finish()
-    }
-
-    fn write_locate(&mut self, now: Instant, token: Tag, buffer: &mut [u8]) -> usize {
-        self.locate.sent(now, self.contact.round_trip());
-        let locate = Locate { token, nonce: self.locate_nonce, streams: List::default() };
-        let mut writer = Body::Locate(locate).start(self.epoch, buffer);
-        _ = self.streams.wanted().all(|(id, stream)| match stream.interest() {
-            Interest::Locating(join) => {
-                writer.try_put(&Since { stream: id, uptime: self.contact.uptime_at(join.since), rewind: join.rewind })
-            }
-            _ => true,
-        });
         writer.finish()
     }
 }

@@ -69,9 +69,13 @@ impl Hold {
         }
     }
 
+    pub fn can_assemble(&self) -> bool {
+        self.assembling_bytes < self.limit_bytes / 2
+    }
+
     /// Reserves room for the whole of a large message, so that one that is begun can always be finished.
     pub fn begin_assembly(&mut self, first_piece: &Record<'_>) -> Option<Vec<u8>> {
-        (self.assembling_bytes < self.limit_bytes / 2).then(|| {
+        self.can_assemble().then(|| {
             let most = usize::from(first_piece.pieces) * first_piece.bytes.len();
             let message = Vec::with_capacity(most.min(MAX_MESSAGE_BYTES));
             self.assembling_bytes += message.capacity();

@@ -23,7 +23,7 @@ pub(super) enum Happening {
 
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
-    /// Each with the slot of its feed, which is not reused until the inbox is empty.
+    /// Each with the slot of its feed, which is not reused while an entry mentions it.
     entries: Vec<(usize, Happening)>,
     taken: usize,
     payloads: Vec<u8>,
@@ -41,8 +41,8 @@ impl Inbox {
         self.entries.push((slot, Happening::Message { topic, seq, payload: start..self.payloads.len() }));
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+    pub fn mentions(&self, slot: usize) -> bool {
+        self.entries[self.taken..].iter().any(|(of, _)| *of == slot)
     }
 
     pub fn bytes(&self) -> usize {

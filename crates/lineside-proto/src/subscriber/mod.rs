@@ -15,6 +15,8 @@ mod inbox;
 mod lag;
 mod lane;
 mod lanes;
+mod locator;
+mod narrator;
 mod pace;
 mod retry;
 mod stream;
@@ -44,6 +46,7 @@ use crate::{Epoch, Error, Instant, Membership, Settings, SubscriberCounters, Sub
 
 /// Epochs known at once. When the table is nearly full, the one silent for longest is ended and forgotten.
 const MAX_FEEDS: usize = 1024;
+const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
 
 /// Topic names known at once, over all publishers. Topics beyond that cannot be subscribed to, and are counted.
 const MAX_KNOWN_TOPICS: usize = 1 << 18;
@@ -53,8 +56,8 @@ const REVIEW_INTERVAL: Duration = ms(25);
 /// A longer break between reviews means that we were not running, which says nothing about any publisher.
 const LONGEST_LISTEN: Duration = ms(200);
 
-/// How long an ended epoch is remembered after it was last heard.
-const REMEMBER_ENDED: Duration = Duration::from_secs(60);
+/// How long a closed epoch is remembered after it was last heard.
+const REMEMBER_CLOSED: Duration = Duration::from_secs(60);
 
 /// The receiving side of the protocol.
 ///
@@ -238,15 +241,22 @@ impl Subscriber {
         self.each_feed(|_, _| {});
     }
 
-    /// Drops the feeds that never answered or are long over, and makes room if the table is nearly full.
+    /// Drops the feeds that never answered or closed long ago, and makes room if a table is nearly full.
+    ///
+    /// Any other is kept while there is room: it may only be cut off, and if forgotten it would be delivered anew.
     fn forget_feeds(&mut self, now: Instant) {
-        let is_crowded = self.slots.len() > MAX_FEEDS * 7 / 8 || self.desk.topic_room == 0;
+        let (is_crowded, evicted) = (self.slots.len() > NEARLY_FULL, self.evict_feed(now));
         for slot in 0..self.feeds.len() {
-            let Some(feed) = self.feeds[slot].take_if(|feed| match feed.contact.token() {
-                None => feed.is_silent() || (is_crowded && now > feed.found_at + REVIEW_INTERVAL),
+            let Some(feed) = self.feeds[slot].take_if(|feed| {
+                let is_useless = match feed.standing {
+                    Standing::Pending if feed.contact.token().is_none() => {
+                        feed.is_silent() || (is_crowded && now > feed.found_at + REVIEW_INTERVAL)
+                    }
+                    Standing::Closed if feed.has_left(now) && (is_crowded || feed.quiet > REMEMBER_CLOSED) => true,
+                    _ => evicted == Some(feed.epoch),
+                };
                 // Waiting events point at their feeds.
-                Some(_) if !feed.is_over() || !self.desk.inbox.is_empty() => false,
-                Some(_) => feed.quiet > REMEMBER_ENDED || (is_crowded && feed.is_silent()),
+                is_useless && !self.desk.inbox.mentions(slot)
             }) else {
                 continue;
             };
@@ -254,12 +264,17 @@ impl Subscriber {
             self.timers.set(slot, Instant::NEVER);
             feed.discard(&mut self.desk);
         }
-        let proven = || self.feeds.iter().flatten().filter(|feed| feed.contact.token().is_some());
-        if proven().count() > MAX_FEEDS * 7 / 8 || self.desk.topic_room == 0 {
-            let silent = self.feeds.iter_mut().flatten().filter(|feed| feed.is_silent() && !feed.is_over());
-            if let Some(longest) = silent.max_by_key(|feed| feed.quiet) {
-                longest.end(now, &mut self.desk);
-            }
-        }
+    }
+
+    /// If room is short, ends the epoch that has been silent for longest, and says which it is.
+    fn evict_feed(&mut self, now: Instant) -> Option<Epoch> {
+        let is_proven = |feed: &Feed| feed.contact.token().is_some();
+        let is_crowded = self.feeds.iter().flatten().filter(|feed| is_proven(feed)).count() > NEARLY_FULL;
+        let silent = self.feeds.iter_mut().flatten().filter(|feed| is_proven(feed) && feed.is_silent());
+        let longest = silent.max_by_key(|feed| feed.quiet)?;
+        (is_crowded || (self.desk.topic_room == 0 && longest.has_expired(now))).then(|| {
+            longest.end(now, &mut self.desk);
+            longest.epoch
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! How fast the subscriber asks to be sent what it missed, over all publishers together.
 //!
 //! The bottleneck is its own port, socket or core, so it alone can find the limit: it speeds up until answers
-//! start to go missing.
+//! start to go missing. Loss that going slower does not cure is the network's background, and is allowed for.
 
 use std::time::Duration;
 
@@ -13,8 +13,11 @@ const SLOWEST: f64 = 200.0;
 const STARTING: f64 = 30_000.0;
 const FASTEST: f64 = 350_000.0;
 
-/// Loss below this share is taken for the network's background, which going slower would not cure.
+/// Losing this share, over and above the background, is taken for congestion.
 const CONGESTED: f64 = 0.12;
+
+/// A network that loses more than half of everything is treated as congested, whoever is to blame.
+const LEAST_USUAL: f64 = 0.5;
 
 const STEP_INTERVAL: Duration = ms(20);
 const PACKETS_TO_JUDGE_BY: u32 = 24;
@@ -27,16 +30,29 @@ pub(super) struct Pace {
     sent: u32,
     received: u32,
     stepped_at: Instant,
+    /// The share of packets that arrive when we are not the cause of any loss.
+    usually_arrives: f64,
+    /// If the last step slowed down, the share that should at least arrive now, if our speed was to blame.
+    hoped_for: Option<f64>,
 }
 
 impl Pace {
     pub fn new(now: Instant) -> Self {
-        Self { packets_per_second: STARTING, backlog_packets: 0.0, sent: 0, received: 0, stepped_at: now }
+        Self {
+            packets_per_second: STARTING,
+            backlog_packets: 0.0,
+            sent: 0,
+            received: 0,
+            stepped_at: now,
+            usually_arrives: 1.0,
+            hoped_for: None,
+        }
     }
 
     /// One feed's part. Parts follow backlogs, so that all feeds draw away from their windows' edges together.
     pub fn share(&self, backlog_packets: f64) -> f64 {
-        self.packets_per_second * backlog_packets / self.backlog_packets.max(backlog_packets).max(1.0)
+        // Backlogs count whole messages, so a feed that lacks only pieces has none, and must still get a part.
+        self.packets_per_second * ((backlog_packets + 1.0) / (self.backlog_packets + 1.0)).min(1.0)
     }
 
     /// Takes in how a fetch went.
@@ -49,13 +65,17 @@ impl Pace {
         }
         let arrived = f64::from(self.received) / f64::from(self.sent);
         let was_limiting = f64::from(self.sent) > 0.25 * self.packets_per_second * elapsed.as_secs_f64();
-        let factor = if arrived < 1.0 - CONGESTED {
-            arrived.max(0.5)
+        if arrived > self.usually_arrives || self.hoped_for.is_some_and(|hoped| arrived < hoped) {
+            self.usually_arrives = ((self.usually_arrives + arrived) / 2.0).max(LEAST_USUAL);
+        }
+        let factor = if arrived < self.usually_arrives * (1.0 - CONGESTED) {
+            (arrived / self.usually_arrives).max(0.5)
         } else if was_limiting || self.packets_per_second < STARTING {
             1.25
         } else {
             1.0
         };
+        self.hoped_for = (factor < 1.0).then(|| arrived / factor.sqrt());
         self.packets_per_second = (self.packets_per_second * factor).clamp(SLOWEST, FASTEST);
         (self.sent, self.received, self.stepped_at) = (0, 0, now);
     }

@@ -37,17 +37,19 @@ pub(super) struct Stream {
     next: Position,
     /// Everything before this is known to have been published.
     known: Position,
-    /// The first message that could be owed, for a notice if the publisher dies before saying which is.
+    /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
     held: BTreeMap<Position, Held>,
     /// The pieces before `next`, when that is inside a large message.
     assembly: Option<Vec<u8>>,
+    /// The message at `next` is large, and waits for room. Asking for it meanwhile would crowd out those that have some.
+    is_parked: bool,
 }
 
 impl Stream {
     pub fn new(id: StreamId) -> Self {
         let (next, held) = (Position::start_of(1), BTreeMap::new());
-        Self { id, interest: Interest::None, next, known: next, owed_from: 1, held, assembly: None }
+        Self { id, interest: Interest::None, next, known: next, owed_from: 1, held, assembly: None, is_parked: false }
     }
 
     pub fn interest(&self) -> Interest {
@@ -62,19 +64,26 @@ impl Stream {
         self.known
     }
 
-    /// Whether something that is owed has not been delivered.
+    /// Whether something is owed, has not been delivered, and is worth asking for.
     #[inline]
     pub fn has_hole(&self) -> bool {
-        self.next < self.known && self.interest == Interest::Following
+        self.next < self.known && self.interest == Interest::Following && !self.is_parked
+    }
+
+    /// Whether everything known to be owed has been delivered or reported lost.
+    pub fn is_settled(&self) -> bool {
+        self.next >= self.known && self.interest == Interest::Following
     }
 
     /// About how many messages are owed and have not arrived.
     pub fn missing(&self) -> u64 {
-        if self.has_hole() { (self.known.seq - self.next.seq).saturating_sub(self.held.len() as u64) } else { 0 }
+        let held = self.held.values().next().map_or(0, |first| self.held.len() / usize::from(first.pieces));
+        if self.has_hole() { (self.known.seq - self.next.seq).saturating_sub(held as u64) } else { 0 }
     }
 
     /// The stretches before `until` that have not arrived, in order.
     pub fn holes(&self, until: Position) -> impl Iterator<Item = Range<Position>> {
+        let until = if self.is_parked { self.next } else { until };
         let arrived = self.held.range(..until).map(|(&at, held)| at..at.after(held.pieces));
         let between = arrived
             .chain([until..until])
@@ -84,9 +93,23 @@ impl Stream {
 
     pub fn want(&mut self, join: JoinPoint) {
         match self.interest {
-            Interest::None => (self.interest, self.owed_from) = (Interest::Locating(join), self.known.seq),
+            Interest::None => self.interest = Interest::Locating(join),
             Interest::Locating(earlier) => self.interest = Interest::Locating(earlier.earliest(join)),
             Interest::Following => {}
+        }
+    }
+
+    /// Every message up to `newest` is of a topic whose name we know, so if none of those is wanted, none is owed.
+    pub fn pass_over(&mut self, newest: u64) {
+        if self.interest == Interest::None {
+            self.owed_from = self.owed_from.max(newest + 1);
+        }
+    }
+
+    /// A wanted topic has been added. However old its subscription, it has no message among those passed over.
+    pub fn skip_passed_over(&mut self) {
+        if self.interest == Interest::None {
+            self.next = self.next.max(Position::start_of(self.owed_from));
         }
     }
 
@@ -143,12 +166,17 @@ impl Stream {
         }
     }
 
+    /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
+    pub fn expire(&mut self, outlet: &mut Outlet<'_>) {
+        if !self.held.is_empty() {
+            self.start_unlocated(outlet);
+        }
+        self.settle_before(self.known.seq, Cause::Expired, outlet);
+    }
+
     /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
     pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
-        if let Interest::Locating(_) = self.interest {
-            let first_held = self.held.keys().next().map_or(u64::MAX, |at| at.seq);
-            self.start_at(self.owed_from.min(first_held), outlet);
-        }
+        self.start_unlocated(outlet);
         if self.interest == Interest::Following {
             self.settle_before(self.known.seq, Cause::PublisherGone, outlet);
             self.abandon_assembly(outlet.desk);
@@ -161,6 +189,25 @@ impl Stream {
 
     pub fn drop_held(&mut self, desk: &mut Desk) {
         std::mem::take(&mut self.held).into_values().for_each(|held| desk.hold.release(held));
+    }
+
+    /// Says whether it was parked.
+    pub fn resume(&mut self) -> bool {
+        std::mem::take(&mut self.is_parked)
+    }
+
+    /// Gives back the room of a partly assembled message, which becomes a hole again.
+    pub fn abandon_assembly(&mut self, desk: &mut Desk) {
+        (self.next.piece, self.is_parked) = (0, false);
+        if let Some(message) = self.assembly.take() {
+            desk.hold.end_assembly(message);
+        }
+    }
+
+    /// Starts without the publisher's word, erring on the early side: better a notice too wide than a silent gap.
+    fn start_unlocated(&mut self, outlet: &mut Outlet<'_>) {
+        let first_held = self.held.keys().next().map_or(u64::MAX, |at| at.seq);
+        self.start_at(self.owed_from.min(first_held), outlet);
     }
 
     fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
@@ -186,8 +233,13 @@ impl Stream {
     fn assemble(&mut self, piece: &Record<'_>, outlet: &mut Outlet<'_>) {
         if piece.position.piece == 0 {
             self.assembly = outlet.desk.hold.begin_assembly(piece);
+            self.is_parked = self.assembly.is_none();
+            if self.is_parked {
+                outlet.desk.counters.records_unheld += 1;
+                return;
+            }
         }
-        // With no room to begin, or pieces that do not add up, the message stays a hole and is fetched again.
+        // With pieces that do not add up, the message stays a hole and is fetched again.
         let Some(message) =
             self.assembly.as_mut().filter(|so_far| so_far.len() + piece.bytes.len() <= so_far.capacity())
         else {
@@ -199,13 +251,6 @@ impl Stream {
         if self.next.piece == 0 {
             outlet.message(piece, message);
             self.abandon_assembly(outlet.desk);
-        }
-    }
-
-    fn abandon_assembly(&mut self, desk: &mut Desk) {
-        self.next.piece = 0;
-        if let Some(message) = self.assembly.take() {
-            desk.hold.end_assembly(message);
         }
     }
 

@@ -5,7 +5,8 @@ use super::desk::Desk;
 use super::directory::Directory;
 use super::hold::Arrival;
 use super::stream::{Interest, Outlet, Stream};
-use crate::wire::{Catalog, Heartbeat, List, Located, Record};
+use super::subscriptions::JoinPoint;
+use crate::wire::{Catalog, Heartbeat, List, Record, Start};
 use crate::{Cause, Group, StreamId, TopicId};
 
 /// How far behind a publisher the subscriber is.
@@ -45,6 +46,14 @@ impl Streams {
         (0..).map(StreamId).zip(&self.streams).filter(|(_, stream)| stream.interest() != Interest::None)
     }
 
+    /// The streams that wait to hear where their subscriptions begin.
+    pub fn locating(&self) -> impl Iterator<Item = (StreamId, JoinPoint)> {
+        self.wanted().filter_map(|(id, stream)| match stream.interest() {
+            Interest::Locating(join) => Some((id, join)),
+            _ => None,
+        })
+    }
+
     pub fn lanes_wanted(&self) -> Vec<Group> {
         self.chart.lanes_for(self.wanted().map(|(id, _)| id))
     }
@@ -58,7 +67,7 @@ impl Streams {
 
     /// Whether every wanted stream has been delivered up to an end that the publisher has called final.
     pub fn are_complete(&self) -> bool {
-        self.wanted().all(|(id, it)| self.chart.is_final(id) && it.interest() == Interest::Following && !it.has_hole())
+        self.wanted().all(|(id, it)| self.chart.is_final(id) && it.is_settled())
     }
 
     /// Adds the page's topics, if they come next. Says whether any did.
@@ -79,7 +88,10 @@ impl Streams {
                 self.streams.push(Stream::new(entry.stream));
                 self.chart.add_stream();
             }
-            self.reconsider_topic(topic, desk);
+            if desk.subscriptions.join_point(entry.topic).is_some() {
+                self.streams[entry.stream.index()].skip_passed_over();
+                self.reconsider_topic(topic, desk);
+            }
         }
         self.directory.topic_count() > known
     }
@@ -92,20 +104,23 @@ impl Streams {
     /// Takes in a heartbeat's list, and gives up on whatever has left the window.
     pub fn learn_states(&mut self, beat: &Heartbeat<'_>, desk: &mut Desk) {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+        let knows_all_names = beat.topics <= self.directory.topic_count();
         let listed = (0..).map(StreamId).zip(&mut self.streams).skip(beat.first_stream.index());
         for ((id, stream), state) in listed.zip(beat.streams.clone()) {
             self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());
             stream.learn_of(state.newest);
+            if knows_all_names {
+                stream.pass_over(state.newest);
+            }
             stream.settle_before((state.newest + 1).saturating_sub(state.repairable), Cause::Expired, outlet);
         }
     }
 
-    pub fn learn_starts(&mut self, located: &Located<'_>, desk: &mut Desk) {
-        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
-        for start in located.streams.clone() {
-            if let Some(stream) = self.streams.get_mut(start.stream.index()) {
-                stream.start_at(start.seq, outlet);
-            }
+    /// Starts a stream where the publisher says, unless it was asked about a join point that no longer holds.
+    pub fn start(&mut self, start: &Start, asked: JoinPoint, desk: &mut Desk) {
+        let stream = &mut self.streams[start.stream.index()];
+        if stream.interest() == Interest::Locating(asked) {
+            stream.start_at(start.seq, &mut Outlet { desk, directory: &self.directory, slot: self.slot });
         }
     }
 
@@ -129,7 +144,7 @@ impl Streams {
     /// The publisher has been silent for longer than its window, so all that it is known to have sent has expired.
     pub fn expire(&mut self, desk: &mut Desk) {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
-        self.streams.iter_mut().for_each(|stream| stream.settle_before(stream.known().seq, Cause::Expired, outlet));
+        self.streams.iter_mut().for_each(|stream| stream.expire(outlet));
     }
 
     pub fn end(&mut self, desk: &mut Desk) {
@@ -141,6 +156,16 @@ impl Streams {
 
     pub fn drop_held(&mut self, desk: &mut Desk) {
         self.streams.iter_mut().for_each(|stream| stream.drop_held(desk));
+    }
+
+    /// A silent publisher may never finish its large messages, and others may be waiting for the room.
+    pub fn abandon_assemblies(&mut self, desk: &mut Desk) {
+        self.streams.iter_mut().for_each(|stream| stream.abandon_assembly(desk));
+    }
+
+    /// Lets the streams that waited for room try again, and says whether there were any.
+    pub fn resume_parked(&mut self) -> bool {
+        self.streams.iter_mut().fold(false, |any, stream| stream.resume() | any)
     }
 
     pub fn release(&mut self, desk: &mut Desk) {

@@ -1,7 +1,7 @@
 //! Decides between epochs that share a publisher's name, without trusting any wall clock.
 //!
-//! Epochs are random, so the only order is that of life itself: one that has answered us since another was last
-//! heard came after it. If both are known to have been alive at once, the name has been used twice by mistake.
+//! Epochs are random, so the only order is that of life itself, as our own clock saw it. Two epochs that were
+//! certainly alive at once are twins, and run side by side. Any others take turns, and each is told whole.
 
 use std::time::Duration;
 
@@ -16,42 +16,43 @@ const DEAD_AFTER: Duration = ms(150);
 
 /// Ends the epochs that have been replaced and admits those that replace them. All the feeds have one name.
 pub(super) fn settle(now: Instant, namesakes: &mut [&mut Feed], desk: &mut Desk) {
-    namesakes.sort_by_key(|feed| feed.contact.alive_until());
+    namesakes.sort_by_key(|feed| turn(feed));
     for index in 0..namesakes.len() {
         let (before, rest) = namesakes.split_at_mut(index);
         let Some((feed, after)) = rest.split_first_mut() else { return };
-        let others = || before.iter().chain(after.iter()).map(|other| &**other);
-
-        if !feed.has_twin && others().any(|other| are_twins(feed, other)) {
-            feed.has_twin = true;
-            if feed.standing == Standing::Current {
-                feed.make_current(now, desk);
-            }
+        // Then it was only paused or cut off. No straggler could have shown this.
+        let has_revived = feed.standing == Standing::Superseded && feed.contact.alive_until() > feed.ended_at;
+        if feed.is_over() && !has_revived {
+            continue;
         }
-        let is_replaced = others().any(|other| replaces(now, other, feed));
-        match feed.standing {
-            Standing::Pending | Standing::Current if is_replaced => feed.end(now, desk),
-            Standing::Pending if others().all(|other| may_begin_beside(feed, other)) => feed.make_current(now, desk),
-            // It was only paused or cut off. No straggler could have shown this.
-            Standing::Superseded if feed.contact.alive_until() > feed.ended_at => feed.make_current(now, desk),
-            _ => {}
+        if before.iter().chain(after.iter()).any(|other| are_twins(feed, other)) {
+            feed.note_twin(now, desk);
+        }
+        // An epoch found only after its successor has begun is never told: it would mix into that successor.
+        if feed.standing != Standing::Current
+            && before.iter().all(|earlier| earlier.is_over() || are_twins(feed, earlier))
+            && after.iter().all(|later| later.standing == Standing::Pending || are_twins(feed, later))
+        {
+            feed.make_current(now, desk);
+        }
+        if !feed.is_over() && after.iter().any(|later| replaces(now, later, feed)) {
+            feed.end(now, desk);
         }
     }
 }
 
+/// Orders epochs that are not twins. One that lingers after closing has already given up its turn.
+fn turn(feed: &Feed) -> (Instant, u64) {
+    (if feed.is_leaving() { feed.open_until() } else { feed.contact.alive_until() }, feed.epoch.0)
+}
+
 fn are_twins(a: &Feed, b: &Feed) -> bool {
-    let overlap = a.contact.alive_until() > b.contact.born_by() && b.contact.alive_until() > a.contact.born_by();
-    overlap && !a.is_leaving() && !b.is_leaving()
+    let (elder, younger) = if a.contact.born_by() <= b.contact.born_by() { (a, b) } else { (b, a) };
+    elder.open_until() > younger.contact.born_by() && younger.contact.alive_until() > elder.contact.born_by()
 }
 
 fn replaces(now: Instant, new: &Feed, old: &Feed) -> bool {
     // After an outage of our own, the old epoch must get a heartbeat's chance to show that it is still there.
     let had_its_chance = old.quiet >= DEAD_AFTER && now - new.found_at > HEARTBEAT_INTERVAL + ms(5);
-    let is_known_twin = old.has_twin && are_twins(new, old);
-    had_its_chance && !is_known_twin && new.contact.alive_until() > old.contact.heard_at()
-}
-
-fn may_begin_beside(feed: &Feed, other: &Feed) -> bool {
-    let is_later = feed.contact.alive_until() > other.contact.alive_until();
-    are_twins(feed, other) || if other.standing == Standing::Pending { !is_later } else { other.is_over() && is_later }
+    had_its_chance && new.contact.alive_until() > old.contact.heard_at() && !are_twins(new, old)
 }

@@ -139,6 +139,8 @@ layout! {
         pub token: Tag,
         /// Echoed.
         pub nonce: Tag,
+        /// How many topics the sender knows. A stream with a later one is not answered: that topic may be owed more.
+        pub topics: u32,
         /// The streams.
         pub streams: List<'a, Since>,
     }

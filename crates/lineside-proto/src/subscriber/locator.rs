@@ -1,0 +1,82 @@
+//! Asks one publisher where each new subscription begins.
+//!
+//! The subscriber knows *when* it subscribed. Only the publisher knows which message came first after that.
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+use super::contact::Contact;
+use super::desk::Desk;
+use super::retry::Retry;
+use super::streams::Streams;
+use super::subscriptions::JoinPoint;
+use crate::wire::{Body, List, Locate, Located, Since, Tag};
+use crate::{Epoch, Instant, StreamId};
+
+#[derive(Debug)]
+pub(super) struct Locator {
+    request: Retry,
+    /// Nonces count up from here, so an answer says which request it is for.
+    secret: u64,
+    sent: u64,
+    /// What was last asked about each stream, and the first request to ask it. Answers to earlier ones are stale.
+    questions: FxHashMap<StreamId, (JoinPoint, u64)>,
+}
+
+impl Locator {
+    pub fn new(rng: &mut impl Rng) -> Self {
+        Self { request: Retry::IDLE, secret: rng.random(), sent: 0, questions: FxHashMap::default() }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.request.due_at()
+    }
+
+    /// Asks soon if any stream is waiting for its start, and otherwise stops asking.
+    pub fn reconsider(&mut self, now: Instant, streams: &Streams) {
+        if streams.locating().next().is_some() {
+            self.request.request_by(now);
+        } else {
+            self.request = Retry::IDLE;
+        }
+    }
+
+    /// Starts the streams for which this is the answer to the present question.
+    pub fn handle_located(&mut self, located: &Located<'_>, streams: &mut Streams, desk: &mut Desk) {
+        let answered = located.nonce.0.wrapping_sub(self.secret);
+        for start in located.streams.clone() {
+            if let Some(&(join, first_asked)) = self.questions.get(&start.stream)
+                && (first_asked..=self.sent).contains(&answered)
+            {
+                self.questions.remove(&start.stream);
+                self.request = Retry::IDLE;
+                streams.start(&start, join, desk);
+            }
+        }
+    }
+
+    /// Writes a request if one is due, and returns its length.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        epoch: Epoch,
+        contact: &Contact,
+        streams: &Streams,
+        buffer: &mut [u8],
+    ) -> Option<usize> {
+        let token = contact.token().filter(|_| now >= self.deadline())?;
+        self.request.sent(now, contact.round_trip());
+        self.sent += 1;
+        let (nonce, topics) = (Tag(self.secret.wrapping_add(self.sent)), streams.directory.topic_count());
+        let mut writer = Body::Locate(Locate { token, nonce, topics, streams: List::default() }).start(epoch, buffer);
+        for (stream, join) in streams.locating() {
+            if !writer.try_put(&Since { stream, uptime: contact.uptime_at(join.since), rewind: join.rewind }) {
+                break;
+            }
+            if self.questions.get(&stream).is_none_or(|(asked, _)| *asked != join) {
+                self.questions.insert(stream, (join, self.sent));
+            }
+        }
+        Some(writer.finish())
+    }
+}

@@ -1,0 +1,158 @@
+//! Finding publishers with no server, and telling a frozen screen from a quiet one.
+
+use lineside_proto::Purpose;
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, ms};
+
+#[test]
+fn a_publisher_that_starts_later_is_heard_from_its_first_message() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(60_000));
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 3);
+    bus.run(ms(250));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=3)]);
+}
+
+#[test]
+fn a_subscriber_that_starts_later_is_live_within_250_ms_even_with_loss() {
+    for seed in 0..50 {
+        let mut bus = Bus::seeded(seed);
+        let feed = bus.start_publisher("feed");
+        bus.publish(feed, "a", 3);
+        bus.run(ms(60_000 + seed));
+        bus.net.lose_at_random(0.01);
+        let desk = bus.start_subscriber("a");
+        bus.publish(feed, "a", 1);
+        bus.run(ms(250));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 4..=4)], "seed {seed}");
+    }
+}
+
+#[test]
+fn discovery_does_not_fade_in_an_outage_of_an_hour() {
+    let (mut bus, known, desk) = Bus::pair();
+    bus.net.cut(desk);
+    let unknown = bus.start_publisher("unknown");
+    bus.run(ms(3_600_000));
+    bus.net.heal();
+    bus.publish(known, "a", 1);
+    bus.publish(unknown, "a", 1);
+    bus.run(ms(250));
+    bus.assert_got_all(desk, known, "a");
+    bus.assert_got_all(desk, unknown, "a");
+}
+
+#[test]
+fn a_subscriber_that_could_not_be_heard_at_first_is_owed_everything_since_it_subscribed() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    bus.net.lose(move |datagram| datagram.from == desk);
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(5000));
+    bus.stop_publishing();
+    bus.net.heal();
+    bus.run(ms(250));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=500)]);
+}
+
+#[test]
+fn a_quiet_publisher_is_not_silent_and_costs_little() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose_at_random(0.1);
+    let sent = bus.net.record(|_| true);
+    bus.run(ms(60_000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed)]);
+    assert!(sent.borrow().len() < 60 * 50, "{} datagrams", sent.borrow().len());
+}
+
+#[test]
+fn silence_is_told_within_500_ms_and_so_is_the_return() {
+    for offset in (0..1200).step_by(7) {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.run(ms(offset));
+        bus.pause(feed);
+        bus.run(ms(500));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed)]);
+        bus.resume(feed);
+        bus.run(ms(5));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Back(feed)]);
+    }
+}
+
+#[test]
+fn a_network_that_passes_only_unicast_is_silence_within_500_ms() {
+    for offset in (0..1200).step_by(7) {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.run(ms(offset));
+        bus.net.lose(|datagram| datagram.is_multicast);
+        bus.run(ms(500));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed)], "from {offset} ms");
+        bus.run(ms(5000));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed)]);
+    }
+}
+
+#[test]
+fn nothing_is_told_of_a_publisher_with_no_wanted_topic() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("b"));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(500));
+    assert_eq!(bus.net.groups_joined(desk), 1);
+    bus.crash(feed);
+    bus.run(ms(1000));
+    assert_eq!(bus.story(desk), []);
+}
+
+#[test]
+fn buses_that_share_groups_do_not_mix() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.settings.bus = "training".to_owned();
+    let (other_feed, other_desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+    bus.publish(feed, "a", 2);
+    bus.publish(other_feed, "a", 3);
+    bus.run(ms(1000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=2)]);
+    assert_eq!(bus.story(other_desk), [NewEpoch(other_feed), Got(other_feed, 1..=3)]);
+    assert!(!bus.publisher(feed).0.has_twin());
+    assert!(bus.subscriber(desk).0.counters().dropped_foreign > 0);
+}
+
+#[test]
+fn two_thousand_topics_are_live_within_250_ms_and_within_the_budget_of_groups() {
+    let mut bus = Bus::new();
+    bus.settings.groups = 64;
+    let feed = bus.start_publisher("feed");
+    let topics: Vec<_> = (0..2000).map(|n| format!("position.region{}.{n:04}", n % 12)).collect();
+    topics.iter().for_each(|topic| bus.declare(feed, topic, &[topic]));
+    bus.run(ms(1000));
+    bus.net.lose_at_random(0.01);
+    let desk = bus.start_subscriber("position.>");
+    for _ in 0..2 {
+        topics.iter().for_each(|topic| bus.publish(feed, topic, 1));
+        bus.run(ms(250));
+        topics.iter().for_each(|topic| bus.assert_got_all(desk, feed, topic));
+        assert!(bus.net.groups_joined(desk) <= 64);
+    }
+}
+
+#[test]
+fn damaged_datagrams_are_counted_by_reason() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let tape = bus.net.record(|datagram| datagram.purpose == Purpose::Data);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(10));
+    let packet = tape.borrow()[0].bytes.to_vec();
+    let altered = |at: usize| [&packet[..at], &[!packet[at]], &packet[at + 1..]].concat();
+    let (subscriber, now) = bus.subscriber(desk);
+    let before = subscriber.counters().dropped_unknown_epoch;
+    for bytes in [&[][..], &altered(0), &altered(1), &altered(5), &packet[..60]] {
+        subscriber.handle_datagram(now, feed.address(), bytes);
+    }
+    let it = subscriber.counters();
+    let counts = [it.dropped_foreign, it.dropped_version, it.dropped_unknown_epoch - before, it.dropped_malformed];
+    assert_eq!((counts, subscriber.events().len()), ([2, 1, 1, 1], 0));
+}

@@ -1,0 +1,311 @@
+//! The fifth promise: every life of a publisher is an epoch of its own, and the end of each is told.
+
+use lineside_proto::Purpose;
+
+use crate::harness::Told::{self, *};
+use crate::harness::{Bus, Datagram, Node, ms};
+
+/// A pair whose subscriber has had three messages.
+fn three_delivered() -> (Bus, Node, Node) {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.publish(feed, "a", 3);
+    bus.run(ms(100));
+    (bus, feed, desk)
+}
+
+/// Starts another life of "feed", which publishes two messages at once.
+fn start_again(bus: &mut Bus) -> Node {
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 2);
+    feed
+}
+
+fn plain_restart(old: Node, new: Node) -> [Told; 5] {
+    [NewEpoch(old), Got(old, 1..=3), GoneFrom(old, 4), NewEpoch(new), Got(new, 1..=2)]
+}
+
+fn without_silences(mut story: Vec<Told>) -> Vec<Told> {
+    story.retain(|told| !matches!(told, Silent(_) | Back(_)));
+    story
+}
+
+/// Publishes a message that no subscriber can get, and one that arrives.
+fn leave_a_gap(bus: &mut Bus, feed: Node) {
+    bus.net.lose_next(1, Purpose::Data);
+    bus.net
+        .lose(move |it| it.from == feed && matches!(it.purpose, Purpose::Repair | Purpose::Parity | Purpose::CatchUp));
+    for _ in 0..2 {
+        bus.publish(feed, "a", 1);
+        bus.run(ms(5));
+    }
+}
+
+#[test]
+fn an_instant_restart_ends_the_old_epoch_before_the_new_one_begins() {
+    let (mut bus, old, desk) = three_delivered();
+    bus.publish(old, "a", 1);
+    bus.crash(old);
+    let new = start_again(&mut bus);
+    bus.run(ms(250));
+    assert_eq!(bus.story(desk), plain_restart(old, new));
+    bus.run(ms(1000));
+    assert!(!bus.publisher(new).0.has_twin());
+}
+
+#[test]
+fn a_slow_restart_is_silence_and_then_a_new_epoch() {
+    let (mut bus, old, desk) = three_delivered();
+    bus.crash(old);
+    bus.run(ms(3000));
+    let new = start_again(&mut bus);
+    bus.run(ms(250));
+    let story = [NewEpoch(old), Got(old, 1..=3), Silent(old), GoneFrom(old, 4), NewEpoch(new), Got(new, 1..=2)];
+    assert_eq!(bus.story(desk), story);
+}
+
+#[test]
+fn a_crash_delivers_what_arrived_and_names_what_did_not() {
+    let (mut bus, old, desk) = three_delivered();
+    leave_a_gap(&mut bus, old);
+    bus.crash(old);
+    start_again(&mut bus);
+    bus.run(ms(250));
+    assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=3), Gone(old, 4..=4), Got(old, 5..=5), GoneFrom(old, 6)]);
+}
+
+#[test]
+fn a_crash_loop_is_told_life_by_life() {
+    for life in [70, 100, 160, 400] {
+        let (mut bus, first, desk) = three_delivered();
+        let (mut feed, mut expected) = (first, vec![NewEpoch(first), Got(first, 1..=3), GoneFrom(first, 4)]);
+        for _ in 0..10 {
+            bus.crash(feed);
+            feed = start_again(&mut bus);
+            bus.run(ms(life));
+            expected.extend([NewEpoch(feed), Got(feed, 1..=2), GoneFrom(feed, 3)]);
+        }
+        bus.run(ms(250));
+        expected.pop();
+        assert_eq!(bus.story(desk), expected, "lives of {life} ms");
+    }
+}
+
+#[test]
+fn a_life_that_ends_while_waiting_for_its_turn_is_still_told() {
+    let (mut bus, old, desk) = three_delivered();
+    bus.crash(old);
+    let brief = start_again(&mut bus);
+    bus.run(ms(70));
+    bus.crash(brief);
+    let new = start_again(&mut bus);
+    bus.run(ms(10));
+    bus.pause(desk);
+    bus.run(ms(1000));
+    bus.resume(desk);
+    bus.run(ms(500));
+    assert_eq!(bus.account(desk, brief, "a"), [Got(brief, 1..=2), GoneFrom(brief, 3)]);
+    assert_eq!(bus.story(desk).last(), Some(&Got(new, 1..=2)));
+}
+
+#[test]
+fn a_restart_during_a_subscribers_pause_is_a_restart_and_not_a_conflict() {
+    for (before, after) in [(0, 0), (0, 5000), (300, 300), (5000, 10)] {
+        let (mut bus, old, desk) = three_delivered();
+        bus.pause(desk);
+        bus.run(ms(before));
+        bus.crash(old);
+        let new = start_again(&mut bus);
+        bus.run(ms(after));
+        bus.resume(desk);
+        bus.run(ms(500));
+        assert_eq!(bus.story(desk), plain_restart(old, new));
+    }
+}
+
+#[test]
+fn restarts_during_a_cut_leave_an_open_notice_and_the_living_epoch() {
+    let (mut bus, old, desk) = three_delivered();
+    bus.net.cut(desk);
+    bus.crash(old);
+    let unseen = start_again(&mut bus);
+    bus.run(ms(2000));
+    bus.crash(unseen);
+    let new = start_again(&mut bus);
+    bus.run(ms(2000));
+    bus.net.heal();
+    bus.run(ms(250));
+    assert_eq!(without_silences(bus.story(desk)), plain_restart(old, new));
+}
+
+#[test]
+fn stragglers_of_a_dead_epoch_neither_mix_in_nor_revive_it() {
+    let (mut bus, old, desk) = three_delivered();
+    let withheld = bus.net.record(move |datagram| datagram.from == old && datagram.to == desk);
+    bus.net.cut(desk);
+    bus.publish(old, "a", 5);
+    bus.run(ms(100));
+    bus.crash(old);
+    bus.net.heal();
+    let new = start_again(&mut bus);
+    // Soon after, and again when it might have been forgotten.
+    for wait in [250, 600_000] {
+        bus.run(ms(wait));
+        withheld.borrow().iter().for_each(|datagram| bus.net.inject(bus.now(), datagram.clone()));
+    }
+    bus.run(ms(2000));
+    assert_eq!(bus.story(desk), plain_restart(old, new));
+}
+
+#[test]
+fn a_recording_of_an_unknown_epoch_neither_begins_it_nor_ends_the_living_one() {
+    let mut bus = Bus::new();
+    let (witness, dead) = (bus.start_subscriber("a"), start_again(&mut bus));
+    let recording = bus.net.record(move |datagram| datagram.to == witness);
+    bus.run(ms(1000));
+    bus.crash(dead);
+    bus.net.heal();
+    let (desk, living) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.run(ms(250));
+    // The living epoch cannot speak for itself meanwhile.
+    bus.pause(living);
+    for datagram in recording.take() {
+        bus.net.inject(bus.now(), Datagram { to: desk, ..datagram });
+        bus.run(ms(20));
+    }
+    bus.resume(living);
+    bus.run(ms(1000));
+    assert_eq!(without_silences(bus.story(desk)), [NewEpoch(living), Got(living, 1..=2)]);
+}
+
+#[test]
+fn twins_are_kept_apart_and_everyone_is_told() {
+    let (mut bus, elder, desk) = three_delivered();
+    let younger = start_again(&mut bus);
+    let late = bus.start_subscriber("a");
+    bus.net.lose_at_random(0.02);
+    bus.keep_publishing(elder, "a", 100, ms(3));
+    bus.keep_publishing(younger, "a", 100, ms(5));
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    bus.run(ms(2000));
+    bus.stop_publishing();
+    bus.net.heal();
+    bus.run(ms(1000));
+    for twin in [elder, younger] {
+        bus.assert_got_all(desk, twin, "a");
+        assert!(bus.publisher(twin).0.has_twin());
+        for node in [desk, late] {
+            assert_eq!(bus.story(node).iter().filter(|told| **told == NameConflict(twin)).count(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_twin_that_closes_before_it_is_found_is_still_delivered() {
+    let (mut bus, elder, desk) = three_delivered();
+    bus.net.cut(desk);
+    let brief = start_again(&mut bus);
+    bus.close(brief);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, brief, "a");
+    bus.assert_got_all(desk, elder, "a");
+}
+
+#[test]
+fn an_epoch_that_was_only_cut_off_comes_back_as_a_twin_and_repeats_nothing() {
+    for away in [1000, 100_000] {
+        let mut bus = Bus::new();
+        bus.settings.window = ms(200_000);
+        let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.run(ms(250));
+        bus.net.cut(old);
+        bus.publish(old, "a", 1);
+        start_again(&mut bus);
+        bus.run(ms(away));
+        bus.net.heal();
+        bus.run(ms(250));
+        assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2), GoneFrom(old, 3), Got(old, 3..=3)]);
+        assert!(bus.story(desk).contains(&NameConflict(old)));
+    }
+}
+
+#[test]
+fn a_clean_close_ends_every_stream_exactly() {
+    let (mut bus, feed, desk) = three_delivered();
+    bus.publish(feed, "a", 2);
+    bus.close(feed);
+    bus.run(ms(15_000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=5), Closed(feed)]);
+    assert_eq!(bus.net.groups_joined(desk), 1);
+}
+
+#[test]
+fn a_publisher_that_opens_publishes_and_closes_at_once_is_heard_through_loss() {
+    for seed in 0..50 {
+        let mut bus = Bus::seeded(seed);
+        bus.net.lose_at_random(0.1);
+        let (desk, feed) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.close(feed);
+        bus.run(ms(2000));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=2), Closed(feed)], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_close_that_leaves_a_gap_names_it_exactly() {
+    let (mut bus, feed, desk) = three_delivered();
+    leave_a_gap(&mut bus, feed);
+    bus.close(feed);
+    bus.run(ms(1000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=3), Gone(feed, 4..=4), Got(feed, 5..=5), Closed(feed)]);
+}
+
+#[test]
+fn a_close_that_is_missed_altogether_is_silence() {
+    let (mut bus, feed, desk) = three_delivered();
+    bus.net.cut(desk);
+    bus.close(feed);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=3), Silent(feed)]);
+}
+
+#[test]
+fn a_successor_that_starts_while_its_predecessor_lingers_is_no_twin() {
+    for seed in 0..20 {
+        let mut bus = Bus::seeded(seed);
+        let (desk, paused) = (bus.start_subscriber("a"), bus.start_subscriber("a"));
+        let old = start_again(&mut bus);
+        bus.run(ms(100 + 3 * seed));
+        bus.pause(paused);
+        bus.close(old);
+        bus.run(ms(20));
+        let new = start_again(&mut bus);
+        bus.run(ms(100));
+        bus.resume(paused);
+        bus.run(ms(1000));
+        let story = [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=2)];
+        assert_eq!([bus.story(desk), bus.story(paused)], [story.clone(), story], "seed {seed}");
+    }
+}
+
+#[test]
+fn an_endless_run_of_short_lives_does_not_fill_the_table_of_epochs() {
+    let (mut bus, _, desk) = Bus::pair();
+    bus.settings.close_linger = ms(100);
+    for life in 0..1500 {
+        let feed = bus.start_publisher(&format!("job{life}"));
+        bus.publish(feed, "a", 1);
+        bus.run(ms(80));
+        if life % 2 == 0 {
+            bus.close(feed)
+        } else {
+            bus.crash(feed)
+        }
+        bus.assert_got_all(desk, feed, "a");
+    }
+    assert_eq!(bus.subscriber(desk).0.counters().dropped_table_full, 0);
+}

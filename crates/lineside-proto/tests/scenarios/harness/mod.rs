@@ -1,0 +1,251 @@
+//! Publishers and subscribers on a toy network. Time jumps from one deadline or arrival to the next.
+//!
+//! Whatever a test asserts, every run also checks that no process spins, and what `story` says of every event.
+
+mod network;
+mod process;
+mod story;
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use lineside_proto::{Error, Group, Instant, Membership, Publisher, Settings, Subscriber, SubscriptionId};
+
+use self::network::Network;
+pub use self::network::{Datagram, Fate, Node};
+use self::process::{Process, Role};
+pub use self::story::Told;
+use self::story::{Ledger, Story};
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// More steps than any honest burst needs at one instant.
+const SPIN: u32 = 10_000;
+
+/// Messages that are published at a steady rate while the bus runs.
+struct Traffic {
+    publisher: Node,
+    topic: String,
+    bytes: usize,
+    every: Duration,
+    next_at: Duration,
+}
+
+pub struct Bus {
+    /// For the processes that start next.
+    pub settings: Settings,
+    pub net: Network,
+    now: Duration,
+    seed: u64,
+    processes: Vec<Process>,
+    traffic: Vec<Traffic>,
+    ledger: Ledger,
+}
+
+impl Bus {
+    pub fn new() -> Self {
+        Self::seeded(0)
+    }
+
+    pub fn seeded(seed: u64) -> Self {
+        Self {
+            settings: Settings::default(),
+            net: Network::new(seed),
+            now: Duration::ZERO,
+            seed,
+            processes: Vec::new(),
+            traffic: Vec::new(),
+            ledger: Ledger::default(),
+        }
+    }
+
+    /// A bus on which a publisher named "feed" and a subscriber to everything have found each other and topic "a".
+    pub fn pair() -> (Self, Node, Node) {
+        let mut bus = Self::new();
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+        bus.declare(feed, "a", &["a"]);
+        bus.run(ms(250));
+        (bus, feed, desk)
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn start_publisher(&mut self, name: &str) -> Node {
+        self.start(|settings, seed, now| Role::Publisher(Publisher::new(settings, name, seed, now).unwrap().into()))
+    }
+
+    pub fn start_subscriber(&mut self, pattern: &str) -> Node {
+        let node = self.start(|settings, seed, now| {
+            Role::Subscriber(Subscriber::new(settings, seed, now).unwrap().into(), Story::default())
+        });
+        self.subscribe(node, pattern, Duration::ZERO);
+        node
+    }
+
+    /// The state machine and the time by its own clock, for calls that the bus has no shorthand for.
+    pub fn publisher(&mut self, node: Node) -> (&mut Publisher, Instant) {
+        let process = &mut self.processes[node.0];
+        let now = process.clock(self.now);
+        let Role::Publisher(publisher) = &mut process.role else { panic!("{node:?} is not a publisher") };
+        (publisher, now)
+    }
+
+    pub fn subscriber(&mut self, node: Node) -> (&mut Subscriber, Instant) {
+        let process = &mut self.processes[node.0];
+        let now = process.clock(self.now);
+        let Role::Subscriber(subscriber, _) = &mut process.role else { panic!("{node:?} is not a subscriber") };
+        (subscriber, now)
+    }
+
+    pub fn subscribe(&mut self, node: Node, pattern: &str, rewind: Duration) -> SubscriptionId {
+        let (subscriber, now) = self.subscriber(node);
+        subscriber.subscribe(now, pattern, rewind).unwrap()
+    }
+
+    pub fn unsubscribe(&mut self, node: Node, id: SubscriptionId) {
+        let (subscriber, now) = self.subscriber(node);
+        assert!(subscriber.unsubscribe(now, id));
+    }
+
+    pub fn declare(&mut self, node: Node, stream: &str, topics: &[&str]) {
+        let (publisher, now) = self.publisher(node);
+        publisher.declare_stream(now, stream, topics).unwrap();
+        topics.iter().for_each(|topic| self.ledger.declare(node, stream, topic));
+    }
+
+    /// Publishes a message of this size, declaring its topic if need be, and returns its number.
+    pub fn try_publish(&mut self, node: Node, topic: &str, bytes: usize) -> Result<u64, Error> {
+        let payload = self.ledger.next_payload(node, topic, bytes);
+        let (publisher, now) = self.publisher(node);
+        let id = publisher.declare(now, topic)?;
+        let seq = publisher.publish(now, id, &payload)?.0;
+        assert_eq!(seq, self.ledger.record(node, topic, bytes), "numbers run from 1 without a gap");
+        Ok(seq)
+    }
+
+    /// Publishes so many small messages at once.
+    pub fn publish(&mut self, node: Node, topic: &str, count: usize) {
+        (0..count).for_each(|_| _ = self.try_publish(node, topic, 100).unwrap());
+    }
+
+    /// From now on, publishes a message each `every`, the first after that long.
+    pub fn keep_publishing(&mut self, publisher: Node, topic: &str, bytes: usize, every: Duration) {
+        self.traffic.push(Traffic { publisher, topic: topic.to_owned(), bytes, every, next_at: self.now + every });
+    }
+
+    pub fn stop_publishing(&mut self) {
+        self.traffic.clear();
+    }
+
+    /// Everything published on a stream so far.
+    pub fn published(&self, node: Node, stream: &str) -> RangeInclusive<u64> {
+        1..=self.ledger.newest(node, stream)
+    }
+
+    /// Closes a publisher, which exits when it is finished.
+    pub fn close(&mut self, node: Node) {
+        self.traffic.retain(|traffic| traffic.publisher != node);
+        let (publisher, now) = self.publisher(node);
+        publisher.close(now);
+    }
+
+    pub fn crash(&mut self, node: Node) {
+        self.traffic.retain(|traffic| traffic.publisher != node);
+        self.pause(node);
+    }
+
+    /// Stops a process. Its socket fills and then overflows, and it publishes nothing.
+    pub fn pause(&mut self, node: Node) {
+        self.processes[node.0].is_running = false;
+    }
+
+    pub fn resume(&mut self, node: Node) {
+        self.processes[node.0].is_running = true;
+    }
+
+    /// Makes a process's clock gain so many parts in a million.
+    pub fn set_drift(&mut self, node: Node, parts_per_million: i64) {
+        self.processes[node.0].set_drift(self.now, parts_per_million);
+    }
+
+    /// All that a subscriber has been told, with runs of consecutive messages joined.
+    pub fn story(&self, node: Node) -> Vec<Told> {
+        self.processes[node.0].story().about(|_, _| true)
+    }
+
+    /// The messages and losses of one stream.
+    pub fn account(&self, node: Node, publisher: Node, stream: &str) -> Vec<Told> {
+        self.processes[node.0].story().about(|from, about| from == publisher && about == Some(stream))
+    }
+
+    /// The longest that any message took from its publisher's call to this subscriber's application.
+    pub fn worst_latency(&self, node: Node) -> Duration {
+        self.processes[node.0].story().worst_latency
+    }
+
+    #[track_caller]
+    pub fn assert_got_all(&self, node: Node, publisher: Node, stream: &str) {
+        assert_eq!(self.account(node, publisher, stream), [Told::Got(publisher, self.published(publisher, stream))]);
+    }
+
+    /// Every message of the stream has been delivered or named in a notice.
+    #[track_caller]
+    pub fn assert_all_accounted_for(&self, node: Node, publisher: Node, stream: &str) {
+        let ranges = self.account(node, publisher, stream).into_iter().flat_map(|told| match told {
+            Told::Got(_, range) | Told::Expired(_, range) | Told::Gone(_, range) => range,
+            other => panic!("{other:?} has no end"),
+        });
+        assert!(ranges.eq(self.published(publisher, stream)), "{:?}", self.account(node, publisher, stream));
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let (end, mut steps_now) = (self.now + time, 0);
+        loop {
+            self.step();
+            let wakes = self.processes.iter().filter_map(|process| process.wake_at(self.now));
+            let next = wakes.chain(self.traffic.iter().map(|it| it.next_at)).chain(self.net.next_arrival()).min();
+            let next = next.unwrap_or(Duration::MAX);
+            steps_now = if next > self.now { 0 } else { steps_now + 1 };
+            assert!(steps_now < SPIN, "a deadline stays due at {:?}, and nothing comes of it", self.now);
+            self.now = next.clamp(self.now, end);
+            self.ledger.now = self.now;
+            if next > end {
+                return;
+            }
+        }
+    }
+
+    fn start(&mut self, role: impl FnOnce(Settings, [u8; 32], Instant) -> Role) -> Node {
+        let node = self.net.add_node();
+        let mut seed = [0; 32];
+        seed[..16].copy_from_slice(&(u128::from(self.seed) << 64 | node.0 as u128).to_le_bytes());
+        let process = Process::new(node, self.now, &self.settings, |now| role(self.settings.clone(), seed, now));
+        if let Role::Publisher(publisher) = &process.role {
+            self.ledger.add_epoch(publisher.epoch(), node);
+            self.net.change_membership(node, Membership::Join(Group::CONTROL));
+        }
+        self.processes.push(process);
+        node
+    }
+
+    fn step(&mut self) {
+        for index in 0..self.traffic.len() {
+            let traffic = &mut self.traffic[index];
+            if traffic.next_at <= self.now {
+                traffic.next_at += traffic.every;
+                let (node, topic, bytes) = (traffic.publisher, traffic.topic.clone(), traffic.bytes);
+                if self.processes[node.0].is_running {
+                    self.try_publish(node, &topic, bytes).unwrap();
+                }
+            }
+        }
+        while let Some(datagram) = self.net.arrival(self.now) {
+            self.processes[datagram.to.0].enqueue(datagram);
+        }
+        self.processes.iter_mut().for_each(|process| process.run(self.now, &mut self.net, &self.ledger));
+    }
+}

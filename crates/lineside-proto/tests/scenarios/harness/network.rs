@@ -1,0 +1,157 @@
+//! The toy network: groups, a fixed latency, and whatever a test does to each copy of each datagram.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::rc::Rc;
+use std::time::Duration;
+
+use lineside_proto::{Destination, Group, Membership, Purpose};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// One way.
+const LATENCY: Duration = Duration::from_micros(100);
+
+/// One life of one process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Node(pub(super) usize);
+
+impl Node {
+    pub fn address(self) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), self.0 as u16)
+    }
+}
+
+/// A copy of a datagram, on its way to one process.
+#[derive(Debug, Clone)]
+pub struct Datagram {
+    pub from: Node,
+    pub to: Node,
+    pub is_multicast: bool,
+    pub purpose: Purpose,
+    pub bytes: Rc<[u8]>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Fate {
+    Arrives,
+    Lost,
+    Late(Duration),
+    /// It arrives on time, and again this much later.
+    Repeated(Duration),
+}
+
+type Filter = Box<dyn FnMut(&Datagram, &mut ChaCha8Rng) -> Fate>;
+
+pub struct Network {
+    groups: Vec<BTreeSet<Group>>,
+    /// By time of arrival, then by order of sending.
+    in_flight: BTreeMap<(Duration, u64), Datagram>,
+    launched: u64,
+    filters: Vec<Filter>,
+    rng: ChaCha8Rng,
+}
+
+impl Network {
+    pub(super) fn new(seed: u64) -> Self {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        Self { groups: Vec::new(), in_flight: BTreeMap::new(), launched: 0, filters: Vec::new(), rng }
+    }
+
+    /// Adds a filter. The first that does anything to a datagram decides its fate.
+    pub fn filter(&mut self, filter: impl FnMut(&Datagram, &mut ChaCha8Rng) -> Fate + 'static) {
+        self.filters.push(Box::new(filter));
+    }
+
+    pub fn lose(&mut self, mut is_lost: impl FnMut(&Datagram) -> bool + 'static) {
+        self.filter(move |datagram, _| if is_lost(datagram) { Fate::Lost } else { Fate::Arrives });
+    }
+
+    /// Loses the next so many datagrams of a purpose.
+    pub fn lose_next(&mut self, count: usize, purpose: Purpose) {
+        let mut left = 0..count;
+        self.lose(move |datagram| datagram.purpose == purpose && left.next().is_some());
+    }
+
+    pub fn lose_at_random(&mut self, share: f64) {
+        self.filter(move |_, rng| if rng.random_bool(share) { Fate::Lost } else { Fate::Arrives });
+    }
+
+    pub fn cut(&mut self, node: Node) {
+        self.lose(move |datagram| datagram.from == node || datagram.to == node);
+    }
+
+    /// Keeps a copy of each datagram that is chosen from now on, and that earlier filters let through.
+    pub fn record(&mut self, is_chosen: impl Fn(&Datagram) -> bool + 'static) -> Rc<RefCell<Vec<Datagram>>> {
+        let recording = Rc::new(RefCell::new(Vec::new()));
+        let tape = Rc::clone(&recording);
+        self.filter(move |datagram, _| {
+            tape.borrow_mut().extend(is_chosen(datagram).then(|| datagram.clone()));
+            Fate::Arrives
+        });
+        recording
+    }
+
+    /// Removes every filter.
+    pub fn heal(&mut self) {
+        self.filters.clear();
+    }
+
+    /// Makes a datagram arrive at a given time, whatever the filters say.
+    pub fn inject(&mut self, at: Duration, datagram: Datagram) {
+        self.launched += 1;
+        self.in_flight.insert((at, self.launched), datagram);
+    }
+
+    pub fn groups_joined(&self, node: Node) -> usize {
+        self.groups[node.0].len()
+    }
+
+    pub(super) fn add_node(&mut self) -> Node {
+        self.groups.push(BTreeSet::new());
+        Node(self.groups.len() - 1)
+    }
+
+    pub(super) fn change_membership(&mut self, node: Node, change: Membership) {
+        let changed = match change {
+            Membership::Join(group) => self.groups[node.0].insert(group),
+            Membership::Leave(group) => self.groups[node.0].remove(&group),
+        };
+        assert!(changed, "{change:?} would be an error on a real socket");
+    }
+
+    pub(super) fn send(&mut self, now: Duration, from: Node, destination: Destination, purpose: Purpose, bytes: &[u8]) {
+        let (bytes, is_multicast) = (Rc::<[u8]>::from(bytes), matches!(destination, Destination::Group(_)));
+        for to in (0..self.groups.len()).map(Node) {
+            let hears = match destination {
+                Destination::Group(group) => self.groups[to.0].contains(&group),
+                Destination::Peer(address) => to.address() == address,
+            };
+            if hears {
+                self.launch(now + LATENCY, Datagram { from, to, is_multicast, purpose, bytes: Rc::clone(&bytes) });
+            }
+        }
+    }
+
+    pub(super) fn next_arrival(&self) -> Option<Duration> {
+        self.in_flight.keys().next().map(|(at, _)| *at)
+    }
+
+    pub(super) fn arrival(&mut self, now: Duration) -> Option<Datagram> {
+        self.in_flight.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+    }
+
+    fn launch(&mut self, due_at: Duration, datagram: Datagram) {
+        let mut fates = self.filters.iter_mut().map(|filter| filter(&datagram, &mut self.rng));
+        match fates.find(|fate| !matches!(fate, Fate::Arrives)).unwrap_or(Fate::Arrives) {
+            Fate::Arrives => self.inject(due_at, datagram),
+            Fate::Lost => {}
+            Fate::Late(by) => self.inject(due_at + by, datagram),
+            Fate::Repeated(after) => {
+                self.inject(due_at, datagram.clone());
+                self.inject(due_at + after, datagram);
+            }
+        }
+    }
+}

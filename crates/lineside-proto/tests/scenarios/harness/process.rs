@@ -1,0 +1,108 @@
+//! A driver for one state machine, with a socket and a clock of its own.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lineside_proto::{Destination, Instant, Publisher, Settings, Subscriber};
+
+use super::network::{Datagram, Network, Node};
+use super::story::{Ledger, Story};
+
+/// What the socket of a stopped process holds.
+const SOCKET_DATAGRAMS: usize = 256;
+
+/// How many datagrams a driver reads before it runs timers.
+const BATCH: usize = 64;
+
+const MILLION: u128 = 1_000_000;
+
+pub enum Role {
+    Publisher(Box<Publisher>),
+    Subscriber(Box<Subscriber>, Story),
+}
+
+pub struct Process {
+    pub role: Role,
+    pub is_running: bool,
+    node: Node,
+    socket: VecDeque<Datagram>,
+    buffer: Vec<u8>,
+    /// Its clock read `.1` at `.0` of the bus's time.
+    origin: (Duration, Instant),
+    ticks_per_million: u128,
+}
+
+impl Process {
+    pub fn new(node: Node, now: Duration, settings: &Settings, role: impl FnOnce(Instant) -> Role) -> Self {
+        // No two clocks agree. Some start at zero, and a later process often has an earlier one.
+        let origin = Instant::default() + Duration::from_secs([86_400, 0, 3600][node.0 % 3]);
+        let (role, socket, buffer) = (role(origin), VecDeque::new(), vec![0; settings.max_datagram]);
+        Self { role, is_running: true, node, socket, buffer, origin: (now, origin), ticks_per_million: MILLION }
+    }
+
+    pub fn clock(&self, now: Duration) -> Instant {
+        let ticks = (now - self.origin.0).as_nanos() * self.ticks_per_million / MILLION;
+        self.origin.1 + Duration::from_nanos(ticks as u64)
+    }
+
+    pub fn set_drift(&mut self, now: Duration, parts_per_million: i64) {
+        self.origin = (now, self.clock(now));
+        self.ticks_per_million = MILLION.saturating_add_signed(parts_per_million.into());
+    }
+
+    pub fn story(&self) -> &Story {
+        let Role::Subscriber(_, story) = &self.role else { panic!("{:?} is not a subscriber", self.node) };
+        story
+    }
+
+    pub fn enqueue(&mut self, datagram: Datagram) {
+        if self.is_running || self.socket.len() < SOCKET_DATAGRAMS {
+            self.socket.push_back(datagram);
+        }
+    }
+
+    /// When it next has something to do, in the bus's time.
+    pub fn wake_at(&self, now: Duration) -> Option<Duration> {
+        let deadline = match &self.role {
+            Role::Publisher(publisher) => publisher.next_deadline(),
+            Role::Subscriber(subscriber, _) => subscriber.next_deadline(),
+        };
+        let nanos = ((deadline - self.origin.1).as_nanos() * MILLION).div_ceil(self.ticks_per_million);
+        let due_at = self.origin.0 + Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX));
+        self.is_running.then_some(if self.socket.is_empty() { due_at } else { now })
+    }
+
+    pub fn run(&mut self, bus_time: Duration, net: &mut Network, ledger: &Ledger) {
+        if !self.is_running {
+            return;
+        }
+        let now = self.clock(bus_time);
+        let batch = self.socket.drain(..self.socket.len().min(BATCH));
+        match &mut self.role {
+            Role::Publisher(publisher) => {
+                batch.for_each(|datagram| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
+                // Only when it asks, so that a deadline that comes too late shows as a delay.
+                if publisher.next_deadline() <= now {
+                    while let Some(sent) = publisher.poll_transmit(now, &mut self.buffer) {
+                        net.send(bus_time, self.node, sent.to, sent.purpose, &self.buffer[..sent.len]);
+                    }
+                }
+                self.is_running = !publisher.is_finished(now);
+            }
+            Role::Subscriber(subscriber, story) => {
+                batch.for_each(|datagram| subscriber.handle_datagram(now, datagram.from.address(), &datagram.bytes));
+                if subscriber.next_deadline() <= now {
+                    while let Some(sent) = subscriber.poll_transmit(now, &mut self.buffer) {
+                        assert!(matches!(sent.to, Destination::Peer(_)), "subscribers never multicast");
+                        net.send(bus_time, self.node, sent.to, sent.purpose, &self.buffer[..sent.len]);
+                    }
+                }
+                while let Some(change) = subscriber.poll_membership() {
+                    net.change_membership(self.node, change);
+                }
+                subscriber.events().for_each(|event| story.take(event, ledger));
+                subscriber.consume_events(usize::MAX);
+            }
+        }
+    }
+}

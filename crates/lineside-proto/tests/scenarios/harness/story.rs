@@ -1,0 +1,144 @@
+//! What was published, what each subscriber was told, and the rules that hold between the two in every test.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use lineside_proto::{Cause, Epoch, Event};
+
+use super::network::Node;
+
+/// An event, or a run of messages. The node is the publisher's life.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Told {
+    Got(Node, RangeInclusive<u64>),
+    Expired(Node, RangeInclusive<u64>),
+    /// Lost with its publisher.
+    Gone(Node, RangeInclusive<u64>),
+    /// The open notice: anything from this message on may be lost.
+    GoneFrom(Node, u64),
+    NewEpoch(Node),
+    Silent(Node),
+    Back(Node),
+    Closed(Node),
+    NameConflict(Node),
+}
+
+struct Published {
+    topic: String,
+    bytes: usize,
+    at: Duration,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub now: Duration,
+    lives: HashMap<Epoch, Node>,
+    /// For the topics that are not streams of their own.
+    stream_names: HashMap<(Node, String), String>,
+    streams: HashMap<(Node, String), Vec<Published>>,
+}
+
+impl Ledger {
+    pub fn add_epoch(&mut self, epoch: Epoch, node: Node) {
+        self.lives.insert(epoch, node);
+    }
+
+    pub fn declare(&mut self, node: Node, stream: &str, topic: &str) {
+        self.stream_names.insert((node, topic.to_owned()), stream.to_owned());
+    }
+
+    pub fn newest(&self, node: Node, stream: &str) -> u64 {
+        self.streams.get(&(node, stream.to_owned())).map_or(0, |messages| messages.len() as u64)
+    }
+
+    pub fn next_payload(&self, node: Node, topic: &str, bytes: usize) -> Vec<u8> {
+        payload(node, topic, self.newest(node, &self.stream_of(node, topic)) + 1, bytes)
+    }
+
+    /// Returns the number that the message should have had.
+    pub fn record(&mut self, node: Node, topic: &str, bytes: usize) -> u64 {
+        let messages = self.streams.entry((node, self.stream_of(node, topic))).or_default();
+        messages.push(Published { topic: topic.to_owned(), bytes, at: self.now });
+        messages.len() as u64
+    }
+
+    fn stream_of(&self, node: Node, topic: &str) -> String {
+        self.stream_names.get(&(node, topic.to_owned())).map_or(topic, String::as_str).to_owned()
+    }
+}
+
+/// Differs between lives, topics, messages and the pieces of one message.
+fn payload(node: Node, topic: &str, seq: u64, bytes: usize) -> Vec<u8> {
+    let key = topic.bytes().fold(seq << 16 | node.0 as u64, |key, byte| key.wrapping_mul(257) ^ u64::from(byte));
+    (0..bytes as u64).map(|at| ((key ^ at << 24).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect()
+}
+
+#[derive(Default)]
+pub struct Story {
+    pub worst_latency: Duration,
+    /// Each with its publisher, and its stream if it has one.
+    events: Vec<(Node, Option<String>, Told)>,
+    /// The last message that each stream has delivered or reported lost.
+    settled: HashMap<(Node, String), u64>,
+    /// The epochs that have been announced and have not closed.
+    open: HashSet<Node>,
+}
+
+impl Story {
+    /// Checks an event, and adds it.
+    pub fn take(&mut self, event: Event<'_>, ledger: &Ledger) {
+        let (source, stream, told): (_, _, &dyn Fn(Node) -> Told) = match event {
+            Event::Message(it) => (it.source, Some(it.stream), &move |node| Told::Got(node, it.seq.0..=it.seq.0)),
+            Event::Loss(it) => (it.source, Some(it.stream), &move |node| match (it.last, it.cause) {
+                (Some(last), Cause::Expired) => Told::Expired(node, it.first.0..=last.0),
+                (Some(last), Cause::PublisherGone) => Told::Gone(node, it.first.0..=last.0),
+                (None, Cause::PublisherGone) => Told::GoneFrom(node, it.first.0),
+                (None, Cause::Expired) => panic!("only a publisher's death leaves a range open"),
+            }),
+            Event::NewEpoch(source) => (source, None, &Told::NewEpoch),
+            Event::Silent(source) => (source, None, &Told::Silent),
+            Event::Back(source) => (source, None, &Told::Back),
+            Event::Closed(source) => (source, None, &Told::Closed),
+            Event::NameConflict(source) => (source, None, &Told::NameConflict),
+        };
+        let node = ledger.lives[&source.epoch];
+        let (told, stream) = (told(node), stream.map(str::to_owned));
+        let is_in_place = match told {
+            Told::NewEpoch(_) => self.open.insert(node),
+            Told::Closed(_) => self.open.remove(&node),
+            _ => self.open.contains(&node),
+        };
+        assert!(is_in_place, "{told:?} comes outside its epoch's one NewEpoch and Closed");
+
+        if let (Told::Got(_, range) | Told::Expired(_, range) | Told::Gone(_, range), Some(stream)) = (&told, &stream) {
+            let key = (node, stream.clone());
+            let last = ledger.streams[&key].get(*range.end() as usize - 1).expect("it was published");
+            let settled = self.settled.insert(key, *range.end()).unwrap_or(0);
+            assert!(settled < *range.start() && !range.is_empty(), "{told:?} of {stream} comes after {settled}");
+            if let Event::Message(it) = event {
+                assert!(it.topic == last.topic && it.payload == payload(node, it.topic, it.seq.0, last.bytes));
+                self.worst_latency = self.worst_latency.max(ledger.now - last.at);
+            }
+        }
+        self.events.push((node, stream, told));
+    }
+
+    /// The events that are chosen by publisher and stream, with ranges joined where one continues another.
+    pub fn about(&self, is_chosen: impl Fn(Node, Option<&str>) -> bool) -> Vec<Told> {
+        let mut runs: Vec<(&Option<String>, Told)> = Vec::new();
+        for (_, stream, told) in self.events.iter().filter(|(node, stream, _)| is_chosen(*node, stream.as_deref())) {
+            match (runs.last_mut().filter(|(last, _)| *last == stream).map(|(_, run)| run), told) {
+                (Some(Told::Got(a, run)), Told::Got(b, more))
+                | (Some(Told::Expired(a, run)), Told::Expired(b, more))
+                | (Some(Told::Gone(a, run)), Told::Gone(b, more))
+                    if a == b && run.end() + 1 == *more.start() =>
+                {
+                    *run = *run.start()..=*more.end();
+                }
+                _ => runs.push((stream, told.clone())),
+            }
+        }
+        runs.into_iter().map(|(_, told)| told).collect()
+    }
+}

@@ -1,0 +1,11 @@
+//! The promises, and the hard cases behind them, on a toy network with a fake clock.
+//!
+//! Everything goes through the public interface and is deterministic. Each test is named for the rule it states.
+
+mod delivery;
+mod discovery;
+mod epochs;
+mod harness;
+mod isolation;
+mod subscriptions;
+mod window;

@@ -1,0 +1,162 @@
+//! The third promise: a message stays repairable for the window, and what is older is named, not waited for.
+
+use lineside_proto::{Error, MAX_MESSAGE_BYTES, Purpose, TopicId};
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, ms};
+
+#[test]
+fn a_cut_just_short_of_the_window_loses_nothing() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.cut(desk);
+    bus.keep_publishing(feed, "a", 200, ms(1));
+    bus.run(ms(9800));
+    bus.net.heal();
+    bus.run(ms(3000));
+    bus.stop_publishing();
+    bus.run(ms(100));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Back(feed), Got(feed, 1..=12_800)]);
+}
+
+#[test]
+fn a_cut_longer_than_the_window_names_exactly_what_expired_and_goes_live_again() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.publish(feed, "a", 5);
+    bus.run(ms(100));
+    bus.net.cut(desk);
+    bus.publish(feed, "a", 20);
+    bus.publish(feed, "new", 3);
+    bus.run(ms(1000));
+    bus.publish(feed, "a", 10);
+    bus.run(ms(9500));
+    bus.net.heal();
+    bus.run(ms(250));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(2));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5), Expired(feed, 6..=25), Got(feed, 26..=36)]);
+    assert_eq!(bus.account(desk, feed, "new"), [Expired(feed, 1..=3)]);
+}
+
+#[test]
+fn a_long_cut_under_load_loses_only_what_was_older_than_the_window() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.cut(desk);
+    bus.keep_publishing(feed, "a", 200, ms(1));
+    bus.run(ms(15_000));
+    bus.net.heal();
+    bus.run(ms(3000));
+    bus.stop_publishing();
+    bus.run(ms(100));
+    let account = bus.account(desk, feed, "a");
+    let [Expired(_, lost), Got(_, got)] = &account[..] else { panic!("{account:?}") };
+    // The window's edge moves on until the next heartbeat ends the silence.
+    assert!(*lost.start() == 1 && (4999..=5050).contains(lost.end()), "{account:?}");
+    assert_eq!(*got, lost.end() + 1..=18_000);
+}
+
+#[test]
+fn a_gap_that_cannot_be_repaired_holds_its_stream_for_the_window_and_no_longer() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose_next(1, Purpose::Data);
+    bus.net.lose(move |datagram| datagram.from == desk || datagram.purpose == Purpose::Parity);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(500));
+    bus.publish(feed, "a", 2);
+    bus.run(ms(9400));
+    assert_eq!(bus.account(desk, feed, "a"), []);
+    bus.run(ms(200));
+    assert_eq!(bus.account(desk, feed, "a"), [Expired(feed, 1..=1), Got(feed, 2..=3)]);
+}
+
+#[test]
+fn a_gap_holds_up_only_its_own_stream() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.declare(feed, "b", &["b"]);
+    bus.run(ms(250));
+    bus.net.cut(desk);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.net.lose(move |datagram| datagram.from == desk || datagram.purpose == Purpose::Parity);
+    bus.publish(feed, "a", 1);
+    bus.publish(feed, "b", 1);
+    bus.run(ms(5));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=1)]);
+    bus.assert_got_all(desk, feed, "b");
+}
+
+#[test]
+fn a_gap_is_named_though_its_publisher_is_never_heard_again() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose_next(1, Purpose::Data);
+    bus.net.lose(move |datagram| datagram.from == desk || datagram.purpose == Purpose::Parity);
+    for _ in 0..2 {
+        bus.publish(feed, "a", 1);
+        bus.run(ms(5));
+    }
+    bus.crash(feed);
+    bus.run(ms(11_000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Expired(feed, 1..=1), Got(feed, 2..=2)]);
+}
+
+#[test]
+fn part_of_a_message_is_never_delivered() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let mut packets = 0..;
+    bus.net.lose(move |datagram| datagram.purpose == Purpose::Data && packets.next() == Some(30));
+    bus.net.lose(move |datagram| datagram.from == desk || datagram.purpose == Purpose::Parity);
+    bus.try_publish(feed, "a", 50_000).unwrap();
+    bus.publish(feed, "a", 1);
+    bus.run(ms(10_200));
+    assert_eq!(bus.account(desk, feed, "a"), [Expired(feed, 1..=1), Got(feed, 2..=2)]);
+    assert_eq!(bus.subscriber(desk).0.counters().held_bytes, 0);
+}
+
+#[test]
+fn the_window_is_the_one_that_the_publisher_states() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    bus.settings.window = ms(60_000);
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 1);
+    bus.run(ms(250));
+    bus.net.cut(desk);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(59_000));
+    bus.net.heal();
+    bus.run(ms(250));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_full_window_refuses_messages_and_keeps_those_it_took() {
+    let mut bus = Bus::new();
+    bus.settings.window_bytes = 1 << 20;
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    bus.net.cut(desk);
+    let refusal = std::iter::repeat_with(|| bus.try_publish(feed, "a", 1000)).find_map(Result::err);
+    assert_eq!(refusal, Some(Error::WindowFull { limit_bytes: 1 << 20 }));
+    bus.run(ms(9000));
+    assert!(bus.try_publish(feed, "a", 1000).is_err());
+    assert!(bus.publisher(feed).0.memory_bytes() <= 1 << 20);
+    bus.net.heal();
+    bus.run(ms(1001));
+    bus.try_publish(feed, "a", 1000).unwrap();
+    bus.run(ms(100));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_refused_call_uses_no_number() {
+    let (mut bus, feed, desk) = Bus::pair();
+    assert!(matches!(bus.try_publish(feed, "a", MAX_MESSAGE_BYTES + 1), Err(Error::MessageTooLarge { .. })));
+    assert!(matches!(bus.try_publish(feed, "a.*", 1), Err(Error::BadTopic { .. })));
+    let (publisher, now) = bus.publisher(feed);
+    assert_eq!(publisher.publish(now, TopicId(7), b""), Err(Error::UnknownTopic { id: 7 }));
+    assert!(matches!(publisher.declare_stream(now, "other", &["b", "a"]), Err(Error::TopicTaken { .. })));
+    assert_eq!(bus.try_publish(feed, "a", 1), Ok(1));
+    bus.close(feed);
+    assert_eq!(bus.try_publish(feed, "a", 1), Err(Error::Closed));
+    bus.run(ms(1000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=1), Closed(feed)]);
+}
