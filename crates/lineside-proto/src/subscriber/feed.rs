@@ -53,8 +53,8 @@ pub(super) struct Feed {
     pub lag: Lag,
     narrator: Narrator,
     window: Duration,
-    /// When a record last showed a hole. After an outage, data can do that before any heartbeat ends the silence.
-    hole_seen_at: Instant,
+    /// When records last came. After an outage, they can do so before any heartbeat ends the silence.
+    records_seen_at: Instant,
     topics_declared: u32,
     /// The latest uptime at which it had not closed.
     open_uptime: Duration,
@@ -82,7 +82,7 @@ impl Feed {
             lag: Lag::default(),
             narrator: Narrator::new(slot),
             window: Duration::ZERO,
-            hole_seen_at: now,
+            records_seen_at: now,
             topics_declared: 0,
             open_uptime: Duration::ZERO,
             leaves_at: None,
@@ -125,7 +125,7 @@ impl Feed {
     /// Whether everything that it was heard to send has left its window.
     pub fn has_expired(&self, now: Instant) -> bool {
         self.is_silent()
-            && now - self.contact.heard_at().max(self.hole_seen_at) > self.window.saturating_add(SILENT_AFTER)
+            && now - self.contact.heard_at().max(self.records_seen_at) > self.window.saturating_add(SILENT_AFTER)
     }
 
     /// A time of ours at which it had certainly not yet closed.
@@ -261,8 +261,8 @@ impl Feed {
         if arrival == Arrival::Live && self.lag.is_behind() {
             return;
         }
+        self.records_seen_at = now;
         if self.streams.receive(records, arrival, desk) {
-            self.hole_seen_at = now;
             self.fetcher.wake(now);
             self.wake_at = self.wake_at.min(self.fetcher.deadline());
         }

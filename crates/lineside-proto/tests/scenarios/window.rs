@@ -160,3 +160,24 @@ fn a_refused_call_uses_no_number() {
     bus.run(ms(1000));
     assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=1), Closed(feed)]);
 }
+
+#[test]
+fn data_that_ends_a_long_silence_does_not_expire_what_is_still_repairable() {
+    for knows_its_start in [true, false] {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.net.lose(move |datagram| datagram.from == desk && !knows_its_start);
+        bus.declare(feed, "b", &["b"]);
+        bus.run(ms(250));
+        bus.net.cut(desk);
+        bus.run(ms(11_000));
+        bus.publish(feed, "b", 1);
+        bus.run(ms(500));
+        bus.net.heal();
+        bus.net.lose(|datagram| datagram.purpose == Purpose::Control);
+        bus.publish(feed, "b", 1);
+        bus.run(ms(100));
+        bus.net.heal();
+        bus.run(ms(250));
+        bus.assert_got_all(desk, feed, "b");
+    }
+}
