@@ -5,9 +5,9 @@ use std::fmt;
 
 use lineside_check::{Flow, Usage};
 use lineside_proto::Purpose;
-use lineside_workload::{Plan, Process, seconds};
+use lineside_workload::{Nanos, Plan, Process, seconds};
 
-use crate::network::Link;
+use crate::host::Host;
 
 /// In the order of the protocol's declaration.
 const PURPOSES: [lineside_check::Purpose; 8] = {
@@ -44,15 +44,15 @@ impl Traffic {
         flow.bytes += u64::from(wire_bytes);
     }
 
-    fn merge(&mut self, other: &Self) {
-        for (flow, other) in self.0.iter_mut().zip(&other.0) {
-            flow.packets += other.packets;
-            flow.bytes += other.bytes;
+    fn add_rise(&mut self, before: &Self, after: &Self) {
+        for (flow, (before, after)) in self.0.iter_mut().zip(before.0.iter().zip(&after.0)) {
+            flow.packets += after.packets - before.packets;
+            flow.bytes += after.bytes - before.bytes;
         }
     }
 }
 
-/// Totals over a whole run for all the publishers, or for all the desks.
+/// Totals for all the publishers, or for all the desks.
 #[derive(Clone, Debug, Default)]
 pub struct Side {
     /// How many hosts there are.
@@ -74,7 +74,9 @@ pub struct Side {
 }
 
 /// Where the cost of a run went. Displays as tables.
-#[derive(Clone, Debug)]
+///
+/// Traffic and CPU are those from the end of the warm-up until the feeds stop. Drops and counters cover the whole run.
+#[derive(Clone, Debug, Default)]
 pub struct Costs {
     /// The publishers' share.
     pub publishers: Side,
@@ -82,48 +84,60 @@ pub struct Costs {
     pub desks: Side,
     /// Packets that found the queue of a rack's uplink full.
     pub uplink_drops: u64,
-    /// How long the feeds ran. Rates are totals over this.
+    /// The time over which traffic and CPU were measured.
     pub duration_s: f64,
 }
 
+/// What a host has used so far.
+pub(crate) struct Meters {
+    incoming: Traffic,
+    outgoing: Traffic,
+    cpu_s: Vec<f64>,
+}
+
+impl Meters {
+    pub fn read(host: &Host) -> Self {
+        let cpu_s = host.processes.iter().map(|process| process.cpu_s()).collect();
+        Self { incoming: host.down.carried.clone(), outgoing: host.up.carried.clone(), cpu_s }
+    }
+}
+
 impl Costs {
-    pub(crate) fn new(plan: &Plan) -> Self {
-        Self {
-            publishers: Side::default(),
-            desks: Side::default(),
-            uplink_drops: 0,
-            duration_s: seconds(plan.duration),
+    /// What each host has used since its meters were read, `elapsed` ago.
+    pub(crate) fn between<'a>(
+        plan: &Plan,
+        elapsed: Nanos,
+        hosts: impl Iterator<Item = (&'a Meters, &'a Host)>,
+    ) -> Self {
+        let mut costs = Self { duration_s: seconds(elapsed), ..Self::default() };
+        for (before, host) in hosts {
+            let (now, processes) = (Meters::read(host), &plan.hosts[usize::from(host.number)].processes);
+            let side = costs.side(processes[0]);
+            side.hosts += 1;
+            side.incoming.add_rise(&before.incoming, &now.incoming);
+            side.outgoing.add_rise(&before.outgoing, &now.outgoing);
+            for (slot, &process) in processes.iter().enumerate() {
+                let cpu_s = now.cpu_s[slot] - before.cpu_s[slot];
+                side.processes += 1;
+                side.cpu_s += cpu_s;
+                if cpu_s > side.busiest.0 {
+                    side.busiest = (cpu_s, plan.name_of(process).to_owned());
+                }
+            }
         }
+        costs
     }
 
-    fn side(&mut self, process: Process) -> &mut Side {
+    pub(crate) fn side(&mut self, process: Process) -> &mut Side {
         match process {
             Process::Publisher(_) => &mut self.publishers,
             Process::Subscriber(_) => &mut self.desks,
         }
     }
 
-    pub(crate) fn add_uplink(&mut self, up: &Link, down: &Link) {
-        self.uplink_drops += up.overflowed + down.overflowed;
-    }
-
-    pub(crate) fn add_host(&mut self, plan: &Plan, host: usize, up: &Link, down: &Link) {
-        let side = self.side(plan.hosts[host].processes[0]);
-        side.hosts += 1;
-        side.incoming.merge(&down.carried);
-        side.outgoing.merge(&up.carried);
-        side.queue_drops += up.overflowed + down.overflowed;
-    }
-
-    pub(crate) fn add_process(&mut self, plan: &Plan, usage: &Usage) {
-        let side = self.side(usage.process);
-        side.processes += 1;
-        side.cpu_s += usage.cpu_s;
-        if usage.cpu_s > side.busiest.0 {
-            side.busiest = (usage.cpu_s, plan.name_of(usage.process).to_owned());
-        }
+    pub(crate) fn add_counters(&mut self, usage: &Usage) {
         for (name, value) in &usage.counters {
-            *side.counters.entry(name.clone()).or_default() += value;
+            *self.side(usage.process).counters.entry(name.clone()).or_default() += value;
         }
     }
 }
@@ -137,7 +151,11 @@ impl fmt::Display for Costs {
             ("into a desk", desks, &desks.incoming),
             ("out of a desk", desks, &desks.outgoing),
         ];
-        write!(f, "Mean host ")?;
+        write!(
+            f,
+            "Rates are for the {} s after the warm-up; counts are for the whole run.\nMean host ",
+            self.duration_s
+        )?;
         columns.iter().try_for_each(|(title, ..)| write!(f, "{title:>22}"))?;
         writeln!(f, "\n{:10}{}", "", "   packets/s    Mbit/s".repeat(columns.len()))?;
         for row in 0..=PURPOSES.len() {

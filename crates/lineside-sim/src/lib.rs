@@ -36,11 +36,13 @@ pub struct Options {
     pub threads: usize,
     /// What each process pays for its work.
     pub charges: Charges,
+    /// Replaces the bus's default for [`Settings::held_bytes`], which small workloads would never reach.
+    pub held_bytes: Option<usize>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: 1, charges: Charges::default() }
+        Self { threads: 1, charges: Charges::default(), held_bytes: None }
     }
 }
 
@@ -61,21 +63,20 @@ pub fn simulate(
     options: &Options,
     progress: impl FnMut(Nanos),
 ) -> Result<Outcome, lineside_proto::Error> {
-    settings(plan).validate()?;
-    let mut world = World::new(plan, options);
-    let ended = world.run(progress);
-    let mut outcome = world.finish(ended);
+    settings(plan, options).validate()?;
+    let mut outcome = World::new(plan, options).run(progress);
     outcome.run.notes.push(format!("Each process has one core, charged {}.", options.charges));
     Ok(outcome)
 }
 
 /// All that a workload may tell the bus.
-fn settings(plan: &Plan) -> Settings {
+fn settings(plan: &Plan, options: &Options) -> Settings {
     let defaults = Settings::default();
     Settings {
         window: Duration::from_nanos(plan.window as u64),
-        groups: plan.network.max_groups.min(defaults.groups.into()) as u16,
+        groups: plan.network.max_groups.try_into().unwrap_or(u16::MAX),
         max_datagram: plan.network.mtu.saturating_sub(host::IP_OVERHEAD).min(LARGEST_DATAGRAM),
+        held_bytes: options.held_bytes.unwrap_or(defaults.held_bytes),
         ..defaults
     }
 }

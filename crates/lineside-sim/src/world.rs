@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use lineside_check::{HostTraffic, Run, is_settled};
-use lineside_workload::{MILLISECOND, Nanos, Plan};
+use lineside_workload::{MILLISECOND, Nanos, Plan, START};
 
-use crate::costs::Costs;
+use crate::costs::{Costs, Meters};
 use crate::crew::Crew;
+use crate::host::Host;
 use crate::layout::{FAR, Layout, NEAR};
 use crate::network::{CoreArrival, PacketStore, Route};
 use crate::process::Process;
@@ -35,15 +36,26 @@ impl World {
         Self { plan: plan.clone(), layout, zones, store: PacketStore::default(), crew, reaching_core: Vec::new() }
     }
 
-    /// Returns the time at which the run ended.
-    pub fn run(&mut self, mut progress: impl FnMut(Nanos)) -> Nanos {
-        let mut now = lineside_workload::START;
-        while now < self.plan.end && !(now >= self.plan.duration && self.is_settled(now)) {
-            now = (now + STRIDE).min(self.plan.end);
-            self.run_until(now);
-            progress(now);
-        }
-        now
+    pub fn run(mut self, mut progress: impl FnMut(Nanos)) -> Outcome {
+        let Plan { warmup, duration, end, .. } = *self.plan;
+        let timed_from = if warmup < duration { warmup } else { 0 };
+        let mut now = START;
+        let mut run_to = |world: &mut Self, stop: Nanos| {
+            while now < stop && !(now >= duration && world.is_settled(now)) {
+                now = (now + STRIDE).min(stop);
+                world.run_until(now);
+                progress(now);
+            }
+            now
+        };
+        run_to(&mut self, timed_from);
+        let before: Vec<Meters> = self.hosts().map(Meters::read).collect();
+        run_to(&mut self, duration);
+        let mut costs = Costs::between(&self.plan, duration - timed_from, before.iter().zip(self.hosts()));
+        let ended = run_to(&mut self, end);
+
+        let run = self.finish(ended, &mut costs);
+        Outcome { run, costs }
     }
 
     fn run_until(&mut self, stop: Nanos) {
@@ -87,8 +99,12 @@ impl World {
         }
     }
 
+    fn hosts(&self) -> impl Iterator<Item = &Host> {
+        self.zones.iter().flat_map(|zone| &zone.hosts)
+    }
+
     fn processes(&self) -> impl Iterator<Item = &Process> {
-        self.zones.iter().flat_map(|zone| &zone.hosts).flat_map(|host| &host.processes)
+        self.hosts().flat_map(|host| &host.processes)
     }
 
     fn is_settled(&mut self, now: Nanos) -> bool {
@@ -108,31 +124,25 @@ impl World {
         all_are.into_inner()
     }
 
-    pub fn finish(self, ended: Nanos) -> Outcome {
-        let mut run = Run { network: "simulated".to_owned(), ended, caveats: self.layout.caveats, ..Run::default() };
-        let mut costs = Costs::new(&self.plan);
+    fn finish(self, ended: Nanos, costs: &mut Costs) -> Run {
+        let mut run = Run { network: "simulated".to_owned(), ended, ..Run::default() };
         let mut flooded = BTreeSet::new();
-        let mut hosts = Vec::new();
-        for zone in self.zones {
-            for rack in &zone.racks {
-                flooded.extend(rack.groups.flooded());
-                costs.add_uplink(&rack.up, &rack.down);
-            }
-            hosts.extend(zone.hosts);
+        for rack in self.zones.iter().flat_map(|zone| &zone.racks) {
+            flooded.extend(rack.groups.flooded());
+            costs.uplink_drops += rack.up.overflowed + rack.down.overflowed;
         }
         run.flooded_groups = Some(flooded.len() as u64);
+        run.caveats = self.layout.caveats;
+
+        let mut hosts: Vec<Host> = self.zones.into_iter().flat_map(|zone| zone.hosts).collect();
         hosts.sort_by_key(|host| host.number);
-        for host in hosts {
-            let number = usize::from(host.number);
-            run.traffic.push(HostTraffic {
-                host: number,
-                down: host.down.carried.total(),
-                up: host.up.carried.total(),
-            });
-            costs.add_host(&self.plan, number, &host.up, &host.down);
-            host.processes.into_iter().for_each(|process| process.finish(&mut run));
+        for Host { number, down, up, processes, .. } in hosts {
+            let host = usize::from(number);
+            run.traffic.push(HostTraffic { host, down: down.carried.total(), up: up.carried.total() });
+            costs.side(self.plan.hosts[host].processes[0]).queue_drops += up.overflowed + down.overflowed;
+            processes.into_iter().for_each(|process| process.finish(&mut run));
         }
-        run.usage.iter().for_each(|usage| costs.add_process(&self.plan, usage));
-        Outcome { run, costs }
+        run.usage.iter().for_each(|usage| costs.add_counters(usage));
+        run
     }
 }

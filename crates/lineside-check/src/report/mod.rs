@@ -4,6 +4,7 @@ mod chart;
 mod comparison;
 mod html;
 mod summary;
+mod sweep;
 mod table;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::comparison::Comparison;
+pub use self::sweep::{Series, Sweep};
 use crate::usage::{Flow, Purpose};
 use crate::violation::{Breach, Violation};
 

@@ -3,6 +3,7 @@
 pub mod compare;
 pub mod demo;
 pub mod report;
+pub mod growth;
 pub mod run;
 pub mod sim;
 pub mod soak;

@@ -41,6 +41,9 @@ pub struct Simulator {
     /// Multiply the CPU charged for repair coding
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR", value_parser = positive)]
     coding_cost: f64,
+    /// Cap what a subscriber may hold back behind gaps, as some of the swarm's seeds do
+    #[arg(long, value_name = "KIB")]
+    held_kib: Option<usize>,
 }
 
 pub fn main(Arguments { options, simulator }: Arguments) -> anyhow::Result<ExitCode> {
@@ -73,7 +76,8 @@ impl Simulator {
         let bar = ProgressBar::new((plan.duration - START) as u64);
         bar.set_style(ProgressStyle::with_template("simulated {msg} {wide_bar} {elapsed}, about {eta} to go")?);
         let began = Instant::now();
-        let mut outcome = lineside_sim::simulate(plan, &Options { threads, charges }, |now| {
+        let options = Options { threads, charges, held_bytes: self.held_kib.map(|kib| kib.saturating_mul(1024)) };
+        let mut outcome = lineside_sim::simulate(plan, &options, |now| {
             bar.set_message(format!("{:.1} s of {} s", seconds(now), seconds(plan.duration)));
             bar.set_position((now - START) as u64);
         })?;

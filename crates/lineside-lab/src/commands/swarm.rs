@@ -2,6 +2,7 @@
 
 use std::num::NonZero;
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -45,6 +46,7 @@ fn search(arguments: &Arguments) -> anyhow::Result<bool> {
     bar.set_style(ProgressStyle::with_template("{human_pos} seeds {wide_bar} {elapsed}, about {eta} to go")?);
     let (began, time_limit) = (Instant::now(), arguments.time_limit.map_or(Duration::MAX, Duration::from_secs));
     let [taken, failed, pairs] = [0; 3].map(AtomicU64::new);
+    let longest_freeze = Mutex::new((0.0, 0));
     let work = || {
         while failed.load(Relaxed) < arguments.max_failures && began.elapsed() < time_limit {
             let Ok(index) =
@@ -54,7 +56,13 @@ fn search(arguments: &Arguments) -> anyhow::Result<bool> {
             };
             let seed = arguments.from.wrapping_add(index);
             match trial(&scenario(seed)) {
-                Ok(report) => _ = pairs.fetch_add(report.healthy_pairs, Relaxed),
+                Ok(report) => {
+                    pairs.fetch_add(report.healthy_pairs, Relaxed);
+                    let mut longest = longest_freeze.lock().expect("nothing panics under this lock");
+                    if let Some(freeze_ms) = report.freeze_ms.filter(|&freeze_ms| freeze_ms > longest.0) {
+                        *longest = (freeze_ms, seed);
+                    }
+                }
                 Err(failure) => {
                     failed.fetch_add(1, Relaxed);
                     bar.suspend(|| println!("lineside-lab swarm --replay {seed}  # {failure}"));
@@ -73,6 +81,8 @@ fn search(arguments: &Arguments) -> anyhow::Result<bool> {
     let [taken, failed, pairs] = [taken, failed, pairs].map(AtomicU64::into_inner);
     let (from, elapsed_s) = (arguments.from, began.elapsed().as_secs_f64());
     println!("{taken} seeds from {from} in {elapsed_s:.0} s: {failed} failed; {pairs} healthy pairs in the rest");
+    let (freeze_ms, seed) = longest_freeze.into_inner()?;
+    println!("The longest that a healthy desk waited for a message was {freeze_ms:.0} ms, with seed {seed}");
     Ok(failed == 0)
 }
 

@@ -92,7 +92,7 @@ impl Process {
             usage: Usage::new(who),
             history: Box::new(History {
                 plan: plan.clone(),
-                settings: crate::settings(plan),
+                settings: crate::settings(plan, options),
                 who,
                 host,
                 slot,
@@ -250,13 +250,17 @@ impl Process {
         }
     }
 
+    pub fn cpu_s(&self) -> f64 {
+        seconds(self.cpu.busy)
+    }
+
     pub fn copies(&self) -> impl Iterator<Item = &PacketCopy> {
         self.sockets.copies()
     }
 
     pub fn finish(mut self, run: &mut Run) {
         self.end_life(run.ended, false);
-        self.usage.cpu_s = seconds(self.cpu.busy);
+        self.usage.cpu_s = self.cpu_s();
         self.usage.counters.insert("socket_overflows".to_owned(), self.sockets.overflowed);
         self.usage.counters.insert("idle_spins".to_owned(), self.spins);
         run.usage.push(self.usage);

@@ -93,7 +93,11 @@ macro_rules! put {
 
 impl Scenario {
     fn write(&mut self, seed: u64) {
-        put!(self, "seed = {}\nwarmup_s = 0", seed >> 1);
+        // TOML's integers are signed.
+        put!(self, "seed = {}\nwarmup_s = 0", seed.cast_signed());
+        if let Some(kib) = super::held_kib(seed) {
+            put!(self, "# Simulate this with --held-kib {kib}.");
+        }
         put!(self, "duration_s = {}\nwindow_s = {}", self.duration_s, self.window_s);
         put!(self, "regions = {:?}", &["north", "east", "south", "west"][..self.regions]);
         self.network();
