@@ -2,8 +2,8 @@
 
 pub mod compare;
 pub mod demo;
-pub mod report;
 pub mod growth;
+pub mod report;
 pub mod run;
 pub mod sim;
 pub mod soak;
