@@ -37,7 +37,7 @@ int work() { return aeron_driver_main_do_work(driver) + aeron_main_do_work(clien
 
 // Of one channel: under Zipf's law the busiest has up to a quarter of the traffic more than its even share.
 double window_bytes(const so_config &c) {
-    return 270.0 * c.rate * c.window_s * std::min(1.0, 0.25 + 1 / tune("CHANNELS", 1));
+    return 270.0 * c.rate * c.window_s * std::min(1.0, 0.25 + 1 / channels_each());
 }
 
 // Whole logs would not fit in memory. Fault in as much as a run uses, as it would be in steady state.
@@ -48,7 +48,7 @@ void touch_logs(const so_config &c) {
     size_t from, to;
     for (std::string line; getline(maps, line);)
         if (line.find(".logbuffer") != line.npos && sscanf(line.c_str(), "%zx-%zx", &from, &to) == 2)
-            logs.push_back({from, std::min<size_t>(to, from + window_bytes(c) / std::max(1.0, tune("CHANNELS", 1) / 4))});
+            logs.push_back({from, std::min<size_t>(to, from + window_bytes(c) / std::max(1.0, channels_each() / 4))});
     for (auto [at, end] : logs)
         for (; at + STEP <= end; at += STEP, work()) madvise((void *)at, STEP, MADV_POPULATE_WRITE);
 }

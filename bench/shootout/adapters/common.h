@@ -49,7 +49,11 @@ inline std::string group(uint32_t n) { return "239.1." + std::to_string(n / 128)
 
 // The reliable multicast peers spread each publisher's topics over this many channels, each with a group of its own.
 // Topic t is on channel t % channels, and channel n belongs to publisher n % publishers.
-inline uint32_t channels(const so_config &c) { return c.publishers * tune("CHANNELS", 1); }
+#ifndef CHANNELS
+#define CHANNELS 1
+#endif
+inline double channels_each() { return tune("CHANNELS", CHANNELS); }
+inline uint32_t channels(const so_config &c) { return c.publishers * channels_each(); }
 
 // The channels that a publisher sends on, or that a desk needs.
 inline std::set<uint32_t> own_channels(const so_config &c) {

@@ -30,7 +30,7 @@ struct Settings {
     uint32_t window;  // bytes
     explicit Settings(const so_config &c)
         : data(tune("BLOCK", 8)), parity(tune("PARITY", 2)),
-          window(std::min(window_packets(c) * SEGMENT, 1e9) / std::sqrt(tune("CHANNELS", 1))) {}
+          window(std::min(window_packets(c) * SEGMENT, 1e9) / std::sqrt(channels_each())) {}
 };
 
 NormSessionHandle open_session(const so_config &c, int channel) {

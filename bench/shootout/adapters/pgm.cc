@@ -25,7 +25,7 @@ void open_session(const so_config &c, int channel, bool sending) {
     REQUIRE(pgm_getaddrinfo((c.address + (";" + group(channel))).c_str(), nullptr, &info, &error));
     REQUIRE(pgm_socket(&s, AF_INET, SOCK_SEQPACKET, IPPROTO_UDP, &error));
     auto set = [&](int name, const auto &value) { REQUIRE(pgm_setsockopt(s, IPPROTO_PGM, name, &value, sizeof value)); };
-    const int port = 7000 + channel, window = std::min(window_packets(c), 1e6) / std::sqrt(tune("CHANNELS", 1));
+    const int port = 7000 + channel, window = std::min(window_packets(c), 1e6) / std::sqrt(channels_each());
     set(PGM_UDP_ENCAP_UCAST_PORT, port), set(PGM_UDP_ENCAP_MCAST_PORT, port);
     set(PGM_IP_ROUTER_ALERT, 0), set(PGM_MTU, 1500);
     pgm_setsockopt(s, SOL_SOCKET, SO_RCVBUF, &SOCKET_BUFFER, sizeof(int));
