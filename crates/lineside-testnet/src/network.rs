@@ -78,6 +78,12 @@ const BRIDGE: &str = "type bridge mcast_snooping 1 mcast_igmp_version 3 mcast_ha
                       mcast_query_response_interval 10 mcast_last_member_interval 20";
 const FLOODING_ENDS: Duration = Duration::from_millis(200);
 
+/// A switch passes membership reports only towards the querier (RFC 4541, section 2.1.1). A Linux bridge floods those of
+/// IGMPv3, and a thousand hosts that each join hundreds of groups then bury one another.
+const REPORTS_GO_UP_ONLY: &str = r#"table bridge switching {
+    chain forward { type filter hook forward priority 0; ip daddr 224.0.0.22 oifname != "from-rack*" drop; }
+}"#;
+
 impl Network {
     /// `count` hosts in rack 0.
     pub fn with_hosts(count: usize) -> io::Result<Self> {
@@ -98,6 +104,7 @@ impl Network {
             racks: plan.hosts.iter().map(|host| host.rack).collect(),
         };
         network.switches.batch("ip", &network.wiring(plan))?;
+        network.switches.tool("nft", &["-f", "-"], REPORTS_GO_UP_ONLY)?;
         network.configure_hosts()?;
         network.start_querier()?;
         Ok(network)

@@ -31,13 +31,18 @@ fn multicast_reaches_members_only() -> Result<()> {
     let (sender, member) = (socket(&network, 0)?, socket(&network, 1)?);
     member.join_multicast_v4(&GROUP, &Ipv4Addr::UNSPECIFIED)?;
     wait_for_multicast(&sender, &member);
+    // Neither the data nor the reports of other hosts' joins should reach a bystander.
+    for other in 0..15 {
+        member.join_multicast_v4(&Ipv4Addr::new(239, 9, 9, other), &Ipv4Addr::UNSPECIFIED)?;
+        std::thread::sleep(Duration::from_millis(20));
+    }
     for _ in 0..200 {
         sender.send_to(b"news", (GROUP, PORT))?;
     }
     let traffic = network.traffic()?;
     assert!(traffic[&Link::Host(1)].down.packets >= 200);
     for bystander in [Link::Host(2), Link::Rack(2)] {
-        assert!(traffic[&bystander].down.packets < 50, "{bystander:?} was flooded: {traffic:?}");
+        assert!(traffic[&bystander].down.packets < 10, "{bystander:?} was flooded: {traffic:?}");
     }
     Ok(())
 }
