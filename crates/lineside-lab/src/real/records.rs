@@ -17,10 +17,14 @@ pub enum Record {
 
 const EXTENSION: &str = "record";
 
-/// A directory for one run's records. It is in memory if possible, so that a busy disk does not show as latency.
+/// A directory for one run's records. Unless `TMPDIR` is set it is in memory, so that a busy disk does not show as
+/// latency.
 pub fn scratch_directory() -> std::io::Result<TempDir> {
     let mut builder = tempfile::Builder::new();
     builder.prefix("lineside-lab-");
+    if std::env::var_os("TMPDIR").is_some() {
+        return builder.tempdir();
+    }
     builder.tempdir_in("/dev/shm").or_else(|_| builder.tempdir())
 }
 
