@@ -103,6 +103,7 @@ counters! {
             packets_mended: "Missing lane packets that were repaired or came late.",
             naks_sent: "NAKs sent.",
             fetches_sent: "Requests for missing messages.",
+            dropped_stale: "Datagrams that came after a long silence, and could have been a recording.",
             fell_behind: "Times it left a publisher's live lanes to catch up.",
         }
         gauges {

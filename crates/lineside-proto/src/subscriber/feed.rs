@@ -24,6 +24,9 @@ use crate::{Epoch, Instant, Purpose, Source, Transmit};
 /// Eight heartbeats.
 const SILENT_AFTER: Duration = ms(400);
 
+/// After a silence this long, whatever comes could be a recording, until the publisher shows that it is there.
+const DOUBT_AFTER: Duration = ms(2000);
+
 /// A closed publisher has gone when it is this long overdue.
 const GONE_AFTER: Duration = ms(150);
 
@@ -48,6 +51,8 @@ pub(super) struct Feed {
     pub contact: Contact,
     /// How long we have listened without hearing it.
     pub quiet: Duration,
+    /// Something has come during its silence, so it is worth a hello.
+    has_stirred: bool,
     /// Whether another epoch of its name has been alive at the same time.
     has_twin: bool,
     pub lag: Lag,
@@ -78,6 +83,7 @@ impl Feed {
             ended_at: Instant::NEVER,
             contact: Contact::new(now, address, &mut desk.rng),
             quiet: Duration::ZERO,
+            has_stirred: false,
             has_twin: false,
             lag: Lag::default(),
             narrator: Narrator::new(slot),
@@ -139,6 +145,12 @@ impl Feed {
 
     #[inline]
     pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
+        if self.is_silent() {
+            (self.has_stirred, self.wake_at) = (true, now);
+            if self.could_be_recorded(now, &body) {
+                return desk.counters.dropped_stale += 1;
+            }
+        }
         match body {
             Body::Heartbeat(beat) => self.handle_heartbeat(now, from, &beat, desk),
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
@@ -242,8 +254,13 @@ impl Feed {
     pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
         // Asking a publisher that cannot be heard is pointless, and its next heartbeat wakes the feed.
         self.wake_at = Instant::NEVER;
-        if self.is_silent() || self.standing == Standing::Closed {
+        let has_stirred = std::mem::take(&mut self.has_stirred);
+        if self.standing == Standing::Closed {
             return None;
+        }
+        if self.is_silent() {
+            let hello = (has_stirred && now >= self.contact.hello_due_at()).then(|| self.write_hello(now, buffer));
+            return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer);
         self.wake_at = self.contact.hello_due_at();
@@ -253,6 +270,15 @@ impl Feed {
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
         }
         request.map(|(len, purpose)| Transmit::unicast(self.contact.address, len, purpose))
+    }
+
+    /// Only an answer to our nonce, or a heartbeat that states the present time, is beyond doubt.
+    fn could_be_recorded(&self, now: Instant, body: &Body<'_>) -> bool {
+        match body {
+            Body::Welcome(_) => false,
+            Body::Heartbeat(beat) if beat.uptime + DOUBT_AFTER > self.contact.uptime_at(now) => false,
+            _ => now - self.contact.heard_at() > DOUBT_AFTER,
+        }
     }
 
     #[inline]

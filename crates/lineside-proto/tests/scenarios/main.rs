@@ -7,5 +7,6 @@ mod discovery;
 mod epochs;
 mod harness;
 mod isolation;
+mod recordings;
 mod subscriptions;
 mod window;

@@ -1,0 +1,104 @@
+//! Genuine traffic, played back later. These tests have no envelope to catch copies, so the protocol stands alone.
+
+use std::time::Duration;
+
+use lineside_proto::Purpose;
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, Datagram, Node, ms};
+
+/// Plays a tape to one process, at a believable pace, and lets the bus run on.
+fn play(bus: &mut Bus, tape: &[Datagram], to: Node) {
+    assert!(!tape.is_empty());
+    for datagram in tape {
+        bus.net.inject(bus.now(), Datagram { to, ..datagram.clone() });
+        bus.run(Duration::from_micros(500));
+    }
+    bus.run(ms(1000));
+}
+
+#[test]
+fn traffic_withheld_from_a_desk_is_not_live_when_played_after_its_publisher_died() {
+    for delay in [ms(2500), ms(60_000)] {
+        let (mut bus, feed, desk) = Bus::pair();
+        let _keeps_the_lane_in_use = bus.start_subscriber(">");
+        bus.publish(feed, "a", 5);
+        bus.run(ms(100));
+        let tape = bus.net.record(move |datagram| datagram.to == desk);
+        bus.net.cut(desk);
+        bus.keep_publishing(feed, "a", 100, ms(2));
+        bus.run(ms(500));
+        bus.close(feed);
+        bus.run(delay);
+        bus.net.heal();
+
+        play(&mut bus, &tape.take(), desk);
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=5), Silent(feed)]);
+    }
+}
+
+#[test]
+fn a_publisher_whose_clock_stood_still_is_not_mistaken_for_a_recording() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.pause(feed);
+    bus.set_drift(feed, -999_999);
+    bus.run(ms(30_000));
+    bus.set_drift(feed, 0);
+    bus.resume(feed);
+    bus.publish(feed, "a", 5);
+    bus.run(ms(200));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Back(feed), Got(feed, 1..=5)]);
+}
+
+#[test]
+fn a_publisher_whose_heartbeats_alone_are_lost_is_not_mistaken_for_a_recording() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 100, ms(2));
+    bus.run(ms(3000));
+    bus.net.lose(|datagram| datagram.is_multicast && datagram.purpose == Purpose::Control);
+    bus.run(ms(6000));
+    bus.stop_publishing();
+    bus.run(ms(50));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_living_publishers_past_is_neither_delivered_to_a_new_desk_nor_reported_lost() {
+    let (mut bus, feed, witness) = Bus::pair();
+    let tape = bus.net.record(move |datagram| datagram.to == witness);
+    bus.net.lose_at_random(0.1);
+    bus.keep_publishing(feed, "a", 100, ms(2));
+    bus.run(ms(1500));
+    bus.stop_publishing();
+    bus.net.heal();
+    bus.run(ms(12_000));
+
+    let (desk, past) = (bus.start_subscriber(">"), *bus.published(feed, "a").end());
+    // The recording comes first, while the desk is at its most credulous, and then again.
+    for _ in 0..2 {
+        play(&mut bus, &tape.borrow(), desk);
+    }
+    bus.publish(feed, "a", 5);
+    bus.run(ms(100));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, past + 1..=past + 5)]);
+}
+
+#[test]
+fn a_recorded_close_does_not_end_the_next_epoch() {
+    let mut bus = Bus::new();
+    let (old, witness) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+    let tape = bus.net.record(move |datagram| datagram.to == witness);
+    bus.publish(old, "a", 20);
+    bus.run(ms(300));
+    bus.close(old);
+    bus.run(ms(1000));
+    bus.net.heal();
+
+    let (new, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+    bus.publish(new, "a", 5);
+    play(&mut bus, &tape.borrow(), desk);
+    play(&mut bus, &tape.borrow(), desk);
+    bus.publish(new, "a", 5);
+    bus.run(ms(100));
+    assert_eq!(bus.story(desk), [NewEpoch(new), Got(new, 1..=10)]);
+}
