@@ -72,6 +72,12 @@ impl Inbox {
         });
     }
 
+    /// Each entry as it is stored, with the buffer that its payload lies in.
+    #[cfg(test)]
+    pub fn happenings(&self) -> impl Iterator<Item = (&Happening, &[u8])> {
+        self.entries.iter().map(|(_, happening)| (happening, &self.payloads[..]))
+    }
+
     pub fn events<'a>(&'a self, feeds: &'a [Option<Feed>]) -> Events<'a> {
         Events { entries: self.entries[self.taken..].iter(), payloads: &self.payloads, feeds }
     }

@@ -3,6 +3,9 @@
 //! `next` only moves forward, and only by delivering the record there or by reporting a loss. So whatever arrives,
 //! by whatever path and however often, each message comes out once, in order, or is named in a notice.
 
+#[cfg(test)]
+mod model;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 

@@ -103,7 +103,7 @@ fn a_subscriber_that_reads_in_fits_uses_bounded_memory() {
     }
     bus.stop_publishing();
     bus.run(ms(11_000));
-    bus.assert_all_accounted_for(desk, feed, "a");
+    assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"));
 }
 
 #[test]

@@ -192,14 +192,20 @@ impl Bus {
         assert_eq!(self.account(node, publisher, stream), [Told::Got(publisher, self.published(publisher, stream))]);
     }
 
-    /// Every message of the stream has been delivered or named in a notice.
+    /// The messages that have been delivered or named in a notice, which must run from the first without a gap.
     #[track_caller]
-    pub fn assert_all_accounted_for(&self, node: Node, publisher: Node, stream: &str) {
-        let ranges = self.account(node, publisher, stream).into_iter().flat_map(|told| match told {
-            Told::Got(_, range) | Told::Expired(_, range) | Told::Gone(_, range) => range,
-            other => panic!("{other:?} has no end"),
-        });
-        assert!(ranges.eq(self.published(publisher, stream)), "{:?}", self.account(node, publisher, stream));
+    pub fn settled(&self, node: Node, publisher: Node, stream: &str) -> RangeInclusive<u64> {
+        let (account, mut last) = (self.account(node, publisher, stream), 0);
+        for told in &account {
+            match told {
+                Told::Got(_, range) | Told::Expired(_, range) | Told::Gone(_, range) if *range.start() == last + 1 => {
+                    last = *range.end();
+                }
+                Told::GoneFrom(_, first) if *first == last + 1 => {}
+                _ => panic!("a silent gap after {last} of {stream} at {node:?}: {account:?}"),
+            }
+        }
+        1..=last
     }
 
     pub fn run(&mut self, time: Duration) {

@@ -1,0 +1,154 @@
+//! A stream against a naive model, which keeps a set of the pieces that have arrived and looks through it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::wire::CatalogEntry;
+use crate::{Instant, Settings, Subscriber, TopicId};
+
+const MESSAGES: u64 = 12;
+
+#[derive(Debug, Clone)]
+enum Step {
+    Arrives(Position),
+    Located(u64),
+    ExpiredBefore(u64),
+    HoldIsDropped,
+}
+
+#[derive(Debug, PartialEq)]
+enum Outcome {
+    Delivered(u64, Vec<u8>),
+    Lost(u64),
+    MayBeLostFrom(u64),
+}
+
+/// Every third message is in pieces.
+fn pieces(seq: u64) -> impl DoubleEndedIterator<Item = Position> {
+    (0..if seq.is_multiple_of(3) { 3 } else { 1 }).map(move |piece| Position { seq, piece })
+}
+
+fn bytes_at(position: Position) -> [u8; 2] {
+    [position.seq as u8, position.piece as u8]
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let positions: Vec<_> = (1..=MESSAGES).flat_map(pieces).collect();
+    let step = prop_oneof![
+        30 => proptest::sample::select(positions).prop_map(Step::Arrives),
+        4 => (1..5u64).prop_map(Step::Located),
+        2 => (1..=MESSAGES).prop_map(Step::ExpiredBefore),
+        1 => Just(Step::HoldIsDropped),
+    ];
+    proptest::collection::vec(step, 0..80)
+}
+
+#[derive(Default)]
+struct Model {
+    arrived: BTreeSet<Position>,
+    next: Option<u64>,
+    newest_whole: u64,
+    outcomes: Vec<Outcome>,
+}
+
+impl Model {
+    fn take(&mut self, step: &Step) {
+        match *step {
+            Step::Arrives(at) => {
+                self.arrived.insert(at);
+                let is_last_piece = pieces(at.seq).next_back() == Some(at);
+                self.newest_whole = self.newest_whole.max(at.seq - u64::from(!is_last_piece));
+            }
+            Step::Located(seq) => self.next = self.next.or(Some(seq)),
+            Step::ExpiredBefore(seq) => {
+                self.newest_whole = self.newest_whole.max(seq - 1);
+                self.advance(seq);
+            }
+            // The pieces that begin the next message are being assembled, not held.
+            Step::HoldIsDropped => {
+                self.arrived =
+                    self.next.into_iter().flat_map(pieces).take_while(|at| self.arrived.contains(at)).collect();
+            }
+        }
+        self.advance(0);
+    }
+
+    fn advance(&mut self, give_up_before: u64) {
+        while let Some(seq) = self.next {
+            if pieces(seq).all(|at| self.arrived.contains(&at)) {
+                self.outcomes.push(Outcome::Delivered(seq, pieces(seq).flat_map(bytes_at).collect()));
+            } else if seq < give_up_before {
+                self.outcomes.push(Outcome::Lost(seq));
+            } else {
+                return;
+            }
+            self.next = Some(seq + 1);
+        }
+    }
+
+    fn end(&mut self) {
+        self.next = self.next.or(Some(1));
+        self.advance(self.newest_whole + 1);
+        self.outcomes.extend(self.next.map(Outcome::MayBeLostFrom));
+    }
+}
+
+fn take(stream: &mut Stream, step: &Step, outlet: &mut Outlet<'_>) {
+    match *step {
+        Step::Arrives(position) => {
+            let (pieces, bytes) = (pieces(position.seq).count() as u16, &bytes_at(position));
+            stream.receive(&Record { topic: TopicId(0), position, pieces, bytes }, Arrival::Live, outlet);
+        }
+        Step::Located(seq) => stream.start_at(seq, outlet),
+        Step::ExpiredBefore(seq) => {
+            stream.learn_of(seq - 1);
+            stream.settle_before(seq, Cause::Expired, outlet);
+        }
+        Step::HoldIsDropped => stream.drop_held(outlet.desk),
+    }
+}
+
+fn outcomes(desk: &Desk) -> Vec<Outcome> {
+    let each = desk.inbox.happenings().flat_map(|(happening, payloads)| match happening.clone() {
+        Happening::Message { seq, payload, .. } => vec![Outcome::Delivered(seq, payloads[payload].to_vec())],
+        Happening::Loss { first, last: Some(last), .. } => (first..=last).map(Outcome::Lost).collect(),
+        Happening::Loss { first, last: None, .. } => vec![Outcome::MayBeLostFrom(first)],
+        other => panic!("{other:?} is not a stream's to tell"),
+    });
+    each.collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4000))]
+
+    #[test]
+    fn tells_what_the_model_tells_and_asks_for_what_it_lacks(steps in steps()) {
+        let mut desk = Subscriber::new(Settings::default(), [0; 32], Instant::default()).unwrap().desk;
+        let mut directory = Directory::default();
+        let topic = directory.add(&CatalogEntry { topic: "a", stream: StreamId(0), stream_name: None }).unwrap();
+        let mut stream = Stream::new(directory.set_wanted(topic, true));
+        stream.want(JoinPoint { since: Instant::default(), rewind: Duration::ZERO });
+        let outlet = &mut Outlet { desk: &mut desk, directory: &directory, slot: 0 };
+        let mut model = Model::default();
+
+        for step in &steps {
+            take(&mut stream, step, outlet);
+            model.take(step);
+            prop_assert_eq!(&outcomes(outlet.desk), &model.outcomes);
+            if let Some(next) = model.next {
+                let holes: Vec<_> = stream.holes(Position::start_of(MESSAGES + 1)).collect();
+                for at in (1..=MESSAGES).flat_map(pieces) {
+                    let is_lacking = at.seq >= next && !model.arrived.contains(&at);
+                    prop_assert_eq!(holes.iter().any(|hole| hole.contains(&at)), is_lacking, "{:?}", at);
+                }
+            }
+        }
+        stream.end(false, outlet);
+        model.end();
+        prop_assert_eq!(outcomes(&desk), model.outcomes);
+        prop_assert_eq!(desk.hold.bytes(), 0);
+    }
+}

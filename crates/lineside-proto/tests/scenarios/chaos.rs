@@ -1,0 +1,99 @@
+//! Random mixtures of every fault with every feature, each followed by calm in which the story must come out whole.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, Fate, Node, ms};
+
+const STREAMS: [(&str, &[&str]); 3] = [("a", &["a"]), ("b", &["b"]), ("route", &["route.set", "route.clear"])];
+const TOPICS: [&str; 4] = ["a", "b", "route.set", "route.clear"];
+const WINDOW: Duration = ms(2000);
+
+fn start_publisher(bus: &mut Bus, name: &str) -> Node {
+    let feed = bus.start_publisher(name);
+    STREAMS.iter().for_each(|(stream, topics)| bus.declare(feed, stream, topics));
+    feed
+}
+
+fn trial(seed: u64) {
+    let (mut bus, mut rng) = (Bus::seeded(seed), ChaCha8Rng::seed_from_u64(seed));
+    bus.settings.window = WINDOW;
+    bus.settings.held_bytes = *[1 << 16, 32 << 20].choose(&mut rng).unwrap();
+    bus.settings.groups = *[2, 8, 1024].choose(&mut rng).unwrap();
+    let desks = [">", ">", "b"].map(|pattern| bus.start_subscriber(pattern));
+    let [steady @ .., restless] = desks;
+    let mut living = vec![start_publisher(&mut bus, "x"), start_publisher(&mut bus, "y")];
+    let (mut dead, mut subscription) = (Vec::new(), None);
+
+    for _ in 0..150 {
+        let index = rng.random_range(0..living.len());
+        let (feed, desk) = (living[index], *desks.choose(&mut rng).unwrap());
+        let anyone = if rng.random() { feed } else { desk };
+        let name = if rng.random() { "x" } else { "y" };
+        match rng.random_range(0..40) {
+            0 => bus.net.cut(anyone),
+            1 => bus.net.lose(move |datagram| datagram.from == anyone),
+            2 => bus.net.lose(move |datagram| datagram.to == anyone),
+            3 => bus.net.lose_at_random(0.1),
+            4 => bus.net.filter(|_, rng| Fate::Late(ms(rng.random_range(0..40)))),
+            5 => bus.net.filter(|_, rng| Fate::Repeated(ms(rng.random_range(0..3000)))),
+            6..12 => bus.net.heal(),
+            12 => bus.pause(anyone),
+            13..17 => bus.resume(anyone),
+            // The name is drawn anew, so this makes twins as well as restarts.
+            17 | 18 => {
+                if rng.random() {
+                    bus.crash(feed)
+                } else {
+                    bus.close(feed)
+                }
+                dead.push(feed);
+                living[index] = start_publisher(&mut bus, name);
+            }
+            19 | 20 => match subscription.take() {
+                Some(id) => bus.unsubscribe(restless, id),
+                None => subscription = Some(bus.subscribe(restless, "route.set", ms(rng.random_range(0..3000)))),
+            },
+            21 => _ = bus.try_publish(feed, TOPICS.choose(&mut rng).unwrap(), rng.random_range(0..100_000)).unwrap(),
+            _ => bus.publish(feed, TOPICS.choose(&mut rng).unwrap(), rng.random_range(1..30)),
+        }
+        bus.run(ms(*[0, 1, 5, 20, 60, 300].choose(&mut rng).unwrap()));
+    }
+
+    bus.net.heal();
+    living.iter().chain(&desks).for_each(|&node| bus.resume(node));
+    bus.run(WINDOW + ms(3000));
+    for &feed in &living {
+        TOPICS.iter().for_each(|topic| bus.publish(feed, topic, 1));
+    }
+    bus.run(ms(250));
+    for (desk, (stream, _)) in steady.into_iter().flat_map(|desk| STREAMS.map(|stream| (desk, stream))) {
+        for &feed in &living {
+            assert_eq!(bus.settled(desk, feed, stream), bus.published(feed, stream), "{feed:?} at {desk:?}");
+            assert!(matches!(bus.account(desk, feed, stream).last(), Some(Got(..))));
+        }
+        for &feed in dead.iter().filter(|&&feed| bus.story(desk).contains(&NewEpoch(feed))) {
+            let story = bus.story(desk);
+            let is_whole = bus.settled(desk, feed, stream) == bus.published(feed, stream);
+            let is_left_open = matches!(bus.account(desk, feed, stream).last(), Some(GoneFrom(..)));
+            let last_word = story.iter().rfind(|told| [Silent(feed), Back(feed), Closed(feed)].contains(told));
+            let is_told = match last_word {
+                Some(Closed(_)) => is_whole || is_left_open,
+                last_word => is_left_open || last_word == Some(&Silent(feed)),
+            };
+            assert!(is_told, "the end of {stream} of {feed:?} at {desk:?}: {story:?}");
+        }
+    }
+}
+
+#[test]
+fn whatever_happens_no_gap_is_silent_and_calm_brings_every_living_publisher_back() {
+    for seed in 0..300 {
+        println!("seed {seed}");
+        trial(seed);
+    }
+}
