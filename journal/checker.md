@@ -30,7 +30,7 @@ One machine, busy with other work throughout.
 | A desk's record, median and largest | `bad-day` 18.8 and 20.7 KB; `congested-port` 18.9 and 33.9 KB; `churn` 35.4 and 35.5 KB | Simulated, `--rate-div 20 --desk-div 500`; traffic counts add 3 to 8 KB |
 
 The aim was 20 to 30 ns, and it is just missed. In the first version's profile two cache misses, the stream's slot and the
-histogram's bucket, took a fifth of the benchmark's time, and the comparison about as much. Nothing else stood out. In a
+histogram's bucket, took a fifth of the checking loop's time, and the comparison about as much. Nothing else stood out. In a
 profile of the simulator on the classical bus, the function that the checker is inlined into had 5% of the time, so we
 stopped there. A record grows with its notices, which are not capped: a desk that gets tens of thousands leaves a large one.
 
