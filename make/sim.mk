@@ -1,5 +1,7 @@
 .PHONY: sim swarm growth
 
+GROWTH_DESKS := 10 100 1000 3000
+
 sim: lab ## The peak at full size in the simulator: 1,000 desks, 1% loss (minutes on 32 cores)
 	$(LAB) sim workloads/peak.toml --html $(dir $(LAB))peak.html $(SIM_FLAGS)
 
@@ -7,4 +9,8 @@ swarm: lab ## A million small random simulations (about an hour of CPU)
 	$(LAB) swarm --seeds 1000000 $(SWARM_FLAGS)
 
 growth: lab ## Plots of a publisher's packets, NAKs and CPU with 10 to 3,000 desks (minutes on 32 cores)
-	$(LAB) growth workloads/growth.toml --html $(dir $(LAB))growth.html $(SIM_FLAGS)
+	for desks in $(GROWTH_DESKS); do \
+		$(LAB) sim workloads/growth.toml --desk-div $$((3000 / desks)) $(SIM_FLAGS) \
+			--json $(dir $(LAB))growth-$$desks.json >/dev/null || exit; \
+	done
+	$(LAB) compare $(GROWTH_DESKS:%=$(dir $(LAB))growth-%.json) --html $(dir $(LAB))growth.html

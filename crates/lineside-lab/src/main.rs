@@ -26,8 +26,6 @@ enum Command {
     Sim(commands::sim::Arguments),
     /// Look for broken promises in many small, random simulations
     Swarm(commands::swarm::Arguments),
-    /// Simulate a workload with more and more desks, and plot what it costs a publisher
-    Growth(commands::growth::Arguments),
     /// Run a workload on real processes
     Run(commands::run::Arguments),
     /// Merge what the machines of a run recorded, and check every promise
@@ -47,7 +45,6 @@ fn main() -> ExitCode {
     let outcome = match Arguments::parse().command {
         Command::Sim(arguments) => commands::sim::main(arguments),
         Command::Swarm(arguments) => commands::swarm::main(arguments),
-        Command::Growth(arguments) => commands::growth::main(arguments),
         Command::Run(arguments) => commands::run::main(arguments),
         Command::Report(arguments) => commands::report::main(arguments),
         Command::Demo(arguments) => commands::demo::main(arguments),

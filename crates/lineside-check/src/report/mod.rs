@@ -4,7 +4,6 @@ mod chart;
 mod comparison;
 mod html;
 mod summary;
-mod sweep;
 mod table;
 
 use std::collections::BTreeMap;
@@ -12,7 +11,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::comparison::Comparison;
-pub use self::sweep::{Series, Sweep};
 use crate::usage::{Flow, Purpose};
 use crate::violation::{Breach, Violation};
 

@@ -2,7 +2,6 @@
 
 pub mod compare;
 pub mod demo;
-pub mod growth;
 pub mod report;
 pub mod run;
 pub mod sim;

@@ -23,9 +23,8 @@ pub struct Arguments {
     simulator: Simulator,
 }
 
-/// The flags of every command that simulates a workload file.
 #[derive(clap::Args)]
-pub struct Simulator {
+struct Simulator {
     /// Stop the feeds after this many seconds; the warm-up shrinks to half of that if need be
     #[arg(long, value_name = "S", value_parser = positive)]
     duration: Option<f64>,
@@ -56,14 +55,14 @@ pub fn main(Arguments { options, simulator }: Arguments) -> anyhow::Result<ExitC
 }
 
 impl Simulator {
-    pub fn shorten(&self, workload: &mut Workload) {
+    fn shorten(&self, workload: &mut Workload) {
         if let Some(duration_s) = self.duration {
             workload.duration_s = duration_s;
             workload.warmup_s = workload.warmup_s.min(duration_s / 2.0);
         }
     }
 
-    pub fn simulate(&self, plan: &Arc<Plan>) -> anyhow::Result<Outcome> {
+    fn simulate(&self, plan: &Arc<Plan>) -> anyhow::Result<Outcome> {
         let stated = Charges::default();
         let charges = Charges {
             receive_ns: stated.receive_ns * self.packet_cost,
