@@ -82,7 +82,7 @@ counters! {
         gauges {
             window_bytes: "Memory that the window occupies.",
             subscribers: "Subscribers that have reported lately.",
-            lanes: "Multicast groups in use.",
+            lanes: "Lanes that have listeners.",
         }
     }
 }
@@ -101,6 +101,7 @@ counters! {
             records_unheld: "Messages and pieces left to be fetched later, for want of room behind a gap.",
             packets_missed: "Lane packets found missing.",
             packets_mended: "Missing lane packets that were repaired or came late.",
+            packets_decoded: "Missing lane packets that parity recovered.",
             naks_sent: "NAKs sent.",
             fetches_sent: "Requests for missing messages.",
             dropped_stale: "Datagrams that came after a long silence, and could have been a recording.",

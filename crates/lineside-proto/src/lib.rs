@@ -13,10 +13,12 @@
 
 mod budget;
 mod counters;
+mod cover;
 mod error;
 mod event;
 mod ids;
 mod publisher;
+mod rate;
 mod settings;
 mod subscriber;
 mod time;
@@ -24,6 +26,7 @@ mod timers;
 pub mod topic;
 pub mod trace;
 mod transmit;
+mod trial;
 pub mod wire;
 
 pub use counters::{Counter, PublisherCounters, SubscriberCounters};

@@ -1,31 +1,82 @@
-//! Who is listening, as far as their reports say. This is soft state: it tunes speed, and no promise rests on it.
+//! Who is listening, to what, and how well. This is soft state: it tunes speed, and no promise rests on it.
 
 use std::collections::BTreeMap;
 use std::hash::Hasher;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
 
-use crate::Instant;
+use crate::budget::Budget;
 use crate::time::ms;
-use crate::wire::{Hello, Tag};
+use crate::wire::{Hello, Report, Tag};
+use crate::{Group, Instant, StreamId};
 
 /// Subscribers beyond this many are served like any other, but not counted.
 const MAX_LISTENERS: usize = 8192;
 
+/// The most of a report's lanes, and bytes of its interests, that are kept.
+pub(super) const MAX_LANES: usize = 368;
+const MAX_INTEREST_BYTES: usize = 368;
+
 /// Reports come each second, so this forgives two lost ones.
 const FORGET_AFTER: Duration = ms(3500);
+
+/// No one desk counts as losing more than this, or than three times what the typical desk loses.
+const LOSS_CAP_PPM: u32 = 20_000;
+
+/// What one subscriber's NAKs may cost, so that it cannot spend what the others need.
+#[derive(Debug)]
+pub(super) struct Allowance {
+    pub repairs: Budget,
+    /// Repairs that nobody else asked for, and that everyone on the lane must receive.
+    pub multicasts: Budget,
+}
+
+impl Allowance {
+    fn new() -> Self {
+        Self { repairs: Budget::new(20_000, 256), multicasts: Budget::new(500, 32) }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Listener {
+    pub report: Report,
+    pub naks: u64,
+    heard_at: Instant,
+    lanes: Vec<Group>,
+    interests: Vec<u8>,
+    allowance: Allowance,
+}
+
+impl Listener {
+    pub fn wants(&self, stream: StreamId) -> bool {
+        self.interests.get(stream.index() / 8).is_some_and(|byte| byte >> (stream.0 % 8) & 1 == 1)
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct LaneAudience {
+    pub listeners: u16,
+    /// How many of them lose any one packet, on average. Desks in trouble are left out: parity would not save them.
+    pub losers: f64,
+}
 
 #[derive(Debug)]
 pub(super) struct Audience {
     token_key: [u8; 16],
-    listeners: BTreeMap<SocketAddrV4, Instant>,
+    listeners: BTreeMap<SocketAddrV4, Listener>,
+    /// Shared by all who are not in the table.
+    strangers: Allowance,
+    lanes: FxHashMap<Group, LaneAudience>,
+    typical_loss_ppm: u32,
 }
 
 impl Audience {
     pub fn new(token_key: [u8; 16]) -> Self {
-        Self { token_key, listeners: BTreeMap::new() }
+        let (listeners, lanes) = (BTreeMap::new(), FxHashMap::default());
+        Self { token_key, listeners, strangers: Allowance::new(), lanes, typical_loss_ppm: 0 }
     }
 
     /// A secret that is only ever sent to this address, so a forged request cannot aim traffic at a bystander.
@@ -36,16 +87,67 @@ impl Audience {
     }
 
     pub fn take_report(&mut self, now: Instant, peer: SocketAddrV4, hello: &Hello<'_>) {
-        if hello.lanes.clone().next().is_some() && (self.size() < MAX_LISTENERS || self.listeners.contains_key(&peer)) {
-            self.listeners.insert(peer, now);
+        let is_interested = hello.interests.iter().any(|&byte| byte != 0) || hello.lanes.clone().next().is_some();
+        if !is_interested || (self.size() == MAX_LISTENERS && !self.listeners.contains_key(&peer)) {
+            self.listeners.remove(&peer);
+            return;
         }
+        let listener = self.listeners.entry(peer).or_insert_with(|| Listener {
+            report: hello.report,
+            naks: 0,
+            heard_at: now,
+            lanes: Vec::new(),
+            interests: Vec::new(),
+            allowance: Allowance::new(),
+        });
+        (listener.report, listener.heard_at) = (hello.report, now);
+        listener.lanes.clear();
+        listener.lanes.extend(hello.lanes.clone().take(MAX_LANES));
+        listener.interests.clear();
+        listener.interests.extend(hello.interests.iter().take(MAX_INTEREST_BYTES));
+    }
+
+    /// Counts a NAK against its sender.
+    pub fn charge_nak(&mut self, peer: SocketAddrV4) -> &mut Allowance {
+        let Some(listener) = self.listeners.get_mut(&peer) else { return &mut self.strangers };
+        listener.naks += 1;
+        &mut listener.allowance
     }
 
     pub fn size(&self) -> usize {
         self.listeners.len()
     }
 
-    pub fn forget_the_silent(&mut self, now: Instant) {
-        self.listeners.retain(|_, heard_at| now - *heard_at < FORGET_AFTER);
+    pub fn listeners(&self) -> impl Iterator<Item = (SocketAddrV4, &Listener)> {
+        self.listeners.iter().map(|(address, listener)| (*address, listener))
+    }
+
+    /// The median, so that it follows the many and not the worst.
+    pub fn typical_loss_ppm(&self) -> u32 {
+        self.typical_loss_ppm
+    }
+
+    /// As of the last census.
+    pub fn of_lane(&self, group: Group) -> LaneAudience {
+        // When the table is full, any lane may have a listener that it does not show.
+        let unseen = LaneAudience { listeners: u16::from(self.size() == MAX_LISTENERS), losers: 0.0 };
+        self.lanes.get(&group).copied().unwrap_or(unseen)
+    }
+
+    /// Forgets those who have stopped reporting, and counts the rest.
+    pub fn take_census(&mut self, now: Instant) {
+        self.listeners.retain(|_, listener| now - listener.heard_at < FORGET_AFTER);
+        let mut losses: Vec<_> = self.listeners.values().map(|listener| listener.report.loss_ppm).collect();
+        let middle = losses.len() / 2;
+        self.typical_loss_ppm = if losses.is_empty() { 0 } else { *losses.select_nth_unstable(middle).1 };
+        let cap = LOSS_CAP_PPM.max(self.typical_loss_ppm.saturating_mul(3));
+        self.lanes.clear();
+        for Listener { report, lanes, .. } in self.listeners.values() {
+            let loss = if report.is_struggling { 0.0 } else { f64::from(report.loss_ppm.min(cap)) / 1e6 };
+            for &group in lanes {
+                let lane = self.lanes.entry(group).or_default();
+                (lane.listeners, lane.losers) = (lane.listeners.saturating_add(1), lane.losers + loss);
+            }
+        }
     }
 }

@@ -1,53 +1,120 @@
 //! Answers fetches from the window, each at the pace that its sender asked for, out of a budget of their own.
+//!
+//! One desk is answered by unicast. A rack that comes back from a cut would need more than a core that way, so desks
+//! that want the same messages get them together, on a group that only they have joined. Nobody organises this: when
+//! the budget is short the oldest want goes first, so those in front wait for those behind, and they move as one.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use super::log::Address;
+use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
+use crate::time::ms;
+use crate::trial::trial;
 use crate::wire::{self, Body, Fetched, List, Replay, Want, Writer};
-use crate::{Epoch, Instant, Position, Purpose, Transmit};
+use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
-/// Fetches beyond this many are dropped, and their senders ask again.
+/// Fetches beyond these are dropped, and their senders ask again. Those on the shared group still hear it meanwhile.
 const MAX_FETCHES: usize = 1024;
+const MAX_SHARING: usize = 256;
+
+/// With this many fetches at once, everyone who is behind should share, however little of ours they want.
+const CROWD: usize = 64;
 
 const PACKETS_PER_SECOND: u32 = 180_000;
+
+/// A packet is shared if this many desks are waiting for it, or for a message shortly before it.
+const WORTH_SHARING: usize = 3;
+const NEARBY_MESSAGES: u64 = 256;
+
+/// A want younger than this is a healthy desk's small hole, and goes before any backlog.
+const URGENT: Duration = ms(100);
+
+/// One packet in this many goes to whoever has waited longest, so that no desk can starve another.
+const FAIR_TURN: u64 = 8;
+
+/// A shared packet that a subscriber has not seen is taken to be on its way for this long, and then to be lost.
+const IN_FLIGHT_FOR: Duration = ms(30);
+const MAX_IN_FLIGHT: usize = 2048;
 
 #[derive(Debug)]
 struct Fetch {
     peer: SocketAddrV4,
     id: u32,
     credit: u16,
-    sent: u16,
+    sent_alone: u16,
     pace: Budget,
-    wants: Vec<Want>,
+    is_sharing: bool,
+    is_urgent: bool,
+    served_at: Instant,
+    wants: Wants,
+    /// Of its oldest want. `None` once it is finished, which sorts first.
+    oldest: Option<Address>,
 }
 
 #[derive(Debug)]
 pub(super) struct CatchUp {
     epoch: Epoch,
-    /// Served in turn.
-    fetches: VecDeque<Fetch>,
+    fetches: Vec<Fetch>,
     budget: Budget,
     ready_at: Instant,
+    turns: u64,
+    /// What the latest shared packets held. The last is number `shared_sent`.
+    in_flight: VecDeque<(Instant, Want)>,
+    shared_sent: u64,
+    crowded_until: Instant,
 }
 
 impl CatchUp {
     pub fn new(epoch: Epoch) -> Self {
-        let budget = Budget::new(PACKETS_PER_SECOND, 32);
-        Self { epoch, fetches: VecDeque::new(), budget, ready_at: Instant::NEVER }
+        Self {
+            epoch,
+            fetches: Vec::new(),
+            budget: Budget::new(trial!("catch_up_pps", f64::from(PACKETS_PER_SECOND)) as u32, 32),
+            ready_at: Instant::NEVER,
+            turns: 0,
+            in_flight: VecDeque::new(),
+            shared_sent: 0,
+            crowded_until: Instant::default(),
+        }
+    }
+
+    pub fn is_crowded(&self, now: Instant) -> bool {
+        now < self.crowded_until
     }
 
     /// Says whether there was room for the fetch.
     pub fn accept(&mut self, now: Instant, peer: SocketAddrV4, request: &wire::Fetch<'_>, window: &Window) -> bool {
-        self.fetches.retain(|fetch| fetch.peer != peer);
-        if self.fetches.len() == MAX_FETCHES {
+        let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
+        let is_sharing = request.shared_seen.is_some() && trial!("share", 1.0) > 0.0;
+        if self.fetches.len() >= CROWD {
+            self.crowded_until = now + ms(500);
+        }
+        if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }
-        let wants = request.wants.clone().filter(|want| want.stream.index() < window.stream_count()).collect();
-        let pace = Budget::new(request.pace, 4);
-        self.fetches.push_back(Fetch { peer, id: request.id, credit: request.credit, sent: 0, pace, wants });
+        let mut wants = Wants::new(request.wants.clone(), window);
+        let unseen = request.shared_seen.map_or(0, |seen| self.shared_sent.saturating_sub(seen));
+        let unseen = self.in_flight.iter().skip(self.in_flight.len().saturating_sub(unseen as usize));
+        unseen.filter(|(at, _)| now - *at < IN_FLIGHT_FOR).for_each(|(_, sent)| _ = wants.remove(*sent, window));
+        let oldest = wants.oldest().map(|(_, address)| address).filter(|_| request.credit > 0);
+        // However slow its sender, a fetch is over in a second, so that none can keep its place for good.
+        let per_second = request.pace.max(request.credit.into());
+        self.fetches.push(Fetch {
+            peer,
+            id: request.id,
+            credit: request.credit,
+            sent_alone: 0,
+            pace: Budget::new(per_second, (per_second / 5000).clamp(1, 16)),
+            is_sharing,
+            is_urgent: oldest.is_some_and(|address| now - window.published_at(address) < URGENT),
+            served_at: replaced.map_or(now, |fetch| fetch.served_at),
+            wants,
+            oldest,
+        });
         self.ready_at = now;
         true
     }
@@ -56,53 +123,106 @@ impl CatchUp {
         self.ready_at.max(self.budget.ready_at())
     }
 
-    pub fn poll_transmit(&mut self, now: Instant, window: &Window, buffer: &mut [u8]) -> Option<Transmit> {
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        window: &Window,
+        group: Option<Group>,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
         if now < self.deadline() {
             return None;
         }
-        let Some(turn) = self.fetches.iter().position(|fetch| fetch.pace.ready_at() <= now) else {
+        let Some(turn) = self.whose_turn(now) else {
             self.ready_at = self.fetches.iter().map(|fetch| fetch.pace.ready_at()).min().unwrap_or(Instant::NEVER);
             return None;
         };
-        let mut fetch = self.fetches.remove(turn)?;
         self.budget.spend(now);
-        if fetch.sent == fetch.credit || fetch.oldest_want(window).is_none() {
-            let len = Body::Fetched(Fetched { id: fetch.id, packets: fetch.sent }).start(self.epoch, buffer).finish();
-            return Some(Transmit::unicast(fetch.peer, len, Purpose::CatchUp));
+        let fetch = &self.fetches[turn];
+        let Some((want, _)) = fetch.wants.oldest().filter(|_| fetch.credit > 0) else {
+            let Fetch { peer, id, sent_alone, .. } = self.fetches.swap_remove(turn);
+            let len = Body::Fetched(Fetched { id, packets: sent_alone }).start(self.epoch, buffer).finish();
+            return Some(Transmit::unicast(peer, len, Purpose::CatchUp));
+        };
+        let is_waiting =
+            |other: &&Fetch| other.is_sharing && other.wants.is_waiting_at(want.stream, want.from, NEARBY_MESSAGES);
+        let is_popular = || self.fetches.iter().filter(is_waiting).nth(WORTH_SHARING - 1).is_some();
+        Some(
+            match group.filter(|_| fetch.is_sharing && window.record(want.stream, want.from).is_some() && is_popular())
+            {
+                Some(group) => {
+                    Transmit::multicast(group, self.write_shared(now, want, window, buffer), Purpose::CatchUp)
+                }
+                None => self.fetches[turn].send_alone(now, self.epoch, window, buffer),
+            },
+        )
+    }
+
+    fn whose_turn(&mut self, now: Instant) -> Option<usize> {
+        let ready = self.fetches.iter().enumerate().filter(|(_, fetch)| fetch.pace.ready_at() <= now);
+        let (turn, _) = if self.turns.is_multiple_of(FAIR_TURN) {
+            ready.min_by_key(|(_, fetch)| fetch.served_at)?
+        } else {
+            ready.min_by_key(|(_, fetch)| (fetch.oldest.is_some(), !fetch.is_urgent, fetch.oldest))?
+        };
+        self.turns += 1;
+        Some(turn)
+    }
+
+    fn write_shared(&mut self, now: Instant, want: Want, window: &Window, buffer: &mut [u8]) -> usize {
+        self.shared_sent += 1;
+        let replay = Replay { number: self.shared_sent, records: List::default() };
+        let mut writer = Body::SharedReplay(replay).start(self.epoch, buffer);
+        let sent = write_run(&mut writer, want, window);
+        for fetch in self.fetches.iter_mut().filter(|fetch| fetch.is_sharing) {
+            if fetch.wants.remove(sent, window) {
+                fetch.charge(now);
+            }
         }
-        let mut writer = Body::Replay(Replay { id: fetch.id, records: List::default() }).start(self.epoch, buffer);
-        fetch.fill(&mut writer, window);
-        fetch.sent += 1;
-        fetch.pace.spend(now);
-        let transmit = Transmit::unicast(fetch.peer, writer.finish(), Purpose::CatchUp);
-        self.fetches.push_back(fetch);
-        Some(transmit)
+        if self.in_flight.len() == MAX_IN_FLIGHT {
+            self.in_flight.pop_front();
+        }
+        self.in_flight.push_back((now, sent));
+        writer.finish()
     }
 }
 
 impl Fetch {
-    /// The want that is nearest to leaving the window. Those that cannot be met are forgotten.
-    fn oldest_want(&mut self, window: &Window) -> Option<usize> {
-        let address = |want: &Want| -> Option<Address> { window.address(want.stream, want.from.seq) };
-        self.wants.retain_mut(|want| {
-            want.from = want.from.max(Position::start_of(window.oldest_stored(want.stream)));
-            want.from < want.until && address(want).is_some()
-        });
-        (0..self.wants.len()).min_by_key(|&index| address(&self.wants[index]))
+    fn send_alone(&mut self, now: Instant, epoch: Epoch, window: &Window, buffer: &mut [u8]) -> Transmit {
+        let mut writer = Body::Replay(Replay { number: self.id.into(), records: List::default() }).start(epoch, buffer);
+        while let Some((want, _)) = self.wants.oldest() {
+            let sent = write_run(&mut writer, want, window);
+            if sent.from < sent.until && self.wants.remove(sent, window) {
+                continue;
+            }
+            if sent.from == sent.until && window.record(want.stream, want.from).is_some() {
+                break;
+            }
+            self.wants.skip(want, window);
+        }
+        self.sent_alone += 1;
+        self.charge(now);
+        Transmit::unicast(self.peer, writer.finish(), Purpose::CatchUp)
     }
 
-    fn fill(&mut self, writer: &mut Writer<'_>, window: &Window) {
-        while let Some(oldest) = self.oldest_want(window) {
-            let want = &mut self.wants[oldest];
-            while want.from < want.until
-                && let Some(record) = window.record(want.stream, want.from)
-            {
-                if !writer.try_put(&record) {
-                    return;
-                }
-                want.from = record.end();
-            }
-            self.wants.swap_remove(oldest);
+    fn charge(&mut self, now: Instant) {
+        if self.credit > 0 {
+            self.credit -= 1;
+            self.pace.spend(now);
         }
+        self.served_at = now;
+        self.oldest = self.wants.oldest().map(|(_, address)| address).filter(|_| self.credit > 0);
     }
+}
+
+/// Writes as much of a hole as fits, and returns that part.
+fn write_run(writer: &mut Writer<'_>, want: Want, window: &Window) -> Want {
+    let mut next = want.from;
+    while next < want.until
+        && let Some(record) = window.record(want.stream, next)
+        && writer.try_put(&record)
+    {
+        next = record.end();
+    }
+    Want { until: next, ..want }
 }

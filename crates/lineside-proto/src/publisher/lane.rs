@@ -1,144 +1,204 @@
-//! One lane at the publisher: it fills and numbers packets, and keeps the latest few to answer NAKs.
+//! One lane at the publisher: when to send a packet, its parity, and a probe.
+//!
+//! A lane that many desks hear over lossy links is *protected*. Its packets are sent in blocks, and each block is
+//! followed by parity no later than a fixed time after its first message was published. That one deadline bounds the
+//! latency of a lost message on a lane of any rate: a busy lane pays one packet in ten for it, a quiet one pays double.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::audience::LaneAudience;
+use super::history::{Buffers, History};
 use crate::time::{ms, us};
-use crate::wire::{Body, Data, LaneHeader, List, Nak, Record, Writer};
+use crate::trial::{micros, trial};
+use crate::wire::{Block, Body, Data, LaneHeader, List, Parity, Record, Rest};
 use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
-/// How long a message may wait for others to share its packet.
-const LINGER: Duration = us(500);
+/// From the publication of a block's first message to its parity.
+fn block_time() -> Duration {
+    micros(trial!("block_us", 1000.0))
+}
+
+/// How long a message on an unprotected lane may wait for others to share its packet.
+fn linger() -> Duration {
+    micros(trial!("linger_us", 600.0))
+}
+
+/// On a lane whose messages are further apart than this, waiting would add latency and save nothing.
+const QUIET_GAP: Duration = ms(3);
+
+/// Even there, messages published in one go should share a packet.
+const SHORTEST_LINGER: Duration = us(20);
+
+/// Loss rarer than this cannot reach the 99.9th percentile, and is not worth a quick probe.
+const CLEAN: f64 = 0.0003;
 
 /// How long after a lane's last packet each probe follows the one before.
-const PROBE_GAPS: [Duration; 4] = [ms(1), ms(3), ms(8), ms(16)];
-
-/// A lane mends recent loss only. Anything older is for a fetch, which costs the other listeners nothing.
-const HISTORY_AGE: Duration = ms(150);
-const HISTORY_PACKETS: usize = 1024;
-
-/// Packet buffers that lanes take and give back, so that a steady publisher does not allocate.
-#[derive(Debug)]
-pub(super) struct Buffers {
-    room: usize,
-    spare: Vec<Vec<u8>>,
-}
-
-impl Buffers {
-    pub fn new(room: usize) -> Self {
-        Self { room, spare: Vec::new() }
-    }
-
-    fn take(&mut self) -> Vec<u8> {
-        self.spare.pop().unwrap_or_else(|| vec![0; self.room])
-    }
-
-    fn give_back(&mut self, buffer: Vec<u8>) {
-        if self.spare.len() < HISTORY_PACKETS {
-            self.spare.push(buffer);
-        }
-    }
-}
-
-#[derive(Debug)]
-struct Packed {
-    buffer: Vec<u8>,
-    len: usize,
-    begun_at: Instant,
-    resent_at: Option<Instant>,
-}
+const PROBE_GAPS: [Duration; 4] = [ms(1), ms(4), ms(8), ms(16)];
 
 #[derive(Debug)]
 pub(super) struct Lane {
-    group: Group,
-    filling: Option<Packed>,
-    /// Finished packets, numbered from `first`. Those after `sent` are waiting for their turn.
-    history: VecDeque<Packed>,
-    first: u64,
-    sent: u64,
+    pub group: Group,
+    pub history: History,
+    audience: LaneAudience,
+    /// The most packets in a block, or 0 if the lane is unprotected.
+    block_limit: u16,
+    /// The packets sent since the last parity, and when theirs is due.
+    block: Option<(u16, Instant)>,
+    previous_block_packets: u16,
+    rows_sent: u16,
+    last_message_at: Instant,
+    mean_gap: Duration,
     probe_at: Instant,
-    probes_sent: usize,
+    next_probe: usize,
 }
 
 impl Lane {
     pub fn new(group: Group) -> Self {
-        let history = VecDeque::new();
-        Self { group, filling: None, history, first: 1, sent: 0, probe_at: Instant::NEVER, probes_sent: 0 }
+        Self {
+            group,
+            history: History::default(),
+            audience: LaneAudience::default(),
+            block_limit: 0,
+            block: None,
+            previous_block_packets: 0,
+            rows_sent: 0,
+            last_message_at: Instant::default(),
+            mean_gap: QUIET_GAP,
+            probe_at: Instant::NEVER,
+            next_probe: 0,
+        }
+    }
+
+    pub fn has_listeners(&self) -> bool {
+        self.audience.listeners > 0
+    }
+
+    pub fn is_protected(&self) -> bool {
+        self.block_limit > 0
+    }
+
+    pub fn add_listener(&mut self) {
+        self.audience.listeners = self.audience.listeners.max(1);
+    }
+
+    /// Parity is worth sending once somebody would NAK a fair share of the packets without it.
+    pub fn adapt_to(&mut self, audience: LaneAudience) {
+        self.audience = audience;
+        let threshold = trial!("losers", 0.25) * if self.is_protected() { 0.6 } else { 1.0 };
+        // Few blocks should lose two packets, so the lossier the links, the shorter the blocks.
+        let limit = (trial!("block_loss", 0.1) / self.loss()).clamp(2.0, 32.0);
+        self.block_limit = if audience.losers > threshold { limit as u16 } else { 0 };
     }
 
     /// Adds a record to the packet being filled, unless that has no room for it.
+    #[inline]
     pub fn try_push(&mut self, now: Instant, record: &Record<'_>, buffers: &mut Buffers) -> bool {
-        let packet = self.filling.get_or_insert_with(|| Packed {
-            buffer: buffers.take(),
-            len: 0,
-            begun_at: now,
-            resent_at: None,
-        });
-        let mut writer = Writer::new(&mut packet.buffer[packet.len..]);
-        let fits = writer.try_put(record);
-        packet.len += writer.finish();
+        let fits = self.history.try_push(now, record, buffers);
+        if fits {
+            self.mean_gap = (self.mean_gap * 3 + (now - self.last_message_at).min(QUIET_GAP * 3)) / 4;
+            self.last_message_at = now;
+        }
         fits
     }
 
-    /// Finishes the packet being filled, and says whether there was one.
-    pub fn finish_packet(&mut self) -> bool {
-        let finished = self.filling.is_some();
-        self.history.extend(self.filling.take());
-        finished
+    #[inline]
+    pub fn deadline(&self) -> Instant {
+        let packet_at = self.history.filling_since().map(|since| since + self.linger());
+        match self.block {
+            // Packets that are waiting their turn go first, and can still join the block.
+            _ if self.history.has_unsent() && !self.is_block_full() => packet_at.unwrap_or(Instant::NEVER),
+            Some((_, parity_at)) => packet_at.map_or(parity_at, |at| at.min(parity_at)),
+            None => packet_at.unwrap_or(self.probe_at),
+        }
     }
 
-    /// When the packet being filled must go, or else when a probe must.
-    pub fn deadline(&self) -> Instant {
-        self.filling.as_ref().map_or(self.probe_at, |packet| packet.begun_at + LINGER)
+    /// Whether what is due is the packet being filled, rather than parity or a probe.
+    pub fn must_finish_packet(&self, now: Instant) -> bool {
+        // A short block takes a part-filled packet with it, which would otherwise need nearly a parity of its own.
+        let short = trial!("short_block", 4.0) as u16;
+        let joins_block = self.block.is_some_and(|(packets, due)| now >= due && packets < short.min(self.block_limit));
+        self.history.filling_since().is_some_and(|since| joins_block || now >= since + self.linger())
+    }
+
+    fn is_block_full(&self) -> bool {
+        self.block.is_some_and(|(packets, _)| packets >= self.block_limit)
     }
 
     pub fn send_data(&mut self, now: Instant, epoch: Epoch, buffer: &mut [u8]) -> Transmit {
-        self.sent += 1;
-        (self.probe_at, self.probes_sent) = (now + PROBE_GAPS[0], 0);
-        let data = self.data(self.sent).expect("packets are kept until they are sent");
+        let begun_at = self.history.mark_next_sent();
+        if self.is_protected() {
+            let (packets, due) = self.block.unwrap_or((0, begun_at + block_time()));
+            self.block = Some((packets + 1, if packets + 1 >= self.block_limit { now } else { due }));
+        }
+        // Parity exposes a lost packet as well as a first probe would. So does the next packet of a clean, busy lane.
+        let is_hurried = !self.is_protected() && (self.loss() > CLEAN || self.is_quiet());
+        self.next_probe = if is_hurried { 0 } else { 1 };
+        self.probe_at = now + if is_hurried { micros(trial!("probe_us", 1000.0)) } else { PROBE_GAPS[1] };
+
+        let block = self.block.map(|(packets, due)| Block { packets, parity_in: due - now });
+        let data = self.data(self.history.newest(), block).expect("packets are kept until they are sent");
         Transmit::multicast(self.group, Body::Data(data).start(epoch, buffer).finish(), Purpose::Data)
     }
 
+    /// Ends the block. Returns the packet and the bytes coded for it.
+    pub fn send_parity(&mut self, epoch: Epoch, buffer: &mut [u8]) -> Option<(Transmit, usize)> {
+        let (packets, _) = self.block.take()?;
+        // On a busy lane all packets are full, so a second look at the last block is free, and saves a NAK when that
+        // lost two. On a quiet one it would make the symbol longer.
+        let overlap = if packets >= trial!("overlap", 3.0) as u16 { self.previous_block_packets } else { 0 };
+        self.previous_block_packets = packets;
+        Some(self.mix(packets + overlap, Purpose::Parity, epoch, buffer))
+    }
+
     pub fn send_probe(&mut self, now: Instant, epoch: Epoch, buffer: &mut [u8]) -> Transmit {
-        self.probes_sent += 1;
-        self.probe_at = PROBE_GAPS.get(self.probes_sent).map_or(Instant::NEVER, |&gap| now + gap);
-        let probe = Body::Probe(LaneHeader { group: self.group, number: self.sent });
+        self.next_probe += 1;
+        self.probe_at = PROBE_GAPS.get(self.next_probe).map_or(Instant::NEVER, |&gap| now + gap);
+        let probe = Body::Probe(self.header(self.history.newest()));
         Transmit::multicast(self.group, probe.start(epoch, buffer).finish(), Purpose::Probe)
     }
 
-    /// Whether a packet should be sent again: `None` if it is gone, false if a copy is already on its way.
-    pub fn needs_resend(&self, now: Instant, number: u64, nak: &Nak<'_>) -> Option<bool> {
-        Some(self.history[self.index(number)?].resent_at.is_none_or(|at| now - at > nak.round_trip))
+    /// Writes a packet again if it is still kept, and returns its length.
+    pub fn write_resend(&self, number: u64, epoch: Epoch, buffer: &mut [u8]) -> Option<usize> {
+        Some(Body::Resend(self.data(number, None)?).start(epoch, buffer).finish())
     }
 
-    pub fn promise_resend(&mut self, now: Instant, number: u64) {
-        if let Some(index) = self.index(number) {
-            self.history[index].resent_at = Some(now);
+    /// Mixes the latest packets, as many of `span` as are still kept.
+    pub fn mix(&mut self, span: u16, purpose: Purpose, epoch: Epoch, buffer: &mut [u8]) -> (Transmit, usize) {
+        self.rows_sent = (self.rows_sent + 1) % 128;
+        let (row, latest) = (self.rows_sent, || self.history.latest().take(span.min(Parity::MAX_SPAN).into()));
+        let lane = self.header(self.history.newest());
+        let parity = Parity { lane, span: latest().count() as u16, row, symbol: Rest(&[]) };
+        let header_len = Body::Parity(parity).start(epoch, buffer).finish();
+        let symbol = &mut buffer[header_len..][..latest().map(|(_, bytes)| bytes.len()).max().unwrap_or(0)];
+        symbol.fill(0);
+        latest().for_each(|(number, bytes)| lineside_field::mul_add(symbol, bytes, Parity::coefficient(row, number)));
+        let coded_bytes = latest().map(|(_, bytes)| bytes.len()).sum();
+        (Transmit::multicast(self.group, header_len + symbol.len(), purpose), coded_bytes)
+    }
+
+    /// The share of packets that the average listener loses.
+    fn loss(&self) -> f64 {
+        self.audience.losers / f64::from(self.audience.listeners.max(1))
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.mean_gap >= QUIET_GAP
+    }
+
+    #[inline]
+    fn linger(&self) -> Duration {
+        match (self.is_quiet(), self.is_protected()) {
+            (true, _) => SHORTEST_LINGER,
+            (false, true) => block_time().min(micros(trial!("protected_linger_us", 1e6))),
+            (false, false) => linger(),
         }
     }
 
-    pub fn resend(&self, number: u64, epoch: Epoch, buffer: &mut [u8]) -> Option<Transmit> {
-        let len = Body::Resend(self.data(number)?).start(epoch, buffer).finish();
-        Some(Transmit::multicast(self.group, len, Purpose::Repair))
+    fn header(&self, number: u64) -> LaneHeader {
+        LaneHeader { group: self.group, number, listeners: self.audience.listeners }
     }
 
-    pub fn forget_old_packets(&mut self, now: Instant, buffers: &mut Buffers) {
-        while self.first <= self.sent {
-            let is_over = self.history.len() > HISTORY_PACKETS;
-            let Some(old) = self.history.pop_front_if(|packet| is_over || now - packet.begun_at > HISTORY_AGE) else {
-                return;
-            };
-            self.first += 1;
-            buffers.give_back(old.buffer);
-        }
-    }
-
-    fn index(&self, number: u64) -> Option<usize> {
-        (self.first..=self.sent).contains(&number).then(|| (number - self.first) as usize)
-    }
-
-    fn data(&self, number: u64) -> Option<Data<'_>> {
-        let packet = &self.history[self.index(number)?];
-        Some(Data { lane: LaneHeader { group: self.group, number }, records: List::new(&packet.buffer[..packet.len]) })
+    fn data(&self, number: u64, block: Option<Block>) -> Option<Data<'_>> {
+        Some(Data { lane: self.header(number), block, records: List::new(self.history.get(number)?) })
     }
 }

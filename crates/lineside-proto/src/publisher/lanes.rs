@@ -1,25 +1,26 @@
 //! The live path: from the window into lanes, and from all the lanes into one order of sending.
 
 use std::collections::VecDeque;
+use std::net::SocketAddrV4;
 
 use rustc_hash::FxHashMap;
 
-use super::lane::{Buffers, Lane};
+use super::audience::{Allowance, LaneAudience};
+use super::history::Buffers;
+use super::lane::Lane;
+use super::repairs::Repairs;
 use super::window::Window;
-use crate::budget::Budget;
 use crate::timers::Timers;
-use crate::wire::{self, Nak, Route};
+use crate::wire::{self, Nak, Record, Route};
 use crate::{Epoch, Group, Instant, Position, PublisherCounters, Settings, StreamId, Transmit};
 
 /// Finished packets that may wait to be sent. Beyond that, messages wait in the window, where they are anyway.
 const MAX_READY: usize = 256;
 
-const MAX_REPAIRS_WAITING: usize = 1024;
-const REPAIRS_PER_SECOND: u32 = 60_000;
-
-#[derive(Debug)]
+#[derive(Debug, Clone, Copy)]
 struct Cursor {
-    route: Route,
+    branch: usize,
+    trunk: Option<usize>,
     /// The first position that is on no lane yet.
     next: Position,
 }
@@ -27,6 +28,7 @@ struct Cursor {
 #[derive(Debug)]
 pub(super) struct Lanes {
     epoch: Epoch,
+    /// A lane lasts as long as the epoch, even if unused, so that its packet numbers never repeat.
     lanes: Vec<Lane>,
     by_group: FxHashMap<Group, usize>,
     timers: Timers,
@@ -36,15 +38,14 @@ pub(super) struct Lanes {
     unpacked: VecDeque<StreamId>,
     /// The lane of each finished packet that has not been sent.
     ready: VecDeque<usize>,
-    repairs: VecDeque<(usize, u64)>,
-    repair_budget: Budget,
+    pub repairs: Repairs,
     opens_at: Instant,
     flushing: bool,
 }
 
 impl Lanes {
-    /// Nothing is sent before `opens_at`.
-    pub fn new(settings: &Settings, epoch: Epoch, opens_at: Instant) -> Self {
+    /// Nothing is sent until the lanes are opened.
+    pub fn new(settings: &Settings, epoch: Epoch) -> Self {
         Self {
             epoch,
             lanes: Vec::new(),
@@ -54,27 +55,27 @@ impl Lanes {
             cursors: Vec::new(),
             unpacked: VecDeque::new(),
             ready: VecDeque::new(),
-            repairs: VecDeque::new(),
-            repair_budget: Budget::new(REPAIRS_PER_SECOND, 512),
-            opens_at,
+            repairs: Repairs::new(),
+            opens_at: Instant::NEVER,
             flushing: false,
         }
     }
 
-    pub fn count(&self) -> usize {
-        self.lanes.len()
+    pub fn open_at(&mut self, time: Instant) {
+        self.opens_at = time;
     }
 
-    pub fn add_stream(&mut self, route: Route) {
-        self.by_group.entry(route.branch).or_insert_with(|| {
-            self.lanes.push(Lane::new(route.branch));
-            self.lanes.len() - 1
-        });
-        self.cursors.push(Cursor { route, next: Position::start_of(1) });
+    pub fn count_heard(&self) -> usize {
+        self.lanes.iter().filter(|lane| lane.has_listeners()).count()
     }
 
-    pub fn route(&self, stream: StreamId) -> Route {
-        self.cursors[stream.index()].route
+    /// Sends a stream's next message by this route. The stream is an existing one, or the next new one.
+    pub fn set_route(&mut self, stream: StreamId, route: Route) {
+        let (branch, trunk) = (self.lane_for(route.branch), route.trunk.map(|group| self.lane_for(group)));
+        match self.cursors.get_mut(stream.index()) {
+            Some(cursor) => (cursor.branch, cursor.trunk) = (branch, trunk),
+            None => self.cursors.push(Cursor { branch, trunk, next: Position::start_of(1) }),
+        }
     }
 
     /// The number of the stream's last message that is wholly on its lane.
@@ -97,58 +98,85 @@ impl Lanes {
         self.unpacked.is_empty()
     }
 
-    pub fn handle_nak(&mut self, now: Instant, nak: &Nak<'_>, counters: &mut PublisherCounters) {
-        let Some(&index) = self.by_group.get(&nak.group) else { return counters.naks_refused += 1 };
-        let (lane, waiting_before) = (&mut self.lanes[index], self.repairs.len());
-        for number in nak.missing.clone() {
-            match lane.needs_resend(now, number, nak) {
-                Some(false) => {}
-                Some(true) if self.repairs.len() < MAX_REPAIRS_WAITING && self.repair_budget.try_spend(now) => {
-                    lane.promise_resend(now, number);
-                    self.repairs.push_back((index, number));
-                }
-                _ => return counters.naks_refused += 1,
-            }
+    /// A subscriber has joined this lane, and should not wait for the next census to be sent it.
+    pub fn add_listener(&mut self, group: Group) {
+        if let Some(&index) = self.by_group.get(&group) {
+            self.lanes[index].add_listener();
         }
-        counters.naks_redundant += u64::from(self.repairs.len() == waiting_before);
+    }
+
+    pub fn adapt_to(&mut self, audience_of: impl Fn(Group) -> LaneAudience) {
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            lane.adapt_to(audience_of(lane.group));
+            self.timers.set(index, lane.deadline());
+        }
+    }
+
+    pub fn handle_nak(
+        &mut self,
+        now: Instant,
+        asker: (SocketAddrV4, &mut Allowance),
+        nak: &Nak<'_>,
+        counters: &mut PublisherCounters,
+    ) {
+        match self.by_group.get(&nak.group) {
+            Some(&index) => self.repairs.handle_nak(now, asker, nak, (index, &mut self.lanes[index]), counters),
+            None => counters.naks_refused += 1,
+        }
     }
 
     pub fn deadline(&self) -> Instant {
-        let has_work = self.flushing || !(self.unpacked.is_empty() && self.ready.is_empty() && self.repairs.is_empty());
+        let has_work = self.flushing || !(self.unpacked.is_empty() && self.ready.is_empty() && self.repairs.is_idle());
         if has_work { self.opens_at } else { self.timers.earliest() }
     }
 
-    /// Live data goes first, then probes, then repairs.
-    pub fn poll_transmit(&mut self, now: Instant, window: &Window, buffer: &mut [u8]) -> Option<Transmit> {
+    /// Live data goes first, with its parity and probes. Repairs take what time is left.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        window: &Window,
+        counters: &mut PublisherCounters,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
         if now < self.opens_at {
             return None;
         }
         self.pack(now, window);
         if self.flushing && self.is_drained() {
             self.flushing = false;
-            (0..self.lanes.len()).for_each(|index| _ = self.finish_packet(index));
+            (0..self.lanes.len()).for_each(|index| self.finish_packet(index));
         }
-        if self.ready.is_empty()
-            && let Some(index) = self.timers.due(now)
-            && !self.finish_packet(index)
-        {
-            let probe = self.lanes[index].send_probe(now, self.epoch, buffer);
-            self.timers.set(index, self.lanes[index].deadline());
-            return Some(probe);
-        }
-        if let Some(index) = self.ready.pop_front() {
+        while let Some(index) = self.timers.due(now) {
+            if self.lanes[index].must_finish_packet(now) {
+                self.finish_packet(index);
+                continue;
+            }
             let lane = &mut self.lanes[index];
-            let data = lane.send_data(now, self.epoch, buffer);
-            lane.forget_old_packets(now, &mut self.buffers);
+            let (transmit, coded_bytes) =
+                lane.send_parity(self.epoch, buffer).unwrap_or_else(|| (lane.send_probe(now, self.epoch, buffer), 0));
+            counters.coded_bytes += coded_bytes as u64;
             self.timers.set(index, lane.deadline());
-            return Some(data);
+            return Some(transmit);
         }
-        std::iter::from_fn(|| self.repairs.pop_front())
-            .find_map(|(index, number)| self.lanes[index].resend(number, self.epoch, buffer))
+        let Some(index) = self.ready.pop_front() else {
+            return self.repairs.poll_transmit(&mut self.lanes, self.epoch, buffer);
+        };
+        let lane = &mut self.lanes[index];
+        lane.history.forget_old_packets(now, &mut self.buffers);
+        let data = lane.send_data(now, self.epoch, buffer);
+        self.timers.set(index, lane.deadline());
+        Some(data)
     }
 
     pub fn forget_old_packets(&mut self, now: Instant) {
-        self.lanes.iter_mut().for_each(|lane| lane.forget_old_packets(now, &mut self.buffers));
+        self.lanes.iter_mut().for_each(|lane| lane.history.forget_old_packets(now, &mut self.buffers));
+    }
+
+    fn lane_for(&mut self, group: Group) -> usize {
+        *self.by_group.entry(group).or_insert_with(|| {
+            self.lanes.push(Lane::new(group));
+            self.lanes.len() - 1
+        })
     }
 
     fn pack(&mut self, now: Instant, window: &Window) {
@@ -156,15 +184,17 @@ impl Lanes {
             && self.ready.len() < MAX_READY
             && let Some(&stream) = self.unpacked.front()
         {
-            let Cursor { route, next } = self.cursors[stream.index()];
+            let Cursor { branch, trunk, next } = self.cursors[stream.index()];
             // A message that left the window unsent is skipped, and heartbeats will tell subscribers so.
             let record = window.record(stream, next);
             if let Some(record) = &record {
-                let index = self.by_group[&route.branch];
-                while !self.lanes[index].try_push(now, record, &mut self.buffers) {
-                    self.finish_packet(index);
+                let trunk = trunk.filter(|&trunk| self.lanes[trunk].has_listeners());
+                if let Some(trunk) = trunk {
+                    self.push(now, trunk, record);
                 }
-                self.timers.set(index, self.lanes[index].deadline());
+                if trunk.is_none() || self.lanes[branch].has_listeners() {
+                    self.push(now, branch, record);
+                }
             }
             let next = record.map_or(Position::start_of(next.seq + 1), |record| record.end());
             self.cursors[stream.index()].next = next;
@@ -174,11 +204,17 @@ impl Lanes {
         }
     }
 
-    fn finish_packet(&mut self, index: usize) -> bool {
-        let finished = self.lanes[index].finish_packet();
-        if finished {
-            self.ready.push_back(index);
+    fn push(&mut self, now: Instant, index: usize, record: &Record<'_>) {
+        while !self.lanes[index].try_push(now, record, &mut self.buffers) {
+            self.finish_packet(index);
         }
-        finished
+        self.timers.set(index, self.lanes[index].deadline());
+    }
+
+    fn finish_packet(&mut self, index: usize) {
+        if self.lanes[index].history.finish_packet() {
+            self.ready.push_back(index);
+            self.timers.set(index, self.lanes[index].deadline());
+        }
     }
 }

@@ -1,16 +1,22 @@
 //! The publisher, which only connects its parts.
 //!
-//! A message goes into the `window`, and from there onto `lanes`. The `beacon` times the heartbeats that describe
+//! A message goes into the `window`, and from there onto the `lanes` that the `map` names. The `beacon` times the heartbeats that describe
 //! both. Requests are answered by `lanes` (NAKs), `catch_up` (fetches) and `replies` (the rest).
 
 mod audience;
 mod beacon;
 mod catalog;
 mod catch_up;
+mod history;
 mod lane;
 mod lanes;
+mod layout;
 mod log;
+mod map;
+mod repairs;
 mod replies;
+mod territory;
+mod wants;
 mod window;
 
 use std::net::SocketAddrV4;
@@ -18,24 +24,24 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::audience::Audience;
 use self::beacon::Beacon;
 use self::catalog::Catalog;
 use self::catch_up::CatchUp;
 use self::lanes::Lanes;
+use self::map::Map;
 use self::replies::{Replies, Reply};
 use self::window::Window;
 use crate::time::ms;
-use crate::wire::{Body, Heartbeat, List, Locate, Packet, Route, Start, StreamState, Tag, Welcome};
+use crate::wire::{Body, Heartbeat, List, Locate, Packet, Start, StreamState, Tag, Welcome};
 use crate::{
     Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId, TopicId,
     Transmit, topic,
 };
 
-/// A new epoch keeps its first messages this long, so that subscribers have joined its groups and need not fetch them.
-const OPENING_DELAY: Duration = ms(60);
+/// A publisher younger than this has yet to hear who else is on the bus.
+const NEWCOMER: Duration = ms(20);
 
 /// The sending side of the protocol, for one epoch of one publisher.
 #[derive(Debug)]
@@ -49,6 +55,7 @@ pub struct Publisher {
     /// How many topics the control group has been told about.
     topics_announced: u32,
     window: Window,
+    map: Map,
     lanes: Lanes,
     beacon: Beacon,
     audience: Audience,
@@ -84,7 +91,8 @@ impl Publisher {
             catalog: Catalog::default(),
             topics_announced: 0,
             window: Window::new(&settings),
-            lanes: Lanes::new(&settings, epoch, now + OPENING_DELAY),
+            map: Map::new(now, name, &settings),
+            lanes: Lanes::new(&settings, epoch),
             beacon: Beacon::new(now),
             audience: Audience::new(rng.random()),
             replies: Replies::new(),
@@ -111,8 +119,7 @@ impl Publisher {
         let ids = self.catalog.declare(stream, topics)?;
         if self.catalog.stream_names().len() > self.window.stream_count() {
             self.window.add_stream();
-            let group = 1 + xxh3_64(stream.as_bytes()) % u64::from(self.settings.groups - 1);
-            self.lanes.add_stream(Route { branch: Group(group as u16) });
+            self.map.add_stream(stream, &mut self.lanes);
         }
         if self.topics_announced < self.catalog.topic_count() {
             self.beacon.hurry();
@@ -172,9 +179,9 @@ impl Publisher {
         let buffer = &mut buffer[..self.settings.max_datagram];
         let transmit = self
             .announce(now, buffer)
-            .or_else(|| self.lanes.poll_transmit(now, &self.window, buffer))
+            .or_else(|| self.lanes.poll_transmit(now, &self.window, &mut self.counters, buffer))
             .or_else(|| self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer))
-            .or_else(|| self.catch_up.poll_transmit(now, &self.window, buffer))?;
+            .or_else(|| self.catch_up.poll_transmit(now, &self.window, self.map.catch_up_group(), buffer))?;
         self.counters.count_sent(&transmit);
         Some(transmit)
     }
@@ -220,7 +227,12 @@ impl Publisher {
     fn overhear(&mut self, now: Instant, epoch: Epoch, beat: &Heartbeat<'_>) {
         if beat.bus.0 != self.settings.bus_tag() {
             self.counters.dropped_foreign += 1;
-        } else if epoch != self.epoch && beat.name == self.name && beat.leaving_in.is_none() {
+        } else if beat.name != self.name {
+            self.map.territory.overhear(now, beat.name, beat.topics);
+            if beat.uptime < NEWCOMER {
+                self.beacon.hurry();
+            }
+        } else if epoch != self.epoch && beat.leaving_in.is_none() {
             // Just after a restart, it could be a straggler from our own last life.
             self.has_twin |= self.life == Life::Open && now - self.born_at > ms(250);
         }
@@ -232,6 +244,7 @@ impl Publisher {
             Body::Hello(hello) => {
                 if hello.token == token {
                     self.audience.take_report(now, from, &hello);
+                    hello.lanes.clone().for_each(|group| self.lanes.add_listener(group));
                 }
                 let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime: now - self.born_at };
                 self.replies.push(from, Reply::Welcome(welcome))
@@ -242,7 +255,7 @@ impl Publisher {
             Body::Locate(locate) if locate.token == token => self.replies.push(from, self.locate(now, &locate)),
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
-                self.lanes.handle_nak(now, &nak, &mut self.counters);
+                self.lanes.handle_nak(now, (from, self.audience.charge_nak(from)), &nak, &mut self.counters);
                 true
             }
             Body::Fetch(fetch) if fetch.token == token => {
@@ -289,10 +302,14 @@ impl Publisher {
         }
         self.window.expire(now);
         self.lanes.forget_old_packets(now);
-        self.audience.forget_the_silent(now);
+        self.audience.take_census(now);
+        self.lanes.adapt_to(|group| self.audience.of_lane(group));
+        if self.map.tend(now, now - self.born_at, self.catalog.topic_count(), &self.audience, &mut self.lanes) {
+            self.beacon.hurry();
+        }
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
-        self.counters.lanes = self.lanes.count() as u64;
+        self.counters.lanes = self.lanes.count_heard() as u64;
     }
 
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
@@ -304,7 +321,10 @@ impl Publisher {
             leaving_in: if let Life::Lingering { until } = self.life { Some(until - now) } else { None },
             topics: self.catalog.topic_count(),
             message_bytes: (self.counters.bytes_published / self.counters.messages_published.max(1)) as u32,
-            audience: self.audience.size() as u32,
+            typical_loss_ppm: self.audience.typical_loss_ppm(),
+            spread_percent: self.lanes.repairs.spread_percent(),
+            catch_up_group: self.map.catch_up_group(),
+            is_crowded: self.catch_up.is_crowded(now),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),
         };
@@ -313,7 +333,8 @@ impl Publisher {
             let stream = StreamId(self.beacon.next_stream as u32);
             let newest = self.lanes.newest(stream);
             let repairable = (newest + 1).saturating_sub(self.window.oldest_repairable(now, stream));
-            if !writer.try_put(&StreamState { newest, repairable, route: self.lanes.route(stream) }) {
+            let (route, next_route) = self.map.routes(stream);
+            if !writer.try_put(&StreamState { newest, repairable, route, next_route }) {
                 break;
             }
             self.beacon.next_stream += 1;

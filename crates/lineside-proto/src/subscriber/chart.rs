@@ -2,57 +2,66 @@
 
 use std::time::Duration;
 
-use crate::time::ms;
+use crate::cover::Loads;
+use crate::rate::Rate;
 use crate::wire::{Route, StreamState};
 use crate::{Group, StreamId};
-
-/// Rates are averaged over about this long.
-const RATE_MEMORY: Duration = ms(1000);
 
 #[derive(Debug, Clone, Copy)]
 struct Entry {
     route: Route,
-    newest: u64,
-    uptime: Duration,
-    messages_per_second: f64,
-    /// The publisher had closed when it said `newest`.
+    /// The same as `route`, unless the stream is about to move.
+    next_route: Route,
+    rate: Rate,
+    /// The publisher had closed when it last listed the stream.
     is_final: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Chart {
-    /// One for each stream in the directory, empty until a heartbeat has listed it.
-    entries: Vec<Option<Entry>>,
+    /// One for each stream in the directory.
+    entries: Vec<Entry>,
 }
 
 impl Chart {
     pub fn add_stream(&mut self) {
-        self.entries.push(None);
+        let (route, next_route) = (Route::UNDECIDED, Route::UNDECIDED);
+        self.entries.push(Entry { route, next_route, rate: Rate::default(), is_final: false });
     }
 
-    /// Says whether the stream's route is new.
+    /// Says whether the stream's routes have changed.
     pub fn update(&mut self, stream: StreamId, state: &StreamState, uptime: Duration, is_final: bool) -> bool {
-        let fresh = Entry { route: state.route, newest: state.newest, uptime, messages_per_second: 0.0, is_final };
         let entry = &mut self.entries[stream.index()];
-        let old = *entry;
-        let messages_per_second = old.map_or(0.0, |old| {
-            let (memory, elapsed) = (RATE_MEMORY.as_secs_f64(), uptime.saturating_sub(old.uptime).as_secs_f64());
-            (old.messages_per_second * memory + state.newest.saturating_sub(old.newest) as f64) / (memory + elapsed)
-        });
-        *entry = Some(Entry { messages_per_second, ..fresh });
-        old.is_none_or(|old| old.route != state.route)
+        let before = (entry.route, entry.next_route);
+        (entry.route, entry.next_route) = (state.route, state.next_route.unwrap_or(state.route));
+        entry.rate.observe(uptime, state.newest);
+        entry.is_final |= is_final;
+        before != (entry.route, entry.next_route)
     }
 
     pub fn is_final(&self, stream: StreamId) -> bool {
-        self.entries[stream.index()].is_some_and(|entry| entry.is_final)
+        self.entries[stream.index()].is_final
     }
 
     pub fn messages_per_second(&self, stream: StreamId) -> f64 {
-        self.entries[stream.index()].map_or(0.0, |entry| entry.messages_per_second)
+        self.entries[stream.index()].rate.per_second()
     }
 
-    /// The lanes that carry these streams.
-    pub fn lanes_for(&self, wanted: impl Iterator<Item = StreamId>) -> Vec<Group> {
-        wanted.filter_map(|stream| Some(self.entries[stream.index()]?.route.branch)).collect()
+    pub fn total_per_second(&self) -> f64 {
+        self.entries.iter().map(|entry| entry.rate.per_second()).sum()
+    }
+
+    /// The cheapest lanes that carry these streams, both now and after any move that has been announced.
+    pub fn lanes_for(&self, wanted: &[StreamId], joined: &[Group]) -> Vec<Group> {
+        let cover = |route: fn(&Entry) -> Route| {
+            let loads = Loads::of(self.entries.iter().map(|entry| (route(entry), entry.rate.per_second())));
+            let routes = wanted.iter().map(|stream| route(&self.entries[stream.index()]));
+            loads.cover(routes, |group| joined.contains(&group)).lanes
+        };
+        let mut lanes = cover(|entry| entry.route);
+        if self.entries.iter().any(|entry| entry.next_route != entry.route) {
+            lanes.extend(cover(|entry| entry.next_route));
+        }
+        lanes
     }
 }

@@ -139,9 +139,9 @@ impl Contact {
         self.hello.due_at()
     }
 
-    pub fn hello(&mut self, now: Instant, report: Report) -> Hello<'static> {
+    pub fn hello<'a>(&mut self, now: Instant, report: Report, interests: &'a [u8]) -> Hello<'a> {
         self.hello.sent(now, self.round_trip);
         let (stamp, token) = (Tag(now.as_nanos()), self.token.unwrap_or_default());
-        Hello { nonce: self.nonce, stamp, token, report, lanes: List::default() }
+        Hello { nonce: self.nonce, stamp, token, report, interests, lanes: List::default() }
     }
 }

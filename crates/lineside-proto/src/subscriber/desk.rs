@@ -6,6 +6,7 @@ use super::groups::Groups;
 use super::hold::Hold;
 use super::inbox::Inbox;
 use super::pace::Pace;
+use super::recent::Ring;
 use super::subscriptions::Subscriptions;
 use crate::SubscriberCounters;
 
@@ -14,6 +15,7 @@ pub(super) struct Desk {
     pub subscriptions: Subscriptions,
     pub inbox: Inbox,
     pub hold: Hold,
+    pub ring: Ring,
     pub groups: Groups,
     pub pace: Pace,
     /// How many more topic names may be remembered, over all publishers.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::contact::Contact;
+use super::convoy::Convoy;
 use super::desk::Desk;
 use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
@@ -18,7 +19,7 @@ use super::retry::Retry;
 use super::stream::Stream;
 use super::streams::Streams;
 use crate::time::ms;
-use crate::wire::{Body, Catalog, Heartbeat, List, Lookup, Record, Report, Welcome};
+use crate::wire::{Body, Catalog, Heartbeat, List, Lookup, Reader, Record, Report, Welcome};
 use crate::{Epoch, Instant, Purpose, Source, Transmit};
 
 /// Eight heartbeats.
@@ -26,6 +27,9 @@ const SILENT_AFTER: Duration = ms(400);
 
 /// After a silence this long, whatever comes could be a recording, until the publisher shows that it is there.
 const DOUBT_AFTER: Duration = ms(2000);
+
+/// Rates drift, so the choice between trunk and branches is made again this often.
+const RETUNE_INTERVAL: Duration = ms(200);
 
 /// A closed publisher has gone when it is this long overdue.
 const GONE_AFTER: Duration = ms(150);
@@ -66,7 +70,9 @@ pub(super) struct Feed {
     leaves_at: Option<Instant>,
     streams: Streams,
     lanes: Lanes,
+    tuned_at: Instant,
     fetcher: Fetcher,
+    convoy: Convoy,
     lookup: Retry,
     locator: Locator,
     wake_at: Instant,
@@ -94,7 +100,9 @@ impl Feed {
             leaves_at: None,
             streams: Streams::new(slot),
             lanes: Lanes::default(),
+            tuned_at: now,
             fetcher: Fetcher::new(),
+            convoy: Convoy::default(),
             lookup: Retry::IDLE,
             locator: Locator::new(&mut desk.rng),
             wake_at: now,
@@ -156,13 +164,25 @@ impl Feed {
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
             _ if self.is_over() => desk.counters.dropped_unknown_epoch += 1,
             Body::Data(data) | Body::Resend(data) => {
-                self.wake_at = self.wake_at.min(self.lanes.hear(now, &data.lane, true, desk));
+                let lane = self.lanes.hear_data(now, &data, desk);
                 self.receive(now, data.records, Arrival::Live, desk);
+                self.follow_lane(now, lane, desk);
             }
-            Body::Probe(header) => self.wake_at = self.wake_at.min(self.lanes.hear(now, &header, false, desk)),
+            Body::Parity(parity) => {
+                let lane = self.lanes.hear_parity(now, &parity, desk);
+                self.follow_lane(now, lane, desk);
+            }
+            Body::Probe(header) => {
+                let lane = self.lanes.hear_probe(now, &header, desk);
+                self.follow_lane(now, lane, desk);
+            }
             Body::Replay(replay) => {
-                self.fetcher.handle_replay(now, replay.id);
+                self.fetcher.handle_replay(now, replay.number);
                 self.receive(now, replay.records, Arrival::Fetched, desk);
+            }
+            Body::SharedReplay(replay) => {
+                self.convoy.hear(now, replay.number, desk);
+                self.receive(now, replay.records, Arrival::Shared, desk);
             }
             Body::Fetched(fetched) => {
                 self.fetcher.handle_fetched(now, &fetched, &mut desk.pace);
@@ -213,6 +233,7 @@ impl Feed {
         (self.ended_at, self.lag) = (now, Lag::default());
         self.streams.drop_held(desk);
         self.lanes.tune_to(now, Vec::new(), desk);
+        self.convoy.review(now, false, 0.0, desk);
     }
 
     /// Gives back what it holds of the desk's.
@@ -244,6 +265,11 @@ impl Feed {
         if lag_changed && self.lag.is_behind() {
             desk.counters.fell_behind += 1;
             self.streams.drop_held(desk);
+        }
+        let wanted_share = self.lag.backlog.wanted_per_second / self.streams.total_per_second().max(1.0);
+        self.convoy.review(now, self.lag.is_behind(), wanted_share, desk);
+        if self.lanes.loss.has_news() {
+            self.contact.report_soon(now);
         }
         if lag_changed || has_resumed || self.is_silent() != was_silent {
             self.streams.needs_tuning |= lag_changed;
@@ -294,6 +320,19 @@ impl Feed {
         }
     }
 
+    /// Delivers what parity has just recovered on a lane, and wakes for that lane's next NAK.
+    #[inline]
+    fn follow_lane(&mut self, now: Instant, lane: Option<usize>, desk: &mut Desk) {
+        let Some(lane) = lane else { return };
+        while let Some(recovered) = self.lanes.lane(lane).take_recovered(desk) {
+            match Reader(&recovered).get() {
+                Ok(records) => self.receive(now, records, Arrival::Live, desk),
+                Err(reason) => desk.counters.count_malformed(reason),
+            }
+        }
+        self.wake_at = self.wake_at.min(self.lanes.lane(lane).nak_at());
+    }
+
     fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
         if self.contact.hear(now, beat.uptime) {
             (self.quiet, self.contact.address) = (Duration::ZERO, from);
@@ -310,7 +349,10 @@ impl Feed {
         if !self.is_over() {
             self.window = beat.window;
             self.topics_declared = self.topics_declared.max(beat.topics);
-            self.lanes.crowd.audience = beat.audience;
+            self.lanes.loss.typical_ppm = beat.typical_loss_ppm;
+            self.lanes.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
+            (self.convoy.offered, self.convoy.is_crowded) = (beat.catch_up_group, beat.is_crowded);
+            self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
             self.streams.learn_states(beat, desk);
         }
@@ -321,7 +363,7 @@ impl Feed {
     fn handle_welcome(&mut self, now: Instant, welcome: &Welcome, desk: &mut Desk) {
         if self.contact.accept(now, welcome, &mut desk.rng) {
             self.contact.hear(now, welcome.uptime);
-            self.lanes.crowd.round_trip = self.contact.round_trip();
+            self.lanes.backoff.round_trip = self.contact.round_trip();
             self.follow_up(now, desk);
         }
     }
@@ -367,7 +409,8 @@ impl Feed {
 
     fn next_request(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<(usize, Purpose)> {
         if !self.is_over() && std::mem::take(&mut self.streams.needs_tuning) {
-            let groups = if self.lag.is_behind() { Vec::new() } else { self.streams.lanes_wanted() };
+            let groups = if self.lag.is_behind() { Vec::new() } else { self.streams.lanes_wanted(self.lanes.groups()) };
+            self.tuned_at = now;
             if self.lanes.tune_to(now, groups, desk) {
                 self.contact.report_soon(now);
             }
@@ -393,14 +436,21 @@ impl Feed {
         }
         self.lag.backlog = self.streams.backlog();
         let packets_per_second = desk.pace.share(self.lag.backlog_packets()).min(self.lag.useful_packets_per_second());
-        let terms = Terms { epoch, token, round_trip, packets_per_second, is_off_lanes: self.lag.is_behind() };
+        let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
+        let terms = Terms { epoch, token, round_trip, packets_per_second, is_off_lanes, shared_seen };
         Some((self.fetcher.poll(now, self.streams.all(), terms, buffer)?, Purpose::Fetch))
     }
 
     fn write_hello(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
-        let report = Report { loss_ppm: 0, round_trip: self.contact.round_trip(), backlog: self.lag.backlog.messages };
-        let mut writer = Body::Hello(self.contact.hello(now, report)).start(self.epoch, buffer);
-        _ = self.lanes.groups().all(|group| writer.try_put(&group));
+        let report = Report {
+            loss_ppm: self.lanes.loss.report(),
+            round_trip: self.contact.round_trip(),
+            backlog: self.lag.backlog.messages,
+            is_struggling: self.lanes.loss.is_struggling() || self.lag.was_behind_lately(now),
+        };
+        let interests = self.streams.interests(buffer.len() / 4);
+        let mut writer = Body::Hello(self.contact.hello(now, report, &interests)).start(self.epoch, buffer);
+        _ = self.lanes.groups().iter().all(|group| writer.try_put(group));
         writer.finish()
     }
 }

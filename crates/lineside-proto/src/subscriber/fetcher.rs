@@ -29,6 +29,7 @@ pub(super) struct Terms {
     pub packets_per_second: f64,
     /// No lane will bring anything, so everything up to the present is wanted.
     pub is_off_lanes: bool,
+    pub shared_seen: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -36,17 +37,19 @@ pub(super) struct Fetcher {
     request: Retry,
     id: u32,
     received: u32,
-    /// For each stream, how far it was known to go at `marked_at`. Holes before that have had their chance.
+    /// For each stream, how far it was known to go at `marked_at`.
     marks: Vec<Position>,
     marked_at: Instant,
+    /// The marks before those. Holes before them have had their chance.
+    overdue: Vec<Position>,
     /// How long the publisher may reasonably take between packets of its answer.
     spacing: Duration,
 }
 
 impl Fetcher {
     pub fn new() -> Self {
-        let (marks, marked_at) = (Vec::new(), Instant::default());
-        Self { request: Retry::IDLE, id: 0, received: 0, marks, marked_at, spacing: Duration::ZERO }
+        let (marks, marked_at, overdue) = (Vec::new(), Instant::default(), Vec::new());
+        Self { request: Retry::IDLE, id: 0, received: 0, marks, marked_at, overdue, spacing: Duration::ZERO }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -61,8 +64,8 @@ impl Fetcher {
         }
     }
 
-    pub fn handle_replay(&mut self, now: Instant, id: u32) {
-        if id == self.id && self.request.is_waiting() {
+    pub fn handle_replay(&mut self, now: Instant, number: u64) {
+        if number == u64::from(self.id) && self.request.is_waiting() {
             self.received = self.received.saturating_add(1);
             self.request = Retry::IDLE;
             self.request.sent(now, self.spacing);
@@ -80,14 +83,14 @@ impl Fetcher {
     /// Writes a fetch if one is needed, and returns its length. Call it at the deadline.
     pub fn poll(&mut self, now: Instant, streams: &[Stream], terms: Terms, buffer: &mut [u8]) -> Option<usize> {
         let patience = PATIENCE + terms.round_trip * 4;
+        if now >= self.marked_at + patience {
+            std::mem::swap(&mut self.overdue, &mut self.marks);
+            self.marks.clear();
+            self.marks.extend(streams.iter().map(Stream::known));
+            self.marked_at = now;
+        }
         let is_overdue = |(stream, mark): (&Stream, &Position)| stream.has_hole() && stream.next() < *mark;
-        let has_overdue = streams.iter().zip(&self.marks).any(is_overdue);
-        if !terms.is_off_lanes && (!has_overdue || now < self.marked_at + patience) {
-            if !has_overdue {
-                self.marks.clear();
-                self.marks.extend(streams.iter().map(Stream::known));
-                self.marked_at = now;
-            }
+        if !terms.is_off_lanes && !streams.iter().zip(&self.overdue).any(is_overdue) {
             let has_hole = streams.iter().any(Stream::has_hole);
             self.request = if has_hole { Retry::at(self.marked_at + patience) } else { Retry::IDLE };
             return None;
@@ -95,13 +98,13 @@ impl Fetcher {
 
         let batch = (BATCH + terms.round_trip * 4).as_secs_f64();
         let credit = (terms.packets_per_second * batch).clamp(MIN_CREDIT, MAX_CREDIT);
-        let pace = terms.packets_per_second.max(MIN_CREDIT / batch / 4.0);
+        let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.received) = (self.id.wrapping_add(1), 0);
         self.spacing = terms.round_trip + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
 
-        let (token, id) = (terms.token, self.id);
-        let fetch = Fetch { token, id, credit: credit as u16, pace: pace as u32, wants: List::default() };
+        let (token, id, shared_seen) = (terms.token, self.id, terms.shared_seen);
+        let fetch = Fetch { token, id, credit: credit as u16, pace: pace as u32, shared_seen, wants: List::default() };
         let mut writer = Body::Fetch(fetch).start(terms.epoch, buffer);
         _ = self.wants(streams, terms.is_off_lanes).all(|want| writer.try_put(&want));
         Some(writer.finish())
@@ -109,7 +112,7 @@ impl Fetcher {
 
     /// Every stream's first hole, then every stream's second, and so on: when not all fit, the most pressing do.
     fn wants(&self, streams: &[Stream], to_the_present: bool) -> impl Iterator<Item = Want> {
-        let until = |index| if to_the_present { Some(Position::END) } else { self.marks.get(index).copied() };
+        let until = |index| if to_the_present { Some(Position::END) } else { self.overdue.get(index).copied() };
         // With more streams than one request can name, each request starts somewhere else.
         let first = (self.id as usize).wrapping_mul(0x9e37_79b1) % streams.len().max(1);
         let mut turns: std::collections::VecDeque<_> = (first..streams.len())

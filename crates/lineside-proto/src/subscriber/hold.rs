@@ -28,6 +28,8 @@ impl Held {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Arrival {
     Live,
+    /// On the catch-up group, perhaps for someone far ahead of us.
+    Shared,
     Fetched,
 }
 
@@ -50,7 +52,7 @@ impl Hold {
 
     /// Copies a record, if there is room. Live records leave some for fetched ones, which are what drains the rest.
     pub fn keep(&mut self, record: &Record<'_>, arrival: Arrival) -> Option<Held> {
-        let limit = if arrival == Arrival::Live { self.limit_bytes / 4 * 3 } else { self.limit_bytes };
+        let limit = if arrival == Arrival::Fetched { self.limit_bytes } else { self.limit_bytes / 4 * 3 };
         if self.held_bytes >= limit {
             return None;
         }

@@ -32,6 +32,10 @@ impl Lag {
         self.is_behind
     }
 
+    pub fn was_behind_lately(&self, now: Instant) -> bool {
+        self.is_behind || self.changed_at.is_some_and(|at| now - at < RELAPSE)
+    }
+
     pub fn backlog_packets(&self) -> f64 {
         self.backlog.messages as f64 * self.packets_per_message
     }

@@ -1,14 +1,16 @@
-//! One lane at the subscriber: which of its packets are missing, and when to say so.
+//! One lane at the subscriber: which of its packets are missing, which parity will mend, and when to NAK the rest.
 
 use std::time::Duration;
 
-use rand::Rng;
+use super::backoff::Backoff;
+use super::decoder::{Decoder, Equation};
+use super::desk::Desk;
+use super::recent::Recent;
+use crate::time::us;
+use crate::wire::{Data, LaneHeader, Parity};
+use crate::{Group, Instant};
 
-use crate::time::{ms, us};
-use crate::wire::LaneHeader;
-use crate::{Group, Instant, SubscriberCounters};
-
-/// A wider gap is one subscriber's outage, and multicasting its repair would punish all the others.
+/// A wider gap is an outage, and is left to a fetch.
 const MAX_MISSING: usize = 128;
 
 /// After this many NAKs the lane gives up, and leaves the gap to a fetch.
@@ -17,82 +19,179 @@ const MAX_ATTEMPTS: u8 = 5;
 /// On joining, it cannot be known what was missed. These few packets before the first one heard are asked for.
 const LOOK_BACK: u64 = 2;
 
-/// What the backoff depends on.
-#[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Crowd {
-    pub round_trip: Duration,
-    pub audience: u32,
-}
+/// How late promised parity may be before it is taken for lost.
+const PARITY_SLACK: Duration = us(100);
 
-impl Crowd {
-    /// The truncated exponential of RFC 5401 section 3.2.2: few draw early, so their repair can silence the rest.
-    fn backoff(self, rng: &mut impl Rng) -> Duration {
-        let steepness = f64::from(self.audience.max(1)).ln() + 1.0;
-        let share = (rng.random::<f64>() * steepness.exp_m1()).ln_1p() / steepness;
-        (self.round_trip.min(ms(25)) * 4).mul_f64(share)
-    }
+#[derive(Debug, Clone, Copy)]
+struct Missing {
+    number: u64,
+    nak_at: Instant,
+    attempts: u8,
 }
 
 #[derive(Debug)]
 pub(super) struct Lane {
     pub group: Group,
+    listeners: u16,
     newest: Option<u64>,
     /// Ascending.
-    missing: Vec<u64>,
-    nak_at: Instant,
-    attempts: u8,
+    missing: Vec<Missing>,
+    /// The missing packet that promised parity should mend, and the first packet of that parity's block.
+    awaited: Option<(u64, u64)>,
+    recent: Recent,
+    decoder: Decoder,
 }
 
 impl Lane {
     pub fn new(group: Group) -> Self {
-        Self { group, newest: None, missing: Vec::new(), nak_at: Instant::NEVER, attempts: 0 }
+        let (recent, decoder) = (Recent::default(), Decoder::default());
+        Self { group, listeners: 0, newest: None, missing: Vec::new(), awaited: None, recent, decoder }
     }
 
+    #[inline]
     pub fn nak_at(&self) -> Instant {
-        self.nak_at
+        self.needed().map(|missing| missing.nak_at).min().unwrap_or(Instant::NEVER)
     }
 
-    /// Takes in any packet of the lane. `is_data` says that it is the packet that its header names.
-    pub fn hear(
-        &mut self,
-        now: Instant,
-        header: &LaneHeader,
-        is_data: bool,
-        crowd: Crowd,
-        rng: &mut impl Rng,
-        counters: &mut SubscriberCounters,
-    ) {
-        let gap_end = header.number + u64::from(!is_data);
-        let newest = *self.newest.get_or_insert(gap_end.saturating_sub(LOOK_BACK + 1));
-        if header.number > newest {
-            self.newest = Some(header.number);
-            let width = gap_end - (newest + 1);
-            counters.packets_missed = counters.packets_missed.saturating_add(width);
-            if width > 0 && width <= (MAX_MISSING - self.missing.len()) as u64 {
-                self.missing.extend(newest + 1..gap_end);
-                self.nak_at = self.nak_at.min(now + crowd.backoff(rng));
+    /// If the packet is the newest so far, says whether a gap came before it.
+    #[inline]
+    pub fn hear_data(&mut self, now: Instant, data: &Data<'_>, backoff: Backoff, desk: &mut Desk) -> Option<bool> {
+        let (number, records) = (data.lane.number, data.records.as_bytes());
+        if self.newest.is_some_and(|newest| number <= newest) {
+            if self.is_missing(number) {
+                self.mend(number, records, desk);
+                if !self.decoder.is_empty() {
+                    self.decoder.add(Equation { terms: vec![(number, 1)], bytes: records.to_vec() });
+                }
             }
-        } else if is_data && let Ok(index) = self.missing.binary_search(&header.number) {
-            counters.packets_mended += 1;
-            self.missing.remove(index);
-            if index == 0 {
-                self.attempts = 0;
-            }
-            if self.missing.is_empty() {
-                self.nak_at = Instant::NEVER;
-            }
-        }
-    }
-
-    /// The packets to ask for now, if the lane has not given up on them.
-    pub fn nak(&mut self, now: Instant, crowd: Crowd, rng: &mut impl Rng) -> Option<&[u64]> {
-        if self.attempts == MAX_ATTEMPTS {
-            self.missing.clear();
-            (self.nak_at, self.attempts) = (Instant::NEVER, 0);
             return None;
         }
-        self.attempts += 1;
-        self.nak_at = now + crowd.round_trip * 2 + us(200) + crowd.backoff(rng);
-        Some(&self.missing)
+        let follows_gap = self.advance(now, &data.lane, number, backoff, desk);
+        if data.block.is_some() {
+            self.recent.keep(&mut desk.ring, number, records);
+        }
+        if !self.missing.is_empty() {
+            let block = data.block.map(|block| ((number + 1).saturating_sub(block.packets.into()), block.parity_in));
+            self.await_parity(now, block, backoff, desk);
+        }
+        Some(follows_gap)
+    }
+
+    /// Says whether the probe showed a new gap.
+    pub fn hear_probe(&mut self, now: Instant, header: &LaneHeader, backoff: Backoff, desk: &mut Desk) -> bool {
+        self.newest.is_none_or(|newest| header.number > newest)
+            && self.advance(now, header, header.number + 1, backoff, desk)
+    }
+
+    /// Its header must have been heard first, as a probe.
+    pub fn hear_parity(&mut self, now: Instant, parity: &Parity<'_>, backoff: Backoff, desk: &mut Desk) {
+        let last = parity.lane.number;
+        let mixed = (last + 1).saturating_sub(parity.span.into()).max(1)..=last;
+        if parity.span > Parity::MAX_SPAN || !self.missing.iter().any(|missing| mixed.contains(&missing.number)) {
+            return;
+        }
+        if self.awaited.is_some_and(|(number, _)| number <= last) {
+            self.await_parity(now, None, backoff, desk);
+        }
+        let mut equation = Equation { terms: Vec::new(), bytes: parity.symbol.0.to_vec() };
+        for number in mixed {
+            let coefficient = Parity::coefficient(parity.row, number);
+            if self.is_missing(number) {
+                equation.terms.push((number, coefficient));
+            } else if let Some(records) = self.recent.get(&desk.ring, number) {
+                desk.counters.coded_bytes += records.len() as u64;
+                equation.subtract(records, coefficient);
+            } else {
+                return;
+            }
+        }
+        desk.counters.coded_bytes += (equation.terms.len() * equation.bytes.len()) as u64;
+        self.decoder.add(equation);
+    }
+
+    /// The records of a packet that parity has just mended, followed by zeros.
+    #[inline]
+    pub fn take_recovered(&mut self, desk: &mut Desk) -> Option<Vec<u8>> {
+        loop {
+            let (number, records) = self.decoder.take_solved()?;
+            if self.is_missing(number) {
+                desk.counters.packets_decoded += 1;
+                self.mend(number, &records, desk);
+                return Some(records);
+            }
+        }
+    }
+
+    /// Lists the packets to ask for now, and says whether any is asked for again. An empty list means it gave up.
+    pub fn nak(&mut self, now: Instant, backoff: Backoff, desk: &mut Desk, list: &mut Vec<u64>) -> bool {
+        let is_due =
+            |missing: &Missing, decoder: &Decoder| missing.nak_at <= now && !decoder.will_follow(missing.number);
+        let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
+        let attempts = due.map(|missing| missing.attempts).max().unwrap_or(0);
+        if attempts == MAX_ATTEMPTS {
+            self.give_up();
+        }
+        let retry_at = now + backoff.patience(attempts) + backoff.draw(self.listeners, &mut desk.rng);
+        for missing in self.missing.iter_mut().filter(|missing| is_due(missing, &self.decoder)) {
+            list.push(missing.number);
+            (missing.nak_at, missing.attempts) = (retry_at, missing.attempts + 1);
+        }
+        attempts > 0
+    }
+
+    pub fn give_up(&mut self) {
+        self.missing.clear();
+        (self.awaited, self.decoder) = (None, Decoder::default());
+    }
+
+    fn needed(&self) -> impl Iterator<Item = &Missing> {
+        self.missing.iter().filter(|missing| !self.decoder.will_follow(missing.number))
+    }
+
+    fn is_missing(&self, number: u64) -> bool {
+        self.missing.binary_search_by_key(&number, |missing| missing.number).is_ok()
+    }
+
+    fn mend(&mut self, number: u64, records: &[u8], desk: &mut Desk) {
+        desk.counters.packets_mended += 1;
+        self.missing.retain(|missing| missing.number != number);
+        self.awaited.take_if(|(awaited, _)| *awaited == number);
+        self.recent.keep(&mut desk.ring, number, records);
+    }
+
+    /// The lane has reached the header's number, and what has not arrived before `gap_end` is missing.
+    #[inline]
+    fn advance(&mut self, now: Instant, header: &LaneHeader, gap_end: u64, backoff: Backoff, desk: &mut Desk) -> bool {
+        let previous = self.newest.replace(header.number);
+        let gap = previous.unwrap_or(gap_end.saturating_sub(LOOK_BACK + 1)) + 1..gap_end;
+        self.listeners = header.listeners;
+        if gap.is_empty() {
+            return false;
+        }
+        let width = gap.end - gap.start;
+        desk.counters.packets_missed = desk.counters.packets_missed.saturating_add(width);
+        if width <= (MAX_MISSING - self.missing.len()) as u64 {
+            let nak_at = now + backoff.draw(self.listeners, &mut desk.rng);
+            self.missing.extend(gap.map(|number| Missing { number, nak_at, attempts: 0 }));
+        }
+        previous.is_some()
+    }
+
+    /// Lets one missing packet of the open block wait for that block's parity. `block` is its first packet and how
+    /// soon its parity comes. Whatever waited for an earlier block's parity has now had it, or never will.
+    fn await_parity(&mut self, now: Instant, block: Option<(u64, Duration)>, backoff: Backoff, desk: &mut Desk) {
+        let first = block.map(|(first, _)| first);
+        if let Some((number, _)) = self.awaited.take_if(|(_, awaited_block)| Some(*awaited_block) != first) {
+            let nak_at = now + backoff.draw(self.listeners, &mut desk.rng);
+            let waiting = self.missing.iter_mut().find(|missing| missing.number == number && missing.attempts == 0);
+            waiting.into_iter().for_each(|missing| missing.nak_at = missing.nak_at.min(nak_at));
+        }
+        if let (None, Some((first, parity_in))) = (self.awaited, block)
+            && let Some(missing) =
+                self.missing.iter_mut().find(|missing| missing.number >= first && missing.attempts == 0)
+        {
+            missing.nak_at += parity_in.min(us(5000)) + PARITY_SLACK;
+            self.awaited = Some((missing.number, first));
+        }
     }
 }

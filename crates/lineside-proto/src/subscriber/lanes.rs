@@ -1,44 +1,73 @@
 //! The lanes of one publisher that the subscriber listens to.
 
+use super::backoff::Backoff;
 use super::desk::Desk;
-use super::lane::{Crowd, Lane};
-use crate::wire::{Body, LaneHeader, List, Nak, Tag};
+use super::lane::Lane;
+use super::loss_meter::LossMeter;
+use crate::trial::trial;
+use crate::wire::{Body, Data, LaneHeader, List, Nak, Parity, Tag};
 use crate::{Epoch, Group, Instant};
 
 #[derive(Debug, Default)]
 pub(super) struct Lanes {
-    /// Ordered by group.
+    /// Ascending, and apart from the lanes so that searching them touches little memory.
+    groups: Vec<Group>,
     lanes: Vec<Lane>,
-    pub crowd: Crowd,
+    pub backoff: Backoff,
+    pub loss: LossMeter,
+    nak_list: Vec<u64>,
 }
 
 impl Lanes {
-    pub fn groups(&self) -> impl Iterator<Item = Group> {
-        self.lanes.iter().map(|lane| lane.group)
+    pub fn groups(&self) -> &[Group] {
+        &self.groups
     }
 
     /// Joins and leaves so as to be on just these lanes, and says whether it joined any.
     pub fn tune_to(&mut self, now: Instant, mut groups: Vec<Group>, desk: &mut Desk) -> bool {
-        groups.retain(|&group| desk.groups.exists(group));
+        groups.retain(|&group| group != Group::CONTROL && desk.groups.exists(group));
         groups.sort_unstable();
+        groups.dedup();
         for left in self.lanes.extract_if(.., |lane| groups.binary_search(&lane.group).is_err()) {
             desk.groups.release(now, left.group);
         }
         let kept = self.lanes.len();
-        for group in groups {
-            if let Err(index) = self.find(group) {
-                self.lanes.insert(index, Lane::new(group));
-                desk.groups.acquire(group);
-            }
+        for &group in groups.iter().filter(|group| self.groups.binary_search(group).is_err()) {
+            self.lanes.push(Lane::new(group));
+            desk.groups.acquire(group);
         }
+        self.lanes.sort_by_key(|lane| lane.group);
+        self.groups = groups;
         self.lanes.len() > kept
     }
 
-    /// Returns when that lane next wants to NAK.
-    pub fn hear(&mut self, now: Instant, header: &LaneHeader, is_data: bool, desk: &mut Desk) -> Instant {
-        let Ok(index) = self.find(header.group) else { return Instant::NEVER };
-        self.lanes[index].hear(now, header, is_data, self.crowd, &mut desk.rng, &mut desk.counters);
-        self.lanes[index].nak_at()
+    /// Like the next two, it returns the index of the packet's lane, if that is one of ours.
+    #[inline]
+    pub fn hear_data(&mut self, now: Instant, data: &Data<'_>, desk: &mut Desk) -> Option<usize> {
+        let index = self.groups.binary_search(&data.lane.group).ok()?;
+        if let Some(follows_gap) = self.lanes[index].hear_data(now, data, self.backoff, desk) {
+            self.loss.count(follows_gap);
+        }
+        Some(index)
+    }
+
+    pub fn hear_parity(&mut self, now: Instant, parity: &Parity<'_>, desk: &mut Desk) -> Option<usize> {
+        let index = self.hear_probe(now, &parity.lane, desk)?;
+        self.lanes[index].hear_parity(now, parity, self.backoff, desk);
+        Some(index)
+    }
+
+    pub fn hear_probe(&mut self, now: Instant, header: &LaneHeader, desk: &mut Desk) -> Option<usize> {
+        let index = self.groups.binary_search(&header.group).ok()?;
+        if self.lanes[index].hear_probe(now, header, self.backoff, desk) {
+            self.loss.count(true);
+        }
+        Some(index)
+    }
+
+    #[inline]
+    pub fn lane(&mut self, index: usize) -> &mut Lane {
+        &mut self.lanes[index]
     }
 
     pub fn deadline(&self) -> Instant {
@@ -54,16 +83,20 @@ impl Lanes {
         desk: &mut Desk,
         buffer: &mut [u8],
     ) -> Option<usize> {
-        self.lanes.iter_mut().filter(|lane| lane.nak_at() <= now).find_map(|lane| {
-            let nak = Nak { token, group: lane.group, round_trip: self.crowd.round_trip, missing: List::default() };
-            let missing = lane.nak(now, self.crowd, &mut desk.rng)?;
-            let mut writer = Body::Nak(nak).start(epoch, buffer);
-            _ = missing.iter().all(|number| writer.try_put(number));
-            Some(writer.finish())
-        })
-    }
-
-    fn find(&self, group: Group) -> Result<usize, usize> {
-        self.lanes.binary_search_by_key(&group, |lane| lane.group)
+        for lane in self.lanes.iter_mut().filter(|lane| lane.nak_at() <= now) {
+            if self.loss.is_struggling() && trial!("abstain", 1.0) > 0.0 {
+                lane.give_up();
+            }
+            self.nak_list.clear();
+            let is_repeat = lane.nak(now, self.backoff, desk, &mut self.nak_list);
+            if !self.nak_list.is_empty() {
+                let (group, round_trip) = (lane.group, self.backoff.round_trip);
+                let nak = Nak { token, group, round_trip, is_repeat, missing: List::default() };
+                let mut writer = Body::Nak(nak).start(epoch, buffer);
+                _ = self.nak_list.iter().all(|number| writer.try_put(number));
+                return Some(writer.finish());
+            }
+        }
+        None
     }
 }

@@ -3,8 +3,11 @@
 //! There is a `feed` for each epoch heard. A feed's `lanes` mend lost packets, its `streams` put messages in order,
 //! and its `fetcher` asks for whatever is still missing. What comes out waits in the `inbox`.
 
+mod backoff;
 mod chart;
 mod contact;
+mod convoy;
+mod decoder;
 mod desk;
 mod directory;
 mod feed;
@@ -16,8 +19,10 @@ mod lag;
 mod lane;
 mod lanes;
 mod locator;
+mod loss_meter;
 mod narrator;
 mod pace;
+mod recent;
 mod retry;
 mod stream;
 mod streams;
@@ -38,6 +43,7 @@ use self::hold::Hold;
 pub use self::inbox::Events;
 use self::inbox::Inbox;
 use self::pace::Pace;
+use self::recent::Ring;
 use self::subscriptions::{JoinPoint, Subscriptions};
 use crate::time::ms;
 use crate::timers::Timers;
@@ -88,6 +94,7 @@ impl Subscriber {
                 subscriptions: Subscriptions::default(),
                 inbox: Inbox::default(),
                 hold: Hold::new(settings.held_bytes),
+                ring: Ring::default(),
                 groups: Groups::new(settings.groups),
                 pace: Pace::new(now),
                 topic_room: MAX_KNOWN_TOPICS,
@@ -181,7 +188,7 @@ impl Subscriber {
 
     /// The memory that messages occupy.
     pub fn memory_bytes(&self) -> usize {
-        self.desk.hold.bytes() + self.desk.inbox.bytes()
+        self.desk.hold.bytes() + self.desk.inbox.bytes() + self.desk.ring.bytes()
     }
 
     fn each_feed(&mut self, mut act: impl FnMut(&mut Feed, &mut Desk)) {

@@ -19,6 +19,9 @@ const CONGESTED: f64 = 0.12;
 /// A network that loses more than half of everything is treated as congested, whoever is to blame.
 const LEAST_USUAL: f64 = 0.5;
 
+/// A small hole in one feed must not wait behind a long backlog in another.
+const SMALLEST_SHARE: f64 = 1.0 / 64.0;
+
 const STEP_INTERVAL: Duration = ms(20);
 const PACKETS_TO_JUDGE_BY: u32 = 24;
 
@@ -52,7 +55,12 @@ impl Pace {
     /// One feed's part. Parts follow backlogs, so that all feeds draw away from their windows' edges together.
     pub fn share(&self, backlog_packets: f64) -> f64 {
         // Backlogs count whole messages, so a feed that lacks only pieces has none, and must still get a part.
-        self.packets_per_second * ((backlog_packets + 1.0) / (self.backlog_packets + 1.0)).min(1.0)
+        self.packets_per_second * ((backlog_packets + 1.0) / (self.backlog_packets + 1.0)).clamp(SMALLEST_SHARE, 1.0)
+    }
+
+    /// Whether the port has shown no sign of being slow.
+    pub fn is_brisk(&self) -> bool {
+        self.packets_per_second > STARTING / 2.0
     }
 
     /// Takes in how a fetch went.

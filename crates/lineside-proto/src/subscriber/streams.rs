@@ -54,8 +54,21 @@ impl Streams {
         })
     }
 
-    pub fn lanes_wanted(&self) -> Vec<Group> {
-        self.chart.lanes_for(self.wanted().map(|(id, _)| id))
+    pub fn lanes_wanted(&self, joined: &[Group]) -> Vec<Group> {
+        self.chart.lanes_for(&self.wanted().map(|(id, _)| id).collect::<Vec<_>>(), joined)
+    }
+
+    /// A bit for each stream that is wanted, as far as so many bytes go.
+    pub fn interests(&self, max_bytes: usize) -> Vec<u8> {
+        let bits = |eight: &[Stream]| {
+            eight.iter().rev().fold(0, |byte, it| byte << 1 | u8::from(it.interest() != Interest::None))
+        };
+        self.streams.chunks(8).take(max_bytes).map(bits).collect()
+    }
+
+    /// How many messages the publisher sends in a second, wanted or not.
+    pub fn total_per_second(&self) -> f64 {
+        self.chart.total_per_second()
     }
 
     pub fn backlog(&self) -> Backlog {

@@ -15,6 +15,8 @@ layout! {
         pub credit: u16,
         /// The most packets to send in a second.
         pub pace: u32,
+        /// Present if the sender is on the catch-up group: the number of the last packet it heard there.
+        pub shared_seen: Option<u64>,
         /// What is missing.
         pub wants: List<'a, Want>,
     }
@@ -36,8 +38,8 @@ layout! {
 layout! {
     /// Part of the answer to a fetch.
     pub struct Replay<'a> {
-        /// The fetch's.
-        pub id: u32,
+        /// The fetch's id. On the catch-up group, the packet's own number, from 1.
+        pub number: u64,
         /// The messages.
         pub records: List<'a, Record<'a>>,
     }
@@ -48,7 +50,7 @@ layout! {
     pub struct Fetched {
         /// The fetch's.
         pub id: u32,
-        /// How many packets answered it, from which the subscriber learns how many were lost.
+        /// How many packets were sent to it alone, from which the subscriber learns how many were lost.
         pub packets: u16,
     }
 }

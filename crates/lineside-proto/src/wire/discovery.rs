@@ -25,8 +25,14 @@ layout! {
         pub topics: u32,
         /// The mean size of its messages.
         pub message_bytes: u32,
-        /// How many subscribers listen to it.
-        pub audience: u32,
+        /// The median of the loss that its subscribers report.
+        pub typical_loss_ppm: u32,
+        /// How much of the longest NAK backoff to use.
+        pub spread_percent: u16,
+        /// Where subscribers that have fallen behind can catch up together.
+        pub catch_up_group: Option<Group>,
+        /// So many are catching up that all of them should do it together.
+        pub is_crowded: bool,
         /// The stream that the list begins with. A long list is spread over several heartbeats.
         pub first_stream: StreamId,
         /// Consecutive streams.
@@ -43,6 +49,8 @@ layout! {
         pub repairable: u64,
         /// Where it is sent.
         pub route: Route,
+        /// Where it is about to be sent instead.
+        pub next_route: Option<Route>,
     }
 }
 
@@ -50,8 +58,20 @@ layout! {
     /// The lanes that carry a stream.
     #[derive(Copy)]
     pub struct Route {
-        /// The lane.
+        /// A lane that it shares with few other streams.
         pub branch: Group,
+        /// A lane that it shares with many, for subscribers that want most of them.
+        pub trunk: Option<Group>,
+    }
+}
+
+impl Route {
+    /// The route of a stream whose publisher has only just started.
+    pub const UNDECIDED: Self = Self { branch: Group::CONTROL, trunk: None };
+
+    /// Its one or two lanes.
+    pub fn lanes(self) -> impl Iterator<Item = Group> {
+        [self.branch].into_iter().chain(self.trunk)
     }
 }
 
@@ -66,6 +86,8 @@ layout! {
         pub token: Tag,
         /// How the subscriber is doing.
         pub report: Report,
+        /// A bit for each stream, lowest first, set if the subscriber wants it.
+        pub interests: &'a [u8],
         /// The publisher's lanes that the subscriber listens to.
         pub lanes: List<'a, Group>,
     }
@@ -81,6 +103,8 @@ layout! {
         pub round_trip: Duration,
         /// Messages known to exist that have not arrived.
         pub backlog: u64,
+        /// It loses far more than others or has lately fallen behind, so its loss should not shape the lanes.
+        pub is_struggling: bool,
     }
 }
 

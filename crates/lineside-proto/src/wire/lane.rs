@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use super::codec::layout;
-use super::{List, Record, Tag};
+use super::{Field, List, Malformed, Reader, Record, Tag, Writer};
 use crate::Group;
 
 layout! {
     /// Begins everything that a publisher sends on a lane.
+    #[derive(Copy)]
     pub struct LaneHeader {
         /// The lane.
         pub group: Group,
         /// A data packet's own number, from 1. In anything else, the number of the lane's newest data packet.
         pub number: u64,
+        /// How many subscribers listen to the lane, which sets the shape of their backoff.
+        pub listeners: u16,
     }
 }
 
@@ -21,8 +24,59 @@ layout! {
     pub struct Data<'a> {
         /// Its lane and number.
         pub lane: LaneHeader,
+        /// Present if parity will follow unasked.
+        pub block: Option<Block>,
         /// The messages.
         pub records: List<'a, Record<'a>>,
+    }
+}
+
+layout! {
+    /// The packets that the next parity will be the first to cover.
+    #[derive(Copy)]
+    pub struct Block {
+        /// How many there are so far, this one included.
+        pub packets: u16,
+        /// The parity will be sent within this time.
+        pub parity_in: Duration,
+    }
+}
+
+layout! {
+    /// A mix of a lane's latest packets, which stands in for any one of them.
+    pub struct Parity<'a> {
+        /// Its lane, and the last packet mixed in.
+        pub lane: LaneHeader,
+        /// How many consecutive packets are mixed.
+        pub span: u16,
+        /// Selects the coefficients.
+        pub row: u16,
+        /// The sum over GF(256) of each packet's records times its coefficient, as long as the longest.
+        pub symbol: Rest<'a>,
+    }
+}
+
+impl Parity<'_> {
+    /// The most packets that one parity can mix.
+    pub const MAX_SPAN: u16 = 64;
+
+    /// An element of a Cauchy matrix, so that any n rows over the same packets can replace any n of them.
+    pub fn coefficient(row: u16, number: u64) -> u8 {
+        lineside_field::inv((row as u8 | 0x80) ^ (number as u8 & 0x7f))
+    }
+}
+
+/// All the remaining bytes of a datagram.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rest<'a>(pub &'a [u8]);
+
+impl<'a> Field<'a> for Rest<'a> {
+    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        Ok(Self(std::mem::take(&mut reader.0)))
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put_bytes(self.0);
     }
 }
 
@@ -35,7 +89,9 @@ layout! {
         pub group: Group,
         /// The sender's round trip: repairs younger than this had not reached it.
         pub round_trip: Duration,
-        /// The numbers of the missing packets, ascending.
+        /// Whether it has asked for the first of these before.
+        pub is_repeat: bool,
+        /// The packets it needs, ascending. With the parity it has or expects, they will give it any others it lacks.
         pub missing: List<'a, u64>,
     }
 }

@@ -13,7 +13,7 @@ pub use codec::{Field, List, Reader, Tag, Writer};
 pub use discovery::{
     Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Report, Route, Since, Start, StreamState, Welcome,
 };
-pub use lane::{Data, LaneHeader, Nak};
+pub use lane::{Block, Data, LaneHeader, Nak, Parity, Rest};
 pub use record::Record;
 pub(crate) use record::{payload_room, piece_bytes};
 
@@ -22,7 +22,7 @@ use crate::Epoch;
 const MAGIC: u8 = b'L';
 
 /// The version of the protocol. Processes of different versions count each other's datagrams and ignore them.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// Why a datagram could not be parsed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -88,6 +88,8 @@ bodies! {
     2 => Resend(Data<'a>),
     /// Where a lane has stopped.
     3 => Probe(LaneHeader),
+    /// A repair that can stand in for any one of several data packets.
+    4 => Parity(Parity<'a>),
     /// Which packets of a lane are missing.
     5 => Nak(Nak<'a>),
     /// A publisher's description of itself.
@@ -110,6 +112,8 @@ bodies! {
     33 => Replay(Replay<'a>),
     /// Ends the answer to a fetch.
     34 => Fetched(Fetched),
+    /// Messages from the window, for all on the catch-up group.
+    35 => SharedReplay(Replay<'a>),
 }
 
 impl<'a> Packet<'a> {

@@ -1,0 +1,130 @@
+//! A lane's packets: the one being filled, those waiting their turn, and the latest few sent, for repairs.
+
+use std::collections::VecDeque;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use crate::Instant;
+use crate::time::ms;
+use crate::wire::{Record, Writer};
+
+/// A lane mends recent loss only. Anything older is for a fetch, which costs the other listeners nothing.
+const KEPT_FOR: Duration = ms(100);
+const KEPT_PACKETS: usize = 1024;
+
+/// Packet buffers that lanes take and give back, so that a steady publisher does not allocate.
+#[derive(Debug)]
+pub(super) struct Buffers {
+    room: usize,
+    spare: Vec<Vec<u8>>,
+}
+
+impl Buffers {
+    pub fn new(room: usize) -> Self {
+        Self { room, spare: Vec::new() }
+    }
+
+    fn take(&mut self) -> Vec<u8> {
+        self.spare.pop().unwrap_or_else(|| vec![0; self.room])
+    }
+
+    fn give_back(&mut self, buffer: Vec<u8>) {
+        if self.spare.len() < KEPT_PACKETS {
+            self.spare.push(buffer);
+        }
+    }
+}
+
+/// What has been asked and done about a packet.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Demand {
+    pub first_asker: Option<SocketAddrV4>,
+    pub multicast_at: Option<Instant>,
+}
+
+#[derive(Debug)]
+struct Packed {
+    buffer: Vec<u8>,
+    len: usize,
+    begun_at: Instant,
+    demand: Demand,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct History {
+    filling: Option<Packed>,
+    finished: VecDeque<Packed>,
+    forgotten: u64,
+    sent: u64,
+}
+
+impl History {
+    /// The number of the last packet sent, or 0.
+    pub fn newest(&self) -> u64 {
+        self.sent
+    }
+
+    #[inline]
+    pub fn has_unsent(&self) -> bool {
+        self.sent - self.forgotten < self.finished.len() as u64
+    }
+
+    /// When the packet being filled got its first record.
+    #[inline]
+    pub fn filling_since(&self) -> Option<Instant> {
+        self.filling.as_ref().map(|packet| packet.begun_at)
+    }
+
+    #[inline]
+    pub fn try_push(&mut self, now: Instant, record: &Record<'_>, buffers: &mut Buffers) -> bool {
+        let fresh = || Packed { buffer: buffers.take(), len: 0, begun_at: now, demand: Demand::default() };
+        let packet = self.filling.get_or_insert_with(fresh);
+        let mut writer = Writer::new(&mut packet.buffer[packet.len..]);
+        let fits = writer.try_put(record);
+        packet.len += writer.finish();
+        fits
+    }
+
+    /// Finishes the packet being filled, and says whether there was one.
+    pub fn finish_packet(&mut self) -> bool {
+        let finished = self.filling.is_some();
+        self.finished.extend(self.filling.take());
+        finished
+    }
+
+    /// Counts the oldest waiting packet as sent, and returns when it was begun.
+    pub fn mark_next_sent(&mut self) -> Instant {
+        self.sent += 1;
+        self.finished[(self.sent - self.forgotten - 1) as usize].begun_at
+    }
+
+    /// The records of a packet that has been sent.
+    pub fn get(&self, number: u64) -> Option<&[u8]> {
+        let packet = &self.finished[self.index(number)?];
+        Some(&packet.buffer[..packet.len])
+    }
+
+    /// The packets sent and still kept, newest first.
+    pub fn latest(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        (1..=self.sent).rev().map_while(|number| Some((number, self.get(number)?)))
+    }
+
+    pub fn demand(&mut self, number: u64) -> Option<&mut Demand> {
+        self.index(number).map(|index| &mut self.finished[index].demand)
+    }
+
+    pub fn forget_old_packets(&mut self, now: Instant, buffers: &mut Buffers) {
+        while self.forgotten < self.sent {
+            let is_over = self.finished.len() > KEPT_PACKETS;
+            let Some(old) = self.finished.pop_front_if(|packet| is_over || now - packet.begun_at > KEPT_FOR) else {
+                return;
+            };
+            self.forgotten += 1;
+            buffers.give_back(old.buffer);
+        }
+    }
+
+    fn index(&self, number: u64) -> Option<usize> {
+        (self.forgotten < number && number <= self.sent).then(|| (number - self.forgotten - 1) as usize)
+    }
+}

@@ -1,0 +1,166 @@
+//! Lays a publisher's streams out over its groups, from how busy each is and who wants it.
+//!
+//! Streams that much the same desks want are a *family*, and get a trunk. Then all streams are lined up, family by
+//! family and busiest first, and the line is cut into branches so that busy streams are alone and quiet ones together.
+
+use std::cmp::Reverse;
+
+use rustc_hash::FxHashSet;
+
+use crate::Group;
+use crate::cover::batch_cost;
+use crate::trial::trial;
+use crate::wire::Route;
+
+/// Two streams are of a family if at least this share of the larger audience wants both.
+const KINSHIP: f64 = 0.4;
+
+const MAX_FAMILIES: usize = 32;
+
+/// Which of a sample of subscribers want a stream.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Followers([u64; 8]);
+
+impl Followers {
+    pub const SAMPLE: usize = 512;
+
+    pub fn add(&mut self, subscriber: usize) {
+        self.0[subscriber / 64] |= 1 << (subscriber % 64);
+    }
+
+    fn count(&self) -> u32 {
+        self.0.iter().map(|word| word.count_ones()).sum()
+    }
+
+    fn kinship(&self, other: &Self) -> f64 {
+        let common = Self(std::array::from_fn(|word| self.0[word] & other.0[word]));
+        f64::from(common.count()) / f64::from(self.count().max(other.count()).max(1))
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Profile {
+    pub rate: f64,
+    pub followers: Followers,
+    /// Where it is now. Streams are left there if they can be.
+    pub route: Route,
+}
+
+/// A route for each stream, over these groups, of which there is at least one.
+pub(super) fn lay_out(streams: &[Profile], groups: &[Group]) -> Vec<Route> {
+    let mut order: Vec<_> = (0..streams.len()).collect();
+    order.sort_by(|&a, &b| streams[b].rate.total_cmp(&streams[a].rate));
+    let trunks = if trial!("trunks", 1.0) > 0.0 { trunks(streams, &order, groups.len() / 4) } else { Vec::new() };
+    let mut trunk_of = vec![None; streams.len()];
+    for (index, members) in trunks.iter().enumerate() {
+        members.iter().for_each(|&stream| trunk_of[stream] = Some(index));
+    }
+    order.sort_by_key(|&stream| trunk_of[stream]);
+    let branches = branches(streams, &order, groups.len() - trunks.len());
+
+    let old_trunks = trunks.iter().map(|members| streams[members[0]].route.trunk);
+    let old_branches = branches.iter().map(|members| Some(streams[members[0]].route.branch));
+    let assigned = assign(old_trunks.chain(old_branches), groups);
+    let mut routes: Vec<_> = streams.iter().map(|stream| stream.route).collect();
+    for (members, &branch) in branches.iter().zip(&assigned[trunks.len()..]) {
+        for &stream in *members {
+            routes[stream] = Route { branch, trunk: trunk_of[stream].map(|index| assigned[index]) };
+        }
+    }
+    routes
+}
+
+/// The members of the largest families, at most `limit` of them.
+fn trunks(streams: &[Profile], busiest_first: &[usize], limit: usize) -> Vec<Vec<usize>> {
+    let mut families: Vec<Vec<usize>> = Vec::new();
+    for &stream in busiest_first.iter().filter(|&&stream| streams[stream].followers.count() > 0) {
+        let kinship = |family: &Vec<usize>| streams[family[0]].followers.kinship(&streams[stream].followers);
+        match families.iter().position(|family| kinship(family) >= KINSHIP) {
+            Some(index) => families[index].push(stream),
+            None if families.len() < MAX_FAMILIES => families.push(vec![stream]),
+            None => {}
+        }
+    }
+    for family in &mut families {
+        // A very busy stream fills its own packets, and on a trunk would flood those who do not want it.
+        let quietest = streams[family[family.len() - 1]].followers;
+        family.retain(|&stream| {
+            let kinship = streams[stream].followers.kinship(&quietest);
+            streams[stream].rate * (1.0 - kinship) <= kinship * batch_cost() * trial!("hot", 1000.0)
+        });
+    }
+    families.retain(|family| family.len() >= 3);
+    families.sort_by_key(|family| Reverse(family.len()));
+    families.truncate(limit);
+    families
+}
+
+/// Cuts the line into at most `count` runs of equal weight.
+///
+/// Each of k streams on a branch brings its followers the other k - 1, and the total of that is least when every
+/// branch has the same sum of square roots of rates.
+fn branches<'a>(streams: &[Profile], mut line: &'a [usize], count: usize) -> Vec<&'a [usize]> {
+    let weight = |stream: &usize| (streams[*stream].rate + 1.0).powf(trial!("power", 0.5));
+    let mut remaining: f64 = line.iter().map(weight).sum();
+    let mut runs = Vec::new();
+    while !line.is_empty() {
+        let branches_left = count - runs.len();
+        let (target, mut taken, mut len) = (remaining / branches_left as f64, 0.0, 0);
+        while len < line.len() {
+            let is_spare = line.len() - len >= branches_left;
+            if len > 0 && branches_left > 1 && (!is_spare || taken + weight(&line[len]) / 2.0 > target) {
+                break;
+            }
+            taken += weight(&line[len]);
+            len += 1;
+        }
+        remaining -= taken;
+        runs.push(&line[..len]);
+        line = &line[len..];
+    }
+    runs
+}
+
+/// Gives each lane the group that it would like, if that is ours and not taken, and otherwise one that is left.
+fn assign(wishes: impl Iterator<Item = Option<Group>>, groups: &[Group]) -> Vec<Group> {
+    let mut free: FxHashSet<_> = groups.iter().copied().collect();
+    let granted: Vec<_> = wishes.map(|wish| wish.filter(|group| free.remove(group))).collect();
+    let mut left = groups.iter().copied().filter(|group| free.contains(group));
+    granted.into_iter().map(|group| group.or_else(|| left.next()).expect("no more lanes than groups")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two regions of 20 streams with Zipf rates. Each region's desks want three quarters of its streams.
+    fn two_regions() -> Vec<Profile> {
+        let profile = |stream: usize| {
+            let mut followers = Followers::default();
+            (0..40)
+                .filter(|desk| !(desk + stream / 2).is_multiple_of(4))
+                .for_each(|desk| followers.add(stream % 2 * 40 + desk));
+            Profile { rate: 60_000.0 / (stream + 1) as f64, followers, route: Route::UNDECIDED }
+        };
+        (0..40).map(profile).collect()
+    }
+
+    #[test]
+    fn each_region_gets_a_trunk_and_the_busiest_stream_travels_alone() {
+        let routes = lay_out(&two_regions(), &(1..=20).map(Group).collect::<Vec<_>>());
+        assert!(routes[0].trunk.is_none() && routes[1..].iter().all(|route| route.branch != routes[0].branch));
+        assert!(routes[38].trunk.is_some() && routes[39].trunk.is_some());
+        assert!(routes[38].trunk == routes[20].trunk && routes[38].trunk != routes[39].trunk);
+    }
+
+    #[test]
+    fn any_number_of_groups_will_do_and_nothing_moves_without_cause() {
+        for count in 1..60 {
+            let (mut streams, groups) = (two_regions(), (1..=count).map(Group).collect::<Vec<_>>());
+            let routes = lay_out(&streams, &groups);
+            assert!(routes.iter().flat_map(|route| route.lanes()).all(|group| groups.contains(&group)));
+            streams.iter_mut().zip(&routes).for_each(|(stream, route)| stream.route = *route);
+            assert_eq!(lay_out(&streams, &groups), routes);
+        }
+    }
+}

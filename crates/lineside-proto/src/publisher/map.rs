@@ -1,0 +1,176 @@
+//! The publisher's map from streams to lanes, and when to change it.
+//!
+//! A move is announced, and made a moment later, so that subscribers are on both routes when it happens. That is
+//! only for speed: one that misses the announcement finds a hole in its stream, and fetches it.
+
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::audience::{Audience, MAX_LANES};
+use super::lanes::Lanes;
+use super::layout::{self, Followers, Profile};
+use super::territory::Territory;
+use crate::cover::Loads;
+use crate::rate::Rate;
+use crate::time::ms;
+use crate::trial::trial;
+use crate::wire::Route;
+use crate::{Group, Instant, Settings, StreamId};
+
+/// A new publisher listens this long for the others before it takes any group.
+const LISTEN_FIRST: Duration = ms(20);
+
+/// It then keeps its first messages this long, so that subscribers have joined and need not fetch them.
+const FIRST_NOTICE: Duration = ms(35);
+
+const NOTICE: Duration = ms(70);
+const REVIEW_INTERVAL: Duration = ms(250);
+
+/// A move has a price, so a new map must be at least this much cheaper for the audience.
+const WORTH_A_MOVE: f64 = 0.94;
+
+/// Reviews look at about this many pairs of a stream and a subscriber, so that they never hold up live data for long.
+const REVIEW_EFFORT: usize = 16_384;
+
+#[derive(Debug, Clone, Copy)]
+struct Entry {
+    route: Route,
+    next_route: Option<Route>,
+    rate: Rate,
+    name_hash: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Map {
+    pub territory: Territory,
+    streams: Vec<Entry>,
+    /// The groups for lanes, and the one kept for shared catch-up.
+    groups: Vec<Group>,
+    catch_up_group: Option<Group>,
+    max_lanes: usize,
+    budget: u16,
+    review_at: Instant,
+    moves_at: Option<Instant>,
+}
+
+impl Map {
+    pub fn new(now: Instant, name: &str, settings: &Settings) -> Self {
+        Self {
+            territory: Territory::new(name, settings.groups),
+            streams: Vec::new(),
+            groups: Vec::new(),
+            catch_up_group: None,
+            // A subscriber must be able to list them all in one report.
+            max_lanes: (settings.max_datagram / 8).min(MAX_LANES / 2),
+            budget: settings.groups,
+            review_at: now + LISTEN_FIRST,
+            moves_at: None,
+        }
+    }
+
+    pub fn catch_up_group(&self) -> Option<Group> {
+        self.catch_up_group
+    }
+
+    /// A stream's route, and the one that it is about to move to.
+    pub fn routes(&self, stream: StreamId) -> (Route, Option<Route>) {
+        let entry = &self.streams[stream.index()];
+        (entry.route, entry.next_route)
+    }
+
+    /// Until there is something to know about it, a new stream goes on the next branch in turn.
+    pub fn add_stream(&mut self, name: &str, lanes: &mut Lanes) {
+        let branch = self.groups.get(self.streams.len() % self.groups.len().max(1));
+        let route = branch.map_or(Route::UNDECIDED, |&branch| Route { branch, trunk: None });
+        lanes.set_route(StreamId(self.streams.len() as u32), route);
+        self.streams.push(Entry {
+            route,
+            next_route: None,
+            rate: Rate::default(),
+            name_hash: xxh3_64(name.as_bytes()),
+        });
+    }
+
+    /// Whether the first map has been made.
+    fn is_ready(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
+    /// Called before each heartbeat. Says whether there is news for it.
+    pub fn tend(
+        &mut self,
+        now: Instant,
+        uptime: Duration,
+        topics: u32,
+        audience: &Audience,
+        lanes: &mut Lanes,
+    ) -> bool {
+        for (id, entry) in (0..).map(StreamId).zip(&mut self.streams) {
+            entry.rate.observe(uptime, lanes.newest(id));
+        }
+        let is_first = !self.is_ready();
+        let has_news = self.moves_at.is_none() && now >= self.review_at && self.review(now, topics, audience);
+        if is_first && self.is_ready() {
+            self.moves_at = Some(now);
+            lanes.open_at(now + FIRST_NOTICE);
+        } else if has_news {
+            self.moves_at = Some(now + NOTICE);
+        }
+        if self.moves_at.take_if(|at| now >= *at).is_some() {
+            for (id, entry) in (0..).map(StreamId).zip(&mut self.streams) {
+                entry.route = entry.next_route.take().unwrap_or(entry.route);
+                lanes.set_route(id, entry.route);
+            }
+        }
+        has_news
+    }
+
+    /// Says whether any stream is to move.
+    fn review(&mut self, now: Instant, topics: u32, audience: &Audience) -> bool {
+        self.review_at = now + REVIEW_INTERVAL;
+        let ours = self.territory.groups(now, topics);
+        let kept = usize::from(ours.len() >= 3);
+        self.catch_up_group = ours[..kept].first().copied();
+        self.groups = ours[kept..].iter().copied().take(self.max_lanes).collect();
+
+        let sample_size = (REVIEW_EFFORT / self.streams.len().max(1)).clamp(8, Followers::SAMPLE);
+        let sample: Vec<_> = audience.listeners().step_by(audience.size().div_ceil(sample_size).max(1)).collect();
+        let profiles: Vec<_> = (0..)
+            .map(StreamId)
+            .zip(&self.streams)
+            .map(|(id, entry)| {
+                let mut followers = Followers::default();
+                (0..sample.len()).filter(|&index| sample[index].1.wants(id)).for_each(|index| followers.add(index));
+                Profile { rate: entry.rate.per_second(), followers, route: entry.route }
+            })
+            .collect();
+        let cost = |routes: &[Route]| -> f64 {
+            let loads = Loads::of(routes.iter().zip(&profiles).map(|(route, profile)| (*route, profile.rate)));
+            let listeners = sample.iter().step_by(sample.len().div_ceil(64).max(1));
+            listeners
+                .map(|(_, listener)| {
+                    let wanted = (0..).map(StreamId).zip(routes).filter(|(id, _)| listener.wants(*id));
+                    loads.cover(wanted.map(|(_, route)| *route), |_| false).cost
+                })
+                .sum()
+        };
+
+        let current: Vec<_> = self.streams.iter().map(|entry| entry.route).collect();
+        let mut proposed = layout::lay_out(&profiles, &self.groups);
+        let mut is_trespassing =
+            current.iter().flat_map(|route| route.lanes()).any(|group| !self.groups.contains(&group));
+        if trial!("hash", 0.0) > 0.0 {
+            let branch = |entry: &Entry| Group(1 + (entry.name_hash % u64::from(self.budget - 1)) as u16);
+            proposed = self.streams.iter().map(|entry| Route { branch: branch(entry), trunk: None }).collect();
+            is_trespassing = proposed != current;
+        }
+        let moves = is_trespassing || cost(&proposed) < cost(&current) * WORTH_A_MOVE;
+        if moves {
+            for (entry, route) in self.streams.iter_mut().zip(proposed) {
+                entry.next_route = (route != entry.route).then_some(route);
+            }
+        }
+        moves
+    }
+}

@@ -1,0 +1,66 @@
+//! What one fetch still asks for.
+
+use super::log::Address;
+use super::window::Window;
+use crate::wire::Want;
+use crate::{Position, StreamId};
+
+/// A fetch may name this many holes. The rest are asked for again.
+const MAX_WANTS: usize = 256;
+
+/// Holes that the window can fill, ordered by stream and position, each with the address of its first message.
+#[derive(Debug)]
+pub(super) struct Wants(Vec<(Want, Address)>);
+
+impl Wants {
+    pub fn new(wants: impl Iterator<Item = Want>, window: &Window) -> Self {
+        let known = wants.filter(|want| want.stream.index() < window.stream_count()).take(MAX_WANTS);
+        let mut wants: Vec<_> = known.filter_map(|want| place(want, window)).collect();
+        wants.sort_unstable_by_key(|(want, _)| (want.stream, want.from));
+        Self(wants)
+    }
+
+    /// The hole that is nearest to leaving the window.
+    pub fn oldest(&self) -> Option<(Want, Address)> {
+        self.0.iter().min_by_key(|(_, address)| *address).copied()
+    }
+
+    /// Whether a hole includes this position, and begins no more than `slack` messages before it.
+    pub fn is_waiting_at(&self, stream: StreamId, position: Position, slack: u64) -> bool {
+        self.0.get(self.first_ending_after(stream, position)).is_some_and(|(want, _)| {
+            want.stream == stream && want.from <= position && position.seq - want.from.seq <= slack
+        })
+    }
+
+    /// Takes a stretch out of the holes, and says whether it was in any.
+    pub fn remove(&mut self, sent: Want, window: &Window) -> bool {
+        let start = self.first_ending_after(sent.stream, sent.from);
+        let overlaps = |(want, _): &&(Want, Address)| want.stream == sent.stream && want.from < sent.until;
+        let count = self.0[start..].iter().take_while(overlaps).count();
+        if count > 0 {
+            let before = Want { until: sent.from, ..self.0[start].0 };
+            let after = Want { from: sent.until, ..self.0[start + count - 1].0 };
+            self.0.splice(start..start + count, [before, after].into_iter().filter_map(|want| place(want, window)));
+        }
+        count > 0
+    }
+
+    /// Forgets a hole that `oldest` returned, or as much of it as the window has lost since.
+    pub fn skip(&mut self, stuck: Want, window: &Window) {
+        let Some(index) = self.0.iter().position(|(want, _)| *want == stuck) else { return };
+        match place(stuck, window).filter(|(want, _)| *want != stuck) {
+            Some(moved) => self.0[index] = moved,
+            None => _ = self.0.remove(index),
+        }
+    }
+
+    fn first_ending_after(&self, stream: StreamId, position: Position) -> usize {
+        self.0.partition_point(|(want, _)| (want.stream, want.until) <= (stream, position))
+    }
+}
+
+fn place(want: Want, window: &Window) -> Option<(Want, Address)> {
+    let from = want.from.max(Position::start_of(window.oldest_stored(want.stream)));
+    let address = window.address(want.stream, from.seq).filter(|_| from < want.until)?;
+    Some((Want { from, ..want }, address))
+}

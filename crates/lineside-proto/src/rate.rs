@@ -1,0 +1,30 @@
+//! How busy a stream is, estimated from readings of its newest message's number.
+
+use std::time::Duration;
+
+/// Readings fade over about this many seconds.
+const MEMORY_SECONDS: f64 = 1.0;
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Rate {
+    last: Option<(Duration, u64)>,
+    messages: f64,
+    seconds: f64,
+}
+
+impl Rate {
+    pub fn observe(&mut self, uptime: Duration, newest: u64) {
+        let Some((then, before)) = self.last.replace((uptime, newest)) else { return };
+        // The wait for a stream's first message says nothing about its rate.
+        if newest > 0 && uptime > then {
+            let elapsed = (uptime - then).as_secs_f64();
+            let kept = MEMORY_SECONDS / (MEMORY_SECONDS + elapsed);
+            self.messages = self.messages * kept + newest.saturating_sub(before) as f64;
+            self.seconds = self.seconds * kept + elapsed;
+        }
+    }
+
+    pub fn per_second(&self) -> f64 {
+        self.messages / self.seconds.max(0.02)
+    }
+}

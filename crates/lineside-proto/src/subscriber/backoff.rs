@@ -1,0 +1,36 @@
+//! How long to wait before a NAK, in case somebody else's brings the repair first.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::time::{ms, us};
+use crate::trial::trial;
+
+/// A distant desk hears too late for its waiting to silence anyone, so its round trip counts only up to this.
+const LONGEST_ROUND_TRIP: Duration = ms(2);
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Backoff {
+    /// The subscriber's own, so that one distant desk cannot slow the rest, as it does in NORM.
+    pub round_trip: Duration,
+    /// From 0, if the publisher finds that desks lose different packets, to 1 if they lose the same.
+    pub spread: f64,
+}
+
+impl Backoff {
+    /// The truncated exponential of RFC 5401 section 3.2.2: few draw early, so their repair can silence the rest.
+    ///
+    /// Its length grows with the logarithm of the audience, which keeps the NAKs for a shared loss near a constant.
+    pub fn draw(self, listeners: u16, rng: &mut impl Rng) -> Duration {
+        let crowd = f64::from(listeners.max(1)).ln();
+        let share = (rng.random::<f64>() * (crowd + 1.0).exp_m1()).ln_1p() / (crowd + 1.0);
+        let spread = if trial!("spread", -1.0) >= 0.0 { trial!("spread", -1.0) } else { self.spread };
+        self.round_trip.min(LONGEST_ROUND_TRIP).mul_f64(share * crowd * spread * trial!("backoff", 1.5))
+    }
+
+    /// How long to wait for the answer to a NAK. It grows, in case the publisher is slow because it is busy.
+    pub fn patience(self, attempts: u8) -> Duration {
+        self.round_trip * 5 / 4 + us(100) * (1 << attempts)
+    }
+}

@@ -1,0 +1,50 @@
+//! A place on a publisher's catch-up group, where desks that missed the same messages receive them together.
+
+use std::time::Duration;
+
+use super::desk::Desk;
+use crate::time::ms;
+use crate::{Group, Instant};
+
+/// The publisher is not told of a join until the switches have had this long to act on it.
+const JOIN_TIME: Duration = ms(20);
+
+/// A longer gap in the shared packets is an outage, and says nothing about the right pace.
+const LONGEST_GAP: u64 = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Convoy {
+    /// From the publisher's heartbeat.
+    pub offered: Option<Group>,
+    pub is_crowded: bool,
+    joined: Option<(Group, Instant)>,
+    seen: u64,
+}
+
+impl Convoy {
+    /// Joins or leaves. `wanted_share` is the part of the publisher's messages that this subscriber wants.
+    pub fn review(&mut self, now: Instant, is_behind: bool, wanted_share: f64, desk: &mut Desk) {
+        // The group carries whatever any member wants, which a narrow interest or a slow port cannot afford.
+        let is_worth_it = is_behind && (self.is_crowded || wanted_share > 0.3) && desk.pace.is_brisk();
+        let group = self.offered.filter(|&group| is_worth_it && desk.groups.exists(group));
+        if let Some((left, _)) = self.joined.take_if(|(joined, _)| Some(*joined) != group) {
+            desk.groups.release(now, left);
+        }
+        if let (None, Some(group)) = (self.joined, group) {
+            desk.groups.acquire(group);
+            self.joined = Some((group, now));
+        }
+    }
+
+    /// The number of the last shared packet heard, if the publisher may count on us hearing the next.
+    pub fn seen(&self, now: Instant) -> Option<u64> {
+        self.joined.filter(|(_, since)| now - *since >= JOIN_TIME).map(|_| self.seen)
+    }
+
+    pub fn hear(&mut self, now: Instant, number: u64, desk: &mut Desk) {
+        if (1..=LONGEST_GAP).contains(&number.saturating_sub(self.seen)) {
+            desk.pace.observe(now, (number - self.seen) as u32, 1);
+        }
+        self.seen = self.seen.max(number);
+    }
+}
