@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lineside_check::judge;
 use lineside_proto::Purpose;
 use lineside_sim::{Charges, Options, Outcome, simulate, swarm};
-use lineside_workload::{Plan, Scale, Workload};
+use lineside_workload::{Plan, Process, Scale, Workload};
 
 fn plan(text: &str) -> Arc<Plan> {
     Arc::new(Plan::new(&Workload::parse(text).unwrap(), Scale::default()))
@@ -63,9 +63,11 @@ fn a_desk_pays_for_each_packet_and_message() {
          desks = [{ name = 'd', count = 1, racks = [1, 1], topics = 8 }]",
     );
     let Outcome { run, costs } = run(&plan, Options::default());
-    let (received, sent) = (costs.desks.incoming.total().packets, costs.desks.outgoing.total().packets);
+    // Not the link's count: until a leave takes effect, it carries packets that the kernel drops for nothing.
+    let (received, sent) = (costs.desks.counters["packets_received"], costs.desks.counters["packets_sent"]);
     let expected_us = 2.0 * received as f64 + 3.0 * sent as f64 + 0.1 * judge(&plan, &run).healthy_pairs as f64;
-    assert!((costs.desks.cpu_s * 1e6 / expected_us - 1.0).abs() < 0.01, "{expected_us} µs\n{costs}");
+    let desk = run.usage.iter().find(|usage| usage.process == Process::Subscriber(0)).unwrap();
+    assert!((desk.cpu_s * 1e6 - expected_us).abs() < 0.01, "{expected_us} µs\n{costs}");
 }
 
 #[test]
