@@ -17,6 +17,7 @@ mod cover;
 mod error;
 mod event;
 mod ids;
+pub mod observer;
 mod publisher;
 mod rate;
 mod settings;

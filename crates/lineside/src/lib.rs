@@ -36,6 +36,7 @@ mod envelope;
 mod error;
 mod link;
 mod load;
+pub mod observer;
 mod publisher;
 mod subscriber;
 #[allow(unsafe_code)]

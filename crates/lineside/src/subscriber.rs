@@ -186,6 +186,14 @@ impl Subscriber {
     }
 }
 
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        while self.link.queue(|slot| self.protocol.poll_farewell(slot)).is_some() {
+            self.link.send();
+        }
+    }
+}
+
 impl AsFd for Subscriber {
     fn as_fd(&self) -> BorrowedFd<'_> {
         if !self.descriptor.is_watched.replace(true) {

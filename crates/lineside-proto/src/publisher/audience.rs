@@ -1,6 +1,6 @@
 //! Who is listening, to what, and how well. This is soft state: it tunes speed, and no promise rests on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hasher;
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -9,8 +9,9 @@ use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
 
 use crate::budget::Budget;
+use crate::rate::Rate;
 use crate::time::ms;
-use crate::wire::{Hello, Report, Tag};
+use crate::wire::{Hello, ListenerState, Report, Tag};
 use crate::{Group, Instant, StreamId};
 
 /// Subscribers beyond this many are served like any other, but not counted.
@@ -22,6 +23,10 @@ const MAX_INTEREST_BYTES: usize = 368;
 
 /// Reports come each second, so this forgives two lost ones.
 const FORGET_AFTER: Duration = ms(3500);
+
+/// The last few to fall silent are shown to operators, for as long as it may take one to come and look.
+const MAX_ABSENT: usize = 16;
+const ABSENT_FOR: Duration = ms(600_000);
 
 /// No one desk counts as losing more than this, or than three times what the typical desk loses.
 const LOSS_CAP_PPM: u32 = 20_000;
@@ -43,7 +48,8 @@ impl Allowance {
 #[derive(Debug)]
 pub(super) struct Listener {
     pub report: Report,
-    pub naks: u64,
+    naks: u64,
+    nak_rate: Rate,
     heard_at: Instant,
     lanes: Vec<Group>,
     interests: Vec<u8>,
@@ -51,6 +57,11 @@ pub(super) struct Listener {
 }
 
 impl Listener {
+    fn state(&self, address: SocketAddrV4, now: Instant) -> ListenerState {
+        let naks_per_second = self.nak_rate.per_second() as u32;
+        ListenerState { address, quiet_for: now - self.heard_at, report: self.report, naks_per_second }
+    }
+
     pub fn wants(&self, stream: StreamId) -> bool {
         self.interests.get(stream.index() / 8).is_some_and(|byte| byte >> (stream.0 % 8) & 1 == 1)
     }
@@ -67,6 +78,7 @@ pub(super) struct LaneAudience {
 pub(super) struct Audience {
     token_key: [u8; 16],
     listeners: BTreeMap<SocketAddrV4, Listener>,
+    absent: VecDeque<(SocketAddrV4, Listener)>,
     /// Shared by all who are not in the table.
     strangers: Allowance,
     lanes: FxHashMap<Group, LaneAudience>,
@@ -76,7 +88,7 @@ pub(super) struct Audience {
 impl Audience {
     pub fn new(token_key: [u8; 16]) -> Self {
         let (listeners, lanes) = (BTreeMap::new(), FxHashMap::default());
-        Self { token_key, listeners, strangers: Allowance::new(), lanes, typical_loss_ppm: 0 }
+        Self { token_key, listeners, absent: VecDeque::new(), strangers: Allowance::new(), lanes, typical_loss_ppm: 0 }
     }
 
     /// A secret that is only ever sent to this address, so a forged request cannot aim traffic at a bystander.
@@ -95,12 +107,14 @@ impl Audience {
         let listener = self.listeners.entry(peer).or_insert_with(|| Listener {
             report: hello.report,
             naks: 0,
+            nak_rate: Rate::default(),
             heard_at: now,
             lanes: Vec::new(),
             interests: Vec::new(),
             allowance: Allowance::new(),
         });
         (listener.report, listener.heard_at) = (hello.report, now);
+        listener.nak_rate.observe(now - Instant::default(), listener.naks);
         listener.lanes.clear();
         listener.lanes.extend(hello.lanes.clone().take(MAX_LANES));
         listener.interests.clear();
@@ -122,6 +136,12 @@ impl Audience {
         self.listeners.iter().map(|(address, listener)| (*address, listener))
     }
 
+    /// Every listener, and some that have fallen silent.
+    pub fn states(&self, now: Instant) -> impl Iterator<Item = ListenerState> {
+        let absent = self.absent.iter().map(|(address, listener)| (*address, listener));
+        self.listeners().chain(absent).map(move |(address, listener)| listener.state(address, now))
+    }
+
     /// The median, so that it follows the many and not the worst.
     pub fn typical_loss_ppm(&self) -> u32 {
         self.typical_loss_ppm
@@ -136,7 +156,9 @@ impl Audience {
 
     /// Forgets those who have stopped reporting, and counts the rest.
     pub fn take_census(&mut self, now: Instant) {
-        self.listeners.retain(|_, listener| now - listener.heard_at < FORGET_AFTER);
+        self.absent.retain(|(peer, it)| now - it.heard_at < ABSENT_FOR && !self.listeners.contains_key(peer));
+        self.absent.extend(self.listeners.extract_if(.., |_, listener| now - listener.heard_at >= FORGET_AFTER));
+        self.absent.drain(..self.absent.len().saturating_sub(MAX_ABSENT));
         let mut losses: Vec<_> = self.listeners.values().map(|listener| listener.report.loss_ppm).collect();
         let middle = losses.len() / 2;
         self.typical_loss_ppm = if losses.is_empty() { 0 } else { *losses.select_nth_unstable(middle).1 };

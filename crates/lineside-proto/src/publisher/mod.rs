@@ -15,6 +15,7 @@ mod log;
 mod map;
 mod repairs;
 mod replies;
+mod status;
 mod territory;
 mod wants;
 mod window;
@@ -32,6 +33,7 @@ use self::catch_up::CatchUp;
 use self::lanes::Lanes;
 use self::map::Map;
 use self::replies::{Replies, Reply};
+use self::status::Bulletin;
 use self::window::Window;
 use crate::time::ms;
 use crate::wire::{Body, Heartbeat, List, Locate, Packet, Start, StreamState, Tag, Welcome};
@@ -59,6 +61,7 @@ pub struct Publisher {
     lanes: Lanes,
     beacon: Beacon,
     audience: Audience,
+    bulletin: Bulletin,
     replies: Replies,
     catch_up: CatchUp,
     has_twin: bool,
@@ -95,6 +98,7 @@ impl Publisher {
             lanes: Lanes::new(&settings, epoch),
             beacon: Beacon::new(now),
             audience: Audience::new(rng.random()),
+            bulletin: Bulletin::new(),
             replies: Replies::new(),
             catch_up: CatchUp::new(epoch),
             has_twin: false,
@@ -262,7 +266,13 @@ impl Publisher {
                 self.counters.fetches_received += 1;
                 self.catch_up.accept(now, from, &fetch, &self.window)
             }
-            Body::Lookup(_) | Body::Locate(_) | Body::Nak(_) | Body::Fetch(_) => {
+            Body::Inquiry(inquiry) if inquiry.token == token => {
+                let figures = status::figures(now - self.born_at, &self.counters, &self.settings).into();
+                let listeners = self.bulletin.issue(now, &self.audience);
+                let status = listeners.map(|listeners| Reply::Status { nonce: inquiry.nonce, figures, listeners });
+                status.is_some_and(|status| self.replies.push(from, status))
+            }
+            Body::Lookup(_) | Body::Locate(_) | Body::Nak(_) | Body::Fetch(_) | Body::Inquiry(_) => {
                 return self.counters.dropped_bad_token += 1;
             }
             _ => return self.counters.dropped_malformed += 1,

@@ -1,11 +1,11 @@
-//! Answers to hellos, lookups and locates, waiting for a moment when no live data does.
+//! Answers to hellos, lookups, locates and inquiries, waiting for a moment when no live data does.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 
 use super::catalog::Catalog;
 use crate::budget::Budget;
-use crate::wire::{Body, List, Located, Start, Tag, Welcome};
+use crate::wire::{Body, Figures, List, ListenerState, Located, Start, Status, Tag, Welcome};
 use crate::{Epoch, Instant, Purpose, Transmit};
 
 /// Enough for several thousand subscribers that all find a restarted publisher at once.
@@ -18,6 +18,7 @@ pub(super) enum Reply {
     Welcome(Welcome),
     Catalog { next_topic: u32, pages_sent: u8 },
     Located { nonce: Tag, starts: Vec<Start> },
+    Status { nonce: Tag, figures: Box<Figures>, listeners: Vec<ListenerState> },
 }
 
 #[derive(Debug)]
@@ -57,6 +58,12 @@ impl Replies {
             Reply::Located { nonce, starts } => {
                 let mut writer = Body::Located(Located { nonce, streams: List::default() }).start(epoch, buffer);
                 _ = starts.iter().all(|start| writer.try_put(start));
+                writer.finish()
+            }
+            Reply::Status { nonce, figures, listeners } => {
+                let status = Status { nonce, figures: *figures, listeners: List::default() };
+                let mut writer = Body::Status(status).start(epoch, buffer);
+                _ = listeners.iter().all(|listener| writer.try_put(listener));
                 writer.finish()
             }
             Reply::Catalog { mut next_topic, pages_sent } => {

@@ -139,6 +139,12 @@ impl Contact {
         self.hello.due_at()
     }
 
+    /// A last hello that wants nothing, if there was ever a welcome.
+    pub fn farewell(&mut self) -> Option<Hello<'static>> {
+        let (token, stamp, report) = (self.token.take()?, Tag::default(), Report::default());
+        Some(Hello { nonce: self.nonce, stamp, token, report, interests: &[], lanes: List::default() })
+    }
+
     pub fn hello<'a>(&mut self, now: Instant, report: Report, interests: &'a [u8]) -> Hello<'a> {
         self.hello.sent(now, self.round_trip);
         let (stamp, token) = (Tag(now.as_nanos()), self.token.unwrap_or_default());

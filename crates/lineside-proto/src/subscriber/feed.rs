@@ -193,7 +193,13 @@ impl Feed {
                 self.locator.handle_located(&located, &mut self.streams, desk);
                 self.follow_up(now, desk);
             }
-            Body::Nak(_) | Body::Hello(_) | Body::Lookup(_) | Body::Locate(_) | Body::Fetch(_) => {
+            Body::Nak(_)
+            | Body::Hello(_)
+            | Body::Lookup(_)
+            | Body::Locate(_)
+            | Body::Fetch(_)
+            | Body::Inquiry(_)
+            | Body::Status(_) => {
                 desk.counters.dropped_malformed += 1;
             }
         }
@@ -439,6 +445,11 @@ impl Feed {
         let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
         let terms = Terms { epoch, token, round_trip, packets_per_second, is_off_lanes, shared_seen };
         Some((self.fetcher.poll(now, self.streams.all(), terms, buffer)?, Purpose::Fetch))
+    }
+
+    pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        let len = Body::Hello(self.contact.farewell()?).start(self.epoch, buffer).finish();
+        Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
     }
 
     fn write_hello(&mut self, now: Instant, buffer: &mut [u8]) -> usize {

@@ -161,6 +161,12 @@ impl Subscriber {
         None
     }
 
+    /// For a subscriber that is ending: tells one more publisher so, until all know. It is a courtesy, which saves
+    /// operators from taking this subscriber for one that hangs.
+    pub fn poll_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        self.feeds.iter_mut().flatten().find_map(|feed| feed.write_farewell(buffer))
+    }
+
     /// The next group to join or leave. The first is the control group.
     pub fn poll_membership(&mut self) -> Option<Membership> {
         self.desk.groups.poll()

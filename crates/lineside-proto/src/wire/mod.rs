@@ -7,6 +7,7 @@ mod codec;
 mod discovery;
 mod lane;
 mod record;
+mod status;
 
 pub use catch_up::{Fetch, Fetched, Replay, Want};
 pub use codec::{Field, List, Reader, Tag, Writer};
@@ -16,6 +17,7 @@ pub use discovery::{
 pub use lane::{Block, Data, LaneHeader, Nak, Parity, Rest};
 pub use record::Record;
 pub(crate) use record::{payload_room, piece_bytes};
+pub use status::{Figures, Inquiry, ListenerState, Status};
 
 use crate::Epoch;
 
@@ -114,6 +116,10 @@ bodies! {
     34 => Fetched(Fetched),
     /// Messages from the window, for all on the catch-up group.
     35 => SharedReplay(Replay<'a>),
+    /// Asks a publisher how things are.
+    48 => Inquiry(Inquiry),
+    /// Its figures, and its worst listeners.
+    49 => Status(Status<'a>),
 }
 
 impl<'a> Packet<'a> {

@@ -1,0 +1,276 @@
+//! Watches a bus without subscribing to it.
+//!
+//! Heartbeats say who is there and how far each stream has got. The rest is asked of each publisher, twice a second.
+//! An observer joins only the control group, never speaks to a subscriber, and is not counted as a listener.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use crate::time::ms;
+use crate::wire::{
+    Body, Catalog, Figures, Heartbeat, Hello, Inquiry, List, ListenerState, Lookup, Malformed, Packet, Report,
+    StreamState, Tag,
+};
+use crate::{Epoch, Error, Instant, MAX_TOPICS, Purpose, Settings, StreamId, Transmit, topic};
+
+const ASK_INTERVAL: Duration = ms(500);
+/// Until a publisher has told us everything once.
+const EAGER_INTERVAL: Duration = ms(100);
+const SILENT_AFTER: Duration = ms(1000);
+/// A dead publisher is shown for this long, so that someone looking sees it go.
+const FORGET_AFTER: Duration = ms(60_000);
+/// When the table is full, publishers that have never answered make room for new ones.
+const MAX_PUBLISHERS: usize = 1024;
+
+/// The protocol's third role. It is driven like a [`Subscriber`](crate::Subscriber) that holds only the control group.
+#[derive(Debug)]
+pub struct Observer {
+    bus: Tag,
+    rng: ChaCha12Rng,
+    watched: BTreeMap<Epoch, Watch>,
+    strangers: Strangers,
+}
+
+/// Datagrams on the bus's addresses that are not the bus's.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Strangers {
+    /// Of another bus or another protocol.
+    pub foreign: u64,
+    /// Of another version of Lineside.
+    pub other_version: u64,
+}
+
+/// What is known of one epoch of one publisher.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Sighting {
+    /// Its name.
+    pub name: String,
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// Its unicast socket.
+    pub address: SocketAddrV4,
+    /// Its uptime at the last heartbeat.
+    pub uptime: Duration,
+    /// Whether its heartbeats have stopped.
+    pub is_silent: bool,
+    /// Whether it has closed.
+    pub is_closed: bool,
+    /// How long it keeps messages repairable.
+    pub window: Duration,
+    /// The median of the loss that its subscribers report.
+    pub typical_loss_ppm: u32,
+    /// How many topics it has declared.
+    pub topic_count: u32,
+    /// Those of its topics whose names are known so far.
+    pub topics: Vec<Topic>,
+    /// Its streams, as of the last heartbeat that listed each.
+    pub streams: BTreeMap<StreamId, StreamState>,
+    /// The time it takes to answer, or `None` if it never has.
+    pub round_trip: Option<Duration>,
+    /// From its last status.
+    pub figures: Option<Figures>,
+    /// From its last status.
+    pub worst_listeners: Vec<ListenerState>,
+}
+
+/// One of a publisher's topics.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Topic {
+    /// Its name.
+    pub name: String,
+    /// Its stream.
+    pub stream: StreamId,
+    /// That stream's name.
+    pub stream_name: String,
+}
+
+#[derive(Debug)]
+struct Watch {
+    sighting: Sighting,
+    heard_at: Instant,
+    nonce: Tag,
+    token: Option<Tag>,
+    next_question: Question,
+    ask_at: Instant,
+}
+
+/// One round of asking, in order.
+#[derive(Debug, Clone, Copy)]
+enum Question {
+    Hello,
+    Topics,
+    Status,
+}
+
+impl Observer {
+    /// The seed gives the nonces that tell a live publisher from a recording.
+    pub fn new(settings: &Settings, seed: [u8; 32]) -> Result<Self, Error> {
+        settings.validate()?;
+        let (bus, rng) = (Tag(settings.bus_tag()), ChaCha12Rng::from_seed(seed));
+        Ok(Self { bus, rng, watched: BTreeMap::new(), strangers: Strangers::default() })
+    }
+
+    /// Every publisher heard lately.
+    pub fn publishers(&self) -> impl Iterator<Item = &Sighting> {
+        self.watched.values().map(|watch| &watch.sighting)
+    }
+
+    /// What else has been heard.
+    pub fn strangers(&self) -> Strangers {
+        self.strangers
+    }
+
+    /// Takes in a datagram from the control group or from a publisher.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
+        match Packet::parse(bytes) {
+            Err(Malformed::Version(_)) => self.strangers.other_version += 1,
+            Err(_) => self.strangers.foreign += 1,
+            Ok(Packet { body: Body::Heartbeat(beat), .. }) if beat.bus != self.bus => self.strangers.foreign += 1,
+            Ok(Packet { epoch, body }) => {
+                if let Body::Heartbeat(beat) = &body {
+                    self.notice(now, epoch, from, beat.name);
+                }
+                if let Some(watch) = self.watched.get_mut(&epoch).filter(|watch| watch.sighting.address == from) {
+                    watch.take(now, body);
+                }
+            }
+        }
+    }
+
+    /// Runs timers and writes the next question, if one is due.
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        self.watched.retain(|_, watch| now - watch.heard_at < FORGET_AFTER);
+        self.watched.values_mut().find_map(|watch| watch.ask(now, buffer))
+    }
+
+    /// When to call [`poll_transmit`](Self::poll_transmit) again.
+    pub fn next_deadline(&self) -> Instant {
+        self.watched.values().map(|watch| watch.ask_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn notice(&mut self, now: Instant, epoch: Epoch, address: SocketAddrV4, name: &str) {
+        if self.watched.contains_key(&epoch) || topic::check_name(name).is_err() {
+            return;
+        }
+        if self.watched.len() == MAX_PUBLISHERS {
+            self.watched.retain(|_, watch| watch.token.is_some() && !watch.sighting.is_silent);
+        }
+        if self.watched.len() < MAX_PUBLISHERS {
+            let sighting = Sighting {
+                name: name.to_owned(),
+                epoch,
+                address,
+                uptime: Duration::ZERO,
+                is_silent: false,
+                is_closed: false,
+                window: Duration::ZERO,
+                typical_loss_ppm: 0,
+                topic_count: 0,
+                topics: Vec::new(),
+                streams: BTreeMap::new(),
+                round_trip: None,
+                figures: None,
+                worst_listeners: Vec::new(),
+            };
+            let nonce = Tag(self.rng.random());
+            let watch =
+                Watch { sighting, heard_at: now, nonce, token: None, next_question: Question::Hello, ask_at: now };
+            self.watched.insert(epoch, watch);
+        }
+    }
+}
+
+impl Watch {
+    fn take(&mut self, now: Instant, body: Body<'_>) {
+        let sighting = &mut self.sighting;
+        match body {
+            Body::Heartbeat(beat) if beat.uptime >= sighting.uptime => self.take_heartbeat(now, beat),
+            Body::Welcome(welcome) if welcome.nonce == self.nonce => {
+                sighting.round_trip = Some(now - Instant::from_nanos(welcome.stamp.0));
+                if self.token.replace(welcome.token).is_none() {
+                    (self.next_question, self.ask_at) = (Question::Topics, now);
+                }
+            }
+            Body::Catalog(page) if self.token.is_some() => self.take_topics(page),
+            Body::Status(status)
+                if status.nonce == self.nonce
+                    && sighting.figures.is_none_or(|it| it.uptime < status.figures.uptime) =>
+            {
+                (sighting.figures, sighting.worst_listeners) = (Some(status.figures), status.listeners.collect());
+            }
+            _ => {}
+        }
+    }
+
+    fn take_heartbeat(&mut self, now: Instant, beat: Heartbeat<'_>) {
+        let sighting = &mut self.sighting;
+        self.heard_at = now;
+        sighting.uptime = beat.uptime;
+        sighting.is_silent = false;
+        sighting.is_closed = beat.leaving_in.is_some();
+        sighting.window = beat.window;
+        sighting.typical_loss_ppm = beat.typical_loss_ppm;
+        sighting.topic_count = beat.topics;
+        // Only a publisher that has shown itself to be real may take more than a little memory.
+        if self.token.is_some() {
+            sighting.streams.extend((beat.first_stream.0..MAX_TOPICS as u32).map(StreamId).zip(beat.streams));
+        }
+    }
+
+    fn take_topics(&mut self, page: Catalog<'_>) {
+        let topics = &mut self.sighting.topics;
+        let Some(known) = topics.len().checked_sub(page.first_topic as usize) else { return };
+        let entries = page.entries.skip(known).take(MAX_TOPICS - topics.len());
+        topics.extend(entries.map_while(|entry| {
+            let stream_name = entry.stream_name.unwrap_or(entry.topic);
+            topic::check_topic(entry.topic).and(topic::check_topic(stream_name)).ok()?;
+            Some(Topic { name: entry.topic.to_owned(), stream: entry.stream, stream_name: stream_name.to_owned() })
+        }));
+    }
+
+    fn ask(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        self.sighting.is_silent = now - self.heard_at > SILENT_AFTER;
+        while now >= self.ask_at {
+            if let Some(question) = self.next_in_round(now).filter(|_| !self.sighting.is_silent) {
+                let len = question.start(self.sighting.epoch, buffer).finish();
+                return Some(Transmit::unicast(self.sighting.address, len, Purpose::Control));
+            }
+        }
+        None
+    }
+
+    /// Takes one step through the round, and returns that step's question if it needs asking.
+    fn next_in_round(&mut self, now: Instant) -> Option<Body<'static>> {
+        let (nonce, first_topic) = (self.nonce, self.sighting.topics.len() as u32);
+        let lacks_topics = first_topic < self.sighting.topic_count;
+        match self.next_question {
+            Question::Hello => {
+                self.next_question = Question::Topics;
+                // With no token the report is ignored, so we are nobody's listener.
+                let (stamp, token) = (Tag(now.as_nanos()), Tag::default());
+                Some(Body::Hello(Hello {
+                    nonce,
+                    stamp,
+                    token,
+                    report: Report::default(),
+                    interests: &[],
+                    lanes: List::default(),
+                }))
+            }
+            Question::Topics => {
+                self.next_question = Question::Status;
+                Some(Body::Lookup(Lookup { token: self.token.filter(|_| lacks_topics)?, first_topic }))
+            }
+            Question::Status => {
+                self.next_question = Question::Hello;
+                let is_eager = lacks_topics || self.sighting.figures.is_none();
+                self.ask_at = now + if is_eager { EAGER_INTERVAL } else { ASK_INTERVAL };
+                Some(Body::Inquiry(Inquiry { token: self.token?, nonce }))
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! What an operator is told: the publisher's figures, and the listeners that are worth hearing about.
+//!
+//! One datagram cannot list a thousand, and need not: a desk in trouble is among the worst of some publisher's.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::audience::Audience;
+use crate::budget::Budget;
+use crate::time::ms;
+use crate::wire::{Figures, ListenerState};
+use crate::{Instant, PublisherCounters, Settings};
+
+/// Enough for fifty observers. More slow only each other.
+const ANSWERS_PER_SECOND: u32 = 100;
+/// The choice looks at every listener, so all who ask share one for this long.
+const FRESH_FOR: Duration = ms(200);
+const MAX_LISTED: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct Bulletin {
+    budget: Budget,
+    worst: Vec<ListenerState>,
+    stale_at: Instant,
+}
+
+impl Bulletin {
+    pub fn new() -> Self {
+        let budget = Budget::new(ANSWERS_PER_SECOND, ANSWERS_PER_SECOND / 2);
+        Self { budget, worst: Vec::new(), stale_at: Instant::default() }
+    }
+
+    /// The list for one answer, worst first, or `None` if too many have asked.
+    pub fn issue(&mut self, now: Instant, audience: &Audience) -> Option<Vec<ListenerState>> {
+        self.budget.try_spend(now).then(|| {
+            if now >= self.stale_at {
+                (self.worst, self.stale_at) = (worst_of(audience.states(now).collect()), now + FRESH_FOR);
+            }
+            self.worst.clone()
+        })
+    }
+}
+
+pub(super) fn figures(uptime: Duration, counters: &PublisherCounters, settings: &Settings) -> Figures {
+    Figures {
+        uptime,
+        messages: counters.messages_published,
+        refused: counters.window_full,
+        bytes_sent: counters.bytes_sent,
+        data: counters.data_sent,
+        parity: counters.parity_sent,
+        repairs: counters.repairs_sent,
+        catch_up: counters.catch_up_sent,
+        naks: counters.naks_received,
+        naks_refused: counters.naks_refused,
+        window_bytes: counters.window_bytes,
+        window_cap_bytes: settings.window_bytes as u64,
+        listeners: counters.subscribers as u32,
+    }
+}
+
+/// Takes the worst by each measure in turn, so that a crowd with one trouble cannot hide a desk with another.
+fn worst_of(mut listeners: Vec<ListenerState>) -> Vec<ListenerState> {
+    let measures: [fn(&ListenerState) -> u64; 4] = [
+        |it| it.report.backlog,
+        |it| it.report.loss_ppm.into(),
+        |it| it.naks_per_second.into(),
+        |it| it.quiet_for.as_millis() as u64,
+    ];
+    let count = listeners.len().min(MAX_LISTED);
+    let rankings = measures.map(|measure| {
+        let key = |it: &ListenerState| (Reverse(measure(it)), it.address);
+        if count < listeners.len() {
+            listeners.select_nth_unstable_by_key(count, key);
+        }
+        listeners[..count].sort_unstable_by_key(key);
+        listeners[..count].to_vec()
+    });
+    let mut worst = Vec::<ListenerState>::with_capacity(count);
+    for candidate in (0..count).flat_map(|rank| rankings.iter().map(move |ranking| ranking[rank])) {
+        if worst.len() < count && worst.iter().all(|it| it.address != candidate.address) {
+            worst.push(candidate);
+        }
+    }
+    worst
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, SocketAddrV4};
+
+    use super::*;
+    use crate::wire::Report;
+
+    #[test]
+    fn a_rack_that_is_behind_does_not_hide_one_desk_with_another_trouble() {
+        let listeners = (0..1000).map(|n| ListenerState {
+            address: SocketAddrV4::new(Ipv4Addr::LOCALHOST, n),
+            quiet_for: ms(if n == 903 { 9000 } else { 500 }),
+            naks_per_second: if n == 902 { 4000 } else { 10 },
+            report: Report {
+                backlog: if n < 200 { 1000 + u64::from(n) } else { 0 },
+                loss_ppm: if n == 901 { 300_000 } else { 1000 },
+                ..Report::default()
+            },
+        });
+        let ports: Vec<_> = worst_of(listeners.collect()).iter().map(|it| it.address.port()).collect();
+        assert_eq!((&ports[..5], ports.len()), (&[199, 901, 902, 903, 198][..], MAX_LISTED));
+    }
+}

@@ -1,0 +1,90 @@
+//! Packets by which an operator asks a publisher how things are. Delivery does not depend on them.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use super::codec::layout;
+use super::{Field, List, Malformed, Reader, Report, Tag, Writer};
+
+layout! {
+    /// Asks for a status.
+    pub struct Inquiry {
+        /// From the publisher's welcome. The answer is far longer than the question.
+        pub token: Tag,
+        /// Echoed.
+        pub nonce: Tag,
+    }
+}
+
+layout! {
+    /// Answers an inquiry.
+    pub struct Status<'a> {
+        /// The inquiry's.
+        pub nonce: Tag,
+        /// The publisher's own figures.
+        pub figures: Figures,
+        /// The listeners that are worst off, as many as fit.
+        pub listeners: List<'a, ListenerState>,
+    }
+}
+
+layout! {
+    /// A publisher's counters since its epoch began, and the state of its window.
+    #[derive(Copy, Default)]
+    pub struct Figures {
+        /// When they were taken.
+        pub uptime: Duration,
+        /// Messages accepted.
+        pub messages: u64,
+        /// Messages refused because the window was at its cap.
+        pub refused: u64,
+        /// UDP payload bytes sent, of every kind.
+        pub bytes_sent: u64,
+        /// Packets of live messages.
+        pub data: u64,
+        /// Repairs sent before anyone asked.
+        pub parity: u64,
+        /// Repairs sent in answer to NAKs.
+        pub repairs: u64,
+        /// Packets sent in answer to fetches.
+        pub catch_up: u64,
+        /// NAKs received.
+        pub naks: u64,
+        /// NAKs refused.
+        pub naks_refused: u64,
+        /// The memory that the window occupies.
+        pub window_bytes: u64,
+        /// The most that it may.
+        pub window_cap_bytes: u64,
+        /// How many subscribers listen to it.
+        pub listeners: u32,
+    }
+}
+
+layout! {
+    /// What a publisher knows of one listener.
+    #[derive(Copy)]
+    pub struct ListenerState {
+        /// Its unicast socket.
+        pub address: SocketAddrV4,
+        /// How long ago it last reported.
+        pub quiet_for: Duration,
+        /// What it said then.
+        pub report: Report,
+        /// How often it has sent NAKs lately.
+        pub naks_per_second: u32,
+    }
+}
+
+/// The address's four bytes, then the port as a number.
+impl Field<'_> for SocketAddrV4 {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let octets: [u8; 4] = reader.take(4)?.try_into().map_err(|_| Malformed::Truncated)?;
+        Ok(Self::new(Ipv4Addr::from(octets), reader.get()?))
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put_bytes(&self.ip().octets());
+        writer.put(&self.port());
+    }
+}

@@ -1,0 +1,69 @@
+//! Looking at a bus from any host on it, as `lineside ls` and `lineside top` do.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+pub use lineside_proto::observer::{Sighting, Strangers, Topic};
+pub use lineside_proto::wire::{Figures, ListenerState};
+use lineside_proto::{self as proto, Group};
+
+use crate::error::Doing;
+use crate::link::{Link, TEND_INTERVAL};
+use crate::transport::{Multicast, Transport};
+use crate::{Config, Result, SocketCounters, clock};
+
+/// Learns who publishes what, and which subscribers are in trouble. It receives no messages, and costs no subscriber
+/// anything.
+pub struct Observer {
+    protocol: proto::observer::Observer,
+    link: Link,
+}
+
+impl Observer {
+    /// Joins the bus's control group.
+    pub fn open(config: &Config) -> Result<Self> {
+        Self::with_transport(config, Multicast::open(config)?)
+    }
+
+    /// Like [`open`](Self::open), on a bus that runs over something other than the kernel's multicast.
+    pub fn with_transport(config: &Config, transport: impl Transport + 'static) -> Result<Self> {
+        let (mut link, settings) = Link::new(config, Box::new(transport))?;
+        link.transport.join(Group::CONTROL).doing("join the bus's control group")?;
+        link.transport.settle();
+        Ok(Self { protocol: proto::observer::Observer::new(&settings, clock::seed()?)?, link })
+    }
+
+    /// Listens and asks for this long, or until a signal arrives. Nothing is learnt between calls.
+    pub fn watch(&mut self, time: Duration) -> Result<()> {
+        let start = clock::now();
+        let mut now = start;
+        while now - start < time {
+            let patience = (time - (now - start)).min(self.protocol.next_deadline() - now).min(TEND_INTERVAL);
+            match self.link.transport.wait(patience) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => break,
+                outcome => outcome.doing("wait for datagrams")?,
+            }
+            self.link.receive(|now, from, bytes| self.protocol.handle_datagram(now, from, bytes)).doing("receive")?;
+            now = clock::now();
+            while !self.link.is_full() && self.link.queue(|slot| self.protocol.poll_transmit(now, slot)).is_some() {}
+            self.link.send();
+            self.link.tend(now);
+        }
+        Ok(())
+    }
+
+    /// Every publisher heard in the last minute.
+    pub fn publishers(&self) -> impl Iterator<Item = &Sighting> {
+        self.protocol.publishers()
+    }
+
+    /// What else has been heard on the bus's addresses.
+    pub fn strangers(&self) -> Strangers {
+        self.protocol.strangers()
+    }
+
+    /// What the sockets have done so far.
+    pub fn socket_counters(&self) -> SocketCounters {
+        self.link.counters()
+    }
+}
