@@ -1,0 +1,46 @@
+# promtool test rules alerts-test.yml. All is well for ten minutes, and then the desk and the feed have every trouble.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - interval: 30s
+    input_series:
+      - { series: 'lineside_subscriber_loss_notices_total{instance="desk7",name="panel"}', values: 0x20 1+1x20 }
+      - { series: 'lineside_subscriber_idle_seconds{instance="desk7",name="panel"}', values: 0x20 30+30x20 }
+      - { series: 'lineside_subscriber_backlog_messages{instance="desk7",name="panel"}', values: 40x20 90000x20 }
+      - { series: 'lineside_subscriber_publishers{instance="desk7",name="panel"}', values: 40x20 0x20 }
+      - { series: 'lineside_subscriber_packets_received_total{instance="desk7",name="panel"}', values: 0+1000x41 }
+      - { series: 'lineside_subscriber_packets_missed_total{instance="desk7",name="panel"}', values: 0+10x20 300+100x20 }
+      - { series: 'lineside_subscriber_socket_overflow_drops_total{instance="desk7",name="panel"}', values: 0x20 50+50x20 }
+      - { series: 'lineside_subscriber_dropped_unknown_key_total{instance="desk7",name="panel"}', values: 0x20 9+9x20 }
+      - { series: 'lineside_subscriber_dropped_version_total{instance="desk7",name="panel"}', values: 7x41 }
+      - { series: 'lineside_publisher_idle_seconds{bus="lineside",name="north"}', values: 0x20 stale }
+      - { series: 'lineside_publisher_window_full_total{bus="lineside",name="north"}', values: 0x20 5+5x20 }
+      - { series: 'lineside_publisher_data_sent_total{bus="lineside",name="north"}', values: 0+1000x41 }
+      - { series: 'lineside_publisher_repairs_sent_total{bus="lineside",name="north"}', values: 0+100x41 }
+      - { series: 'lineside_publisher_catch_up_sent_total{bus="lineside",name="north"}', values: 0x20 2000+2000x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="DeskLostMessages"}', value: 1 }
+          - { labels: '{alertname="DeskStalled"}', value: 1 }
+          - { labels: '{alertname="DeskBehind"}', value: 1 }
+          - { labels: '{alertname="DeskHearsNoPublisher"}', value: 1 }
+          - { labels: '{alertname="DeskOverflowing"}', value: 1 }
+          - { labels: '{alertname="DeskNetworkLoss"}', value: 1 }
+          - { labels: '{alertname="PublisherGone"}', value: 1 }
+          - { labels: '{alertname="PublisherRefusingMessages"}', value: 1 }
+          - { labels: '{alertname="PublisherRepairingHeavily"}', value: 1 }
+          - { labels: '{alertname="ProcessesDisagree"}', value: 1 }
+
+  # Packets that a desk's own buffer dropped are not blamed on the network.
+  - interval: 30s
+    input_series:
+      - { series: lineside_subscriber_packets_received_total, values: 0+1000x40 }
+      - { series: lineside_subscriber_packets_missed_total, values: 0+100x40 }
+      - { series: lineside_subscriber_socket_overflow_drops_total, values: 0+100x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 15m
+        exp_samples: [{ labels: '{alertname="DeskOverflowing"}', value: 1 }]

@@ -1,0 +1,65 @@
+# Example rules over `lineside stat --prometheus`. docs/operations.md says what each means and what to do.
+groups:
+  - name: lineside-desks
+    rules:
+      - alert: DeskLostMessages
+        expr: increase(lineside_subscriber_loss_notices_total[5m]) > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} was told of messages that it will never get" }
+      - alert: DeskStalled
+        expr: lineside_subscriber_idle_seconds > 5
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.name }} on {{ $labels.instance }} has stopped reading the bus" }
+      - alert: DeskBehind
+        expr: lineside_subscriber_backlog_messages > 1000
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is showing stale data" }
+      - alert: DeskHearsNoPublisher
+        expr: lineside_subscriber_publishers == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is cut off from the bus" }
+      - alert: DeskOverflowing
+        expr: rate(lineside_subscriber_socket_overflow_drops_total[2m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} drops packets that the network delivered" }
+      - alert: DeskNetworkLoss
+        expr: >
+          (rate(lineside_subscriber_packets_missed_total[2m]) - rate(lineside_subscriber_socket_overflow_drops_total[2m]))
+          / rate(lineside_subscriber_packets_received_total[2m]) > 0.02
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "the network loses over 2% of the packets for {{ $labels.instance }}" }
+
+  - name: lineside-publishers
+    rules:
+      - alert: PublisherGone
+        expr: >
+          max by (bus, name) (max_over_time(lineside_publisher_idle_seconds[1h]))
+          unless on (bus, name) (lineside_publisher_idle_seconds < 5)
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.name }} has ended or hangs" }
+      - alert: PublisherRefusingMessages
+        expr: increase(lineside_publisher_window_full_total[5m]) > 0
+        labels: { severity: page }
+        annotations: { summary: "the window of {{ $labels.name }} is at its cap" }
+      - alert: PublisherRepairingHeavily
+        expr: >
+          (rate(lineside_publisher_repairs_sent_total[2m]) + rate(lineside_publisher_catch_up_sent_total[2m]))
+          / rate(lineside_publisher_data_sent_total[2m]) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.name }} sends more repairs than data" }
+
+  - name: lineside-settings
+    rules:
+      - alert: ProcessesDisagree
+        expr: >
+          label_replace({__name__=~"lineside_.*_dropped_(key_missing|not_sealed|unknown_key|forged|version|oversize)_total"},
+          "reason", "$1", "__name__", ".*_dropped_(.*)_total")
+          > label_replace({__name__=~"lineside_.*_dropped_(key_missing|not_sealed|unknown_key|forged|version|oversize)_total"} offset 2m,
+          "reason", "$1", "__name__", ".*_dropped_(.*)_total")
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} drops datagrams: {{ $labels.reason }}" }

@@ -1,0 +1,263 @@
+-- A Wireshark dissector for Lineside. Copy it to ~/.local/lib/wireshark/plugins/, or try it with
+--
+--     tshark -X lua_script:lineside.lua -r bus.pcapng -Y 'lineside.kind == "Nak"'
+--
+-- Replies travel between ephemeral ports, so datagrams are known by their contents. Of a sealed datagram only the
+-- envelope is shown. Topics are named if the capture holds their catalog, which `lineside ls` makes publishers send.
+
+local lineside = Proto("lineside", "Lineside")
+local MAGIC, VERSION, SEALED = 0x4c, 2, 0xe5
+
+-- Layouts, as in crates/lineside-proto/src/wire. A field is "name type", and is filtered as lineside.name.
+-- A type is an encoding or another layout. Before it, ? marks an optional field and * a list that ends the datagram.
+local layouts = {
+    Lane = { "group number", "number number", "listeners number" },
+    Block = { "packets number", "parity_in time" },
+    Data = { "lane Lane", "block ?Block", "record *record" },
+    Parity = { "lane Lane", "span number", "row number", "symbol rest" },
+    Nak = { "token tag", "group number", "round_trip time", "is_repeat flag", "missing *number" },
+
+    Route = { "branch number", "trunk ?number" },
+    StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route" },
+    Heartbeat = {
+        "bus tag", "name text", "uptime time", "window time", "leaving_in ?time", "topics number",
+        "message_bytes number", "typical_loss_ppm number", "spread_percent number", "catch_up_group ?number",
+        "is_crowded flag", "first_stream number", "stream_state *StreamState",
+    },
+    Report = { "loss_ppm number", "round_trip time", "backlog number", "is_struggling flag" },
+    Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },
+    Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time" },
+    Lookup = { "token tag", "first_topic number" },
+    CatalogEntry = { "topic text", "stream number", "stream_name ?text" },
+    Catalog = { "first_topic number", "more flag", "entry *CatalogEntry" },
+    Since = { "stream number", "uptime time", "rewind time" },
+    Locate = { "token tag", "nonce tag", "topics number", "since *Since" },
+    Start = { "stream number", "seq number" },
+    Located = { "nonce tag", "start *Start" },
+
+    Position = { "seq number", "piece number" },
+    Want = { "stream number", "from Position", "until Position" },
+    Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "want *Want" },
+    Replay = { "number number", "record *record" },
+    Fetched = { "id number", "packets number" },
+
+    Inquiry = { "token tag", "nonce tag" },
+    Figures = {
+        "uptime time", "messages number", "refused number", "bytes_sent number", "data number", "parity number",
+        "repairs number", "catch_up number", "naks number", "naks_refused number", "window_bytes number",
+        "window_cap_bytes number", "listeners number",
+    },
+    ListenerState = { "address address", "port number", "quiet_for time", "report Report", "naks_per_second number" },
+    Status = { "nonce tag", "figures Figures", "listener *ListenerState" },
+}
+
+-- Each kind's name and, if that is not the same, its layout.
+local kinds = {
+    [1] = { "Data" }, [2] = { "Resend", "Data" }, [3] = { "Probe", "Lane" }, [4] = { "Parity" }, [5] = { "Nak" },
+    [16] = { "Heartbeat" }, [17] = { "Hello" }, [18] = { "Welcome" }, [19] = { "Lookup" }, [20] = { "Catalog" },
+    [21] = { "Locate" }, [22] = { "Located" },
+    [32] = { "Fetch" }, [33] = { "Replay" }, [34] = { "Fetched" }, [35] = { "SharedReplay", "Replay" },
+    [48] = { "Inquiry" }, [49] = { "Status" },
+}
+
+-- The fields that the one-line summary quotes, where a packet has them.
+local SUMMARY = { "name", "group", "number", "missing", "id", "span", "backlog" }
+
+-- Fields ---------------------------------------------------------------------------------------------------------------
+
+local declare = {
+    number = ProtoField.uint64,
+    time = ProtoField.relative_time,
+    flag = ProtoField.bool,
+    text = ProtoField.string,
+    bytes = ProtoField.bytes,
+    rest = ProtoField.bytes,
+    address = ProtoField.ipv4,
+    tag = function(filter, title) return ProtoField.uint64(filter, title, base.HEX) end,
+}
+
+local kind_names = {}
+for number, kind in pairs(kinds) do kind_names[number] = kind[1] end
+local fields = { kind = ProtoField.uint8("lineside.kind", "kind", base.DEC, kind_names) }
+
+local function field(name, type)
+    fields[name] = fields[name] or (declare[type] or ProtoField.none)("lineside." .. name, (name:gsub("_", " ")))
+end
+
+for _, layout in pairs(layouts) do
+    for place, line in ipairs(layout) do
+        local name, mark, type = line:match("^(%S+) ([?*]?)(%S+)$")
+        layout[place] = { name = name, mark = mark, type = type }
+        field(name, type)
+    end
+end
+for name, type in pairs({
+    version = "number", epoch = "tag", topic_id = "number", pieces = "number", payload = "bytes",
+    key_id = "number", sender_id = "bytes", channel = "number", counter = "number", sealed = "bytes",
+}) do field(name, type) end
+
+lineside.fields = fields
+local malformed = ProtoExpert.new("lineside.malformed", "Malformed", expert.group.MALFORMED, expert.severity.ERROR)
+lineside.experts = { malformed }
+
+-- By epoch, then by topic id.
+local topic_names = {}
+function lineside.init() topic_names = {} end
+
+-- Decoding. A reader is { tvb, at, topics, seen }, where seen holds each field's values so far. -------------------------
+
+local function take(reader, len)
+    if reader.at + len > reader.tvb:len() then error("cut short", 0) end
+    reader.at = reader.at + len
+    return reader.tvb(len > 0 and reader.at - len or 0, len)
+end
+
+-- Seven bits a byte, lowest first.
+local function take_number(reader)
+    local start, value = reader.at, UInt64(0)
+    for shift = 0, 56, 7 do
+        local byte = take(reader, 1):uint()
+        value = value:bor(UInt64(byte % 128):lshift(shift))
+        if byte < 128 then return reader.tvb(start, reader.at - start), value end
+    end
+    error("number too large", 0)
+end
+
+local function take_count(reader) return select(2, take_number(reader)):tonumber() end
+
+-- Each returns the bytes it took, and their value unless Wireshark can tell.
+local encodings = {
+    number = take_number,
+    rest = function(reader) return take(reader, reader.tvb:len() - reader.at) end,
+    bytes = function(reader) return take(reader, take_count(reader)) end,
+    address = function(reader) return take(reader, 4) end,
+}
+
+function encodings.text(reader)
+    local range = encodings.bytes(reader)
+    return range, range:string(ENC_UTF_8)
+end
+
+function encodings.tag(reader)
+    local range = take(reader, 8)
+    return range, range:le_uint64()
+end
+
+function encodings.flag(reader)
+    local range = take(reader, 1)
+    return range, range:uint() ~= 0
+end
+
+function encodings.time(reader)
+    local range, micros = take_number(reader)
+    return range, NSTime((micros / 1000000):tonumber(), (micros % 1000000):tonumber() * 1000)
+end
+
+local function add(reader, tree, name, range, value)
+    if value == nil then return tree:add(fields[name], range) end
+    reader.seen[name] = reader.seen[name] or {}
+    table.insert(reader.seen[name], value)
+    return tree:add(fields[name], range, value)
+end
+
+-- A record begins with 1 + 2 * topic id + (1 if it is a piece of a longer message).
+local function read_record(reader, tree)
+    local range, head = take_number(reader)
+    local id, is_piece = ((head - 1) / 2):tonumber(), ((head - 1) % 2):tonumber() == 1
+    add(reader, tree, "topic_id", range, UInt64(id))
+    if reader.topics[id] then add(reader, tree, "topic", range, reader.topics[id]):set_generated() end
+    local seq_range, seq = take_number(reader)
+    add(reader, tree, "seq", seq_range, seq)
+    if is_piece then
+        add(reader, tree, "piece", take_number(reader))
+        add(reader, tree, "pieces", take_number(reader))
+    end
+    add(reader, tree, "payload", encodings.bytes(reader))
+    tree:append_text((": %s #%s"):format(reader.topics[id] or ("topic " .. id), tostring(seq)))
+end
+
+local read_layout
+
+local function read_field(reader, tree, spec)
+    if encodings[spec.type] then return add(reader, tree, spec.name, encodings[spec.type](reader)) end
+    local start = reader.at
+    local subtree = tree:add(fields[spec.name], take(reader, 1))
+    reader.at = start
+    if spec.type == "record" then read_record(reader, subtree) else read_layout(reader, subtree, layouts[spec.type]) end
+    subtree:set_len(reader.at - start)
+end
+
+function read_layout(reader, tree, layout)
+    for _, spec in ipairs(layout) do
+        if spec.mark == "*" then
+            while reader.at < reader.tvb:len() do
+                -- Zeros may pad a list of records.
+                if spec.type == "record" and reader.tvb(reader.at, 1):uint() == 0 then return encodings.rest(reader) end
+                read_field(reader, tree, spec)
+            end
+        elseif spec.mark == "" or take_count(reader) == 1 then
+            read_field(reader, tree, spec)
+        end
+    end
+end
+
+local function summary(kind, seen)
+    local words = { kind }
+    for _, name in ipairs(SUMMARY) do
+        local values = seen[name] or {}
+        if #values > 0 then
+            words[#words + 1] = name .. "=" .. tostring(values[1]) .. (#values > 1 and (" (+%d)"):format(#values - 1) or "")
+        end
+    end
+    if seen.topic_id then words[#words + 1] = "records=" .. #seen.topic_id end
+    return table.concat(words, " ")
+end
+
+local function dissect_plain(tvb, tree)
+    local kind, epoch = kinds[tvb(2, 1):uint()], tvb(3, 8):le_uint64():tohex()
+    topic_names[epoch] = topic_names[epoch] or {}
+    local reader = { tvb = tvb, at = 3, topics = topic_names[epoch], seen = {} }
+    add(reader, tree, "version", tvb(1, 1), UInt64(VERSION))
+    add(reader, tree, "kind", tvb(2, 1))
+    add(reader, tree, "epoch", encodings.tag(reader))
+    local is_sound, problem = pcall(read_layout, reader, tree, layouts[kind[2] or kind[1]])
+    if not is_sound or reader.at < tvb:len() then
+        -- A capture that keeps only the start of each packet is no fault of the packet's.
+        if tvb:len() == tvb:reported_len() then tree:add_proto_expert_info(malformed, problem or "bytes left over") end
+    elseif kind[1] == "Catalog" then
+        local first = reader.seen.first_topic[1]:tonumber()
+        for place, name in ipairs(reader.seen.topic or {}) do reader.topics[first + place - 1] = name end
+    end
+    return summary(kind[1], reader.seen)
+end
+
+local function dissect_sealed(tvb, tree)
+    tree:add(fields.key_id, tvb(1, 3), UInt64(tvb(1, 3):uint()))
+    tree:add(fields.sender_id, tvb(4, 8))
+    tree:add(fields.channel, tvb(12, 2), UInt64(tvb(12, 2):uint()))
+    tree:add(fields.counter, tvb(14, 4), UInt64(tvb(14, 4):uint()))
+    tree:add(fields.sealed, tvb(24))
+    return "Sealed key=" .. tvb(1, 3):uint()
+end
+
+local function choose(tvb, pinfo)
+    if tvb:len() >= 11 and tvb(0, 2):uint() == MAGIC * 256 + VERSION and kinds[tvb(2, 1):uint()] then
+        return dissect_plain
+    end
+    local is_multicast = (tonumber(tostring(pinfo.dst):match("^%d+")) or 0) >= 224
+    if tvb:len() >= 40 and tvb(0, 1):uint() == SEALED and (is_multicast or tvb(12, 2):uint() == 0xffff) then
+        return dissect_sealed
+    end
+end
+
+function lineside.dissector(tvb, pinfo, root)
+    local dissect = choose(tvb, pinfo)
+    if not dissect then return 0 end
+    pinfo.cols.protocol = "Lineside"
+    pinfo.cols.info = dissect(tvb, root:add(lineside, tvb()))
+    return tvb:len()
+end
+
+lineside:register_heuristic("udp", function(tvb, pinfo, root) return lineside.dissector:call(tvb, pinfo, root) > 0 end)
+-- For "Decode As", where a port happens to be another protocol's.
+DissectorTable.get("udp.port"):add_for_decode_as(lineside)
