@@ -4,11 +4,14 @@
 
 mod bus_options;
 mod commands;
+mod doctor;
 mod event_output;
 mod interrupt;
 mod prometheus;
 mod recording;
 mod restaging;
+mod survey;
+mod survey_tables;
 mod table;
 
 use std::io;

@@ -1,11 +1,14 @@
 //! One file for each subcommand.
 
+mod doctor;
 mod keygen;
+mod list;
 mod publish;
 mod record;
 mod replay;
 mod stat;
 mod subscribe;
+mod top;
 
 use std::process::ExitCode;
 
@@ -19,6 +22,12 @@ pub enum Command {
     Pub(publish::Arguments),
     /// Print the messages on some topics, and notices about their publishers
     Sub(subscribe::Arguments),
+    /// List the publishers on the bus, or their topics
+    Ls(list::Arguments),
+    /// Watch the bus: which desks are in trouble, and how hard each publisher works
+    Top(top::Arguments),
+    /// Check this host and its network, and say how to cure what is wrong
+    Doctor(doctor::Arguments),
     /// Show the counters of the publishers and subscribers on this host, even if they hang
     Stat(stat::Arguments),
     /// Save messages and notices to a file, with their timing
@@ -34,6 +43,9 @@ impl Command {
         match self {
             Self::Pub(arguments) => publish::run(&bus.config()?, arguments),
             Self::Sub(arguments) => subscribe::run(&bus.config()?, arguments),
+            Self::Ls(arguments) => list::run(&bus.config()?, arguments),
+            Self::Top(arguments) => top::run(&bus.config()?, arguments),
+            Self::Doctor(arguments) => doctor::run(&bus.config()?, arguments),
             Self::Stat(arguments) => stat::run(arguments),
             Self::Record(arguments) => record::run(&bus.config()?, arguments),
             Self::Replay(arguments) => replay::run(bus.config()?, arguments),

@@ -61,3 +61,12 @@ pub fn reading(process: &Process) -> Option<Value> {
     let output = Command::new(LINESIDE).args(["stat", "--json", &process.id().to_string()]).output().unwrap();
     serde_json::from_slice(&output.stdout).ok()
 }
+
+/// A desk whose output is thrown away, once it has had a first message.
+pub fn listening(host: &Namespace, arguments: &str) -> Process {
+    let mut desk = start(host, &format!("sub --rewind 60s {arguments}"));
+    let mut out = desk.stdout.take().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut out, &mut std::io::sink()));
+    eventually("the desk hears", || (counter(&desk, "messages_delivered") > 0).then_some(()));
+    desk
+}

@@ -1,17 +1,8 @@
 //! `lineside stat`
 
-use lineside_testnet::{Direction, Link, Namespace, Network, Process};
+use lineside_testnet::{Direction, Link, Namespace, Network};
 
-use crate::shell::{counter, eventually, feed, reading, run, start};
-
-/// A desk whose output is thrown away, once it has had a first message.
-fn listening(host: &Namespace, arguments: &str) -> Process {
-    let mut desk = start(host, &format!("sub --rewind 60s {arguments}"));
-    let mut out = desk.stdout.take().unwrap();
-    std::thread::spawn(move || std::io::copy(&mut out, &mut std::io::sink()));
-    eventually("the desk hears", || (counter(&desk, "messages_delivered") > 0).then_some(()));
-    desk
-}
+use crate::shell::{counter, eventually, feed, listening, reading, run, start};
 
 #[test]
 fn a_stopped_process_can_be_read_and_is_called_stalled() {

@@ -1,0 +1,71 @@
+//! `lineside doctor`
+
+use std::net::Ipv4Addr;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use lineside::Config;
+use lineside::transport::Group;
+
+use crate::doctor::{Finding, Verdict, host, neighbours, probe, querier};
+use crate::table::show;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It changes nothing. Run it as the user that the desks or publishers run as, with their settings. \
+The exit code is 1 if a check fails.
+
+Examples:
+  lineside doctor
+  sudo lineside doctor --querier
+  feed$ lineside doctor --probe 192.0.2.20     desk$ lineside doctor --probe 192.0.2.10"
+)]
+pub struct Arguments {
+    /// Test multicast and unicast both ways with this host, which must run the same command naming this one
+    #[arg(long, value_name = "ADDRESS")]
+    probe: Option<Ipv4Addr>,
+    /// Wait for an IGMP query, which needs root
+    #[arg(long)]
+    querier: bool,
+    /// How long to wait for each [default: 2s for publishers, 60s for the probe's other end, 130s for a query]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
+    /// Print each finding as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    let mut is_broken = false;
+    let mut tell = |finding: Finding| -> Result<bool> {
+        show(if arguments.json { format!("{}\n", serde_json::to_string(&finding)?) } else { finding.to_string() })?;
+        is_broken |= finding.verdict == Verdict::Failure;
+        Ok(finding.verdict != Verdict::Failure)
+    };
+    if !arguments.json {
+        let (addresses, Config { bus, ttl, .. }) = (config.addresses(), config);
+        let (first, last) = (addresses.first_group, addresses.address(Group(config.groups - 1)));
+        show(format_args!("Bus `{bus}`: groups {first} to {last}, port {}, ttl {ttl}\n", addresses.port))?;
+    }
+    let patience = |seconds| arguments.wait.unwrap_or(Duration::from_secs(seconds));
+    let (finding, interface) = host::interface(config);
+    tell(finding)?;
+    if let Some(interface) = interface {
+        // From here on the choice is made, and need not be warned of again.
+        let pinned = &Config { interface: Some(interface.address.to_string()), ..config.clone() };
+        tell(host::route(config, &interface))?;
+        tell(host::reverse_path_filter(&interface))?;
+        tell(host::buffers(config))?;
+        if tell(host::sockets(pinned, &interface))? {
+            tell(host::groups(config))?;
+            let findings = match arguments.probe {
+                Some(peer) => probe::exchange(pinned, peer, patience(60))?,
+                None => neighbours::listen(pinned, patience(2))?,
+            };
+            findings.into_iter().try_for_each(|finding| tell(finding).map(drop))?;
+        }
+        tell(querier::wait_for_query(&interface, arguments.querier.then(|| patience(130))))?;
+    }
+    Ok(if is_broken { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}

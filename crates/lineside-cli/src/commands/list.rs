@@ -1,0 +1,53 @@
+//! `lineside ls`
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lineside::Config;
+use lineside_proto::topic;
+use serde::Serialize;
+
+use crate::survey::Surveyor;
+use crate::survey_tables;
+use crate::table::show;
+
+#[derive(clap::Args)]
+#[command(after_help = "The exit code is 1 if there is nothing to list.
+
+Examples:
+  lineside ls
+  lineside ls 'signal.north.*'
+  lineside ls '>' --json | jq -r .topic")]
+pub struct Arguments {
+    /// List the topics that match, rather than the publishers
+    #[arg(value_name = "PATTERN")]
+    patterns: Vec<String>,
+    /// How long to measure rates over
+    #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
+    wait: Duration,
+    /// Print each as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    let Arguments { patterns, wait, json } = arguments;
+    patterns.iter().try_for_each(|pattern| topic::check_pattern(pattern))?;
+    let mut surveyor = Surveyor::open(config)?;
+    surveyor.watch(wait)?;
+    let mut survey = surveyor.survey();
+    ensure!(!survey.publishers.is_empty(), "no publisher was heard on `{}`; `lineside doctor` may say why", config.bus);
+    if patterns.is_empty() {
+        show(if json { json_lines(&survey.publishers)? } else { survey_tables::roll(&survey).to_string() })?;
+    } else {
+        survey.topics.retain(|it| patterns.iter().any(|pattern| topic::matches(pattern, &it.topic)));
+        ensure!(!survey.topics.is_empty(), "no live publisher has a topic that matches");
+        show(if json { json_lines(&survey.topics)? } else { survey_tables::topics(&survey.topics).to_string() })?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn json_lines(items: &[impl Serialize]) -> serde_json::Result<String> {
+    items.iter().map(|item| Ok(serde_json::to_string(item)? + "\n")).collect()
+}

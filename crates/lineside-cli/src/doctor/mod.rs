@@ -1,0 +1,67 @@
+//! Multicast fails quietly. These checks make it say why.
+
+pub mod host;
+pub mod neighbours;
+pub mod probe;
+pub mod querier;
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// The outcome of one check.
+#[derive(Serialize)]
+pub struct Finding {
+    pub check: &'static str,
+    pub verdict: Verdict,
+    pub detail: String,
+    /// What to do about it.
+    pub cure: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Verdict {
+    Ok,
+    /// Nothing is known either way.
+    Skipped,
+    /// The bus works, but slowly, or not for long, or not where it was meant to.
+    Warning,
+    Failure,
+}
+
+/// A check's name, from which its findings are made.
+#[derive(Clone, Copy)]
+struct Check(&'static str);
+
+impl Check {
+    fn ok(self, detail: impl ToString) -> Finding {
+        Finding { check: self.0, verdict: Verdict::Ok, detail: detail.to_string(), cure: None }
+    }
+
+    fn skipped(self, detail: impl ToString, cure: impl ToString) -> Finding {
+        Finding { verdict: Verdict::Skipped, ..self.failure(detail, cure) }
+    }
+
+    fn warning(self, detail: impl ToString, cure: impl ToString) -> Finding {
+        Finding { verdict: Verdict::Warning, ..self.failure(detail, cure) }
+    }
+
+    fn failure(self, detail: impl ToString, cure: impl ToString) -> Finding {
+        Finding { verdict: Verdict::Failure, cure: Some(cure.to_string()), ..self.ok(detail) }
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = match self.verdict {
+            Verdict::Ok => "ok",
+            Verdict::Skipped => "-",
+            Verdict::Warning => "WARN",
+            Verdict::Failure => "FAIL",
+        };
+        writeln!(out, "{verdict:<5} {:<10} {}", self.check, self.detail)?;
+        let label = if self.verdict == Verdict::Skipped { "to check" } else { "cure" };
+        self.cure.iter().try_for_each(|cure| writeln!(out, "{:17}{label}: {cure}", ""))
+    }
+}

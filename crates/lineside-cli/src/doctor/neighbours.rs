@@ -1,0 +1,98 @@
+//! What a moment's listening on the control group says about the other processes on the bus.
+
+use std::net::{SocketAddrV4, UdpSocket};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use lineside::observer::Observer;
+use lineside::{Config, Error};
+
+use super::{Check, Finding};
+
+/// Long enough for ten heartbeats.
+const GLANCE: Duration = Duration::from_millis(500);
+
+pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
+    let mut observer = match Observer::open(config) {
+        Ok(observer) => observer,
+        Err(error @ Error::BadSetting { .. }) => {
+            return Ok(vec![Check("key").failure(error, "copy the bus's key file here, readable by this user")]);
+        }
+        // The check on groups has given the cure.
+        Err(error) => return Ok(vec![Check("bus").failure(error, "see above")]),
+    };
+    let started = Instant::now();
+    loop {
+        observer.watch(GLANCE.min(patience))?;
+        let mut findings = disagreements(config, &observer);
+        let unanswered = observer.publishers().find(|it| it.round_trip.is_none());
+        let is_conclusive = unanswered.is_none() && (observer.publishers().count() > 0 || !findings.is_empty());
+        if !is_conclusive && started.elapsed() < patience {
+            continue;
+        }
+        let check = Check("bus");
+        match (observer.publishers().count(), unanswered) {
+            (0, _) if !findings.is_empty() => {}
+            (0, _) => findings.push(check.warning(
+                format!("no publisher was heard on `{}`", config.bus),
+                "if one is running, compare the settings above with its host's, then try --probe between the two",
+            )),
+            (_, Some(publisher)) => findings.push(unreachable(&publisher.name, publisher.address)),
+            (count, None) => {
+                let key = if config.key_file.is_some() { "with this host's key" } else { "with no key" };
+                findings.push(check.ok(format!("{count} publisher(s) heard, and all answer, {key}")));
+            }
+        }
+        return Ok(findings);
+    }
+}
+
+/// Multicast arrives, but unicast does not get there and back, so nothing can be subscribed to.
+fn unreachable(name: &str, address: SocketAddrV4) -> Finding {
+    let (check, host) = (Check("bus"), address.ip());
+    // Connecting sends nothing, but needs a route.
+    if UdpSocket::bind("0.0.0.0:0").and_then(|socket| socket.connect(address)).is_err() {
+        let detail = format!("{name} is heard, but there is no route back to {host}");
+        return check.failure(detail, format!("add one: ip route add {host} via GATEWAY"));
+    }
+    let cure = "let unicast UDP between the two hosts' ephemeral ports through every firewall, both ways";
+    check.failure(format!("{name} at {address} is heard, but does not answer"), cure)
+}
+
+/// Datagrams that arrived and could not be used.
+fn disagreements(config: &Config, observer: &Observer) -> Vec<Finding> {
+    let (sockets, strangers) = (observer.socket_counters(), observer.strangers());
+    let failure = |count: u64, check, what: &str, cure: &str| {
+        (count > 0).then(|| Check(check).failure(format!("{count} datagrams {what}"), cure))
+    };
+    let too_long = format!("were longer than this host's max_datagram of {}", config.max_datagram);
+    let another_bus = || {
+        let detail = format!("{} datagrams of something else use this bus's groups and port", strangers.foreign);
+        Check("bus").warning(detail, "check `bus` on both sides, or set `first_group` and `port` to keep them apart")
+    };
+    let findings = [
+        failure(sockets.dropped_key_missing, "key", "were sealed, and this host has no key", "set `key_file`"),
+        failure(
+            sockets.dropped_not_sealed,
+            "key",
+            "were not sealed, and this host has a key",
+            "set `key_file` on every host",
+        ),
+        failure(
+            sockets.dropped_unknown_key,
+            "key",
+            "were sealed with a key that this host lacks",
+            "copy the publishers' key file here",
+        ),
+        failure(
+            sockets.dropped_forged,
+            "key",
+            "named this key and failed its check",
+            "look for address translation on the path, or for a forger",
+        ),
+        failure(sockets.dropped_oversize, "mtu", &too_long, "give `max_datagram` one value on every host"),
+        failure(strangers.other_version, "version", "were of another version of the protocol", "finish the upgrade"),
+        (strangers.foreign > 0).then(another_bus),
+    ];
+    findings.into_iter().flatten().collect()
+}

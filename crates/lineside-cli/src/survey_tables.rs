@@ -1,0 +1,130 @@
+//! A survey, in columns.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+use crate::survey::{DeskState, Publisher, Rates, Survey, Topic};
+use crate::table::{Table, short, span};
+
+pub fn headline(bus: &str, survey: &Survey) -> String {
+    let total = |rate: fn(Rates) -> f64| short(survey.publishers.iter().filter_map(|it| it.per_second).map(rate).sum());
+    let desks = |state| survey.desks.iter().filter(|desk| desk.state == state).count();
+    format!(
+        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s. Desks: {} behind, {} lossy, {} silent",
+        survey.publishers.iter().filter(|it| it.state == "live").count(),
+        survey.publishers.len(),
+        survey.topics.len(),
+        total(|it| it.messages),
+        total(|it| it.bits),
+        desks(DeskState::Behind),
+        desks(DeskState::Lossy),
+        desks(DeskState::Silent),
+    )
+}
+
+pub fn desks(survey: &Survey) -> Table {
+    let rows = survey.desks.iter().map(|desk| {
+        vec![
+            desk.address.to_string(),
+            state(&format!("{:?}", desk.state).to_lowercase()),
+            short(desk.backlog_messages as f64),
+            percent(desk.loss),
+            short(desk.naks_per_second as f64),
+            seconds(desk.round_trip_s),
+            seconds(desk.last_heard_s),
+            desk.named_by.to_string(),
+        ]
+    });
+    let heading = &["WORST DESKS", "STATE", "BACKLOG", "LOSS", "NAK/S", "ROUND TRIP", "LAST HEARD", "NAMED BY"];
+    Table { heading, name_columns: 2, rows: rows.collect() }
+}
+
+/// Who is there.
+pub fn roll(survey: &Survey) -> Table {
+    let rows = survey.publishers.iter().map(|it| {
+        vec![
+            it.name.clone(),
+            it.epoch.clone(),
+            it.address.to_string(),
+            state(it.state),
+            seconds(it.uptime_s),
+            seconds(it.window_s),
+            it.topics.to_string(),
+            it.groups.to_string(),
+            or_dash(it.desks),
+            rate(it, |it| it.messages),
+        ]
+    });
+    let heading = &["PUBLISHER", "EPOCH", "ADDRESS", "STATE", "UP", "WINDOW", "TOPICS", "GROUPS", "DESKS", "MSG/S"];
+    Table { heading, name_columns: 4, rows: rows.collect() }
+}
+
+/// How hard each publisher is working, with any in trouble first and then the busiest.
+pub fn loads(survey: &Survey) -> Table {
+    let mut publishers: Vec<_> = survey.publishers.iter().collect();
+    publishers.sort_by_key(|it| (!is_trouble(it.state), std::cmp::Reverse(it.per_second.map(|it| it.messages as u64))));
+    let rows = publishers.into_iter().map(|it| {
+        let share =
+            |part: fn(Rates) -> f64| or_dash(it.per_second.map(|it| percent(part(it) / it.data_packets.max(1.0))));
+        let window = it.window_bytes.zip(it.window_cap_bytes);
+        vec![
+            it.name.clone(),
+            state(it.state),
+            or_dash(it.desks),
+            rate(it, |it| it.messages),
+            rate(it, |it| it.bits),
+            or_dash(it.window_bytes.map(ByteSize)),
+            or_dash(window.map(|(used, cap)| percent(used as f64 / cap.max(1) as f64))),
+            percent(it.typical_loss),
+            rate(it, |it| it.naks),
+            share(|it| it.parity_packets),
+            share(|it| it.repair_packets),
+            share(|it| it.catch_up_packets),
+        ]
+    });
+    #[rustfmt::skip]
+    let heading = &["PUBLISHER", "STATE", "DESKS", "MSG/S", "BIT/S", "WINDOW", "OF CAP",
+                    "LOSS", "NAK/S", "PARITY", "REPAIR", "CATCH-UP"];
+    Table { heading, name_columns: 2, rows: rows.collect() }
+}
+
+pub fn topics<'a>(topics: impl IntoIterator<Item = &'a Topic>) -> Table {
+    let rows = topics.into_iter().map(|it| {
+        vec![
+            it.topic.clone(),
+            it.publisher.clone(),
+            if it.stream == it.topic { "-".to_owned() } else { it.stream.clone() },
+            it.groups.iter().map(ToString::to_string).collect::<Vec<_>>().join(","),
+            it.newest.to_string(),
+            short(it.repairable as f64),
+            or_dash(it.messages_per_second.map(short)),
+        ]
+    });
+    let heading = &["TOPIC", "PUBLISHER", "STREAM", "GROUPS", "NEWEST", "REPAIRABLE", "MSG/S"];
+    Table { heading, name_columns: 4, rows: rows.collect() }
+}
+
+pub fn is_trouble(state: &str) -> bool {
+    !matches!(state, "ok" | "live" | "closed")
+}
+
+fn state(name: &str) -> String {
+    if is_trouble(name) { name.to_uppercase() } else { name.to_owned() }
+}
+
+fn rate(publisher: &Publisher, pick: fn(Rates) -> f64) -> String {
+    or_dash(publisher.per_second.map(pick).map(short))
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+fn percent(fraction: f64) -> String {
+    format!("{:.1}%", 100.0 * fraction)
+}
+
+fn seconds(seconds: f64) -> String {
+    span(Duration::from_secs_f64(seconds))
+}

@@ -1,0 +1,122 @@
+//! The Wireshark dissector, against the library's own parser, on captures of real processes.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use lineside_proto::wire::{Body, Malformed, Packet, VERSION};
+use lineside_testnet::{Direction, Link, Namespace, Network, Process};
+
+use crate::shell::{eventually, follow, run, start};
+
+const DISSECTOR: &str = concat!("lua_script:", env!("CARGO_MANIFEST_DIR"), "/../../contrib/wireshark/lineside.lua");
+
+fn capture(host: &Namespace, interface: &str, file: &Path) -> Process {
+    let mut command = Command::new("dumpcap");
+    command.args(["-q", "-i", interface, "-f", "udp", "-a", "duration:120", "-w", "-"]);
+    command.stdout(std::fs::File::create(file).unwrap()).stderr(Stdio::null());
+    let dumpcap = host.spawn(&mut command).expect("install tshark");
+    eventually("the capture starts", || (file.metadata().unwrap().len() > 0).then_some(()));
+    dumpcap
+}
+
+/// These fields of each packet, with commas between the values of one that repeats.
+fn dissect<const N: usize>(file: &Path, fields: [&str; N]) -> Vec<[String; N]> {
+    let mut tshark = Command::new("tshark");
+    tshark.args(["-n", "-2", "-X", DISSECTOR, "-o", "udp.try_heuristic_first:TRUE", "-T", "fields", "-r"]).arg(file);
+    let output = tshark.args(fields.iter().flat_map(|field| ["-e", field])).output().expect("install tshark");
+    assert!(!output.stdout.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    let columns = |line: String| line.split('\t').map(str::to_owned).collect::<Vec<_>>().try_into().unwrap();
+    BufReader::new(&output.stdout[..]).lines().map(|line| columns(line.unwrap())).collect()
+}
+
+fn commas(values: impl Iterator<Item = impl ToString>) -> String {
+    values.map(|value| value.to_string()).collect::<Vec<_>>().join(",")
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[test]
+fn tshark_reads_a_lossy_bus_as_the_library_does() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("bus.pcapng");
+    let mut dumpcap = capture(network.host(0), "eth0", &file);
+    network.set_loss(Link::Host(1), Direction::Down, 0.1).unwrap();
+    let _small = start(network.host(0), "pub signal.17 aspect-{n} --name box --rate 500 --count 60000");
+    let _large = start(network.host(0), &format!("pub plan {} --name office --rate 5 --count 600", "x".repeat(3000)));
+    eventually("both are up", || (run(network.host(1), "ls --json").1.lines().count() == 2).then_some(()));
+    let mut desk = start(network.host(1), "sub > --json --rewind 1s --timeout 60s");
+    let mut events = follow(&mut desk);
+    assert_eq!(events.by_ref().take(1500).count(), 1500);
+    run(network.host(1), "ls");
+    dumpcap.terminate().unwrap();
+    dumpcap.wait().unwrap();
+
+    #[rustfmt::skip]
+    let packets = dissect(&file, [
+        "udp.payload", "_ws.col.Info", "lineside.malformed", "lineside.epoch", "lineside.topic",
+        "lineside.seq", "lineside.payload", "lineside.missing", "lineside.newest", "lineside.address",
+    ]);
+    let mut kinds = BTreeSet::new();
+    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses] in &packets {
+        let bytes: Vec<_> =
+            (0..bytes.len()).step_by(2).map(|at| u8::from_str_radix(&bytes[at..][..2], 16).unwrap()).collect();
+        let packet = Packet::parse(&bytes).unwrap();
+        let kind = info.split(' ').next().unwrap();
+        assert!(
+            malformed.is_empty() && format!("{:?}", packet.body).starts_with(&format!("{kind}(")),
+            "{info}: {packet:?}"
+        );
+        assert_eq!(*epoch, format!("{:#018x}", packet.epoch.0));
+        kinds.insert(kind);
+        let records = match packet.body {
+            Body::Data(data) | Body::Resend(data) => data.records,
+            Body::Replay(replay) => replay.records,
+            other => {
+                match other {
+                    Body::Nak(nak) => assert_eq!(*missing, commas(nak.missing)),
+                    Body::Heartbeat(beat) => assert_eq!(*newest, commas(beat.streams.map(|it| it.newest))),
+                    Body::Status(status) => assert_eq!(*addresses, commas(status.listeners.map(|it| *it.address.ip()))),
+                    _ => {}
+                }
+                continue;
+            }
+        };
+        assert_eq!(*seqs, commas(records.clone().map(|it| it.position.seq)));
+        assert_eq!(*payloads, commas(records.clone().map(|it| hex(it.bytes))));
+        assert_eq!(*topics, commas(records.map(|it| if it.pieces > 1 { "plan" } else { "signal.17" })));
+    }
+    let expected = "Data Nak Heartbeat Hello Welcome Lookup Catalog Locate Located Fetch Replay Fetched Inquiry Status";
+    assert!(expected.split(' ').all(|kind| kinds.contains(kind)), "the capture held only {kinds:?}");
+}
+
+#[test]
+fn it_knows_every_kind_of_packet_that_the_library_does() {
+    let is_known = |&kind: &u8| {
+        let datagram = [&[b'L', VERSION, kind][..], &[0; 8]].concat();
+        Packet::parse(&datagram) != Err(Malformed::Invalid("unknown kind of packet"))
+    };
+    let source = std::fs::read_to_string(DISSECTOR.split_once(':').unwrap().1).unwrap();
+    let in_dissector = (0..=255).filter(|kind| source.contains(&format!("[{kind}] = {{ \"")));
+    assert_eq!(Vec::from_iter(in_dissector), Vec::from_iter((0..=255).filter(is_known)));
+}
+
+#[test]
+fn of_a_sealed_bus_it_shows_the_envelope_and_it_flags_a_packet_cut_short() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let (file, key) = (directory.path().join("bus.pcapng"), directory.path().join("key"));
+    run(&host, &format!("keygen {}", key.display()));
+    let _dumpcap = capture(&host, "lo", &file);
+    let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+    let _publisher = start(&host, &format!("pub signal.17 --interface lo --set key_file={}", key.display()));
+    let key_id = lineside_seal::Keyring::read(&key).unwrap().sealing_id().to_string();
+    eventually("both are dissected", || {
+        socket.send_to(&[&[b'L', VERSION, 16][..], &[7; 12]].concat(), "127.0.0.1:40000").unwrap();
+        let packets =
+            (file.metadata().ok()?.len() > 2000).then(|| dissect(&file, ["lineside.key_id", "_ws.expert.message"]))?;
+        (packets.iter().any(|it| it[0] == key_id) && packets.iter().any(|it| it[1] == "cut short")).then_some(())
+    });
+}

@@ -1,0 +1,96 @@
+//! `lineside ls` and `lineside top`
+
+use std::process::Command;
+
+use lineside_testnet::{Direction, Link, Namespace, Network, Rate};
+use serde_json::Value;
+
+use crate::shell::{LINESIDE, eventually, feed, follow, listening, parse_lines, reading, run, start};
+
+#[test]
+fn ls_shows_publishers_and_topics_to_a_host_that_subscribes_to_nothing() {
+    let network = Network::with_hosts(3).unwrap();
+    let (feeds, desks, operator) = (network.host(0), network.host(1), network.host(2));
+    assert_eq!(run(operator, "ls --wait 10ms").0, 1);
+    let mut north = start(feeds, "pub signal.north --name north");
+    feed(&mut north, "a\nb\nc\n");
+    let _trains = start(feeds, "pub train.1A23 {n} --name trains --rate 200 --count 24000");
+    let mut desk = start(desks, "sub signal.* --json --rewind 60s");
+    let mut events = follow(&mut desk);
+    let epoch = events.next().unwrap()["epoch"].clone();
+
+    let [north, trains] = eventually("both are listed, at the rate they run", || {
+        let [north, trains]: [Value; 2] = parse_lines(&run(operator, "ls --json").1).try_into().ok()?;
+        let is_steady = (180.0..220.0).contains(&trains["per_second"]["messages"].as_f64()?);
+        (north["desks"] == 1 && is_steady).then_some([north, trains])
+    });
+    assert_eq!((&north["name"], &north["epoch"], &north["state"]), (&"north".into(), &epoch, &"live".into()));
+    assert_eq!((&north["window_s"], &trains["desks"]), (&60.0.into(), &0.into()), "an observer is no listener");
+    assert!(trains["window_bytes"].as_u64().unwrap() > 0);
+
+    let [topic]: [Value; 1] =
+        eventually("one topic", || parse_lines(&run(operator, "ls signal.* --json").1).try_into().ok());
+    assert_eq!((&topic["topic"], &topic["newest"]), (&"signal.north".into(), &3.into()));
+    let joined = desks.shell("ip maddress show dev eth0").unwrap();
+    let groups = topic["groups"].as_array().unwrap();
+    assert!(groups.iter().any(|group| joined.split_whitespace().any(|word| group == word)), "{topic} {joined}");
+}
+
+#[test]
+fn top_tells_a_congested_desk_a_lossy_one_and_a_hung_one_from_the_rest() {
+    let network = Network::with_hosts(7).unwrap();
+    let message = "x".repeat(300);
+    let _feed = start(network.host(0), &format!("pub busy {message} --name busy --rate 3000 --count 360000"));
+    let mut desks: Vec<_> = (1..7).map(|host| listening(network.host(host), "busy")).collect();
+    let addresses: Vec<_> = desks.iter().map(|desk| reading(desk).unwrap()["address"].clone()).collect();
+    let mut top = start(network.host(0), "top --json --count 60");
+    let mut updates = follow(&mut top);
+    let mut wait_for = |expected: [&str; 6]| {
+        let matches = |update: &Value| {
+            let state = |address: &Value| {
+                Some(&update["desks"].as_array()?.iter().find(|it| it["address"] == *address)?["state"])
+            };
+            addresses.iter().zip(expected).all(|(address, expected)| state(address).is_some_and(|it| it == expected))
+        };
+        updates.find(matches).unwrap_or_else(|| panic!("top never showed {expected:?}"))
+    };
+    wait_for(["ok"; 6]);
+
+    let trickle = Rate { bits_per_s: 1_000_000, buffer_bytes: 32 << 10 };
+    network.set_rate(Link::Host(3), Direction::Down, Some(trickle)).unwrap();
+    network.set_loss(Link::Host(4), Direction::Down, 0.1).unwrap();
+    desks[4].pause().unwrap();
+    let update = wait_for(["ok", "ok", "behind", "lossy", "silent", "ok"]);
+    assert_eq!(update["desks"][0]["address"], addresses[2], "the worst comes first");
+
+    network.set_rate(Link::Host(3), Direction::Down, None).unwrap();
+    network.heal(Link::Host(4)).unwrap();
+    desks[4].resume().unwrap();
+    wait_for(["ok"; 6]);
+
+    desks[0].terminate().unwrap();
+    let is_gone = |update: Value| update["desks"].as_array().unwrap().len() == 5;
+    assert!(updates.any(is_gone), "a desk that ends tidily is not called silent");
+}
+
+#[test]
+fn on_a_terminal_top_turns_pages_shows_a_publisher_die_and_quits() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let mut publisher = start(&host, "pub signal.north --name box --interface lo");
+    let socket = directory.path().join("tmux");
+    // In the foreground, so that it ends with the test.
+    let _terminal =
+        host.spawn(Command::new("tmux").args(["-f", "/dev/null", "-D", "-S"]).arg(&socket)).expect("install tmux");
+    let tmux = |command: &str| host.shell(&format!("tmux -N -S {} {command}", socket.display())).ok();
+    let top = format!("new-session -d -x 120 -y 30 '{LINESIDE} top --interface lo; echo ended with $?; sleep 60'");
+    eventually("the terminal is up", || tmux(&top));
+    let shows = |text| eventually(text, || tmux("capture-pane -p")?.contains(text).then_some(()));
+    shows("1 of 1 publishers live");
+    tmux("send-keys BTab");
+    shows("signal.north");
+    tmux("send-keys Tab");
+    publisher.crash().unwrap();
+    shows("SILENT");
+    tmux("send-keys q");
+    shows("ended with 0");
+}
