@@ -16,6 +16,10 @@ pub struct Arguments {
     /// What joins the processes
     #[arg(long, value_enum, default_value_t = Net::Multicast)]
     net: Net,
+    /// A shell command to run meanwhile on one more host, such as 'lineside top --count 30'. It has the bus's settings
+    /// in its environment, and each host's address and name in $HOSTS
+    #[arg(long, value_name = "COMMAND")]
+    operator: Option<String>,
     #[command(flatten)]
     many: fabric::machines::Options,
 }
@@ -28,8 +32,9 @@ enum Net {
     Fabric,
 }
 
-pub fn main(Arguments { options, net, many }: Arguments) -> anyhow::Result<ExitCode> {
+pub fn main(Arguments { options, net, operator, many }: Arguments) -> anyhow::Result<ExitCode> {
     let plan = Arc::new(options.plan()?);
+    anyhow::ensure!(operator.is_none() || matches!(net, Net::Multicast), "--operator needs --net multicast");
     if many.machines.is_some() {
         anyhow::ensure!(matches!(net, Net::Fabric), "only --net fabric can span machines");
         let mut line = progress::Line::new(&plan);
@@ -41,7 +46,7 @@ pub fn main(Arguments { options, net, many }: Arguments) -> anyhow::Result<ExitC
     eprintln!("starting {} publishers and {} desks", plan.publishers.len(), plan.subscribers.len());
     let mut line = progress::Line::new(&plan);
     let run = match net {
-        Net::Multicast => multicast::run(&plan, &mut |view| line.show(view))?,
+        Net::Multicast => multicast::run(&plan, operator.as_deref(), &mut |view| line.show(view))?,
         Net::Fabric => fabric::run(&plan, &mut |view| line.show(view))?,
     };
     drop(line);

@@ -52,7 +52,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let mut peaks = BTreeMap::<Process, [Peak; 3]>::new();
     let (mut line, mut next_sample) = (progress::Line::new(&plan), 0 as Nanos);
-    let run = multicast::run(&plan, &mut |view| {
+    let run = multicast::run(&plan, None, &mut |view| {
         line.show(view);
         if (next_sample..plan.duration).contains(&view.now) {
             next_sample += SECOND;

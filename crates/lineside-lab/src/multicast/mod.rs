@@ -1,6 +1,7 @@
 //! A workload on the kernel's own multicast: a namespace for each host and a snooping bridge for each rack.
 
 mod link_faults;
+mod operator;
 
 use std::ops::ControlFlow;
 use std::sync::{Arc, mpsc};
@@ -20,11 +21,12 @@ const LEAD: Duration = Duration::from_millis(1300);
 const FRAMING_BYTES: u64 = 24;
 
 /// Builds the network, runs the plan on it and takes it down. `watch` is called a few times a second.
-pub fn run(plan: &Arc<Plan>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<Run> {
+pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<Run> {
     lineside_testnet::become_root_in_user_namespace()?;
     let began = Instant::now();
     let is_desk = |index: usize| index >= plan.publishers.len();
     let hosts = plan.hosts.iter().enumerate().map(|(index, host)| HostPlan { rack: host.rack, leaf: is_desk(index) });
+    let hosts = hosts.chain(operator.map(|_| HostPlan { rack: plan.hosts[0].rack, leaf: true }));
     let network = Network::build(&lineside_testnet::Plan { hosts: hosts.collect(), mtu: plan.network.mtu as u32 })?;
     let switching = match network.spread_racks_over_cpus() {
         Ok(()) => "each rack's packets are copied on a CPU of its own",
@@ -44,6 +46,7 @@ pub fn run(plan: &Arc<Plan>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<Run
     };
     let crew = Crew::hire(plan.clone(), setup)?;
     let clock = RunClock::starting_in(LEAD);
+    let operator = operator.map(|command| operator::start(command, plan, &network)).transpose()?;
     let mut run = thread::scope(|scope| {
         // Changing a link takes a process start, which must not make a signal late.
         let (running, finished) = mpsc::channel();
@@ -58,6 +61,7 @@ pub fn run(plan: &Arc<Plan>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<Run
         run
     })?;
 
+    drop(operator);
     run.network = "kernel multicast, one machine".to_owned();
     run.wall_s = began.elapsed().as_secs_f64();
     run.caveats = caveats(plan);
@@ -73,7 +77,9 @@ fn add_traffic(run: &mut Run, plan: &Plan, network: &Network) -> anyhow::Result<
     let (mut overflowed, mut shared_losses) = (0, 0);
     for (link, traffic) in network.traffic()? {
         overflowed += traffic.down.overflowed + traffic.up.overflowed;
-        if let Link::Host(host) = link {
+        if let Link::Host(host) = link
+            && host < plan.hosts.len()
+        {
             run.traffic.push(HostTraffic { host, down: on_the_wire(traffic.down), up: on_the_wire(traffic.up) });
             shared_losses += if host < plan.publishers.len() { traffic.up.dropped } else { 0 };
         }
