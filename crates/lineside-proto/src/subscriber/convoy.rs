@@ -28,7 +28,7 @@ impl Convoy {
         let is_worth_it = is_behind && (self.is_crowded || wanted_share > 0.3) && desk.pace.is_brisk();
         let group = self.offered.filter(|&group| is_worth_it && desk.groups.exists(group));
         if let Some((left, _)) = self.joined.take_if(|(joined, _)| Some(*joined) != group) {
-            desk.groups.release(now, left);
+            desk.groups.release(left);
         }
         if let (None, Some(group)) = (self.joined, group) {
             desk.groups.acquire(group);

@@ -238,7 +238,7 @@ impl Feed {
         self.standing = if self.is_leaving() { Standing::Closed } else { Standing::Superseded };
         (self.ended_at, self.lag) = (now, Lag::default());
         self.streams.drop_held(desk);
-        self.lanes.tune_to(now, Vec::new(), desk);
+        self.lanes.leave_all(desk);
         self.convoy.review(now, false, 0.0, desk);
     }
 
@@ -270,11 +270,12 @@ impl Feed {
         let lag_changed = self.lag.review(now, self.streams.backlog());
         if lag_changed && self.lag.is_behind() {
             desk.counters.fell_behind += 1;
+            self.lanes.leave_all(desk);
             self.streams.drop_held(desk);
         }
         let wanted_share = self.lag.backlog.wanted_per_second / self.streams.total_per_second().max(1.0);
         self.convoy.review(now, self.lag.is_behind(), wanted_share, desk);
-        if self.lanes.loss.has_news() {
+        if self.lanes.leave_by(now, desk) || self.lanes.loss.has_news() || lag_changed {
             self.contact.report_soon(now);
         }
         if lag_changed || has_resumed || self.is_silent() != was_silent {

@@ -1,25 +1,19 @@
 //! Which multicast groups to be in. Several lanes may need the same one.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use crate::time::ms;
-use crate::{Group, Instant, Membership};
-
-/// A group is left this long after it was last needed, so that whatever replaces it has had time to be joined.
-const LEAVE_DELAY: Duration = ms(40);
+use crate::{Group, Membership};
 
 #[derive(Debug)]
 pub(super) struct Groups {
     limit: u16,
     users: BTreeMap<Group, u32>,
-    releases: VecDeque<(Instant, Group)>,
     changes: VecDeque<Membership>,
 }
 
 impl Groups {
     pub fn new(limit: u16) -> Self {
-        let mut groups = Self { limit, users: BTreeMap::new(), releases: VecDeque::new(), changes: VecDeque::new() };
+        let mut groups = Self { limit, users: BTreeMap::new(), changes: VecDeque::new() };
         groups.acquire(Group::CONTROL);
         groups
     }
@@ -41,18 +35,12 @@ impl Groups {
         *users += 1;
     }
 
-    pub fn release(&mut self, now: Instant, group: Group) {
-        self.releases.push_back((now + LEAVE_DELAY, group));
-    }
-
-    pub fn leave_unused(&mut self, now: Instant) {
-        while let Some((_, group)) = self.releases.pop_front_if(|(at, _)| *at <= now) {
-            let users = self.users.get_mut(&group).expect("only an acquired group is released");
-            *users -= 1;
-            if *users == 0 {
-                self.users.remove(&group);
-                self.changes.push_back(Membership::Leave(group));
-            }
+    pub fn release(&mut self, group: Group) {
+        let users = self.users.get_mut(&group).expect("only an acquired group is released");
+        *users -= 1;
+        if *users == 0 {
+            self.users.remove(&group);
+            self.changes.push_back(Membership::Leave(group));
         }
     }
 

@@ -32,6 +32,7 @@ struct Missing {
 #[derive(Debug)]
 pub(super) struct Lane {
     pub group: Group,
+    pub leaves_at: Instant,
     listeners: u16,
     newest: Option<u64>,
     /// Ascending.
@@ -45,7 +46,16 @@ pub(super) struct Lane {
 impl Lane {
     pub fn new(group: Group) -> Self {
         let (recent, decoder) = (Recent::default(), Decoder::default());
-        Self { group, listeners: 0, newest: None, missing: Vec::new(), awaited: None, recent, decoder }
+        Self {
+            group,
+            leaves_at: Instant::NEVER,
+            listeners: 0,
+            newest: None,
+            missing: Vec::new(),
+            awaited: None,
+            recent,
+            decoder,
+        }
     }
 
     #[inline]

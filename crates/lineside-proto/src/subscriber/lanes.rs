@@ -1,12 +1,18 @@
 //! The lanes of one publisher that the subscriber listens to.
 
+use std::time::Duration;
+
 use super::backoff::Backoff;
 use super::desk::Desk;
 use super::lane::Lane;
 use super::loss_meter::LossMeter;
+use crate::time::ms;
 use crate::trial::trial;
 use crate::wire::{Body, Data, LaneHeader, List, Nak, Parity, Tag};
 use crate::{Epoch, Group, Instant};
+
+/// A lane is still heard and mended this long after it was last wanted, while whatever replaces it is being joined.
+const OVERLAP: Duration = ms(30);
 
 #[derive(Debug, Default)]
 pub(super) struct Lanes {
@@ -23,22 +29,37 @@ impl Lanes {
         &self.groups
     }
 
-    /// Joins and leaves so as to be on just these lanes, and says whether it joined any.
-    pub fn tune_to(&mut self, now: Instant, mut groups: Vec<Group>, desk: &mut Desk) -> bool {
-        groups.retain(|&group| group != Group::CONTROL && desk.groups.exists(group));
-        groups.sort_unstable();
-        groups.dedup();
-        for left in self.lanes.extract_if(.., |lane| groups.binary_search(&lane.group).is_err()) {
-            desk.groups.release(now, left.group);
+    /// Joins the lanes that are wanted, and gives the others a moment more. Says whether it joined any.
+    pub fn tune_to(&mut self, now: Instant, mut wanted: Vec<Group>, desk: &mut Desk) -> bool {
+        wanted.retain(|&group| group != Group::CONTROL && desk.groups.exists(group));
+        wanted.sort_unstable();
+        let joined_before = self.lanes.len();
+        for &group in &wanted {
+            if let Err(index) = self.groups.binary_search(&group) {
+                self.groups.insert(index, group);
+                self.lanes.insert(index, Lane::new(group));
+                desk.groups.acquire(group);
+            }
         }
-        let kept = self.lanes.len();
-        for &group in groups.iter().filter(|group| self.groups.binary_search(group).is_err()) {
-            self.lanes.push(Lane::new(group));
-            desk.groups.acquire(group);
+        for lane in &mut self.lanes {
+            let is_wanted = wanted.binary_search(&lane.group).is_ok();
+            lane.leaves_at = if is_wanted { Instant::NEVER } else { lane.leaves_at.min(now + OVERLAP) };
         }
-        self.lanes.sort_by_key(|lane| lane.group);
-        self.groups = groups;
-        self.lanes.len() > kept
+        self.lanes.len() > joined_before
+    }
+
+    /// Leaves the lanes that are due to be left by then, and says whether there were any.
+    pub fn leave_by(&mut self, time: Instant, desk: &mut Desk) -> bool {
+        let left = self.lanes.extract_if(.., |lane| lane.leaves_at <= time);
+        let any = left.map(|lane| desk.groups.release(lane.group)).count() > 0;
+        if any {
+            self.groups = self.lanes.iter().map(|lane| lane.group).collect();
+        }
+        any
+    }
+
+    pub fn leave_all(&mut self, desk: &mut Desk) {
+        self.leave_by(Instant::NEVER, desk);
     }
 
     /// Like the next two, it returns the index of the packet's lane, if that is one of ours.

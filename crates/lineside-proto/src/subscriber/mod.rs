@@ -232,7 +232,6 @@ impl Subscriber {
         self.forget_feeds(now);
         self.each_feed(|feed, desk| feed.review(now, listened, desk));
         self.settle_names(now);
-        self.desk.groups.leave_unused(now);
 
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.is_silent());
