@@ -11,7 +11,7 @@ pub enum Event<'a> {
     Loss(Loss<'a>),
     /// A publisher has appeared or restarted. This precedes the first message of every epoch.
     NewEpoch(Source<'a>),
-    /// A publisher can no longer be heard, so its topics may be stale rather than quiet.
+    /// A publisher can no longer be heard, or does not answer for a gap, so its topics may be stale rather than quiet.
     Silent(Source<'a>),
     /// A silent publisher is heard again, in the same epoch.
     Back(Source<'a>),

@@ -313,10 +313,11 @@ impl Publisher {
         self.window.expire(now);
         self.lanes.forget_old_packets(now);
         self.audience.take_census(now);
-        self.lanes.adapt_to(|group| self.audience.of_lane(group));
         if self.map.tend(now, now - self.born_at, self.catalog.topic_count(), &self.audience, &mut self.lanes) {
             self.beacon.hurry();
         }
+        // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
+        self.lanes.adapt_to(|group| self.audience.of_lane(group));
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
         self.counters.lanes = self.lanes.count_heard() as u64;

@@ -12,6 +12,9 @@ const JOIN_TIME: Duration = ms(20);
 /// A longer gap in the shared packets is an outage, and says nothing about the right pace.
 const LONGEST_GAP: u64 = 256;
 
+/// How long to be served alone, after the group has brought nothing.
+const SHUN_FOR: Duration = ms(3000);
+
 #[derive(Debug, Default)]
 pub(super) struct Convoy {
     /// From the publisher's heartbeat.
@@ -19,6 +22,7 @@ pub(super) struct Convoy {
     pub is_crowded: bool,
     joined: Option<(Group, Instant)>,
     seen: u64,
+    shunned_until: Instant,
 }
 
 impl Convoy {
@@ -26,13 +30,20 @@ impl Convoy {
     pub fn review(&mut self, now: Instant, is_behind: bool, wanted_share: f64, desk: &mut Desk) {
         // The group carries whatever any member wants, which a narrow interest or a slow port cannot afford.
         let is_worth_it = is_behind && (self.is_crowded || wanted_share > 0.3) && desk.pace.is_brisk();
-        let group = self.offered.filter(|&group| is_worth_it && desk.groups.exists(group));
+        let group = self.offered.filter(|&group| is_worth_it && now >= self.shunned_until && desk.groups.exists(group));
         if let Some((left, _)) = self.joined.take_if(|(joined, _)| Some(*joined) != group) {
             desk.groups.release(left);
         }
         if let (None, Some(group)) = (self.joined, group) {
             desk.groups.acquire(group);
             self.joined = Some((group, now));
+        }
+    }
+
+    /// Fetches are answered and yet nothing comes. Perhaps a switch has refused the join.
+    pub fn give_up(&mut self, now: Instant) {
+        if self.joined.is_some() {
+            self.shunned_until = now + SHUN_FOR;
         }
     }
 

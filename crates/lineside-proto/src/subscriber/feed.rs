@@ -11,6 +11,7 @@ use super::desk::Desk;
 use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
 use super::hold::Arrival;
+use super::hunger::Hunger;
 use super::lag::Lag;
 use super::lanes::Lanes;
 use super::locator::Locator;
@@ -72,6 +73,9 @@ pub(super) struct Feed {
     lanes: Lanes,
     tuned_at: Instant,
     fetcher: Fetcher,
+    /// Whether the fetcher, when last polled, had something to ask.
+    is_fetching: bool,
+    hunger: Hunger,
     convoy: Convoy,
     lookup: Retry,
     locator: Locator,
@@ -102,6 +106,8 @@ impl Feed {
             lanes: Lanes::default(),
             tuned_at: now,
             fetcher: Fetcher::new(),
+            is_fetching: false,
+            hunger: Hunger::default(),
             convoy: Convoy::default(),
             lookup: Retry::IDLE,
             locator: Locator::new(&mut desk.rng),
@@ -159,6 +165,11 @@ impl Feed {
                 return desk.counters.dropped_stale += 1;
             }
         }
+        if matches!(body, Body::Replay(_) | Body::SharedReplay(_) | Body::Located(_) | Body::Catalog(_))
+            && self.hunger.feed()
+        {
+            self.tell(desk);
+        }
         match body {
             Body::Heartbeat(beat) => self.handle_heartbeat(now, from, &beat, desk),
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
@@ -185,6 +196,9 @@ impl Feed {
                 self.receive(now, replay.records, Arrival::Shared, desk);
             }
             Body::Fetched(fetched) => {
+                if self.hunger.is_underfed() {
+                    self.convoy.give_up(now);
+                }
                 self.fetcher.handle_fetched(now, &fetched, &mut desk.pace);
                 self.wake_at = self.wake_at.min(self.fetcher.deadline());
             }
@@ -249,7 +263,7 @@ impl Feed {
 
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
     pub fn review(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
-        let was_silent = self.is_silent();
+        let (was_silent, was_starved) = (self.is_silent(), self.hunger.is_starved());
         self.quiet += listened.min(now - self.contact.heard_at());
         if self.is_over() {
             return;
@@ -266,6 +280,8 @@ impl Feed {
         if self.is_silent() && !was_silent {
             self.streams.abandon_assemblies(desk);
         }
+        let is_fetching = self.is_fetching && self.streams.all().iter().any(Stream::has_hole);
+        self.hunger.review(is_fetching || self.lookup.is_waiting() || self.locator.is_waiting(), listened, self.quiet);
         let has_resumed = desk.hold.can_assemble() && self.streams.resume_parked();
         let lag_changed = self.lag.review(now, self.streams.backlog());
         if lag_changed && self.lag.is_behind() {
@@ -278,7 +294,7 @@ impl Feed {
         if self.lanes.leave_by(now, desk) || self.lanes.loss.has_news() || lag_changed {
             self.contact.report_soon(now);
         }
-        if lag_changed || has_resumed || self.is_silent() != was_silent {
+        if lag_changed || has_resumed || self.is_silent() != was_silent || self.hunger.is_starved() != was_starved {
             self.streams.needs_tuning |= lag_changed;
             self.follow_up(now, desk);
         }
@@ -409,7 +425,8 @@ impl Feed {
     fn tell(&mut self, desk: &mut Desk) {
         if self.standing == Standing::Current {
             let is_wanted = self.streams.wanted().next().is_some();
-            let facts = Facts { is_wanted, has_twin: self.has_twin, is_silent: self.is_silent() };
+            let facts =
+                Facts { is_wanted, has_twin: self.has_twin, is_silent: self.is_silent() || self.hunger.is_starved() };
             self.narrator.tell(facts, &mut desk.inbox);
         }
     }
@@ -445,7 +462,9 @@ impl Feed {
         let packets_per_second = desk.pace.share(self.lag.backlog_packets()).min(self.lag.useful_packets_per_second());
         let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
         let terms = Terms { epoch, token, round_trip, packets_per_second, is_off_lanes, shared_seen };
-        Some((self.fetcher.poll(now, self.streams.all(), terms, buffer)?, Purpose::Fetch))
+        let fetch = self.fetcher.poll(now, self.streams.all(), terms, buffer);
+        self.is_fetching = fetch.is_some();
+        Some((fetch?, Purpose::Fetch))
     }
 
     pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {

@@ -32,6 +32,10 @@ impl Locator {
         self.request.due_at()
     }
 
+    pub fn is_waiting(&self) -> bool {
+        self.request.is_waiting()
+    }
+
     /// Asks soon if any stream is waiting for its start, and otherwise stops asking.
     pub fn reconsider(&mut self, now: Instant, streams: &Streams) {
         if streams.locating().next().is_some() {

@@ -14,6 +14,7 @@ mod feed;
 mod fetcher;
 mod groups;
 mod hold;
+mod hunger;
 mod inbox;
 mod lag;
 mod lane;

@@ -101,7 +101,7 @@ fn nothing_is_told_of_a_publisher_with_no_wanted_topic() {
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("b"));
     bus.publish(feed, "a", 1);
     bus.run(ms(500));
-    assert_eq!(bus.net.groups_joined(desk), 1);
+    assert_eq!(bus.net.groups_of(desk).len(), 1);
     bus.crash(feed);
     bus.run(ms(1000));
     assert_eq!(bus.story(desk), []);
@@ -135,7 +135,7 @@ fn two_thousand_topics_are_live_within_250_ms_and_within_the_budget_of_groups() 
         topics.iter().for_each(|topic| bus.publish(feed, topic, 1));
         bus.run(ms(250));
         topics.iter().for_each(|topic| bus.assert_got_all(desk, feed, topic));
-        assert!(bus.net.groups_joined(desk) <= 64);
+        assert!(bus.net.groups_of(desk).len() <= 64);
     }
 }
 
@@ -155,4 +155,18 @@ fn damaged_datagrams_are_counted_by_reason() {
     let it = subscriber.counters();
     let counts = [it.dropped_foreign, it.dropped_version, it.dropped_unknown_epoch - before, it.dropped_malformed];
     assert_eq!((counts, subscriber.events().len()), ([2, 1, 1, 1], 0));
+}
+
+#[test]
+fn a_gap_that_a_publisher_will_not_answer_for_is_silence_within_500_ms() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose(move |datagram| datagram.from == desk || datagram.purpose != Purpose::Control);
+    bus.run(ms(2000));
+    bus.publish(feed, "a", 1);
+    assert_eq!(bus.story(desk), [NewEpoch(feed)]);
+    bus.run(ms(500));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed)]);
+    bus.net.heal();
+    bus.run(ms(250));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Back(feed), Got(feed, 1..=1)]);
 }

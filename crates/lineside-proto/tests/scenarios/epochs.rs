@@ -238,7 +238,7 @@ fn a_clean_close_ends_every_stream_exactly() {
     bus.close(feed);
     bus.run(ms(15_000));
     assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=5), Closed(feed)]);
-    assert_eq!(bus.net.groups_joined(desk), 1);
+    assert_eq!(bus.net.groups_of(desk).len(), 1);
 }
 
 #[test]
@@ -259,7 +259,8 @@ fn a_close_that_leaves_a_gap_names_it_exactly() {
     leave_a_gap(&mut bus, feed);
     bus.close(feed);
     bus.run(ms(1000));
-    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=3), Gone(feed, 4..=4), Got(feed, 5..=5), Closed(feed)]);
+    let story = [NewEpoch(feed), Got(feed, 1..=3), Silent(feed), Gone(feed, 4..=4), Got(feed, 5..=5), Closed(feed)];
+    assert_eq!(bus.story(desk), story);
 }
 
 #[test]

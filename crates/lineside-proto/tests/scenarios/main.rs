@@ -3,6 +3,7 @@
 //! Everything goes through the public interface and is deterministic. Each test is named for the rule it states.
 
 mod chaos;
+mod crowds;
 mod delivery;
 mod discovery;
 mod epochs;

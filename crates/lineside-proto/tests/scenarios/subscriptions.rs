@@ -127,7 +127,7 @@ fn unsubscribing_stops_messages_and_leaves_groups_and_the_time_away_is_no_loss()
     bus.unsubscribe(desk, id);
     bus.publish(feed, "a", 2);
     bus.run(ms(15_000));
-    assert_eq!(bus.net.groups_joined(desk), 1);
+    assert_eq!(bus.net.groups_of(desk).len(), 1);
     bus.subscribe(desk, "a", NOW);
     bus.publish(feed, "a", 2);
     bus.run(ms(250));

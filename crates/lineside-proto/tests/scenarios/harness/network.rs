@@ -104,8 +104,8 @@ impl Network {
         self.in_flight.insert((at, self.launched), datagram);
     }
 
-    pub fn groups_joined(&self, node: Node) -> usize {
-        self.groups[node.0].len()
+    pub fn groups_of(&self, node: Node) -> &BTreeSet<Group> {
+        &self.groups[node.0]
     }
 
     pub(super) fn add_node(&mut self) -> Node {

@@ -1,0 +1,102 @@
+//! Enough subscribers for parity, trunks, moving maps and shared catch-up, none of which a promise may depend on.
+
+use std::time::Duration;
+
+use lineside_proto::Purpose;
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, Node, ms};
+
+const TOPICS: [&str; 6] = ["north.a", "north.b", "north.c", "south.a", "south.b", "south.c"];
+
+/// Twelve subscribers of four different interests, and a publisher that has been busy for a second.
+fn crowd(groups: u16) -> (Bus, Node, Vec<(Node, &'static str)>) {
+    let mut bus = Bus::new();
+    bus.settings.groups = groups;
+    let patterns = [">", "north.*", "south.*", "*.a"].repeat(3);
+    let desks = patterns.into_iter().map(|pattern| (bus.start_subscriber(pattern), pattern)).collect();
+    let feed = bus.start_publisher("feed");
+    for (topic, micros) in TOPICS.into_iter().zip([300, 1000, 20_000, 500, 2000, 90_000]) {
+        bus.keep_publishing(feed, topic, 80 + micros as usize % 320, Duration::from_micros(micros));
+    }
+    bus.run(ms(1000));
+    (bus, feed, desks)
+}
+
+fn assert_nobody_lost_anything(mut bus: Bus, feed: Node, desks: &[(Node, &str)]) {
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    for &(desk, pattern) in desks {
+        let wanted = TOPICS.iter().filter(|topic| lineside_proto::topic::matches(pattern, topic));
+        wanted.for_each(|topic| bus.assert_got_all(desk, feed, topic));
+    }
+}
+
+fn cut_off_all(bus: &mut Bus, feed: Node, time: Duration) {
+    bus.net.cut(feed);
+    bus.run(time);
+    bus.net.heal();
+}
+
+#[test]
+fn what_parity_recovers_is_what_was_published() {
+    let (mut bus, feed, desks) = crowd(1024);
+    bus.net.lose_at_random(0.08);
+    bus.keep_publishing(feed, "north.a", 4000, ms(13));
+    bus.keep_publishing(feed, "north.b", 0, ms(3));
+    bus.run(ms(3000));
+    assert!(bus.subscriber(desks[0].0).0.counters().packets_decoded > 100);
+    assert_nobody_lost_anything(bus, feed, &desks);
+}
+
+#[test]
+fn streams_move_between_groups_without_a_fetch() {
+    let (mut bus, feed, desks) = crowd(16);
+    let groups_before: Vec<_> = desks.iter().map(|&(desk, _)| bus.net.groups_of(desk).clone()).collect();
+    let fetches = bus.net.record(|datagram| datagram.purpose == Purpose::Fetch);
+    for neighbour in 0..8 {
+        let neighbour = bus.start_publisher(&format!("neighbour{neighbour}"));
+        bus.declare(neighbour, "elsewhere", &["u", "v", "w", "x", "y", "z"]);
+        bus.run(ms(300));
+    }
+    assert!(desks.iter().zip(&groups_before).any(|(&(desk, _), before)| !before.is_subset(bus.net.groups_of(desk))));
+    assert_eq!(fetches.borrow().iter().filter(|datagram| datagram.to == feed).count(), 0);
+    assert_nobody_lost_anything(bus, feed, &desks);
+}
+
+#[test]
+fn subscribers_that_missed_the_same_span_catch_up_together() {
+    let (mut bus, feed, desks) = crowd(1024);
+    cut_off_all(&mut bus, feed, ms(5000));
+    let replays = bus.net.record(|datagram| datagram.purpose == Purpose::CatchUp && datagram.is_multicast);
+    bus.run(ms(3000));
+    assert!(replays.borrow().len() > 1000, "{} shared", replays.borrow().len());
+    assert_nobody_lost_anything(bus, feed, &desks);
+}
+
+#[test]
+fn subscribers_that_cannot_hear_the_catch_up_group_catch_up_alone() {
+    let (mut bus, feed, desks) = crowd(1024);
+    cut_off_all(&mut bus, feed, ms(8000));
+    bus.net.lose(|datagram| datagram.purpose == Purpose::CatchUp && datagram.is_multicast);
+    bus.run(ms(5000));
+    assert_nobody_lost_anything(bus, feed, &desks);
+}
+
+#[test]
+fn a_subscriber_that_cannot_be_heard_is_never_stale_without_being_told() {
+    for index in 0..4 {
+        let (mut bus, feed, desks) = crowd(1024);
+        let (mute, pattern) = desks[index];
+        // Its publisher forgets it, and may stop sending on its lanes.
+        bus.net.lose(move |datagram| datagram.from == mute);
+        bus.run(ms(5000));
+        let topic = TOPICS.into_iter().find(|topic| lineside_proto::topic::matches(pattern, topic)).unwrap();
+        let published = bus.published(feed, topic);
+        bus.run(ms(500));
+        assert!(bus.settled(mute, feed, topic).end() >= published.end() || bus.story(mute).contains(&Silent(feed)));
+        bus.net.heal();
+        bus.run(ms(1000));
+        assert_nobody_lost_anything(bus, feed, &desks);
+    }
+}

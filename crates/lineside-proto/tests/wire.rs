@@ -1,0 +1,175 @@
+//! The literal bytes of every kind of packet, written by hand from `docs/protocol.md`.
+//!
+//! A change that breaks one of these breaks running processes, and needs a new version.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use lineside_proto::wire::*;
+use lineside_proto::{Epoch, Group, Position, StreamId, TopicId};
+
+const EPOCH: Epoch = Epoch(0x0807_0605_0403_0201);
+const TOKEN: Tag = Tag(0xa1a2_a3a4_a5a6_a7a8);
+const NONCE: Tag = Tag(0xb1);
+const STAMP: Tag = Tag(0xc1c2);
+const LANE: LaneHeader = LaneHeader { group: Group(5), number: 300, listeners: 150 };
+
+const WHOLE: Record<'_> = Record { topic: TopicId(3), position: Position::start_of(9), pieces: 1, bytes: b"hi" };
+const PIECE: Record<'_> =
+    Record { topic: TopicId(0), position: Position { seq: 128, piece: 1 }, pieces: 4, bytes: b"x" };
+
+const fn us(micros: u64) -> Duration {
+    Duration::from_micros(micros)
+}
+
+/// Hexadecimal, in which the names of the constants above stand for their bytes.
+fn bytes(text: &str) -> Vec<u8> {
+    let word = |word| match word {
+        "EPOCH" => bytes("01 02 03 04 05 06 07 08"),
+        "TOKEN" => bytes("a8 a7 a6 a5 a4 a3 a2 a1"),
+        "NONCE" => bytes("b1 00 00 00 00 00 00 00"),
+        "STAMP" => bytes("c2 c1 00 00 00 00 00 00"),
+        "LANE" => bytes("05  ac 02  96 01"),
+        "WHOLE" => bytes("07  09  02 68 69"),
+        "PIECE" => bytes("02  80 01  01 04  01 78"),
+        _ => vec![u8::from_str_radix(word, 16).unwrap()],
+    };
+    text.split_whitespace().flat_map(word).collect()
+}
+
+/// A list of these items, checked to read back as them.
+fn list<T: Field<'static> + PartialEq + Debug>(items: &[T]) -> List<'static, T> {
+    let mut buffer = vec![0; 100];
+    let mut writer = Writer::new(&mut buffer);
+    items.iter().for_each(|item| writer.put(item));
+    let len = writer.finish();
+    let list = List::new(&buffer.leak()[..len]);
+    assert_eq!(list.clone().collect::<Vec<T>>(), items);
+    list
+}
+
+#[track_caller]
+fn is_written_as(body: Body<'_>, kind: u8, fields: &str) {
+    let (expected, mut buffer) = (bytes(&format!("4c 02 {kind:x} EPOCH {fields}")), [0; 200]);
+    let len = body.start(EPOCH, &mut buffer).finish();
+    assert_eq!(buffer[..len], expected);
+    let packet = Packet { epoch: EPOCH, body };
+    assert_eq!(Packet::parse(&expected).as_ref(), Ok(&packet));
+    for len in 0..len {
+        assert_ne!(Packet::parse(&expected[..len]).as_ref(), Ok(&packet), "cut to {len} bytes");
+    }
+}
+
+#[test]
+fn data_and_resend() {
+    let (block, records) = (Some(Block { packets: 2, parity_in: us(700) }), list(&[WHOLE, PIECE]));
+    is_written_as(Body::Data(Data { lane: LANE, block, records }), 1, "LANE  01 02 bc 05  WHOLE PIECE");
+    is_written_as(Body::Resend(Data { lane: LANE, block: None, records: list(&[WHOLE]) }), 2, "LANE  00  WHOLE");
+}
+
+#[test]
+fn probe_parity_and_nak() {
+    is_written_as(Body::Probe(LANE), 3, "LANE");
+    let parity = Parity { lane: LANE, span: 12, row: 7, symbol: Rest(&[0xde, 0, 0xad]) };
+    is_written_as(Body::Parity(parity), 4, "LANE  0c  07  de 00 ad");
+    let nak = Nak { token: TOKEN, group: Group(5), round_trip: us(200), is_repeat: true, missing: list(&[127, 300]) };
+    is_written_as(Body::Nak(nak), 5, "TOKEN  05  c8 01  01  7f  ac 02");
+}
+
+#[test]
+fn parity_coefficients_are_inverses_in_the_field_of_0x11d() {
+    // 0x80 × 0x1b, 0x8e × 0x02 and 0xff × 0xfd are each 1.
+    let coefficients = [(0, 128), (12, 2), (127, 256)].map(|(row, number)| Parity::coefficient(row, number));
+    assert_eq!(coefficients, [0x1b, 0x02, 0xfd]);
+}
+
+#[test]
+fn heartbeat() {
+    let (alone, on_trunk) =
+        (Route { branch: Group(5), trunk: None }, Route { branch: Group(6), trunk: Some(Group(7)) });
+    let heartbeat = Heartbeat {
+        bus: STAMP,
+        name: "feed",
+        uptime: us(1_000_000),
+        window: us(10_000_000),
+        leaving_in: Some(us(500)),
+        topics: 4,
+        message_bytes: 100,
+        typical_loss_ppm: 10_000,
+        spread_percent: 50,
+        catch_up_group: Some(Group(9)),
+        is_crowded: false,
+        first_stream: StreamId(2),
+        streams: list(&[
+            StreamState { newest: 300, repairable: 20, route: alone, next_route: Some(on_trunk) },
+            StreamState { newest: 0, repairable: 0, route: on_trunk, next_route: None },
+        ]),
+    };
+    let fields = "STAMP  04 66 65 65 64  c0 84 3d  80 ad e2 04  01 f4 03  04  64  90 4e  32  01 09  00  02
+                  ac 02  14  05 00  01 06 01 07
+                  00  00  06 01 07  00";
+    is_written_as(Body::Heartbeat(heartbeat), 16, fields);
+}
+
+#[test]
+fn hello_and_welcome() {
+    let report = Report { loss_ppm: 10_000, round_trip: us(200), backlog: 3, is_struggling: true };
+    let (nonce, stamp, token, lanes) = (NONCE, STAMP, TOKEN, list(&[Group(5), Group(300)]));
+    let hello = Hello { nonce, stamp, token, report, interests: &[0b101], lanes };
+    is_written_as(Body::Hello(hello), 17, "NONCE STAMP TOKEN  90 4e  c8 01  03  01  01 05  05  ac 02");
+    is_written_as(Body::Welcome(Welcome { nonce, stamp, token, uptime: us(500) }), 18, "NONCE STAMP TOKEN  f4 03");
+}
+
+#[test]
+fn lookup_and_catalog() {
+    is_written_as(Body::Lookup(Lookup { token: TOKEN, first_topic: 4 }), 19, "TOKEN  04");
+    let entries = list(&[
+        CatalogEntry { topic: "a", stream: StreamId(2), stream_name: None },
+        CatalogEntry { topic: "b.c", stream: StreamId(3), stream_name: Some("b") },
+    ]);
+    let catalog = Catalog { first_topic: 4, more: true, entries };
+    is_written_as(Body::Catalog(catalog), 20, "04  01   01 61  02  00   03 62 2e 63  03  01 01 62");
+}
+
+#[test]
+fn locate_and_located() {
+    let streams = list(&[Since { stream: StreamId(2), uptime: us(500), rewind: us(0) }]);
+    let locate = Locate { token: TOKEN, nonce: NONCE, topics: 4, streams };
+    is_written_as(Body::Locate(locate), 21, "TOKEN NONCE  04   02  f4 03  00");
+    let streams = list(&[Start { stream: StreamId(2), seq: 300 }]);
+    is_written_as(Body::Located(Located { nonce: NONCE, streams }), 22, "NONCE   02  ac 02");
+}
+
+#[test]
+fn fetch_and_its_answers() {
+    let wants = list(&[Want { stream: StreamId(2), from: Position { seq: 9, piece: 1 }, until: Position::END }]);
+    let fetch = Fetch { token: TOKEN, id: 6, credit: 40, pace: 10_000, shared_seen: Some(300), wants };
+    is_written_as(Body::Fetch(fetch), 32, "TOKEN  06  28  90 4e  01 ac 02   02  09 01  80 80 80 80 80 80 80 80 20 00");
+    is_written_as(Body::Replay(Replay { number: 6, records: list(&[WHOLE]) }), 33, "06  WHOLE");
+    is_written_as(Body::Fetched(Fetched { id: 6, packets: 40 }), 34, "06  28");
+    is_written_as(Body::SharedReplay(Replay { number: 300, records: list(&[PIECE]) }), 35, "ac 02  PIECE");
+}
+
+#[test]
+fn a_zero_ends_the_records_and_the_rest_is_padding() {
+    let plain = bytes("4c 02 01 EPOCH LANE 00 WHOLE");
+    assert_eq!(Packet::parse(&[&plain[..], &[0; 5]].concat()).unwrap(), Packet::parse(&plain).unwrap());
+}
+
+#[test]
+fn a_bad_datagram_is_refused_whole_and_with_a_reason() {
+    let reason = |text| Packet::parse(&bytes(text)).unwrap_err();
+    assert_eq!(reason("4d 02 03 EPOCH LANE"), Malformed::Foreign);
+    assert_eq!(reason("4c 01 03 EPOCH LANE"), Malformed::Version(1));
+    assert_eq!(reason("4c 02 01 EPOCH LANE 00 WHOLE  07 0a 02 68"), Malformed::Truncated);
+    for (text, why) in [
+        ("4c 02 06 EPOCH", "unknown kind of packet"),
+        ("4c 02 03 EPOCH 05  80 80 80 80 80 80 80 80 40  01", "number too large"),
+        ("4c 02 03 EPOCH 80 80 04  01  01", "Group out of range"),
+        ("4c 02 01 EPOCH LANE 02", "bool out of range"),
+        ("4c 02 21 EPOCH 06  02 01 04 04 00", "piece beyond the end of its message"),
+        ("4c 02 14 EPOCH 00 00  01 ff 00 00", "text is not UTF-8"),
+    ] {
+        assert_eq!(reason(text), Malformed::Invalid(why));
+    }
+}
