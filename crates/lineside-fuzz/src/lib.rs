@@ -4,6 +4,7 @@
 //! publishers and subscribers talk, and the script loses, repeats, reorders and edits what they say. Scripts know
 //! next to nothing of the wire format, so a corpus stays useful when that changes.
 
+mod chorus;
 mod edit;
 mod rig;
 mod script;

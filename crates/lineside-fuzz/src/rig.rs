@@ -10,6 +10,7 @@ use lineside_proto::{
     Destination, Group, Instant, Membership, Publisher, Purpose, Settings, Subscriber, SubscriptionId, Transmit,
 };
 
+use crate::chorus::Chorus;
 use crate::witness::{Witness, payload};
 
 pub const MAX_DATAGRAM: usize = 480;
@@ -51,6 +52,7 @@ pub struct Rig {
     pub tape: VecDeque<Datagram>,
     now: Instant,
     publisher: Publisher,
+    chorus: Chorus,
     lives: u8,
     published: [u64; 5],
     in_flight: VecDeque<Datagram>,
@@ -68,7 +70,7 @@ fn settings() -> Settings {
 }
 
 impl Rig {
-    /// Everyone has been introduced, and knows of topic `a`.
+    /// Everyone has been introduced, and knows of three topics.
     pub fn new() -> Self {
         let now = Instant::from_nanos(1 << 40);
         let desks = [100, 101].map(|seed| {
@@ -78,10 +80,12 @@ impl Rig {
             Desk { witness, losses: 0, is_cut_off: false, subscriber, subscription, groups }
         });
         let publisher = Publisher::new(settings(), "feed", [0; 32], now).unwrap();
-        let (tape, in_flight) = Default::default();
-        let mut rig = Self { desks, tape, now, publisher, lives: 0, published: [0; 5], in_flight, fuel: FUEL };
-        rig.publish(0, 10);
+        let (tape, chorus, in_flight) = Default::default();
+        let mut rig = Self { desks, tape, now, publisher, chorus, lives: 0, published: [0; 5], in_flight, fuel: FUEL };
+        (0..3).for_each(|topic| rig.publish(topic, 10));
         rig.run(Duration::from_millis(70));
+        rig.join_in(Purpose::Control, 0, 0);
+        rig.run(Duration::ZERO);
         rig
     }
 
@@ -117,6 +121,15 @@ impl Rig {
         desk.subscriber.unsubscribe(self.now, desk.subscription);
         desk.subscription = desk.subscriber.subscribe(self.now, pattern, rewind).unwrap();
         desk.witness.has_resubscribed = true;
+    }
+
+    /// Has the chorus repeat a recent request of this purpose.
+    pub fn join_in(&mut self, purpose: Purpose, age: usize, loss_ppm: u32) {
+        let mut requests = self.tape.iter().filter(|datagram| datagram.to.is_none() && datagram.purpose == purpose);
+        let Some(request) = requests.nth(age) else { return };
+        for (from, bytes) in self.chorus.repeat(&request.bytes, loss_ppm) {
+            self.deliver(&Datagram { from, to: None, purpose, bytes });
+        }
     }
 
     /// Stops every process for a while.
@@ -169,6 +182,9 @@ impl Rig {
         };
         let publisher = address(100 + self.lives);
         while let Some(transmit) = self.publisher.poll_transmit(self.now, &mut buffer) {
+            if let Destination::Peer(peer) = transmit.to {
+                self.chorus.overhear(peer, &buffer[..transmit.len]);
+            }
             for (index, desk) in self.desks.iter().enumerate() {
                 let hears = match transmit.to {
                     Destination::Group(group) => desk.groups.contains(&group),

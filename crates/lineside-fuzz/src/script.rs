@@ -58,16 +58,32 @@ enum Step {
         pattern: u8,
         rewind: u8,
     },
+    Chorus {
+        purpose: u8,
+        age: u8,
+        loss: u8,
+    },
     Close,
     Restart,
 }
 
 pub fn run(input: &[u8], victim: Victim) {
     let (mut rig, mut input) = (Rig::new(), Unstructured::new(input));
+    if let Victim::Decoder = victim {
+        call_for_parity(&mut rig);
+    }
     while let (true, Ok(step)) = (rig.has_fuel() && !input.is_empty(), input.arbitrary()) {
         take(step, victim, &mut rig);
     }
     rig.run(Duration::from_millis(30));
+}
+
+fn call_for_parity(rig: &mut Rig) {
+    rig.join_in(Purpose::Control, 0, 18_000);
+    rig.run(Duration::from_millis(55));
+    rig.publish(0, 10);
+    rig.run(Duration::from_millis(5));
+    assert!(rig.tape.iter().any(|datagram| datagram.purpose == Purpose::Parity), "the decoder would go untested");
 }
 
 fn take(step: Step, victim: Victim, rig: &mut Rig) {
@@ -101,6 +117,10 @@ fn take(step: Step, victim: Victim, rig: &mut Rig) {
             rig.deliver(&forgery);
         }
         Step::Resubscribe { desk, pattern, rewind } => rig.resubscribe(desk.into(), pattern, duration(rewind)),
+        Step::Chorus { purpose, age, loss } => {
+            let purpose = [Purpose::Control, Purpose::Nak, Purpose::Fetch][usize::from(purpose % 3)];
+            rig.join_in(purpose, usize::from(age % 4), u32::from(loss) * 1000);
+        }
         Step::Close => rig.close(),
         Step::Restart => rig.restart(),
     }
