@@ -37,11 +37,19 @@ pub(super) struct Allowance {
     pub repairs: Budget,
     /// Repairs that nobody else asked for, and that everyone on the lane must receive.
     pub multicasts: Budget,
+    /// Whether this NAK has a say in everyone's backoff. In a crowd, one desk has little.
+    pub may_vote: bool,
+    votes_again_at: Instant,
 }
 
 impl Allowance {
     fn new() -> Self {
-        Self { repairs: Budget::new(20_000, 256), multicasts: Budget::new(500, 32) }
+        Self {
+            repairs: Budget::new(20_000, 256),
+            multicasts: Budget::new(500, 32),
+            may_vote: false,
+            votes_again_at: Instant::default(),
+        }
     }
 }
 
@@ -122,10 +130,16 @@ impl Audience {
     }
 
     /// Counts a NAK against its sender.
-    pub fn charge_nak(&mut self, peer: SocketAddrV4) -> &mut Allowance {
+    pub fn charge_nak(&mut self, now: Instant, peer: SocketAddrV4) -> &mut Allowance {
+        let others = self.size().saturating_sub(1) as u32;
         let Some(listener) = self.listeners.get_mut(&peer) else { return &mut self.strangers };
         listener.naks += 1;
-        &mut listener.allowance
+        let allowance = &mut listener.allowance;
+        allowance.may_vote = now >= allowance.votes_again_at;
+        if allowance.may_vote {
+            allowance.votes_again_at = now + ms(1) * others;
+        }
+        allowance
     }
 
     pub fn size(&self) -> usize {

@@ -7,6 +7,7 @@ mod audience;
 mod beacon;
 mod catalog;
 mod catch_up;
+mod doorman;
 mod history;
 mod lane;
 mod lanes;
@@ -30,6 +31,7 @@ use self::audience::Audience;
 use self::beacon::Beacon;
 use self::catalog::Catalog;
 use self::catch_up::CatchUp;
+use self::doorman::Doorman;
 use self::lanes::Lanes;
 use self::map::Map;
 use self::replies::{Replies, Reply};
@@ -62,6 +64,7 @@ pub struct Publisher {
     beacon: Beacon,
     audience: Audience,
     bulletin: Bulletin,
+    doorman: Doorman,
     replies: Replies,
     catch_up: CatchUp,
     has_twin: bool,
@@ -99,6 +102,7 @@ impl Publisher {
             beacon: Beacon::new(now),
             audience: Audience::new(rng.random()),
             bulletin: Bulletin::new(),
+            doorman: Doorman::new(),
             replies: Replies::new(),
             catch_up: CatchUp::new(epoch),
             has_twin: false,
@@ -244,6 +248,9 @@ impl Publisher {
 
     fn handle_request(&mut self, now: Instant, from: SocketAddrV4, request: Body<'_>) {
         let token = self.audience.token_for(from);
+        if !self.doorman.admits(now, token, &request) {
+            return self.counters.dropped_too_frequent += 1;
+        }
         let had_room = match request {
             Body::Hello(hello) => {
                 if hello.token == token {
@@ -259,7 +266,7 @@ impl Publisher {
             Body::Locate(locate) if locate.token == token => self.replies.push(from, self.locate(now, &locate)),
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
-                self.lanes.handle_nak(now, (from, self.audience.charge_nak(from)), &nak, &mut self.counters);
+                self.lanes.handle_nak(now, (from, self.audience.charge_nak(now, from)), &nak, &mut self.counters);
                 true
             }
             Body::Fetch(fetch) if fetch.token == token => {

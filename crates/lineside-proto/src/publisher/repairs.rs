@@ -61,7 +61,7 @@ impl Repairs {
         counters: &mut PublisherCounters,
     ) {
         let (is_wide, waiting_before) = (nak.missing.clone().nth(WIDE_NAK).is_some(), self.waiting.len());
-        let mut is_first = !nak.is_repeat;
+        let mut is_first = !nak.is_repeat && allowance.may_vote;
         let newest = lane.history.newest();
         let oldest = nak.missing.clone().next().unwrap_or(0);
         let is_coded = trial!("coded", 0.0) > 0.0 && lane.is_protected() && !nak.is_repeat && oldest + 24 > newest;

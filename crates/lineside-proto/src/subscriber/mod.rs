@@ -140,7 +140,7 @@ impl Subscriber {
         let may_be_admitted = feed.standing == Standing::Pending && matches!(body, Body::Welcome(_));
         feed.handle(now, from, body, &mut self.desk);
         self.timers.set(slot, feed.deadline());
-        if may_be_admitted {
+        if may_be_admitted && feed.contact.token().is_some() {
             self.settle_names(now);
         }
     }

@@ -7,6 +7,7 @@ mod crowds;
 mod delivery;
 mod discovery;
 mod epochs;
+mod floods;
 mod harness;
 mod isolation;
 mod recordings;
