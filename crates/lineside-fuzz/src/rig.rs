@@ -1,4 +1,4 @@
-//! A publisher and two subscribers on a network with no delay, which keeps a tape of what it carries.
+//! A publisher, two subscribers and an observer on a network with no delay, which keeps a tape of what it carries.
 //!
 //! The limits are small, so that a short script reaches them. Every step checks that nothing spins or grows.
 
@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use lineside_proto::observer::Observer;
 use lineside_proto::{
     Destination, Group, Instant, Membership, Publisher, Purpose, Settings, Subscriber, SubscriptionId, Transmit,
 };
@@ -52,6 +53,8 @@ pub struct Rig {
     pub tape: VecDeque<Datagram>,
     now: Instant,
     publisher: Publisher,
+    /// At the first desk's address, so that it hears the same lies.
+    observer: Observer,
     chorus: Chorus,
     lives: u8,
     published: [u64; 5],
@@ -80,8 +83,10 @@ impl Rig {
             Desk { witness, losses: 0, is_cut_off: false, subscriber, subscription, groups }
         });
         let publisher = Publisher::new(settings(), "feed", [0; 32], now).unwrap();
+        let observer = Observer::new(&settings(), [102; 32]).unwrap();
         let (tape, chorus, in_flight) = Default::default();
-        let mut rig = Self { desks, tape, now, publisher, chorus, lives: 0, published: [0; 5], in_flight, fuel: FUEL };
+        let mut rig =
+            Self { desks, tape, now, publisher, observer, chorus, lives: 0, published: [0; 5], in_flight, fuel: FUEL };
         (0..3).for_each(|topic| rig.publish(topic, 10));
         rig.run(Duration::from_millis(70));
         rig.join_in(Purpose::Control, 0, 0);
@@ -123,9 +128,9 @@ impl Rig {
         desk.witness.has_resubscribed = true;
     }
 
-    /// Has the chorus repeat a recent request of this purpose.
+    /// Has the chorus repeat a recent request of the second desk's.
     pub fn join_in(&mut self, purpose: Purpose, age: usize, loss_ppm: u32) {
-        let mut requests = self.tape.iter().filter(|datagram| datagram.to.is_none() && datagram.purpose == purpose);
+        let mut requests = self.tape.iter().filter(|it| it.from == address(1) && it.purpose == purpose);
         let Some(request) = requests.nth(age) else { return };
         for (from, bytes) in self.chorus.repeat(&request.bytes, loss_ppm) {
             self.deliver(&Datagram { from, to: None, purpose, bytes });
@@ -142,6 +147,9 @@ impl Rig {
         let Some(desk) = datagram.to else {
             return self.publisher.handle_datagram(self.now, datagram.from, &datagram.bytes);
         };
+        if desk == 0 {
+            self.observer.handle_datagram(self.now, datagram.from, &datagram.bytes);
+        }
         self.desks[desk].subscriber.handle_datagram(self.now, datagram.from, &datagram.bytes);
         self.desks[desk].tend();
     }
@@ -194,6 +202,9 @@ impl Rig {
                     launch(publisher, Some(index), &transmit, &buffer);
                 }
             }
+        }
+        while let Some(transmit) = self.observer.poll_transmit(self.now, &mut buffer) {
+            launch(address(0), None, &transmit, &buffer);
         }
         for (index, desk) in self.desks.iter_mut().enumerate() {
             while let Some(transmit) = desk.subscriber.poll_transmit(self.now, &mut buffer) {

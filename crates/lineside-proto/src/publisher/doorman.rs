@@ -51,6 +51,8 @@ impl Doorman {
             Body::Locate(locate) if locate.token == token => ANSWER + reading(locate.streams.as_bytes(), 50),
             Body::Nak(nak) if nak.token == token => ANSWER + reading(nak.missing.as_bytes(), 20),
             Body::Fetch(fetch) if fetch.token == token => ANSWER * 4 + reading(fetch.wants.as_bytes(), 40),
+            // Priced for its scarcity: all observers share a small budget.
+            Body::Inquiry(inquiry) if inquiry.token == token => ms(2),
             _ => return true,
         };
         self.proven.try_spend(now, token, cost)

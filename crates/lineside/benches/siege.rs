@@ -1,0 +1,162 @@
+//! What an attacker costs honest desks, on kernel multicast between namespaces, with a bus key and 1% loss.
+//!
+//! `cargo bench -p lineside --bench siege [-- ROUNDS]`, as root. Attacks take turns, so that noise falls on all alike.
+
+use std::net::{SocketAddrV4, UdpSocket};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use hdrhistogram::Histogram;
+use lineside::transport::{Datagram, Destination, Multicast, Purpose, Transport};
+use lineside::{Config, Event, Publisher, Subscriber};
+use lineside_proto::wire::{Body, List, Nak, Packet};
+use lineside_proto::{self as proto, Membership, trace};
+use lineside_seal::{Keyring, Opener, Route, Sealer};
+use lineside_testnet::{Direction, Link, Network};
+
+const DESKS: usize = 3;
+const MESSAGES_PER_SECOND: u32 = 100_000;
+const ATTACKS_PER_SECOND: u32 = 100_000;
+const WARM_UP: Duration = Duration::from_secs(1);
+const LENGTH: Duration = Duration::from_secs(4);
+const GRACE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug)]
+enum Attack {
+    /// The attacker's host is one more desk, which behaves.
+    None,
+    /// Full-sized datagrams that name the right key, to the control group: they reach the publisher and every desk.
+    Junk,
+    /// A desk that has the key asks for the newest packet again and again.
+    Naks,
+}
+
+fn main() {
+    let rounds = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(5);
+    let (keys, file) = (Keyring::generate(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, keys.to_secret_text()).unwrap();
+    let config = Config { key_file: Some(file.path().into()), ..Config::default() };
+    let network = Network::with_hosts(DESKS + 2).unwrap();
+    (1..=DESKS).for_each(|desk| network.set_loss(Link::Host(desk), Direction::Down, 0.01).unwrap());
+
+    println!("attack  attacks/s  repairs/s  undelivered  worst desk: p50 µs  p99.9 µs");
+    for attack in [Attack::None, Attack::Junk, Attack::Naks].repeat(rounds) {
+        let (start, network, config, keys) = (Instant::now(), &network, &config, &keys);
+        thread::scope(|scope| {
+            let desks = (1..=DESKS).map(|host| scope.spawn(move || network.host(host).run(|| listen(config, start))));
+            let desks: Vec<_> = desks.collect();
+            let attacker = scope.spawn(move || network.host(DESKS + 1).run(|| besiege(attack, config, keys, start)));
+            let (published, repairs) = network.host(0).run(|| publish(config, start));
+            let latencies: Vec<_> = desks.into_iter().map(|desk| desk.join().unwrap()).collect();
+            let worst = |share| latencies.iter().map(|desk| desk.value_at_quantile(share)).max().unwrap();
+            let undelivered: u64 = latencies.iter().map(|desk| published - desk.len()).sum();
+            let [attacks, repairs] = [attacker.join().unwrap(), repairs].map(|count| count / LENGTH.as_secs());
+            let name = format!("{attack:?}");
+            println!("{name:6} {attacks:10} {repairs:10} {undelivered:12} {:19} {:9}", worst(0.5), worst(0.999));
+        });
+    }
+}
+
+/// Returns how many messages count, and how many repairs were sent. Each message says when it was due.
+fn publish(config: &Config, start: Instant) -> (u64, u64) {
+    let publisher = Publisher::open(config, "feed").unwrap();
+    let topics: Vec<_> = (0..4).map(|number| publisher.declare(&format!("track.{number}")).unwrap()).collect();
+    let (mut message, mut counted) = ([0; 240], 0);
+    for (number, topic) in (0..).zip(topics.iter().cycle()) {
+        let due = Duration::from_secs(number) / MESSAGES_PER_SECOND;
+        if due >= LENGTH {
+            break;
+        }
+        thread::sleep(due.saturating_sub(start.elapsed()));
+        message[..16].copy_from_slice(&due.as_micros().to_le_bytes());
+        publisher.publish(*topic, &message).unwrap();
+        counted += u64::from(due >= WARM_UP);
+    }
+    (counted, publisher.counters().repairs_sent)
+}
+
+fn listen(config: &Config, start: Instant) -> Histogram<u64> {
+    let (mut subscriber, mut latencies) = (Subscriber::open(config).unwrap(), Histogram::new(3).unwrap());
+    subscriber.subscribe(">").unwrap();
+    while start.elapsed() < LENGTH + GRACE {
+        let events = subscriber.poll(GRACE).unwrap();
+        let now = start.elapsed().as_micros();
+        for event in events {
+            let Event::Message(message) = event else { continue };
+            let due = u128::from_le_bytes(*message.payload.first_chunk().unwrap());
+            if due >= WARM_UP.as_micros() {
+                latencies.record((now - due) as u64).unwrap();
+            }
+        }
+    }
+    latencies
+}
+
+/// Subscribes like any desk, but with the envelope in its own hands. Returns how many hostile datagrams it sent.
+fn besiege(attack: Attack, config: &Config, keys: &Keyring, start: Instant) -> u64 {
+    let now = || proto::Instant::default() + start.elapsed();
+    let mut desk = proto::Subscriber::new(proto::Settings::default(), [1; 32], now()).unwrap();
+    desk.subscribe(now(), ">", Duration::ZERO).unwrap();
+    let mut transport = Multicast::open(config).unwrap();
+    let here = transport.local_address();
+    let (mut sealer, mut opener) = (Sealer::new(keys, here), Opener::new(keys, here));
+    let (junk, junk_socket) = (sealer.seal(Route::Group(0), &[0; 1432]), UdpSocket::bind("0.0.0.0:0").unwrap());
+    let everyone = SocketAddrV4::new(config.addresses().first_group, config.addresses().port);
+    let (mut buffer, mut welcomed, mut newest, mut sent) = ([0; 1472], None, None, 0);
+
+    while start.elapsed() < LENGTH {
+        _ = transport.wait(Duration::from_micros(100));
+        let mut hear = |from, bytes: &[u8]| {
+            let Ok(bytes) = opener.open(start.elapsed(), from, bytes) else { return };
+            if let Ok(Packet { body: Body::Welcome(welcome), .. }) = Packet::parse(bytes) {
+                welcomed = Some((from, welcome.token));
+            }
+            newest = trace::data_packet(bytes).or(newest);
+            desk.handle_datagram(now(), from, bytes);
+        };
+        transport.receive(&mut hear).unwrap();
+        desk.consume_events(usize::MAX);
+        while let Some(change) = desk.poll_membership() {
+            if let Membership::Join(group) = change {
+                _ = transport.join(group);
+                transport.settle();
+            }
+        }
+        let Some((publisher, mut requests)) = requests_of(&mut desk, now(), welcomed.map(|it| it.0)) else { continue };
+
+        let due = (start.elapsed() * ATTACKS_PER_SECOND).as_secs();
+        for _ in (sent..due).take(32) {
+            match (attack, welcomed.zip(newest)) {
+                (Attack::Junk, _) => _ = junk_socket.send_to(&junk, everyone),
+                (Attack::Naks, Some(((_, token), packet))) => {
+                    let (group, missing) = (packet.group, List::default());
+                    let nak = Nak { token, group, round_trip: Duration::ZERO, is_repeat: false, missing };
+                    let mut writer = Body::Nak(nak).start(packet.epoch, &mut buffer);
+                    writer.put(&packet.number);
+                    let len = writer.finish();
+                    requests.push(buffer[..len].to_vec());
+                }
+                _ => break,
+            }
+            sent += 1;
+        }
+        let sealed: Vec<_> = requests.iter().map(|request| sealer.seal(Route::Peer(publisher), request)).collect();
+        let datagram = |bytes| Datagram { to: Destination::Peer(publisher), purpose: Purpose::Nak, bytes };
+        transport.send(&sealed.iter().map(|bytes| datagram(bytes)).collect::<Vec<_>>());
+    }
+    sent
+}
+
+/// What the desk has to say of its own accord, and the address of the one publisher, once that is known.
+fn requests_of(
+    desk: &mut proto::Subscriber,
+    now: proto::Instant,
+    mut publisher: Option<SocketAddrV4>,
+) -> Option<(SocketAddrV4, Vec<Vec<u8>>)> {
+    let (mut buffer, mut requests) = ([0; 1472], Vec::new());
+    while let Some(proto::Transmit { to: Destination::Peer(peer), len, .. }) = desk.poll_transmit(now, &mut buffer) {
+        publisher = Some(peer);
+        requests.push(buffer[..len].to_vec());
+    }
+    Some((publisher?, requests))
+}
