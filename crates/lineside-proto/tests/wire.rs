@@ -151,6 +151,30 @@ fn fetch_and_its_answers() {
 }
 
 #[test]
+fn inquiry_and_status() {
+    is_written_as(Body::Inquiry(Inquiry { token: TOKEN, nonce: NONCE }), 48, "TOKEN NONCE");
+    let figures = Figures {
+        uptime: us(500),
+        messages: 1,
+        refused: 2,
+        bytes_sent: 3,
+        data: 4,
+        parity: 5,
+        repairs: 6,
+        catch_up: 7,
+        naks: 8,
+        naks_refused: 9,
+        window_bytes: 10,
+        window_cap_bytes: 11,
+        listeners: 12,
+    };
+    let (address, report) = ("192.0.2.1:300".parse().unwrap(), Report { backlog: 3, ..Report::default() });
+    let listeners = list(&[ListenerState { address, quiet_for: us(200), report, naks_per_second: 6 }]);
+    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c   c0 00 02 01 ac 02  c8 01  00 00 03 00  06";
+    is_written_as(Body::Status(Status { nonce: NONCE, figures, listeners }), 49, fields);
+}
+
+#[test]
 fn a_zero_ends_the_records_and_the_rest_is_padding() {
     let plain = bytes("4c 02 01 EPOCH LANE 00 WHOLE");
     assert_eq!(Packet::parse(&[&plain[..], &[0; 5]].concat()).unwrap(), Packet::parse(&plain).unwrap());

@@ -1,4 +1,4 @@
-//! One epoch of one publisher, as a subscriber sees it. It connects the parts, and tells the application its story.
+//! One epoch of one publisher, as a subscriber sees it. It only connects the parts that deal with that epoch.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use super::lag::Lag;
 use super::lanes::Lanes;
 use super::locator::Locator;
 use super::narrator::{Facts, Narrator};
+use super::pulse::Pulse;
 use super::retry::Retry;
 use super::stream::Stream;
 use super::streams::Streams;
@@ -23,17 +24,8 @@ use crate::time::ms;
 use crate::wire::{Body, Catalog, Heartbeat, List, Lookup, Reader, Record, Report, Welcome};
 use crate::{Epoch, Instant, Purpose, Source, Transmit};
 
-/// Eight heartbeats.
-const SILENT_AFTER: Duration = ms(400);
-
-/// After a silence this long, whatever comes could be a recording, until the publisher shows that it is there.
-const DOUBT_AFTER: Duration = ms(2000);
-
 /// Rates drift, so the choice between trunk and branches is made again this often.
 const RETUNE_INTERVAL: Duration = ms(200);
-
-/// A closed publisher has gone when it is this long overdue.
-const GONE_AFTER: Duration = ms(150);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Standing {
@@ -54,21 +46,14 @@ pub(super) struct Feed {
     pub found_at: Instant,
     pub ended_at: Instant,
     pub contact: Contact,
-    /// How long we have listened without hearing it.
-    pub quiet: Duration,
+    pub pulse: Pulse,
     /// Something has come during its silence, so it is worth a hello.
     has_stirred: bool,
     /// Whether another epoch of its name has been alive at the same time.
     has_twin: bool,
     pub lag: Lag,
     narrator: Narrator,
-    window: Duration,
-    /// When records last came. After an outage, they can do so before any heartbeat ends the silence.
-    records_seen_at: Instant,
     topics_declared: u32,
-    /// The latest uptime at which it had not closed.
-    open_uptime: Duration,
-    leaves_at: Option<Instant>,
     streams: Streams,
     lanes: Lanes,
     tuned_at: Instant,
@@ -92,16 +77,12 @@ impl Feed {
             found_at: now,
             ended_at: Instant::NEVER,
             contact: Contact::new(now, address, &mut desk.rng),
-            quiet: Duration::ZERO,
+            pulse: Pulse::default(),
             has_stirred: false,
             has_twin: false,
             lag: Lag::default(),
             narrator: Narrator::new(slot),
-            window: Duration::ZERO,
-            records_seen_at: now,
             topics_declared: 0,
-            open_uptime: Duration::ZERO,
-            leaves_at: None,
             streams: Streams::new(slot),
             lanes: Lanes::default(),
             tuned_at: now,
@@ -129,39 +110,15 @@ impl Feed {
         matches!(self.standing, Standing::Superseded | Standing::Closed)
     }
 
-    pub fn is_silent(&self) -> bool {
-        self.quiet >= SILENT_AFTER
-    }
-
-    pub fn is_leaving(&self) -> bool {
-        self.leaves_at.is_some()
-    }
-
-    /// Whether it has closed, and stayed for as long as it said it would.
-    pub fn has_left(&self, now: Instant) -> bool {
-        self.leaves_at.is_some_and(|at| now > at) && self.quiet > GONE_AFTER
-    }
-
-    /// Whether everything that it was heard to send has left its window.
-    pub fn has_expired(&self, now: Instant) -> bool {
-        self.is_silent()
-            && now - self.contact.heard_at().max(self.records_seen_at) > self.window.saturating_add(SILENT_AFTER)
-    }
-
-    /// A time of ours at which it had certainly not yet closed.
-    pub fn open_until(&self) -> Instant {
-        self.contact.time_of(self.open_uptime)
-    }
-
     pub fn deadline(&self) -> Instant {
         self.wake_at
     }
 
     #[inline]
     pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
-        if self.is_silent() {
+        if self.pulse.is_silent() {
             (self.has_stirred, self.wake_at) = (true, now);
-            if self.could_be_recorded(now, &body) {
+            if Pulse::could_be_recorded(now, &body, &self.contact) {
                 return desk.counters.dropped_stale += 1;
             }
         }
@@ -245,11 +202,11 @@ impl Feed {
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         if self.standing == Standing::Current {
             self.streams.end(desk);
-            if self.is_leaving() {
+            if self.pulse.is_leaving() {
                 self.narrator.tell_of_close(&mut desk.inbox);
             }
         }
-        self.standing = if self.is_leaving() { Standing::Closed } else { Standing::Superseded };
+        self.standing = if self.pulse.is_leaving() { Standing::Closed } else { Standing::Superseded };
         (self.ended_at, self.lag) = (now, Lag::default());
         self.streams.drop_held(desk);
         self.lanes.leave_all(desk);
@@ -263,25 +220,26 @@ impl Feed {
 
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
     pub fn review(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
-        let (was_silent, was_starved) = (self.is_silent(), self.hunger.is_starved());
-        self.quiet += listened.min(now - self.contact.heard_at());
+        let (was_silent, was_stale) = (self.pulse.is_silent(), self.is_stale());
+        self.pulse.review(now, listened, &self.contact);
         if self.is_over() {
             return;
         }
-        if self.is_leaving() && self.standing == Standing::Current {
+        if self.pulse.is_leaving() && self.standing == Standing::Current {
             let is_complete = self.directory().topic_count() >= self.topics_declared && self.streams.are_complete();
-            if is_complete || self.has_left(now) {
+            if is_complete || self.pulse.has_left(now) {
                 return self.end(now, desk);
             }
         }
-        if self.standing == Standing::Current && self.has_expired(now) {
+        if self.standing == Standing::Current && self.pulse.has_expired(now, &self.contact) {
             self.streams.expire(desk);
         }
-        if self.is_silent() && !was_silent {
+        if self.pulse.is_silent() && !was_silent {
             self.streams.abandon_assemblies(desk);
         }
         let is_fetching = self.is_fetching && self.streams.all().iter().any(Stream::has_hole);
-        self.hunger.review(is_fetching || self.lookup.is_waiting() || self.locator.is_waiting(), listened, self.quiet);
+        let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
+        self.hunger.review(is_asking, listened, self.pulse.quiet());
         let has_resumed = desk.hold.can_assemble() && self.streams.resume_parked();
         let lag_changed = self.lag.review(now, self.streams.backlog());
         if lag_changed && self.lag.is_behind() {
@@ -294,7 +252,7 @@ impl Feed {
         if self.lanes.leave_by(now, desk) || self.lanes.loss.has_news() || lag_changed {
             self.contact.report_soon(now);
         }
-        if lag_changed || has_resumed || self.is_silent() != was_silent || self.hunger.is_starved() != was_starved {
+        if lag_changed || has_resumed || self.pulse.is_silent() != was_silent || self.is_stale() != was_stale {
             self.streams.needs_tuning |= lag_changed;
             self.follow_up(now, desk);
         }
@@ -307,7 +265,7 @@ impl Feed {
         if self.standing == Standing::Closed {
             return None;
         }
-        if self.is_silent() {
+        if self.pulse.is_silent() {
             let hello = (has_stirred && now >= self.contact.hello_due_at()).then(|| self.write_hello(now, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
@@ -321,22 +279,13 @@ impl Feed {
         request.map(|(len, purpose)| Transmit::unicast(self.contact.address, len, purpose))
     }
 
-    /// Only an answer to our nonce, or a heartbeat that states the present time, is beyond doubt.
-    fn could_be_recorded(&self, now: Instant, body: &Body<'_>) -> bool {
-        match body {
-            Body::Welcome(_) => false,
-            Body::Heartbeat(beat) if beat.uptime + DOUBT_AFTER > self.contact.uptime_at(now) => false,
-            _ => now - self.contact.heard_at() > DOUBT_AFTER,
-        }
-    }
-
     #[inline]
     fn receive(&mut self, now: Instant, records: List<'_, Record<'_>>, arrival: Arrival, desk: &mut Desk) {
         // Live packets keep coming for a while after their group is left, and would only fill the hold.
         if arrival == Arrival::Live && self.lag.is_behind() {
             return;
         }
-        self.records_seen_at = now;
+        self.pulse.records_seen_at = now;
         if self.streams.receive(records, arrival, desk) {
             self.fetcher.wake(now);
             self.wake_at = self.wake_at.min(self.fetcher.deadline());
@@ -357,20 +306,12 @@ impl Feed {
     }
 
     fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
-        if self.contact.hear(now, beat.uptime) {
-            (self.quiet, self.contact.address) = (Duration::ZERO, from);
-        } else if beat.uptime + ms(20) < self.contact.uptime() {
-            // Old news could only move a route back. A little is allowed, as a welcome can overtake a heartbeat.
+        if !self.pulse.hear(now, from, beat, &mut self.contact) {
             return;
-        }
-        match beat.leaving_in {
-            Some(left) => self.leaves_at = Some(now + left),
-            None => self.open_uptime = self.open_uptime.max(beat.uptime),
         }
         // That it is back comes before whatever it has to say.
         self.tell(desk);
         if !self.is_over() {
-            self.window = beat.window;
             self.topics_declared = self.topics_declared.max(beat.topics);
             self.lanes.loss.typical_ppm = beat.typical_loss_ppm;
             self.lanes.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
@@ -422,11 +363,15 @@ impl Feed {
         }
     }
 
+    /// Whether its topics may have moved on without us.
+    fn is_stale(&self) -> bool {
+        self.pulse.is_silent() || self.hunger.is_starved()
+    }
+
     fn tell(&mut self, desk: &mut Desk) {
         if self.standing == Standing::Current {
             let is_wanted = self.streams.wanted().next().is_some();
-            let facts =
-                Facts { is_wanted, has_twin: self.has_twin, is_silent: self.is_silent() || self.hunger.is_starved() };
+            let facts = Facts { is_wanted, has_twin: self.has_twin, is_silent: self.is_stale() };
             self.narrator.tell(facts, &mut desk.inbox);
         }
     }
@@ -461,7 +406,8 @@ impl Feed {
         self.lag.backlog = self.streams.backlog();
         let packets_per_second = desk.pace.share(self.lag.backlog_packets()).min(self.lag.useful_packets_per_second());
         let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
-        let terms = Terms { epoch, token, round_trip, packets_per_second, is_off_lanes, shared_seen };
+        let room_packets = desk.hold.limit_bytes() as f64 / desk.packet_bytes;
+        let terms = Terms { epoch, token, round_trip, packets_per_second, room_packets, is_off_lanes, shared_seen };
         let fetch = self.fetcher.poll(now, self.streams.all(), terms, buffer);
         self.is_fetching = fetch.is_some();
         Some((fetch?, Purpose::Fetch))

@@ -27,6 +27,8 @@ pub(super) struct Terms {
     pub token: Tag,
     pub round_trip: Duration,
     pub packets_per_second: f64,
+    /// How many packets could be held. After one is lost, any more than this would be thrown away.
+    pub room_packets: f64,
     /// No lane will bring anything, so everything up to the present is wanted.
     pub is_off_lanes: bool,
     pub shared_seen: Option<u64>,
@@ -97,7 +99,7 @@ impl Fetcher {
         }
 
         let batch = (BATCH + terms.round_trip * 4).as_secs_f64();
-        let credit = (terms.packets_per_second * batch).clamp(MIN_CREDIT, MAX_CREDIT);
+        let credit = (terms.packets_per_second * batch).min(terms.room_packets).clamp(MIN_CREDIT, MAX_CREDIT);
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.received) = (self.id.wrapping_add(1), 0);
         self.spacing = terms.round_trip + Duration::from_secs_f64(1.0 / pace);

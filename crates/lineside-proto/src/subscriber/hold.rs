@@ -46,6 +46,10 @@ impl Hold {
         Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, spare: Vec::new() }
     }
 
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     pub fn bytes(&self) -> usize {
         self.held_bytes + self.assembling_bytes
     }

@@ -23,6 +23,7 @@ mod locator;
 mod loss_meter;
 mod narrator;
 mod pace;
+mod pulse;
 mod recent;
 mod retry;
 mod stream;
@@ -235,7 +236,7 @@ impl Subscriber {
         self.settle_names(now);
 
         let live =
-            || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.is_silent());
+            || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
         self.desk.pace.backlog_packets = live().map(|feed| feed.lag.backlog_packets()).sum();
         let counters = &mut self.desk.counters;
         counters.backlog_messages = live().map(|feed| feed.lag.backlog.messages).fold(0, u64::saturating_add);
@@ -263,9 +264,13 @@ impl Subscriber {
             let Some(feed) = self.feeds[slot].take_if(|feed| {
                 let is_useless = match feed.standing {
                     Standing::Pending if feed.contact.token().is_none() => {
-                        feed.is_silent() || (is_crowded && now > feed.found_at + REVIEW_INTERVAL)
+                        feed.pulse.is_silent() || (is_crowded && now > feed.found_at + REVIEW_INTERVAL)
                     }
-                    Standing::Closed if feed.has_left(now) && (is_crowded || feed.quiet > REMEMBER_CLOSED) => true,
+                    Standing::Closed
+                        if feed.pulse.has_left(now) && (is_crowded || feed.pulse.quiet() > REMEMBER_CLOSED) =>
+                    {
+                        true
+                    }
                     _ => evicted == Some(feed.epoch),
                 };
                 // Waiting events point at their feeds.
@@ -283,9 +288,9 @@ impl Subscriber {
     fn evict_feed(&mut self, now: Instant) -> Option<Epoch> {
         let is_proven = |feed: &Feed| feed.contact.token().is_some();
         let is_crowded = self.feeds.iter().flatten().filter(|feed| is_proven(feed)).count() > NEARLY_FULL;
-        let silent = self.feeds.iter_mut().flatten().filter(|feed| is_proven(feed) && feed.is_silent());
-        let longest = silent.max_by_key(|feed| feed.quiet)?;
-        (is_crowded || (self.desk.topic_room == 0 && longest.has_expired(now))).then(|| {
+        let silent = self.feeds.iter_mut().flatten().filter(|feed| is_proven(feed) && feed.pulse.is_silent());
+        let longest = silent.max_by_key(|feed| feed.pulse.quiet())?;
+        (is_crowded || (self.desk.topic_room == 0 && longest.pulse.has_expired(now, &longest.contact))).then(|| {
             longest.end(now, &mut self.desk);
             longest.epoch
         })

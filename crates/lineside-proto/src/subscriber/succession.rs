@@ -43,16 +43,20 @@ pub(super) fn settle(now: Instant, namesakes: &mut [&mut Feed], desk: &mut Desk)
 
 /// Orders epochs that are not twins. One that lingers after closing has already given up its turn.
 fn turn(feed: &Feed) -> (Instant, u64) {
-    (if feed.is_leaving() { feed.open_until() } else { feed.contact.alive_until() }, feed.epoch.0)
+    (
+        if feed.pulse.is_leaving() { feed.pulse.open_until(&feed.contact) } else { feed.contact.alive_until() },
+        feed.epoch.0,
+    )
 }
 
 fn are_twins(a: &Feed, b: &Feed) -> bool {
     let (elder, younger) = if a.contact.born_by() <= b.contact.born_by() { (a, b) } else { (b, a) };
-    elder.open_until() > younger.contact.born_by() && younger.contact.alive_until() > elder.contact.born_by()
+    elder.pulse.open_until(&elder.contact) > younger.contact.born_by()
+        && younger.contact.alive_until() > elder.contact.born_by()
 }
 
 fn replaces(now: Instant, new: &Feed, old: &Feed) -> bool {
     // After an outage of our own, the old epoch must get a heartbeat's chance to show that it is still there.
-    let had_its_chance = old.quiet >= DEAD_AFTER && now - new.found_at > HEARTBEAT_INTERVAL + ms(5);
+    let had_its_chance = old.pulse.quiet() >= DEAD_AFTER && now - new.found_at > HEARTBEAT_INTERVAL + ms(5);
     had_its_chance && new.contact.alive_until() > old.contact.heard_at() && !are_twins(new, old)
 }

@@ -137,3 +137,17 @@ fn a_message_larger_than_the_hold_still_arrives() {
     bus.run(ms(9000));
     ["a", "b", "c"].into_iter().for_each(|stream| bus.assert_got_all(desk, feed, stream));
 }
+
+#[test]
+fn a_distant_subscriber_with_little_memory_keeps_up_through_loss() {
+    let mut bus = Bus::new();
+    (bus.settings.held_bytes, bus.settings.window) = (1 << 16, ms(2000));
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    bus.net.lose_at_random(0.1);
+    bus.net.filter(|_, _| Fate::Late(ms(4)));
+    bus.keep_publishing(feed, "a", 10_000, ms(10));
+    bus.run(ms(10_000));
+    bus.stop_publishing();
+    bus.run(ms(2000));
+    bus.assert_got_all(desk, feed, "a");
+}

@@ -1,0 +1,93 @@
+//! What an epoch's heartbeats, and the lack of them, say about its life.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use super::contact::Contact;
+use crate::Instant;
+use crate::time::ms;
+use crate::wire::{Body, Heartbeat};
+
+/// Eight heartbeats.
+const SILENT_AFTER: Duration = ms(400);
+
+/// After a silence this long, whatever comes could be a recording, until the publisher shows that it is there.
+const DOUBT_AFTER: Duration = ms(2000);
+
+/// A closed publisher has gone when it is this long overdue.
+const GONE_AFTER: Duration = ms(150);
+
+/// A welcome can overtake a heartbeat by this much. Any older heartbeat could only move a route back.
+const OLD_NEWS: Duration = ms(20);
+
+#[derive(Debug, Default)]
+pub(super) struct Pulse {
+    /// How long we have listened without hearing it. Time when we were not running says nothing.
+    quiet: Duration,
+    window: Duration,
+    /// After an outage, records can come before any heartbeat ends the silence.
+    pub records_seen_at: Instant,
+    /// The latest uptime at which it had not closed.
+    open_uptime: Duration,
+    leaves_at: Option<Instant>,
+}
+
+impl Pulse {
+    pub fn quiet(&self) -> Duration {
+        self.quiet
+    }
+
+    #[inline]
+    pub fn is_silent(&self) -> bool {
+        self.quiet >= SILENT_AFTER
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaves_at.is_some()
+    }
+
+    /// Whether it has closed, and stayed for as long as it said it would.
+    pub fn has_left(&self, now: Instant) -> bool {
+        self.leaves_at.is_some_and(|at| now > at) && self.quiet > GONE_AFTER
+    }
+
+    /// Whether everything that it was heard to send has left its window.
+    pub fn has_expired(&self, now: Instant, contact: &Contact) -> bool {
+        let news_at = contact.heard_at().max(self.records_seen_at);
+        self.is_silent() && now - news_at > self.window.saturating_add(SILENT_AFTER)
+    }
+
+    /// A time of ours at which it had certainly not yet closed.
+    pub fn open_until(&self, contact: &Contact) -> Instant {
+        contact.time_of(self.open_uptime)
+    }
+
+    /// During a silence, only an answer to our nonce, or a heartbeat that states the present time, is beyond doubt.
+    pub fn could_be_recorded(now: Instant, body: &Body<'_>, contact: &Contact) -> bool {
+        match body {
+            Body::Welcome(_) => false,
+            Body::Heartbeat(beat) if beat.uptime + DOUBT_AFTER > contact.uptime_at(now) => false,
+            _ => now - contact.heard_at() > DOUBT_AFTER,
+        }
+    }
+
+    /// Takes in a heartbeat, and says whether it is recent enough to act on.
+    pub fn hear(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, contact: &mut Contact) -> bool {
+        if contact.hear(now, beat.uptime) {
+            (self.quiet, contact.address) = (Duration::ZERO, from);
+        } else if beat.uptime + OLD_NEWS < contact.uptime() {
+            return false;
+        }
+        self.window = beat.window;
+        match beat.leaving_in {
+            Some(left) => self.leaves_at = Some(now + left),
+            None => self.open_uptime = self.open_uptime.max(beat.uptime),
+        }
+        true
+    }
+
+    /// We have been listening for `listened` since the last call.
+    pub fn review(&mut self, now: Instant, listened: Duration, contact: &Contact) {
+        self.quiet += listened.min(now - contact.heard_at());
+    }
+}
