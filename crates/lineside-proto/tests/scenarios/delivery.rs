@@ -145,7 +145,7 @@ fn a_distant_subscriber_with_little_memory_keeps_up_through_loss() {
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
     bus.net.lose_at_random(0.1);
     bus.net.filter(|_, _| Fate::Late(ms(4)));
-    bus.keep_publishing(feed, "a", 10_000, ms(10));
+    bus.keep_publishing(feed, "a", 16_000, ms(10));
     bus.run(ms(10_000));
     bus.stop_publishing();
     bus.run(ms(2000));
