@@ -3,10 +3,11 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use lineside_proto::{Destination, Group, Instant, Purpose, Settings, Transmit};
+use lineside_proto::{Instant, Purpose, Settings, Transmit};
 
+use crate::departures::Departures;
 use crate::envelope::Envelope;
-use crate::transport::{BATCH, Datagram, Transport};
+use crate::transport::Transport;
 use crate::{Config, Result, SocketCounters, clock};
 
 /// How often to look for changes in the host's network and in the key file.
@@ -16,10 +17,7 @@ pub(crate) const TEND_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Link {
     pub(crate) transport: Box<dyn Transport>,
     envelope: Envelope,
-    /// [`BATCH`] slots of `slot_bytes` each; `queued` describes those in use.
-    slots: Box<[u8]>,
-    slot_bytes: usize,
-    queued: Vec<Transmit>,
+    departures: Departures,
     tended_at: Instant,
 }
 
@@ -30,9 +28,7 @@ impl Link {
         let link = Self {
             envelope: Envelope::new(config.key_file.as_deref(), transport.local_address())?,
             transport,
-            slots: vec![0; BATCH * config.max_datagram].into(),
-            slot_bytes: config.max_datagram,
-            queued: Vec::with_capacity(BATCH),
+            departures: Departures::new(config.max_datagram),
             tended_at: clock::now(),
         };
         Ok((link, config.protocol_settings()))
@@ -40,32 +36,16 @@ impl Link {
 
     /// Lends `write` a slot, and queues the datagram it wrote there, if any. A full link must [`send`](Self::send) first.
     pub(crate) fn queue(&mut self, write: impl FnOnce(&mut [u8]) -> Option<Transmit>) -> Option<Purpose> {
-        let slot = &mut self.slots[self.queued.len() * self.slot_bytes..][..self.slot_bytes];
-        let transmit = write(slot)?;
-        let purpose = transmit.purpose;
-        self.queued.push(transmit);
-        Some(purpose)
+        self.departures.queue(write)
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.queued.len() == BATCH
+        self.departures.is_full()
     }
 
     /// Sends what is queued.
     pub(crate) fn send(&mut self) {
-        let count = self.queued.len();
-        if count == 0 {
-            return;
-        }
-        let unused = Datagram { to: Destination::Group(Group::CONTROL), purpose: Purpose::Control, bytes: &[] };
-        let mut batch = [unused; BATCH];
-        for ((datagram, transmit), slot) in
-            batch.iter_mut().zip(self.queued.drain(..)).zip(self.slots.chunks_exact_mut(self.slot_bytes))
-        {
-            let len = self.envelope.wrap(transmit.to, slot, transmit.len);
-            *datagram = Datagram { to: transmit.to, purpose: transmit.purpose, bytes: &slot[..len] };
-        }
-        self.transport.send(&batch[..count]);
+        self.departures.take(|to, slot, len| self.envelope.wrap(to, slot, len), |batch| self.transport.send(batch));
     }
 
     /// Hands one batch of arrivals to `handle`, and returns how many there were.

@@ -81,6 +81,29 @@ fn a_reply_to_a_multicast_reaches_its_sender() {
 }
 
 #[test]
+fn a_batch_arrives_as_the_same_datagrams_however_it_was_bundled() {
+    let network = Network::with_hosts(2).unwrap();
+    let (mut sender, mut remote, mut local) = (open(network.host(0)), open(network.host(1)), open(network.host(0)));
+    for (host, receiver) in [(1, &mut remote), (0, &mut local)] {
+        join(network.host(host), receiver, 1..3);
+        hear(&mut sender, receiver, 1);
+        hear(&mut sender, receiver, 2);
+    }
+    let sizes = [1472; 50].into_iter().chain([900, 900, 900, 20, 20, 0, 0, 1000, 1001, 1000, 1000]);
+    let mut sent: Vec<_> = sizes.enumerate().map(|(index, size)| vec![100 + index as u8; size]).collect();
+    let to = |index| Destination::Group(Group(if index == 52 { 2 } else { 1 }));
+    let batch = sent.iter().enumerate().map(|(index, bytes)| Datagram { to: to(index), purpose: Purpose::Data, bytes });
+    sender.send(&batch.collect::<Vec<_>>());
+    sent.sort();
+    for receiver in [&mut remote, &mut local] {
+        let arrivals = (0..3000).flat_map(|_| receive(receiver)).map(|(_, bytes)| bytes);
+        let mut arrived: Vec<_> = arrivals.filter(|bytes| bytes.len() != 2).take(sent.len()).collect();
+        arrived.sort();
+        assert_eq!(arrived, sent);
+    }
+}
+
+#[test]
 fn datagrams_for_a_vanished_peer_do_not_crowd_out_multicast() {
     let network = Network::with_hosts(2).unwrap();
     let config = Config { socket_buffer_bytes: 32 << 10, ..Config::default() };

@@ -122,6 +122,15 @@ bodies! {
     49 => Status(Status<'a>),
 }
 
+/// Whether zeros may be added to the end of a datagram without changing what it says. This is so for those that
+/// carry messages or parity, and lets a sender make several the same length for segmentation offload.
+pub fn accepts_padding(datagram: &[u8]) -> bool {
+    matches!(
+        Packet::parse(datagram).map(|packet| packet.body),
+        Ok(Body::Data(_) | Body::Resend(_) | Body::Parity(_) | Body::Replay(_) | Body::SharedReplay(_))
+    )
+}
+
 impl<'a> Packet<'a> {
     /// Checks and decodes a datagram.
     #[inline]

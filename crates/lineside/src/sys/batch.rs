@@ -5,6 +5,7 @@ use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
 use nix::errno::Errno;
+use nix::sys::socket::{getsockopt, sockopt};
 use socket2::Socket;
 
 use crate::transport::BATCH;
@@ -25,15 +26,13 @@ impl Headers {
         // SAFETY: these are C structures of integers and pointers, valid when zeroed.
         Box::new(unsafe { mem::zeroed() })
     }
+}
 
-    fn aim(&mut self, index: usize, bytes: *mut u8, len: usize) {
-        self.buffers[index] = libc::iovec { iov_base: bytes.cast(), iov_len: len };
-        let message = &mut self.messages[index].msg_hdr;
-        message.msg_name = (&raw mut self.addresses[index]).cast();
-        message.msg_namelen = size_of::<libc::sockaddr_in>() as libc::socklen_t;
-        message.msg_iov = &raw mut self.buffers[index];
-        message.msg_iovlen = 1;
-    }
+/// Points a header at an address and one buffer.
+fn aim(message: &mut libc::msghdr, address: *mut libc::sockaddr_in, buffer: *mut libc::iovec) {
+    (message.msg_name, message.msg_namelen) = (address.cast(), size_of::<libc::sockaddr_in>() as libc::socklen_t);
+    (message.msg_iov, message.msg_iovlen) = (buffer, 1);
+    (message.msg_control, message.msg_controllen) = (ptr::null_mut(), 0);
 }
 
 /// Room for one batch of arrivals.
@@ -46,8 +45,10 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub(crate) fn new(slot_bytes: usize) -> Self {
         let mut inbox = Self { headers: Headers::new(), slots: vec![0; BATCH * slot_bytes], slot_bytes };
-        for index in 0..BATCH {
-            inbox.headers.aim(index, inbox.slots.as_mut_ptr().wrapping_add(index * slot_bytes), slot_bytes);
+        let Headers { messages, addresses, buffers } = &mut *inbox.headers;
+        for (index, slot) in inbox.slots.chunks_exact_mut(slot_bytes).enumerate() {
+            buffers[index] = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot_bytes };
+            aim(&mut messages[index].msg_hdr, &raw mut addresses[index], &raw mut buffers[index]);
         }
         inbox
     }
@@ -75,31 +76,87 @@ impl Inbox {
     }
 }
 
+/// The most that the kernel will cut up in one go.
+const MAX_TRAIN_BYTES: usize = 65_507;
+
+/// A control message that asks for a buffer to be cut into datagrams of one size.
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct SegmentSize {
+    header: libc::cmsghdr,
+    bytes: u16,
+}
+
 /// The headers for one batch of departures.
-pub(crate) struct Outbox(Box<Headers>);
+///
+/// Consecutive datagrams of one size for one destination, and a shorter one after them, form a *train*. It goes through
+/// the kernel's stack once, and is cut up by the network card or just before it (UDP segmentation offload).
+pub(crate) struct Outbox {
+    headers: Box<Headers>,
+    segment_sizes: Box<[SegmentSize; BATCH]>,
+    makes_trains: bool,
+}
 
 impl Outbox {
-    pub(crate) fn new() -> Self {
-        Self(Headers::new())
+    pub(crate) fn new(socket: &Socket) -> Self {
+        // SAFETY: a C structure of integers, valid when zeroed.
+        let mut size: SegmentSize = unsafe { mem::zeroed() };
+        (size.header.cmsg_level, size.header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
+        size.header.cmsg_len = (mem::offset_of!(SegmentSize, bytes) + size_of::<u16>()) as _;
+        // A kernel too old to know the option would ignore the control message, and send one long datagram.
+        let makes_trains = getsockopt(socket, sockopt::UdpGsoSegment).is_ok();
+        Self { headers: Headers::new(), segment_sizes: Box::new([size; BATCH]), makes_trains }
     }
 
     /// Sends from the front of `datagrams`, and returns how many went. An error is about the first.
     pub(crate) fn send<'a>(
         &mut self,
         socket: &Socket,
-        datagrams: impl Iterator<Item = (SocketAddrV4, &'a [u8])>,
+        datagrams: impl Iterator<Item = (SocketAddrV4, &'a [u8])> + Clone,
     ) -> io::Result<usize> {
-        let mut count = 0;
-        for (to, bytes) in datagrams.take(BATCH) {
-            let address = &mut self.0.addresses[count];
-            address.sin_family = libc::AF_INET as libc::sa_family_t;
-            address.sin_port = to.port().to_be();
-            address.sin_addr.s_addr = to.ip().to_bits().to_be();
-            self.0.aim(count, bytes.as_ptr().cast_mut(), bytes.len());
-            count += 1;
+        let mut outcome = self.send_trains(socket, datagrams.clone());
+        // Some devices and tunnels refuse trains. The same errors have other causes, so see whether it helps.
+        let was_a_train = self.headers.messages[0].msg_hdr.msg_iovlen > 1;
+        if was_a_train && matches!(outcome, Err(Errno::EIO | Errno::EINVAL)) {
+            self.makes_trains = false;
+            outcome = self.send_trains(socket, datagrams);
+            self.makes_trains = outcome.is_err();
         }
-        // SAFETY: the first `count` headers were just aimed at bytes that outlive this call, and are only read.
-        let sent = unsafe { libc::sendmmsg(socket.as_raw_fd(), self.0.messages.as_mut_ptr(), count as _, 0) };
-        Ok(Errno::result(sent)? as usize)
+        Ok(outcome?)
+    }
+
+    fn send_trains<'a>(
+        &mut self,
+        socket: &Socket,
+        datagrams: impl Iterator<Item = (SocketAddrV4, &'a [u8])>,
+    ) -> nix::Result<usize> {
+        let Headers { messages, addresses, buffers } = &mut *self.headers;
+        let (buffers, mut trains) = (buffers.as_mut_ptr(), 0);
+        // The destination and size of the train being made, while more can join it.
+        let mut open = None;
+        for (index, (to, bytes)) in datagrams.take(BATCH).enumerate() {
+            let buffer = buffers.wrapping_add(index);
+            // SAFETY: `index` is within the array.
+            unsafe { buffer.write(libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() }) };
+            if let Some((_, size)) = open.filter(|&(open_to, size)| open_to == to && (1..=size).contains(&bytes.len()))
+            {
+                let (message, control) = (&mut messages[trains - 1].msg_hdr, &mut self.segment_sizes[trains - 1]);
+                control.bytes = size as u16;
+                message.msg_control = ptr::from_mut(control).cast();
+                message.msg_controllen = size_of::<SegmentSize>() as _;
+                message.msg_iovlen += 1;
+                open = open.filter(|_| bytes.len() == size && (message.msg_iovlen + 1) * size <= MAX_TRAIN_BYTES);
+                continue;
+            }
+            let (message, address) = (&mut messages[trains].msg_hdr, &mut addresses[trains]);
+            address.sin_family = libc::AF_INET as libc::sa_family_t;
+            (address.sin_addr.s_addr, address.sin_port) = (to.ip().to_bits().to_be(), to.port().to_be());
+            aim(message, address, buffer);
+            trains += 1;
+            open = (self.makes_trains && 2 * bytes.len() <= MAX_TRAIN_BYTES).then_some((to, bytes.len()));
+        }
+        // SAFETY: the first `trains` headers were just aimed at bytes that outlive this call, and are only read.
+        let sent = Errno::result(unsafe { libc::sendmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), trains as _, 0) })?;
+        Ok(messages[..sent as usize].iter().map(|message| message.msg_hdr.msg_iovlen).sum())
     }
 }

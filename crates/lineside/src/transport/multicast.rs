@@ -73,7 +73,7 @@ impl Multicast {
             overflow: Default::default(),
             memberships: Memberships::new(&from_groups, &interface, &config.sources),
             inbox: Inbox::new(config.max_datagram),
-            outbox: Outbox::new(),
+            outbox: Outbox::new(&to_groups),
             multicast_is_failing: false,
             addresses,
             interface,
