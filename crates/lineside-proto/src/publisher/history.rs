@@ -76,9 +76,12 @@ impl History {
     }
 
     #[inline]
-    pub fn try_push(&mut self, now: Instant, record: &Record<'_>, buffers: &mut Buffers) -> bool {
+    pub fn try_push(&mut self, now: Instant, record: &Record<'_>, limit: usize, buffers: &mut Buffers) -> bool {
         let fresh = || Packed { buffer: buffers.take(), len: 0, begun_at: now, demand: Demand::default() };
         let packet = self.filling.get_or_insert_with(fresh);
+        if packet.len > 0 && packet.len + record.bytes.len() > limit {
+            return false;
+        }
         let mut writer = Writer::new(&mut packet.buffer[packet.len..]);
         let fits = writer.try_put(record);
         packet.len += writer.finish();

@@ -45,6 +45,9 @@ pub(super) struct Lane {
     /// The packets sent since the last parity, and when theirs is due.
     block: Option<(u16, Instant)>,
     previous_block_packets: u16,
+    /// Smaller packets make for smaller parity.
+    packet_limit: usize,
+    mean_block_bytes: f64,
     rows_sent: u16,
     last_message_at: Instant,
     mean_gap: Duration,
@@ -61,6 +64,8 @@ impl Lane {
             block_limit: 0,
             block: None,
             previous_block_packets: 0,
+            packet_limit: usize::MAX,
+            mean_block_bytes: 0.0,
             rows_sent: 0,
             last_message_at: Instant::default(),
             mean_gap: QUIET_GAP,
@@ -88,12 +93,16 @@ impl Lane {
         // Few blocks should lose two packets, so the lossier the links, the shorter the blocks.
         let limit = (trial!("block_loss", 0.1) / self.loss()).clamp(2.0, 32.0);
         self.block_limit = if audience.losers > threshold { limit as u16 } else { 0 };
+        let best = (self.mean_block_bytes * trial!("packet_price", 500.0)).sqrt();
+        let is_split = self.is_protected() && self.mean_block_bytes > 0.0;
+        self.packet_limit =
+            if is_split { (best as usize + 120).max(trial!("min_packet", 600.0) as usize) } else { usize::MAX };
     }
 
     /// Adds a record to the packet being filled, unless that has no room for it.
     #[inline]
     pub fn try_push(&mut self, now: Instant, record: &Record<'_>, buffers: &mut Buffers) -> bool {
-        let fits = self.history.try_push(now, record, buffers);
+        let fits = self.history.try_push(now, record, self.packet_limit, buffers);
         if fits {
             self.mean_gap = (self.mean_gap * 3 + (now - self.last_message_at).min(QUIET_GAP * 3)) / 4;
             self.last_message_at = now;
@@ -147,6 +156,8 @@ impl Lane {
         // lost two. On a quiet one it would make the symbol longer.
         let overlap = if packets >= trial!("overlap", 3.0) as u16 { self.previous_block_packets } else { 0 };
         self.previous_block_packets = packets;
+        let bytes: usize = self.history.latest().take(packets.into()).map(|(_, records)| records.len()).sum();
+        self.mean_block_bytes += (bytes as f64 - self.mean_block_bytes) / 16.0;
         Some(self.mix(packets + overlap, Purpose::Parity, epoch, buffer))
     }
 
