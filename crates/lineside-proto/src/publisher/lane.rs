@@ -10,17 +10,17 @@ use super::audience::LaneAudience;
 use super::history::{Buffers, History};
 use crate::time::{ms, us};
 use crate::trial::{micros, trial};
-use crate::wire::{Block, Body, Data, LaneHeader, List, Parity, Record, Rest};
+use crate::wire::{Body, Data, LaneHeader, List, Parity, Record, Rest};
 use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
 /// From the publication of a block's first message to its parity.
 fn block_time() -> Duration {
-    micros(trial!("block_us", 1000.0))
+    micros(trial!("block_us", 1300.0))
 }
 
 /// How long a message on an unprotected lane may wait for others to share its packet.
 fn linger() -> Duration {
-    micros(trial!("linger_us", 600.0))
+    micros(trial!("linger_us", 800.0))
 }
 
 /// On a lane whose messages are further apart than this, waiting would add latency and save nothing.
@@ -48,6 +48,8 @@ pub(super) struct Lane {
     /// Smaller packets make for smaller parity.
     packet_limit: usize,
     mean_block_bytes: f64,
+    last_parity_at: Instant,
+    parity_interval: Duration,
     rows_sent: u16,
     last_message_at: Instant,
     mean_gap: Duration,
@@ -66,6 +68,8 @@ impl Lane {
             previous_block_packets: 0,
             packet_limit: usize::MAX,
             mean_block_bytes: 0.0,
+            last_parity_at: Instant::default(),
+            parity_interval: Duration::ZERO,
             rows_sent: 0,
             last_message_at: Instant::default(),
             mean_gap: QUIET_GAP,
@@ -91,9 +95,9 @@ impl Lane {
         self.audience = audience;
         let threshold = trial!("losers", 0.25) * if self.is_protected() { 0.6 } else { 1.0 };
         // Few blocks should lose two packets, so the lossier the links, the shorter the blocks.
-        let limit = (trial!("block_loss", 0.1) / self.loss()).clamp(2.0, 32.0);
+        let limit = (trial!("block_loss", 0.09) / self.loss()).clamp(2.0, 32.0);
         self.block_limit = if audience.losers > threshold { limit as u16 } else { 0 };
-        let best = (self.mean_block_bytes * trial!("packet_price", 500.0)).sqrt();
+        let best = (self.mean_block_bytes * trial!("packet_price", 600.0)).sqrt();
         let is_split = self.is_protected() && self.mean_block_bytes > 0.0;
         self.packet_limit =
             if is_split { (best as usize + 120).max(trial!("min_packet", 600.0) as usize) } else { usize::MAX };
@@ -144,17 +148,25 @@ impl Lane {
         self.next_probe = if is_hurried { 0 } else { 1 };
         self.probe_at = now + if is_hurried { micros(trial!("probe_us", 1000.0)) } else { PROBE_GAPS[1] };
 
-        let block = self.block.map(|(packets, due)| Block { packets, parity_in: due - now });
-        let data = self.data(self.history.newest(), block).expect("packets are kept until they are sent");
+        // Where blocks overlap, a second loss in one is mended by the next parity, for less than a NAK would cost.
+        let second_chance = if self.overlaps() && self.parity_interval < block_time().mul_f64(trial!("wait", 0.7)) {
+            self.parity_interval
+        } else {
+            Duration::ZERO
+        };
+        let patience = self.block.map(|(_, due)| due - now + second_chance);
+        let data = self.data(self.history.newest(), patience).expect("packets are kept until they are sent");
         Transmit::multicast(self.group, Body::Data(data).start(epoch, buffer).finish(), Purpose::Data)
     }
 
     /// Ends the block. Returns the packet and the bytes coded for it.
-    pub fn send_parity(&mut self, epoch: Epoch, buffer: &mut [u8]) -> Option<(Transmit, usize)> {
+    pub fn send_parity(&mut self, now: Instant, epoch: Epoch, buffer: &mut [u8]) -> Option<(Transmit, usize)> {
         let (packets, _) = self.block.take()?;
         // On a busy lane all packets are full, so a second look at the last block is free, and saves a NAK when that
         // lost two. On a quiet one it would make the symbol longer.
-        let overlap = if packets >= trial!("overlap", 3.0) as u16 { self.previous_block_packets } else { 0 };
+        let overlap = if self.overlaps() { self.previous_block_packets } else { 0 };
+        self.parity_interval = (now - self.last_parity_at).min(block_time());
+        self.last_parity_at = now;
         self.previous_block_packets = packets;
         let bytes: usize = self.history.latest().take(packets.into()).map(|(_, records)| records.len()).sum();
         self.mean_block_bytes += (bytes as f64 - self.mean_block_bytes) / 16.0;
@@ -163,7 +175,8 @@ impl Lane {
 
     pub fn send_probe(&mut self, now: Instant, epoch: Epoch, buffer: &mut [u8]) -> Transmit {
         self.next_probe += 1;
-        self.probe_at = PROBE_GAPS.get(self.next_probe).map_or(Instant::NEVER, |&gap| now + gap);
+        let gaps = if self.loss() > CLEAN { &PROBE_GAPS[..] } else { &PROBE_GAPS[..2] };
+        self.probe_at = gaps.get(self.next_probe).map_or(Instant::NEVER, |&gap| now + gap);
         let probe = Body::Probe(self.header(self.history.newest()));
         Transmit::multicast(self.group, probe.start(epoch, buffer).finish(), Purpose::Probe)
     }
@@ -192,6 +205,10 @@ impl Lane {
         self.audience.losers / f64::from(self.audience.listeners.max(1))
     }
 
+    fn overlaps(&self) -> bool {
+        self.mean_block_bytes > trial!("overlap", 1500.0)
+    }
+
     fn is_quiet(&self) -> bool {
         self.mean_gap >= QUIET_GAP
     }
@@ -209,7 +226,7 @@ impl Lane {
         LaneHeader { group: self.group, number, listeners: self.audience.listeners }
     }
 
-    fn data(&self, number: u64, block: Option<Block>) -> Option<Data<'_>> {
-        Some(Data { lane: self.header(number), block, records: List::new(self.history.get(number)?) })
+    fn data(&self, number: u64, patience: Option<Duration>) -> Option<Data<'_>> {
+        Some(Data { lane: self.header(number), patience, records: List::new(self.history.get(number)?) })
     }
 }

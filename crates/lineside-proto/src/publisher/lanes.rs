@@ -152,8 +152,9 @@ impl Lanes {
                 continue;
             }
             let lane = &mut self.lanes[index];
-            let (transmit, coded_bytes) =
-                lane.send_parity(self.epoch, buffer).unwrap_or_else(|| (lane.send_probe(now, self.epoch, buffer), 0));
+            let (transmit, coded_bytes) = lane
+                .send_parity(now, self.epoch, buffer)
+                .unwrap_or_else(|| (lane.send_probe(now, self.epoch, buffer), 0));
             counters.coded_bytes += coded_bytes as u64;
             self.timers.set(index, lane.deadline());
             return Some(transmit);

@@ -165,7 +165,7 @@ impl Map {
             proposed = self.streams.iter().map(|entry| Route { branch: branch(entry), trunk: None }).collect();
             is_trespassing = proposed != current;
         }
-        let moves = is_trespassing || cost(&proposed) < cost(&current) * WORTH_A_MOVE;
+        let moves = is_trespassing || cost(&proposed) < cost(&current) * trial!("move", WORTH_A_MOVE);
         if moves {
             for (entry, route) in self.streams.iter_mut().zip(proposed) {
                 entry.next_route = (route != entry.route).then_some(route);

@@ -7,8 +7,8 @@ use rand::Rng;
 use crate::time::{ms, us};
 use crate::trial::trial;
 
-/// A distant desk hears too late for its waiting to silence anyone, so its round trip counts only up to this.
-const LONGEST_ROUND_TRIP: Duration = ms(2);
+/// A distant desk hears too late for its waiting to silence anyone, so no backoff is longer than this.
+const LONGEST: Duration = ms(5);
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Backoff {
@@ -26,7 +26,7 @@ impl Backoff {
         let crowd = f64::from(listeners.max(1)).ln();
         let share = (rng.random::<f64>() * (crowd + 1.0).exp_m1()).ln_1p() / (crowd + 1.0);
         let spread = if trial!("spread", -1.0) >= 0.0 { trial!("spread", -1.0) } else { self.spread };
-        self.round_trip.min(LONGEST_ROUND_TRIP).mul_f64(share * crowd * spread * trial!("backoff", 1.5))
+        self.round_trip.mul_f64(crowd * trial!("backoff", 1.5)).min(LONGEST).mul_f64(share * spread)
     }
 
     /// How long to wait for the answer to a NAK. It grows, in case the publisher is slow because it is busy.

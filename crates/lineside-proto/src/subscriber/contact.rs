@@ -27,7 +27,10 @@ pub(super) struct Contact {
     hello: Retry,
     /// A hello sent before this does not carry the latest news.
     news_at: Instant,
+    /// Every subscriber hears a publisher's news at the same moment, and each answers this much later.
+    stagger: Duration,
     round_trip: Duration,
+    samples: [Duration; 3],
     /// The latest uptime that the publisher has stated, and when we heard it.
     uptime: Duration,
     heard_at: Instant,
@@ -39,14 +42,16 @@ pub(super) struct Contact {
 
 impl Contact {
     pub fn new(now: Instant, address: SocketAddrV4, rng: &mut impl Rng) -> Self {
+        let stagger = us(rng.random_range(0..8000));
         Self {
             address,
             token: None,
             nonce: Tag(rng.random()),
-            // Every subscriber hears a new publisher at the same moment.
-            hello: Retry::at(now + us(rng.random_range(0..4000))),
+            hello: Retry::at(now + stagger),
+            stagger,
             news_at: now,
             round_trip: Duration::ZERO,
+            samples: [STALE_AFTER; 3],
             uptime: Duration::ZERO,
             heard_at: now,
             clock: (now, Duration::ZERO),
@@ -116,14 +121,15 @@ impl Contact {
         if welcome.uptime < self.uptime_at(sent_at) {
             self.clock = (now, welcome.uptime);
         }
-        // Queues only ever add to a round trip, so a short sample is believed at once and a long one by degrees.
+        // Queues only ever add to a round trip, so a short sample is believed at once and a long one when it recurs.
         let sample = now - sent_at;
-        let is_first = self.token.is_none();
-        self.round_trip =
-            if is_first { sample } else { sample.min((self.round_trip + sample.min(self.round_trip * 15)) / 2) };
+        self.samples = [self.samples[1], self.samples[2], sample];
+        self.round_trip = self.samples.into_iter().fold(sample, Duration::min);
+        let is_unsettled = self.samples.iter().any(|&other| other > self.round_trip * 2 + ms(1));
         // Only a hello with the right token counts as a report.
         let must_report = self.token != Some(welcome.token) || sent_at < self.news_at;
-        let pause = if must_report { Duration::ZERO } else { REPORT_INTERVAL.mul_f32(rng.random_range(0.8..1.2)) };
+        let interval = if is_unsettled { REPORT_INTERVAL / 4 } else { REPORT_INTERVAL };
+        let pause = if must_report { Duration::ZERO } else { interval.mul_f32(rng.random_range(0.8..1.2)) };
         self.hello = Retry::at(now + pause);
         (self.token, self.nonce, self.proof) = (Some(welcome.token), Tag(rng.random()), (sent_at, welcome.uptime));
         true
@@ -132,7 +138,7 @@ impl Contact {
     /// The publisher should hear from us without waiting for the next report.
     pub fn report_soon(&mut self, now: Instant) {
         self.news_at = now;
-        self.hello.request_by(now);
+        self.hello.request_by(now + self.stagger);
     }
 
     pub fn hello_due_at(&self) -> Instant {

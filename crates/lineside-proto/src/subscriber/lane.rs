@@ -21,6 +21,10 @@ const LOOK_BACK: u64 = 2;
 
 /// How late promised parity may be before it is taken for lost.
 const PARITY_SLACK: Duration = us(100);
+const LONGEST_PATIENCE: Duration = us(5000);
+
+/// Parity that was sent for chance losses will not mend a wider gap than this, and is not waited for.
+const PARITY_REACH: u64 = 2;
 
 #[derive(Debug, Clone, Copy)]
 struct Missing {
@@ -37,8 +41,6 @@ pub(super) struct Lane {
     newest: Option<u64>,
     /// Ascending.
     missing: Vec<Missing>,
-    /// The missing packet that promised parity should mend, and the first packet of that parity's block.
-    awaited: Option<(u64, u64)>,
     recent: Recent,
     decoder: Decoder,
 }
@@ -46,16 +48,7 @@ pub(super) struct Lane {
 impl Lane {
     pub fn new(group: Group) -> Self {
         let (recent, decoder) = (Recent::default(), Decoder::default());
-        Self {
-            group,
-            leaves_at: Instant::NEVER,
-            listeners: 0,
-            newest: None,
-            missing: Vec::new(),
-            awaited: None,
-            recent,
-            decoder,
-        }
+        Self { group, leaves_at: Instant::NEVER, listeners: 0, newest: None, missing: Vec::new(), recent, decoder }
     }
 
     #[inline]
@@ -76,13 +69,9 @@ impl Lane {
             }
             return None;
         }
-        let follows_gap = self.advance(now, &data.lane, number, backoff, desk);
-        if data.block.is_some() {
+        let follows_gap = self.advance(now, &data.lane, number, data.patience, backoff, desk);
+        if data.patience.is_some() {
             self.recent.keep(&mut desk.ring, number, records);
-        }
-        if !self.missing.is_empty() {
-            let block = data.block.map(|block| ((number + 1).saturating_sub(block.packets.into()), block.parity_in));
-            self.await_parity(now, block, backoff, desk);
         }
         Some(follows_gap)
     }
@@ -90,18 +79,15 @@ impl Lane {
     /// Says whether the probe showed a new gap.
     pub fn hear_probe(&mut self, now: Instant, header: &LaneHeader, backoff: Backoff, desk: &mut Desk) -> bool {
         self.newest.is_none_or(|newest| header.number > newest)
-            && self.advance(now, header, header.number + 1, backoff, desk)
+            && self.advance(now, header, header.number + 1, None, backoff, desk)
     }
 
     /// Its header must have been heard first, as a probe.
-    pub fn hear_parity(&mut self, now: Instant, parity: &Parity<'_>, backoff: Backoff, desk: &mut Desk) {
+    pub fn hear_parity(&mut self, parity: &Parity<'_>, desk: &mut Desk) {
         let last = parity.lane.number;
         let mixed = (last + 1).saturating_sub(parity.span.into()).max(1)..=last;
         if parity.span > Parity::MAX_SPAN || !self.missing.iter().any(|missing| mixed.contains(&missing.number)) {
             return;
-        }
-        if self.awaited.is_some_and(|(number, _)| number <= last) {
-            self.await_parity(now, None, backoff, desk);
         }
         let mut equation = Equation { terms: Vec::new(), bytes: parity.symbol.0.to_vec() };
         for number in mixed {
@@ -151,7 +137,7 @@ impl Lane {
 
     pub fn give_up(&mut self) {
         self.missing.clear();
-        (self.awaited, self.decoder) = (None, Decoder::default());
+        self.decoder = Decoder::default();
     }
 
     fn needed(&self) -> impl Iterator<Item = &Missing> {
@@ -165,13 +151,20 @@ impl Lane {
     fn mend(&mut self, number: u64, records: &[u8], desk: &mut Desk) {
         desk.counters.packets_mended += 1;
         self.missing.retain(|missing| missing.number != number);
-        self.awaited.take_if(|(awaited, _)| *awaited == number);
         self.recent.keep(&mut desk.ring, number, records);
     }
 
     /// The lane has reached the header's number, and what has not arrived before `gap_end` is missing.
     #[inline]
-    fn advance(&mut self, now: Instant, header: &LaneHeader, gap_end: u64, backoff: Backoff, desk: &mut Desk) -> bool {
+    fn advance(
+        &mut self,
+        now: Instant,
+        header: &LaneHeader,
+        gap_end: u64,
+        patience: Option<Duration>,
+        backoff: Backoff,
+        desk: &mut Desk,
+    ) -> bool {
         let previous = self.newest.replace(header.number);
         let gap = previous.unwrap_or(gap_end.saturating_sub(LOOK_BACK + 1)) + 1..gap_end;
         self.listeners = header.listeners;
@@ -181,27 +174,10 @@ impl Lane {
         let width = gap.end - gap.start;
         desk.counters.packets_missed = desk.counters.packets_missed.saturating_add(width);
         if width <= (MAX_MISSING - self.missing.len()) as u64 {
-            let nak_at = now + backoff.draw(self.listeners, &mut desk.rng);
+            let patience = patience.filter(|_| width <= PARITY_REACH).map(|it| it.min(LONGEST_PATIENCE) + PARITY_SLACK);
+            let nak_at = now + patience.unwrap_or_default() + backoff.draw(self.listeners, &mut desk.rng);
             self.missing.extend(gap.map(|number| Missing { number, nak_at, attempts: 0 }));
         }
         previous.is_some()
-    }
-
-    /// Lets one missing packet of the open block wait for that block's parity. `block` is its first packet and how
-    /// soon its parity comes. Whatever waited for an earlier block's parity has now had it, or never will.
-    fn await_parity(&mut self, now: Instant, block: Option<(u64, Duration)>, backoff: Backoff, desk: &mut Desk) {
-        let first = block.map(|(first, _)| first);
-        if let Some((number, _)) = self.awaited.take_if(|(_, awaited_block)| Some(*awaited_block) != first) {
-            let nak_at = now + backoff.draw(self.listeners, &mut desk.rng);
-            let waiting = self.missing.iter_mut().find(|missing| missing.number == number && missing.attempts == 0);
-            waiting.into_iter().for_each(|missing| missing.nak_at = missing.nak_at.min(nak_at));
-        }
-        if let (None, Some((first, parity_in))) = (self.awaited, block)
-            && let Some(missing) =
-                self.missing.iter_mut().find(|missing| missing.number >= first && missing.attempts == 0)
-        {
-            missing.nak_at += parity_in.min(us(5000)) + PARITY_SLACK;
-            self.awaited = Some((missing.number, first));
-        }
     }
 }

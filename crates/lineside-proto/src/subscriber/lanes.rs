@@ -74,7 +74,7 @@ impl Lanes {
 
     pub fn hear_parity(&mut self, now: Instant, parity: &Parity<'_>, desk: &mut Desk) -> Option<usize> {
         let index = self.hear_probe(now, &parity.lane, desk)?;
-        self.lanes[index].hear_parity(now, parity, self.backoff, desk);
+        self.lanes[index].hear_parity(parity, desk);
         Some(index)
     }
 

@@ -24,21 +24,10 @@ layout! {
     pub struct Data<'a> {
         /// Its lane and number.
         pub lane: LaneHeader,
-        /// Present if parity will follow unasked.
-        pub block: Option<Block>,
+        /// Present if parity will follow unasked: how long it should be given to mend a gap that this packet shows.
+        pub patience: Option<Duration>,
         /// The messages.
         pub records: List<'a, Record<'a>>,
-    }
-}
-
-layout! {
-    /// The packets that the next parity will be the first to cover.
-    #[derive(Copy)]
-    pub struct Block {
-        /// How many there are so far, this one included.
-        pub packets: u16,
-        /// The parity will be sent within this time.
-        pub parity_in: Duration,
     }
 }
 

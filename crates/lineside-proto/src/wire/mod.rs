@@ -14,7 +14,7 @@ pub use codec::{Field, List, Reader, Tag, Writer};
 pub use discovery::{
     Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Report, Route, Since, Start, StreamState, Welcome,
 };
-pub use lane::{Block, Data, LaneHeader, Nak, Parity, Rest};
+pub use lane::{Data, LaneHeader, Nak, Parity, Rest};
 pub use record::Record;
 pub(crate) use record::{payload_room, piece_bytes};
 pub use status::{Figures, Inquiry, ListenerState, Status};
