@@ -12,8 +12,7 @@ local MAGIC, VERSION, SEALED = 0x4c, 2, 0xe5
 -- A type is an encoding or another layout. Before it, ? marks an optional field and * a list that ends the datagram.
 local layouts = {
     Lane = { "group number", "number number", "listeners number" },
-    Block = { "packets number", "parity_in time" },
-    Data = { "lane Lane", "block ?Block", "record *record" },
+    Data = { "lane Lane", "patience ?time", "record *record" },
     Parity = { "lane Lane", "span number", "row number", "symbol rest" },
     Nak = { "token tag", "group number", "round_trip time", "is_repeat flag", "missing *number" },
 

@@ -62,9 +62,9 @@ fn is_written_as(body: Body<'_>, kind: u8, fields: &str) {
 
 #[test]
 fn data_and_resend() {
-    let (block, records) = (Some(Block { packets: 2, parity_in: us(700) }), list(&[WHOLE, PIECE]));
-    is_written_as(Body::Data(Data { lane: LANE, block, records }), 1, "LANE  01 02 bc 05  WHOLE PIECE");
-    is_written_as(Body::Resend(Data { lane: LANE, block: None, records: list(&[WHOLE]) }), 2, "LANE  00  WHOLE");
+    let (patience, records) = (Some(us(700)), list(&[WHOLE, PIECE]));
+    is_written_as(Body::Data(Data { lane: LANE, patience, records }), 1, "LANE  01 bc 05  WHOLE PIECE");
+    is_written_as(Body::Resend(Data { lane: LANE, patience: None, records: list(&[WHOLE]) }), 2, "LANE  00  WHOLE");
 }
 
 #[test]
