@@ -1,11 +1,15 @@
 //! The names of one epoch's topics and streams, and which of them the application wants.
 
+use compact_str::CompactString;
+
 use crate::wire::CatalogEntry;
 use crate::{MAX_TOPICS, StreamId, TopicId, topic};
 
-/// All that the path of a message needs to know about its topic.
-#[derive(Debug, Clone, Copy)]
-struct Routing {
+/// All that the path of a message needs to know about its topic, in half a cache line. A short name is inline.
+#[derive(Debug)]
+#[repr(align(32))]
+struct TopicEntry {
+    name: CompactString,
     stream: StreamId,
     is_wanted: bool,
 }
@@ -18,39 +22,42 @@ struct StreamEntry {
 
 #[derive(Debug, Default)]
 pub(super) struct Directory {
-    routings: Vec<Routing>,
-    topic_names: Vec<Box<str>>,
+    topics: Vec<TopicEntry>,
     streams: Vec<StreamEntry>,
+    /// Until some stream has several topics or a name of its own, a topic's number and name are its stream's.
+    has_named_streams: bool,
 }
 
 impl Directory {
     pub fn topic_count(&self) -> u32 {
-        self.routings.len() as u32
+        self.topics.len() as u32
     }
 
     /// Adds the next topic, unless the entry is one that no publisher could have made.
     pub fn add(&mut self, entry: &CatalogEntry<'_>) -> Option<TopicId> {
         let stream_name = entry.stream_name.unwrap_or(entry.topic);
         topic::check_topic(entry.topic).and(topic::check_topic(stream_name)).ok()?;
-        if self.routings.len() == MAX_TOPICS || entry.stream.index() > self.streams.len() {
+        if self.topics.len() == MAX_TOPICS || entry.stream.index() > self.streams.len() {
             return None;
         }
         if entry.stream.index() == self.streams.len() {
             self.streams.push(StreamEntry { name: stream_name.into(), wanted_topics: 0 });
         }
-        self.routings.push(Routing { stream: entry.stream, is_wanted: false });
-        self.topic_names.push(entry.topic.into());
+        self.has_named_streams |= entry.stream.0 != self.topic_count() || stream_name != entry.topic;
+        self.topics.push(TopicEntry { name: entry.topic.into(), stream: entry.stream, is_wanted: false });
         Some(TopicId(self.topic_count() - 1))
     }
 
     #[inline]
     pub fn stream_of(&self, topic: TopicId) -> Option<StreamId> {
-        self.routings.get(topic.0 as usize).map(|routing| routing.stream)
+        // Not reading the entry lets the processor fetch it and the stream at once, rather than in turn.
+        let entry = self.topics.get(topic.0 as usize)?;
+        Some(if self.has_named_streams { entry.stream } else { StreamId(topic.0) })
     }
 
     #[inline]
     pub fn is_wanted(&self, topic: TopicId) -> bool {
-        self.routings.get(topic.0 as usize).is_some_and(|routing| routing.is_wanted)
+        self.topics.get(topic.0 as usize).is_some_and(|entry| entry.is_wanted)
     }
 
     pub fn is_stream_wanted(&self, stream: StreamId) -> bool {
@@ -59,24 +66,24 @@ impl Directory {
 
     /// Returns the topic's stream.
     pub fn set_wanted(&mut self, topic: TopicId, is_wanted: bool) -> StreamId {
-        let routing = &mut self.routings[topic.0 as usize];
-        let wanted_topics = &mut self.streams[routing.stream.index()].wanted_topics;
-        *wanted_topics = *wanted_topics + u32::from(is_wanted) - u32::from(routing.is_wanted);
-        routing.is_wanted = is_wanted;
-        routing.stream
+        let entry = &mut self.topics[topic.0 as usize];
+        let wanted_topics = &mut self.streams[entry.stream.index()].wanted_topics;
+        *wanted_topics = *wanted_topics + u32::from(is_wanted) - u32::from(entry.is_wanted);
+        entry.is_wanted = is_wanted;
+        entry.stream
     }
 
     pub fn topics_matching(&self, pattern: &str) -> Vec<TopicId> {
         let is_wild = topic::has_wildcard(pattern);
         let selects = |name: &str| if is_wild { topic::matches(pattern, name) } else { pattern == name };
-        (0..).map(TopicId).zip(&self.topic_names).filter(|(_, name)| selects(name)).map(|(id, _)| id).collect()
+        (0..).map(TopicId).zip(&self.topics).filter(|(_, entry)| selects(&entry.name)).map(|(id, _)| id).collect()
     }
 
     /// The names of a topic and of its stream.
     #[inline]
     pub fn names(&self, topic: TopicId) -> (&str, &str) {
-        let index = topic.0 as usize;
-        (&self.topic_names[index], self.stream_name(self.routings[index].stream))
+        let entry = &self.topics[topic.0 as usize];
+        (&entry.name, if self.has_named_streams { self.stream_name(entry.stream) } else { &entry.name })
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use compact_str::CompactString;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::contact::Contact;
@@ -40,7 +41,7 @@ pub(super) enum Standing {
 #[derive(Debug)]
 pub(super) struct Feed {
     pub epoch: Epoch,
-    pub name: Box<str>,
+    pub name: CompactString,
     pub name_hash: u128,
     pub standing: Standing,
     pub found_at: Instant,
@@ -132,8 +133,8 @@ impl Feed {
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
             _ if self.is_over() => desk.counters.dropped_unknown_epoch += 1,
             Body::Data(data) | Body::Resend(data) => {
+                self.receive(now, data.records.clone(), Arrival::Live, desk);
                 let lane = self.lanes.hear_data(now, &data, desk);
-                self.receive(now, data.records, Arrival::Live, desk);
                 self.follow_lane(now, lane, desk);
             }
             Body::Parity(parity) => {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::backoff::Backoff;
 use super::desk::Desk;
 use super::lane::Lane;
@@ -17,7 +19,7 @@ const OVERLAP: Duration = ms(30);
 #[derive(Debug, Default)]
 pub(super) struct Lanes {
     /// Ascending, and apart from the lanes so that searching them touches little memory.
-    groups: Vec<Group>,
+    groups: SmallVec<[Group; 16]>,
     lanes: Vec<Lane>,
     pub backoff: Backoff,
     pub loss: LossMeter,

@@ -25,6 +25,7 @@ pub(super) struct Outlet<'a> {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
 pub(super) enum Interest {
     None,
     /// Wanted, but the publisher has yet to say where the subscription begins. Records are held until then.
@@ -32,17 +33,19 @@ pub(super) enum Interest {
     Following,
 }
 
+/// What every record needs comes first, to share a cache line.
 #[derive(Debug)]
+#[repr(C, align(64))]
 pub(super) struct Stream {
-    id: StreamId,
-    interest: Interest,
     /// Everything before this has been delivered, reported lost, or was never owed.
     next: Position,
     /// Everything before this is known to have been published.
     known: Position,
+    held: BTreeMap<Position, Held>,
+    interest: Interest,
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
-    held: BTreeMap<Position, Held>,
+    id: StreamId,
     /// The pieces before `next`, when that is inside a large message.
     assembly: Option<Vec<u8>>,
     /// The message at `next` is large, and waits for room. Asking for it meanwhile would crowd out those that have some.

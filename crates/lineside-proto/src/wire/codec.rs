@@ -26,7 +26,7 @@ pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
     /// Takes the next field.
-    #[inline]
+    #[inline(always)]
     pub fn get<T: Field<'a>>(&mut self) -> Result<T, Malformed> {
         T::read(self)
     }
@@ -90,7 +90,7 @@ impl<'a> Writer<'a> {
 
 /// A number: seven bits a byte, lowest first, with the top bit set on all but the last.
 impl Field<'_> for u64 {
-    #[inline]
+    #[inline(always)]
     fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let mut value = 0;
         for shift in (0..63).step_by(7) {
@@ -118,7 +118,7 @@ impl Field<'_> for u64 {
 macro_rules! as_number {
     ($($type:ty: $from_number:expr, $to_number:expr;)*) => {$(
         impl Field<'_> for $type {
-            #[inline]
+            #[inline(always)]
             fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
                 let convert: fn(u64) -> Option<Self> = $from_number;
                 convert(reader.get()?).ok_or(Malformed::Invalid(concat!(stringify!($type), " out of range")))
@@ -162,7 +162,7 @@ impl Field<'_> for Tag {
 
 /// A length, then that many bytes.
 impl<'a> Field<'a> for &'a [u8] {
-    #[inline]
+    #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let len: u16 = reader.get()?;
         reader.take(len.into())
@@ -246,7 +246,7 @@ impl<T> Clone for List<'_, T> {
 impl<'a, T: Field<'a>> Iterator for List<'a, T> {
     type Item = T;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<T> {
         let mut rest = self.rest;
         let item = rest.get().ok()?;

@@ -41,7 +41,7 @@ impl Record<'_> {
 impl<'a> Field<'a> for Record<'a> {
     const NEVER_STARTS_WITH_ZERO: bool = true;
 
-    #[inline]
+    #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let topic_and_cut = reader.get::<u32>()?.checked_sub(1).ok_or(Malformed::Invalid("record without a topic"))?;
         let seq = reader.get()?;
