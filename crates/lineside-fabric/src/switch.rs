@@ -26,8 +26,8 @@ const LONGEST_REST: Nanos = MILLISECOND;
 /// A switch that has read this much sends before it reads more.
 const MOST_BYTES_A_ROUND: usize = 1 << 20;
 
-/// Our list of groups is repeated this often, and a changed one is sent no more often than the second.
-const LIST_INTERVAL: Nanos = 250 * MILLISECOND;
+/// Our list of groups is repeated this often, which shows that we are alive, and a changed one is sent no more often than the second.
+const LIST_INTERVAL: Nanos = 25 * MILLISECOND;
 const CHANGED_LIST_INTERVAL: Nanos = 2 * MILLISECOND;
 
 /// A switch that ports can attach to, but that passes nothing on yet.
@@ -114,7 +114,7 @@ impl Work {
             self.racks.release(began);
             let is_drained = self.read(began, &mut buffer);
             let next_list = self.list_groups(began);
-            let bundles = self.post();
+            let bundles = self.post(began);
             if is_drained {
                 let rest = (bundles as Nanos * REST_PER_BUNDLE).min(LONGEST_REST);
                 thread::sleep(self.time_until(began + rest));
@@ -146,6 +146,9 @@ impl Work {
     fn handle_datagram(&mut self, now: Nanos, from: SocketAddrV4, datagram: &[u8]) {
         let Some((sender, bundle)) = bundle::parse(datagram) else { return };
         let racks = &mut self.racks;
+        if let Sender::Switch(switch) = sender {
+            racks.trunks.heard_from(now, switch);
+        }
         match (sender, bundle, Endpoint::from_address(from)) {
             (Sender::Port, _, None) => {}
             (Sender::Port, Bundle::Packets(packets), Some(port)) => {
@@ -190,8 +193,8 @@ impl Work {
     }
 
     /// Sends everything that is queued, and returns in how many bundles.
-    fn post(&mut self) -> u64 {
-        let bundles = self.racks.trunks.post(&self.socket, &mut self.racks.statistics) + self.racks.post();
+    fn post(&mut self, now: Nanos) -> u64 {
+        let bundles = self.racks.trunks.post(now, &self.socket, &mut self.racks.statistics) + self.racks.post();
         let now_us = wrapping_micros(self.now());
         for sent_us in self.racks.drain_stamps() {
             // Across machines, the error in the clocks can exceed the delay.

@@ -1,12 +1,19 @@
 //! A switch's dealings with other switches: who wants which groups, and what is on its way to each.
 
+use std::io;
 use std::net::{SocketAddrV4, UdpSocket};
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
+use lineside_workload::{MILLISECOND, Nanos};
 
 use crate::bundle::{self, Inbox, Outbox, Packet, Packets, Recipient, Sender};
 use crate::{Layout, Statistics};
+
+/// A trunk is down, as a dead cable's port would be, once its far end has been silent for this long and through this
+/// much of our traffic. Where machines are joined by tunnels, a backlog for a dead one holds up traffic to the living.
+const SILENCE: Nanos = 100 * MILLISECOND;
+const UNANSWERED_BYTES: u64 = 512 << 10;
 
 pub(crate) struct Trunks {
     layout: Arc<Layout>,
@@ -22,7 +29,8 @@ pub(crate) struct Trunks {
 
 struct Trunk {
     address: SocketAddrV4,
-    /// Kept however long the switch is silent: otherwise a one-way cut would become a cut both ways.
+    heard_at: Nanos,
+    bytes_since_heard: u64,
     groups: FixedBitSet,
     outbox: Outbox,
     inbox: Inbox,
@@ -32,6 +40,8 @@ impl Trunks {
     pub(crate) fn new(layout: Arc<Layout>, here: usize) -> Self {
         let trunk = |address| Trunk {
             address,
+            heard_at: Nanos::MIN,
+            bytes_since_heard: 0,
             groups: FixedBitSet::new(),
             outbox: Outbox::new(Sender::Switch(here)),
             inbox: Inbox::default(),
@@ -59,6 +69,12 @@ impl Trunks {
                     self.trunks[self.layout.next_hop(self.here, home)].outbox.push(packet);
                 }
             }
+        }
+    }
+
+    pub(crate) fn heard_from(&mut self, now: Nanos, switch: usize) {
+        if let Some(trunk) = self.trunks.get_mut(switch) {
+            (trunk.heard_at, trunk.bytes_since_heard) = (now, 0);
         }
     }
 
@@ -91,11 +107,15 @@ impl Trunks {
     }
 
     /// Sends what is queued, and returns in how many bundles.
-    pub(crate) fn post(&mut self, socket: &UdpSocket, statistics: &mut Statistics) -> u64 {
+    pub(crate) fn post(&mut self, now: Nanos, socket: &UdpSocket, statistics: &mut Statistics) -> u64 {
         let mut bundles = 0;
         for trunk in &mut self.trunks {
             // The receiver counts what could not be sent, with all else that does not reach it.
-            let posted = trunk.outbox.post(|bundle| socket.send_to(bundle, trunk.address));
+            let is_down = trunk.bytes_since_heard > UNANSWERED_BYTES && trunk.heard_at + SILENCE < now;
+            let posted = trunk.outbox.post(|bundle| {
+                if is_down { Err(io::ErrorKind::NetworkDown.into()) } else { socket.send_to(bundle, trunk.address) }
+            });
+            trunk.bytes_since_heard += posted.bytes;
             bundles += posted.bundles;
             statistics.trunk_bytes_out += posted.bytes;
         }
