@@ -118,9 +118,11 @@ pub struct Desk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DeskState {
+    /// It loses most of its packets. Heartbeats are among them, so it cannot even tell how far behind it is.
+    Starved,
     /// What it shows is stale.
     Behind,
-    /// It keeps up, but loses far more packets than the others.
+    /// It loses far more packets than the others.
     Lossy,
     /// It has stopped reporting: it hangs, is cut off, or has crashed.
     Silent,
@@ -147,7 +149,7 @@ impl Survey {
         survey.desks.sort_by(|a, b| {
             a.state.cmp(&b.state).then(match a.state {
                 DeskState::Behind => b.backlog_messages.cmp(&a.backlog_messages),
-                DeskState::Lossy => b.loss.total_cmp(&a.loss),
+                DeskState::Starved | DeskState::Lossy => b.loss.total_cmp(&a.loss),
                 DeskState::Silent => a.last_heard_s.total_cmp(&b.last_heard_s),
                 DeskState::Ok => b.naks_per_second.cmp(&a.naks_per_second).then(b.loss.total_cmp(&a.loss)),
             })
@@ -242,6 +244,8 @@ impl Desk {
         let typical_loss = f64::from(median(accounts.iter().map(|(_, typical)| *typical))) / 1e6;
         let state = if last_heard > SILENT_AFTER {
             DeskState::Silent
+        } else if loss >= 0.5 {
+            DeskState::Starved
         } else if backlog >= BEHIND_MESSAGES {
             DeskState::Behind
         } else if loss > 0.02 + 3.0 * typical_loss {
@@ -266,4 +270,30 @@ fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
     let mut values: Vec<T> = values.collect();
     values.sort_unstable();
     values.get(values.len() / 2).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use lineside_proto::wire::Report;
+
+    use super::*;
+
+    /// What three publishers say of one desk: its loss and its backlog.
+    fn state(accounts: [(f64, u64); 3], typical_loss: f64) -> DeskState {
+        let address = "192.0.2.1:1".parse().unwrap();
+        let states = accounts.map(|(loss, backlog)| {
+            let report = Report { loss_ppm: (loss * 1e6) as u32, backlog, ..Report::default() };
+            ListenerState { address, quiet_for: Duration::ZERO, report, naks_per_second: 0 }
+        });
+        Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32))).state
+    }
+
+    #[test]
+    fn a_desk_is_judged_over_all_its_publishers_and_against_the_other_desks() {
+        assert_eq!(state([(0.8, 20); 3], 0.001), DeskState::Starved);
+        assert_eq!(state([(0.0, 400); 3], 0.001), DeskState::Behind);
+        assert_eq!(state([(0.05, 0); 3], 0.001), DeskState::Lossy);
+        assert_eq!(state([(0.05, 0); 3], 0.05), DeskState::Ok, "everyone loses as much");
+        assert_eq!(state([(0.0, 0), (0.0, 0), (0.3, 0)], 0.001), DeskState::Ok, "one path is at fault, not the desk");
+    }
 }

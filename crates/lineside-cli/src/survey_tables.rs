@@ -11,12 +11,13 @@ pub fn headline(bus: &str, survey: &Survey) -> String {
     let total = |rate: fn(Rates) -> f64| short(survey.publishers.iter().filter_map(|it| it.per_second).map(rate).sum());
     let desks = |state| survey.desks.iter().filter(|desk| desk.state == state).count();
     format!(
-        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s. Desks: {} behind, {} lossy, {} silent",
+        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s. Desks: {} starved, {} behind, {} lossy, {} silent",
         survey.publishers.iter().filter(|it| it.state == "live").count(),
         survey.publishers.len(),
         survey.topics.len(),
         total(|it| it.messages),
         total(|it| it.bits),
+        desks(DeskState::Starved),
         desks(DeskState::Behind),
         desks(DeskState::Lossy),
         desks(DeskState::Silent),

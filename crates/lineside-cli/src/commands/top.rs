@@ -25,9 +25,9 @@ const KEYBOARD_INTERVAL: Duration = Duration::from_millis(30);
 #[command(
     after_help = "It asks the publishers, each of which names the desks that are worst off, so it costs a desk nothing.
 
-A desk is BEHIND if it lacks 1,000 messages, LOSSY if it keeps up but loses far more packets than the others, and SILENT \
-if it has stopped reporting: it hangs, is cut off, or has crashed. PARITY, REPAIR and CATCH-UP are packets, as a share of \
-those with live data.
+A desk is STARVED if it loses half its packets, BEHIND if it lacks 1,000 messages, LOSSY if it loses far more packets than \
+the others, and SILENT if it has stopped reporting: it hangs, is cut off, or has crashed. PARITY, REPAIR and CATCH-UP are \
+packets, as a share of those with live data.
 
 Examples:
   lineside top

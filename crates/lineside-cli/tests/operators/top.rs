@@ -40,10 +40,10 @@ fn ls_shows_publishers_and_topics_to_a_host_that_subscribes_to_nothing() {
 fn top_tells_a_congested_desk_a_lossy_one_and_a_hung_one_from_the_rest() {
     let network = Network::with_hosts(7).unwrap();
     let message = "x".repeat(300);
-    let _feed = start(network.host(0), &format!("pub busy {message} --name busy --rate 3000 --count 360000"));
+    let _feed = start(network.host(0), &format!("pub busy {message} --name busy --rate 3000 --count 720000"));
     let mut desks: Vec<_> = (1..7).map(|host| listening(network.host(host), "busy")).collect();
     let addresses: Vec<_> = desks.iter().map(|desk| reading(desk).unwrap()["address"].clone()).collect();
-    let mut top = start(network.host(0), "top --json --count 60");
+    let mut top = start(network.host(0), "top --json --count 240");
     let mut updates = follow(&mut top);
     let mut wait_for = |expected: [&str; 6]| {
         let matches = |update: &Value| {
@@ -52,11 +52,13 @@ fn top_tells_a_congested_desk_a_lossy_one_and_a_hung_one_from_the_rest() {
             };
             addresses.iter().zip(expected).all(|(address, expected)| state(address).is_some_and(|it| it == expected))
         };
-        updates.find(matches).unwrap_or_else(|| panic!("top never showed {expected:?}"))
+        let mut last = Value::Null;
+        let found = updates.by_ref().take(60).inspect(|update| last = update["desks"].clone()).find(matches);
+        found.unwrap_or_else(|| panic!("top never showed {expected:?}, and ended with {last}"))
     };
     wait_for(["ok"; 6]);
 
-    let trickle = Rate { bits_per_s: 1_000_000, buffer_bytes: 32 << 10 };
+    let trickle = Rate { bits_per_s: 5_000_000, buffer_bytes: 32 << 10 };
     network.set_rate(Link::Host(3), Direction::Down, Some(trickle)).unwrap();
     network.set_loss(Link::Host(4), Direction::Down, 0.1).unwrap();
     desks[4].pause().unwrap();

@@ -1,0 +1,133 @@
+//! An observer and a publisher on a perfect wire, with a thousand listeners that do nothing but report.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use lineside_proto::observer::{Observer, Sighting};
+use lineside_proto::wire::{Body, Hello, Inquiry, List, Packet, Report, Tag};
+use lineside_proto::{Destination, Instant, Publisher, Settings};
+
+const FEED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 1);
+const OPERATOR: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 2), 1);
+
+fn desk(number: u16) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 3), number)
+}
+
+struct Bus {
+    now: Instant,
+    publisher: Publisher,
+    observer: Observer,
+    /// Everything that the observer has been sent.
+    overheard: Vec<Vec<u8>>,
+}
+
+impl Bus {
+    fn new(topics: u32) -> Self {
+        let now = Instant::from_nanos(1 << 40);
+        let mut publisher = Publisher::new(Settings::default(), "north", [1; 32], now).unwrap();
+        (0..topics).for_each(|n| _ = publisher.declare(now, &format!("signal.{n}")).unwrap());
+        // The observer comes late, and misses the announcements.
+        while publisher.poll_transmit(now, &mut [0; 1472]).is_some() {}
+        Self { now, publisher, observer: Observer::new(&Settings::default(), [2; 32]).unwrap(), overheard: Vec::new() }
+    }
+
+    fn run(&mut self, millis: u32) {
+        let mut buffer = [0; 1472];
+        for _ in 0..millis {
+            self.now = self.now + Duration::from_millis(1);
+            while let Some(sent) = self.observer.poll_transmit(self.now, &mut buffer) {
+                self.publisher.handle_datagram(self.now, OPERATOR, &buffer[..sent.len]);
+            }
+            self.answers_to(OPERATOR);
+        }
+    }
+
+    /// Lets the publisher speak. Returns what it said to `peer`, and gives the observer its share.
+    fn answers_to(&mut self, peer: SocketAddrV4) -> Vec<Vec<u8>> {
+        let (mut buffer, mut answers) = ([0; 1472], Vec::new());
+        while let Some(sent) = self.publisher.poll_transmit(self.now, &mut buffer) {
+            let bytes = &buffer[..sent.len];
+            if matches!(sent.to, Destination::Group(_) | Destination::Peer(OPERATOR)) {
+                self.observer.handle_datagram(self.now, FEED, bytes);
+                self.overheard.push(bytes.to_vec());
+            }
+            answers.extend((sent.to == Destination::Peer(peer)).then(|| bytes.to_vec()));
+        }
+        answers
+    }
+
+    fn ask(&mut self, from: SocketAddrV4, body: Body<'_>) -> Vec<Vec<u8>> {
+        let mut buffer = [0; 1472];
+        let len = body.start(self.publisher.epoch(), &mut buffer).finish();
+        self.publisher.handle_datagram(self.now, from, &buffer[..len]);
+        self.answers_to(from)
+    }
+
+    /// Returns the token.
+    fn hello(&mut self, from: SocketAddrV4, token: Tag, report: Report) -> Tag {
+        let hello = Hello { nonce: Tag(1), stamp: Tag(1), token, report, interests: &[1], lanes: List::default() };
+        match Packet::parse(&self.ask(from, Body::Hello(hello))[0]).unwrap().body {
+            Body::Welcome(welcome) => welcome.token,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn report(&mut self, number: u16, report: Report) {
+        let token = self.hello(desk(number), Tag(0), report);
+        self.hello(desk(number), token, report);
+    }
+
+    fn sighting(&self) -> &Sighting {
+        self.observer.publishers().next().unwrap()
+    }
+}
+
+#[test]
+fn it_learns_a_catalog_that_takes_many_lookups() {
+    let mut bus = Bus::new(5000);
+    bus.run(2000);
+    let Sighting { topics, streams, .. } = bus.sighting();
+    assert!(topics.iter().map(|it| it.name.clone()).eq((0..5000).map(|n| format!("signal.{n}"))));
+    assert_eq!(streams.len(), 5000);
+}
+
+#[test]
+fn one_desk_behind_and_one_long_silent_are_found_among_a_thousand() {
+    let mut bus = Bus::new(1);
+    for second in 0..20 {
+        for number in (0..1000).filter(|&number| number != 333 || second < 2) {
+            let backlog = if number == 777 { 50_000 } else { u64::from(number % 7) };
+            bus.report(number, Report { backlog, loss_ppm: 9000 + u32::from(number), ..Report::default() });
+            bus.run(1);
+        }
+    }
+    let Sighting { worst_listeners, figures, .. } = bus.sighting();
+    assert_eq!((worst_listeners[0].address, figures.unwrap().listeners), (desk(777), 999));
+    assert!(worst_listeners[..4].iter().any(|it| it.address == desk(333) && it.quiet_for.as_secs() >= 17));
+}
+
+#[test]
+fn a_status_goes_only_to_an_address_that_has_shown_its_token_and_only_so_often() {
+    let mut bus = Bus::new(1);
+    let token = bus.hello(desk(1), Tag(0), Report::default());
+    let inquiry = || Body::Inquiry(Inquiry { token, nonce: Tag(9) });
+    assert_eq!(bus.ask(desk(2), inquiry()).len(), 0, "another address's token");
+    let mut answers = 0;
+    for _ in 0..1000 {
+        answers += bus.ask(desk(1), inquiry()).len();
+        bus.now = bus.now + Duration::from_millis(1);
+    }
+    assert!((20..=150).contains(&answers), "{answers} in a second");
+}
+
+#[test]
+fn a_recording_of_a_publisher_never_answers() {
+    let mut bus = Bus::new(1);
+    bus.run(1000);
+    assert!(bus.sighting().figures.is_some());
+    let mut later = Observer::new(&Settings::default(), [3; 32]).unwrap();
+    bus.overheard.iter().for_each(|bytes| later.handle_datagram(bus.now, FEED, bytes));
+    let sighting = later.publishers().next().unwrap();
+    assert_eq!((sighting.round_trip, sighting.figures), (None, None));
+}
