@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::Instant;
 
+/// A pacer loses no speed if it is polled at least this often.
+const LATE_WAKE_UPS_PER_SECOND: u32 = 500;
+
 /// A token bucket, kept as the time at which it would be full again.
 #[derive(Debug, Clone)]
 pub(crate) struct Budget {
@@ -16,6 +19,12 @@ impl Budget {
     pub fn new(per_second: u32, burst: u32) -> Self {
         let interval = Duration::from_secs(1) / per_second.max(1);
         Self { interval, burst: interval * burst.saturating_sub(1), full_at: Instant::default() }
+    }
+
+    /// A rate that starts with nothing saved up, and then makes up for a driver that wakes late.
+    pub fn pacer(now: Instant, per_second: u32) -> Self {
+        let budget = Self::new(per_second, 1 + per_second / LATE_WAKE_UPS_PER_SECOND);
+        Self { full_at: now + budget.burst, ..budget }
     }
 
     /// When there will next be a token.

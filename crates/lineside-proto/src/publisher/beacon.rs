@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
@@ -15,6 +17,7 @@ const PAGES_PER_BEAT: u8 = 16;
 
 #[derive(Debug)]
 pub(super) struct Beacon {
+    interval: Duration,
     last_at: Instant,
     next_at: Instant,
     quick_beats_left: u8,
@@ -24,8 +27,16 @@ pub(super) struct Beacon {
 }
 
 impl Beacon {
-    pub fn new(now: Instant) -> Self {
-        Self { last_at: Instant::default(), next_at: now, quick_beats_left: QUICK_BEATS, pages_sent: 0, next_stream: 0 }
+    pub fn new(now: Instant, rng: &mut impl Rng) -> Self {
+        Self {
+            // Publishers that start together must drift apart, or their heartbeats would reach a full queue as one burst.
+            interval: HEARTBEAT_INTERVAL.mul_f64(rng.random_range(0.9..1.0)),
+            last_at: Instant::default(),
+            next_at: now,
+            quick_beats_left: QUICK_BEATS,
+            pages_sent: 0,
+            next_stream: 0,
+        }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -53,6 +64,6 @@ impl Beacon {
         self.pages_sent = 0;
         self.quick_beats_left = self.quick_beats_left.saturating_sub(1);
         self.last_at = now;
-        self.next_at = now + if self.quick_beats_left > 0 { QUICK_INTERVAL } else { HEARTBEAT_INTERVAL };
+        self.next_at = now + if self.quick_beats_left > 0 { QUICK_INTERVAL } else { self.interval };
     }
 }

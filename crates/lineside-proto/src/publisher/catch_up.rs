@@ -73,7 +73,7 @@ impl CatchUp {
         Self {
             epoch,
             fetches: Vec::new(),
-            budget: Budget::new(trial!("catch_up_pps", f64::from(PACKETS_PER_SECOND)) as u32, 32),
+            budget: Budget::pacer(Instant::default(), trial!("catch_up_pps", f64::from(PACKETS_PER_SECOND)) as u32),
             ready_at: Instant::NEVER,
             turns: 0,
             in_flight: VecDeque::new(),
@@ -108,7 +108,7 @@ impl CatchUp {
             id: request.id,
             credit: request.credit,
             sent_alone: 0,
-            pace: Budget::new(per_second, (per_second / 5000).clamp(1, 16)),
+            pace: Budget::pacer(now, per_second),
             is_sharing,
             is_urgent: oldest.is_some_and(|address| now - window.published_at(address) < URGENT),
             served_at: replaced.map_or(now, |fetch| fetch.served_at),

@@ -99,7 +99,7 @@ impl Publisher {
             window: Window::new(&settings),
             map: Map::new(now, name, &settings),
             lanes: Lanes::new(&settings, epoch),
-            beacon: Beacon::new(now),
+            beacon: Beacon::new(now, &mut rng),
             audience: Audience::new(rng.random()),
             bulletin: Bulletin::new(),
             doorman: Doorman::new(),

@@ -13,6 +13,9 @@ use crate::time::ms;
 const BEHIND_SECONDS: f64 = 0.2;
 const BEHIND_PACKETS: f64 = 64.0;
 
+/// A burst looks like a backlog while it is on its way, so one must last this long to count.
+const PERSISTENCE: Duration = ms(70);
+
 /// A subscriber that falls behind again this soon is probably on a port too slow for the lanes.
 const RELAPSE: Duration = ms(2000);
 const LONGEST_STAY: Duration = ms(1000);
@@ -21,6 +24,7 @@ const LONGEST_STAY: Duration = ms(1000);
 pub(super) struct Lag {
     is_behind: bool,
     changed_at: Option<Instant>,
+    severe_since: Option<Instant>,
     /// How long to keep pulling, even if current, before trying the lanes again.
     stay: Duration,
     pub backlog: Backlog,
@@ -50,8 +54,10 @@ impl Lag {
         self.backlog = backlog;
         let live_packets = backlog.wanted_per_second * self.packets_per_message;
         let severity = self.backlog_packets() / (live_packets * BEHIND_SECONDS).max(BEHIND_PACKETS);
+        self.severe_since = (severity > 1.0).then(|| self.severe_since.unwrap_or(now));
+        let has_lasted = self.severe_since.is_some_and(|since| now - since >= PERSISTENCE);
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
-        let changes = if self.is_behind { severity < 0.125 && since_change >= self.stay } else { severity > 1.0 };
+        let changes = if self.is_behind { severity < 0.125 && since_change >= self.stay } else { has_lasted };
         if changes {
             (self.is_behind, self.changed_at) = (!self.is_behind, Some(now));
             if self.is_behind {

@@ -16,8 +16,10 @@ const MAX_MISSING: usize = 128;
 /// After this many NAKs the lane gives up, and leaves the gap to a fetch.
 const MAX_ATTEMPTS: u8 = 5;
 
-/// On joining, it cannot be known what was missed. These few packets before the first one heard are asked for.
+/// If a lane is first heard long after it was joined, these few packets before may have been lost, and are asked for.
+/// If it is heard at once, they were sent before we joined.
 const LOOK_BACK: u64 = 2;
+const JOIN_TIME: Duration = us(20_000);
 
 /// How late promised parity may be before it is taken for lost.
 const PARITY_SLACK: Duration = us(100);
@@ -36,6 +38,7 @@ struct Missing {
 #[derive(Debug)]
 pub(super) struct Lane {
     pub group: Group,
+    joined_at: Instant,
     pub leaves_at: Instant,
     listeners: u16,
     newest: Option<u64>,
@@ -46,9 +49,18 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    pub fn new(group: Group) -> Self {
+    pub fn new(now: Instant, group: Group) -> Self {
         let (recent, decoder) = (Recent::default(), Decoder::default());
-        Self { group, leaves_at: Instant::NEVER, listeners: 0, newest: None, missing: Vec::new(), recent, decoder }
+        Self {
+            group,
+            joined_at: now,
+            leaves_at: Instant::NEVER,
+            listeners: 0,
+            newest: None,
+            missing: Vec::new(),
+            recent,
+            decoder,
+        }
     }
 
     #[inline]
@@ -166,7 +178,8 @@ impl Lane {
         desk: &mut Desk,
     ) -> bool {
         let previous = self.newest.replace(header.number);
-        let gap = previous.unwrap_or(gap_end.saturating_sub(LOOK_BACK + 1)) + 1..gap_end;
+        let look_back = || if now - self.joined_at > JOIN_TIME { LOOK_BACK } else { 0 };
+        let gap = previous.unwrap_or_else(|| gap_end.saturating_sub(look_back() + 1)) + 1..gap_end;
         self.listeners = header.listeners;
         if gap.is_empty() {
             return false;

@@ -39,7 +39,7 @@ impl Lanes {
         for &group in &wanted {
             if let Err(index) = self.groups.binary_search(&group) {
                 self.groups.insert(index, group);
-                self.lanes.insert(index, Lane::new(group));
+                self.lanes.insert(index, Lane::new(now, group));
                 desk.groups.acquire(group);
             }
         }
