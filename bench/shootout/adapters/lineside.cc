@@ -28,6 +28,8 @@ int open_publisher(const so_config *c) {
     topic_ids.resize(1 + *std::max_element(c->topics, c->topics + c->topic_count));
     for (uint32_t i = 0; i < c->topic_count; i++)
         OK(lineside_declare(publisher, topic_name(c->topics[i]).c_str(), &topic_ids[c->topics[i]]));
+    // As for Aeron: fault in the window, as it would be in steady state.
+    OK(lineside_reserve(publisher, tune("RESERVE", 1) * 270.0 * c->rate * c->window_s));
     return 0;
 }
 

@@ -252,6 +252,12 @@ enum lineside_status lineside_publish_batch(const struct lineside_publisher *pub
 enum lineside_status lineside_flush(const struct lineside_publisher *publisher);
 
 /**
+ * Gets memory ready for a window of this many bytes, so that a very busy publisher's first seconds are not slowed by
+ * page faults. It is never needed.
+ */
+enum lineside_status lineside_reserve(const struct lineside_publisher *publisher, size_t bytes);
+
+/**
  * Gives the epoch that subscribers see in this publisher's events.
  */
 enum lineside_status lineside_publisher_epoch(const struct lineside_publisher *publisher, uint64_t *epoch);

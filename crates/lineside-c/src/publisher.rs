@@ -123,6 +123,13 @@ pub unsafe extern "C" fn lineside_flush(publisher: Option<&Publisher>) -> Status
     guard(|| required("publisher", publisher).map(|publisher| publisher.0.flush()))
 }
 
+/// Gets memory ready for a window of this many bytes, so that a very busy publisher's first seconds are not slowed by
+/// page faults. It is never needed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_reserve(publisher: Option<&Publisher>, bytes: usize) -> Status {
+    guard(|| required("publisher", publisher).map(|publisher| publisher.0.reserve(bytes)))
+}
+
 /// Gives the epoch that subscribers see in this publisher's events.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_publisher_epoch(

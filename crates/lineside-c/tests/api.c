@@ -47,6 +47,7 @@ static void null_handles_are_refused(void) {
     REFUSED(lineside_publish(NULL, 0, "x", 1, NULL));
     REFUSED(lineside_publish_batch(NULL, NULL, 0, NULL));
     REFUSED(lineside_flush(NULL));
+    REFUSED(lineside_reserve(NULL, 1));
     REFUSED(lineside_publisher_epoch(NULL, &epoch));
     REFUSED(lineside_publisher_counters(NULL, NULL, 0, &count));
     REFUSED(lineside_subscriber_open(NULL, NULL));
@@ -89,6 +90,7 @@ static void messages_arrive_in_order(lineside_publisher *publisher, lineside_sub
     uint64_t epoch, seq;
     size_t accepted;
     memset(large, 'x', sizeof large);
+    OK(lineside_reserve(publisher, 4 << 20));
     OK(lineside_subscribe(subscriber, "points.*", 0, NULL));
     OK(lineside_declare_stream(publisher, "route", topics, 2, ids));
     OK(lineside_publisher_epoch(publisher, &epoch));

@@ -14,8 +14,11 @@ use crate::wire::Route;
 pub(crate) fn lane_cost(rate: f64) -> f64 {
     // A lane sends a batch about every millisecond, or for every message if they are rarer than that.
     let batches = rate / (1.0 + rate / 1000.0);
-    rate + batches * batch_cost()
+    rate + batches * batch_cost() + IDLE_LANE_COST
 }
+
+/// Too small to matter once there is traffic. Before that, it puts desks that want nearly all of a family on its trunk.
+const IDLE_LANE_COST: f64 = 0.02;
 
 /// A batch's part-filled packet and its parity, and the work of receiving them, are worth this many messages.
 pub(crate) fn batch_cost() -> f64 {

@@ -68,6 +68,16 @@ impl Log {
         }
     }
 
+    /// Makes spare chunks, written to once so that their pages exist, until `bytes` are in use or spare.
+    pub fn reserve(&mut self, bytes: usize) {
+        let chunks = bytes.saturating_sub(self.allocated_bytes) / CHUNK_BYTES;
+        self.spare.resize_with(self.spare.len().max(chunks), || {
+            let mut chunk = std::hint::black_box(vec![1; CHUNK_BYTES]);
+            chunk.clear();
+            chunk
+        });
+    }
+
     pub fn append(&mut self, entry: Entry<'_>) -> Address {
         let growth = self.growth_for(entry.payload.len());
         if growth > 0 {

@@ -214,6 +214,11 @@ impl Publisher {
         &self.counters
     }
 
+    /// Gets memory ready for the window to grow to this size, or to its cap.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.window.reserve(bytes);
+    }
+
     /// What each message counts against [`sure_room`](Self::sure_room), besides its payload.
     pub const MESSAGE_OVERHEAD_BYTES: usize = Window::MESSAGE_OVERHEAD_BYTES;
 

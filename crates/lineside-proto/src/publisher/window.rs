@@ -68,6 +68,10 @@ impl Window {
         self.cap_bytes.saturating_sub(self.bytes() + log::CHUNK_BYTES) / 2
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.log.reserve(bytes.min(self.cap_bytes));
+    }
+
     /// Stores a message and returns its number.
     pub fn append(&mut self, now: Instant, stream: StreamId, topic: TopicId, payload: &[u8]) -> Result<u64, Error> {
         let fits = |window: &Self| window.bytes() + window.log.growth_for(payload.len()) <= window.cap_bytes;

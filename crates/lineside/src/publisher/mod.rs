@@ -17,12 +17,15 @@ use crate::link::Link;
 use crate::transport::{Multicast, Transport};
 use crate::{Config, Result, SocketCounters, clock};
 
+const RESERVE_STEP_BYTES: usize = 1 << 20;
+
 /// Publishes messages, and keeps them repairable for the length of its window.
 ///
 /// A background thread sends heartbeats and repairs whether or not the application calls. Threads may share a
 /// publisher. Dropping it is the same as [`close`](Self::close).
 pub struct Publisher {
     engine: Arc<Engine>,
+    window_bytes: usize,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -45,7 +48,7 @@ impl Publisher {
         let engine = Arc::new(Engine::new(link, protocol, now)?);
         let (theirs, name) = (Arc::clone(&engine), name.to_owned());
         let thread = spawn_without_signals(move || theirs.serve(&name, &arrivals, page)).doing("start a thread")?;
-        Ok(Self { engine, thread: Some(thread) })
+        Ok(Self { engine, window_bytes: config.window_bytes, thread: Some(thread) })
     }
 
     /// Declares a topic, as a stream of its own. Declaring it again returns the same id.
@@ -62,6 +65,19 @@ impl Publisher {
     /// the network. A refused message uses up no number.
     pub fn publish(&self, topic: TopicId, payload: &[u8]) -> Result<Seq> {
         self.engine.publish(topic, payload)
+    }
+
+    /// Gets memory ready for a window of this size, up to [`Config::window_bytes`]. It is never needed, but until a
+    /// window has grown to its full length, every page of it is a page fault, which slows a very busy publisher.
+    pub fn reserve(&self, bytes: usize) {
+        // In steps, with pauses in which the background thread can send its heartbeats.
+        for size in (0..bytes.min(self.window_bytes)).step_by(RESERVE_STEP_BYTES) {
+            let _ = self.engine.change(|protocol, _, _| {
+                protocol.reserve(bytes.min(size + RESERVE_STEP_BYTES));
+                Ok(())
+            });
+            thread::sleep(rhythm::ROUND);
+        }
     }
 
     /// Sends what has been published, from this thread, without waiting for fuller packets. It is never needed, but
