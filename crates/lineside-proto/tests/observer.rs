@@ -35,7 +35,7 @@ impl Bus {
     fn run(&mut self, millis: u32) {
         let mut buffer = [0; 1472];
         for _ in 0..millis {
-            self.now = self.now + Duration::from_millis(1);
+            self.now += Duration::from_millis(1);
             while let Some(sent) = self.observer.poll_transmit(self.now, &mut buffer) {
                 self.publisher.handle_datagram(self.now, OPERATOR, &buffer[..sent.len]);
             }
@@ -116,7 +116,7 @@ fn a_status_goes_only_to_an_address_that_has_shown_its_token_and_only_so_often()
     let mut answers = 0;
     for _ in 0..1000 {
         answers += bus.ask(desk(1), inquiry()).len();
-        bus.now = bus.now + Duration::from_millis(1);
+        bus.now += Duration::from_millis(1);
     }
     assert!((20..=150).contains(&answers), "{answers} in a second");
 }
