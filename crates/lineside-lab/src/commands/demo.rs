@@ -28,11 +28,11 @@ pub fn main(Arguments { html }: Arguments) -> anyhow::Result<ExitCode> {
     let plan = Arc::new(Plan::new(&workload, Scale::default()));
     println!(
         "{} publishers and {} desks, each a process on a host of its own, on a private multicast network.\n\
-         Every desk's link loses 1% of its packets, both ways. One desk will be paused and one publisher killed.\n",
+         Every desk's link loses 1% of its packets, both ways. One publisher will be killed and one desk paused.\n",
         plan.publishers.len(),
         plan.subscribers.len(),
     );
-    let mut screen = Screen { plan: &plan, next: 0, lines_to_replace: 0, states: BTreeMap::new() };
+    let mut screen = Screen { plan: &plan, next: 5 * SECOND, lines_to_replace: 0, states: BTreeMap::new() };
     let run = multicast::run(&plan, None, &mut |view| screen.show(view))?;
     Output { json: None, html: Some(html) }.conclude(&judge(&plan, &run))
 }
@@ -64,7 +64,7 @@ impl Screen<'_> {
             self.lines_to_replace = table.lines().count();
             text += &table;
         } else if view.now >= self.next {
-            self.next += 7 * SECOND;
+            self.next += 6 * SECOND;
             text += &self.table(view);
         }
         print!("{text}");
