@@ -8,7 +8,7 @@ const OVERHEAD_BYTES: usize = 96;
 
 /// Small records are copied into buffers of one size, which are reused.
 const SMALL_BYTES: usize = 448;
-const MAX_SPARE: usize = 512;
+const MAX_SPARE: usize = 4096;
 
 /// A record that arrived before its turn.
 #[derive(Debug)]

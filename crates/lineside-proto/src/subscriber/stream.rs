@@ -144,13 +144,14 @@ impl Stream {
             outlet.desk.counters.records_unwanted += 1;
             return;
         }
+        let is_news = record.position >= self.known;
         self.known = self.known.max(record.end());
         if record.position == self.next && self.interest == Interest::Following {
             self.deliver(record, outlet);
             if !self.held.is_empty() {
                 self.deliver_held(outlet);
             }
-        } else if record.position < self.next || self.held.contains_key(&record.position) {
+        } else if record.position < self.next || (!is_news && self.held.contains_key(&record.position)) {
             outlet.desk.counters.records_duplicate += 1;
         } else if let Some(held) = outlet.desk.hold.keep(record, arrival) {
             self.held.insert(record.position, held);
