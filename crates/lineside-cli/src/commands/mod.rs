@@ -3,6 +3,7 @@
 mod doctor;
 mod keygen;
 mod list;
+mod manual;
 mod publish;
 mod record;
 mod replay;
@@ -10,6 +11,7 @@ mod stat;
 mod subscribe;
 mod top;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use crate::bus_options::BusOptions;
@@ -36,6 +38,11 @@ pub enum Command {
     Replay(replay::Arguments),
     /// Make a bus key, or take one step in replacing it
     Keygen(keygen::Arguments),
+    /// Print the script with which a shell completes this command's arguments
+    Completions { shell: clap_complete::Shell },
+    /// Write the manual pages into a directory
+    #[command(hide = true)]
+    Manual { directory: PathBuf },
 }
 
 impl Command {
@@ -50,6 +57,8 @@ impl Command {
             Self::Record(arguments) => record::run(&bus.config()?, arguments),
             Self::Replay(arguments) => replay::run(bus.config()?, arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Completions { shell } => manual::print_completions(shell),
+            Self::Manual { directory } => manual::write_pages(&directory),
         }
     }
 }

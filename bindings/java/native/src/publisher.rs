@@ -1,0 +1,95 @@
+//! Publishing.
+
+use jni::EnvUnowned;
+use jni::objects::{JByteArray, JClass, JIntArray, JString};
+use jni::sys::{jboolean, jint, jlong};
+use lineside::{Publisher, TopicId};
+
+use crate::boundary::{Handle, guard};
+use crate::{Strings, counters_as_text, load_config, read_strings};
+
+struct Open {
+    publisher: Publisher,
+    /// A payload is copied out of its array, since pinning the array would hold up the collector.
+    payload: Vec<u8>,
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_openPublisher")]
+extern "system" fn open(env: EnvUnowned, _: JClass, name: JString, file: JString, settings: Strings) -> jlong {
+    guard(env, |env| {
+        let publisher = Publisher::open(&load_config(env, &file, &settings)?, &name.try_to_string(env)?)?;
+        Ok(Handle::create(Open { publisher, payload: Vec::new() }))
+    })
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_declare")]
+extern "system" fn declare(env: EnvUnowned, _: JClass, mut open: Handle<Open>, topic: JString) -> jint {
+    guard(env, |env| Ok(open.get().publisher.declare(&topic.try_to_string(env)?)?.0 as jint))
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_declareStream")]
+extern "system" fn declare_stream(
+    env: EnvUnowned,
+    _: JClass,
+    mut open: Handle<Open>,
+    stream: JString,
+    topics: Strings,
+    ids: JIntArray,
+) {
+    guard(env, |env| {
+        let topics = read_strings(env, &topics)?;
+        let topics: Vec<_> = topics.iter().map(String::as_str).collect();
+        let declared = open.get().publisher.declare_stream(&stream.try_to_string(env)?, &topics)?;
+        Ok(ids.set_region(env, 0, &declared.iter().map(|id| id.0 as jint).collect::<Vec<_>>())?)
+    });
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_publish")]
+extern "system" fn publish(
+    env: EnvUnowned,
+    _: JClass,
+    mut open: Handle<Open>,
+    topic: jint,
+    bytes: JByteArray,
+    offset: jint,
+    length: jint,
+) -> jlong {
+    let Open { publisher, payload } = open.get();
+    guard(env, |env| {
+        payload.resize(length as usize, 0);
+        bytes.get_region(env, offset, bytemuck::cast_slice_mut(payload))?;
+        Ok(publisher.publish(TopicId(topic as u32), payload)?.0 as jlong)
+    })
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_flush")]
+extern "system" fn flush(env: EnvUnowned, _: JClass, mut open: Handle<Open>) {
+    guard(env, |_| {
+        open.get().publisher.flush();
+        Ok(())
+    });
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_epoch")]
+extern "system" fn epoch(env: EnvUnowned, _: JClass, mut open: Handle<Open>) -> jlong {
+    guard(env, |_| Ok(open.get().publisher.epoch().0 as jlong))
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_hasTwin")]
+extern "system" fn has_twin(env: EnvUnowned, _: JClass, mut open: Handle<Open>) -> jboolean {
+    guard(env, |_| Ok(open.get().publisher.has_twin()))
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_publisherCounters")]
+extern "system" fn counters<'a>(env: EnvUnowned<'a>, _: JClass, mut open: Handle<Open>) -> JString<'a> {
+    let it = &open.get().publisher;
+    guard(env, |env| counters_as_text(env, it.counters().entries().chain(it.socket_counters().entries())))
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_closePublisher")]
+extern "system" fn close(env: EnvUnowned, _: JClass, open: Handle<Open>) {
+    guard(env, |_| {
+        open.close();
+        Ok(())
+    });
+}

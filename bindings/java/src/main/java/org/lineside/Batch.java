@@ -1,0 +1,96 @@
+package org.lineside;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Reads the events of one native poll. {@code native/src/batch.rs} writes them, and describes the layout. */
+final class Batch {
+    private static final byte MESSAGE = 0, NAMES = 1, LOSS = 2, NEW_EPOCH = 3;
+    private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
+
+    private final List<Message.Names> slots = new ArrayList<>();
+    private ByteBuffer records;
+    private Message message;
+
+    Batch() {
+        reserve(256 << 10);
+    }
+
+    /** Where the next batch is to be written, once this one is finished. */
+    byte[] space() {
+        return records.array();
+    }
+
+    void reserve(int size) {
+        records = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN).limit(0);
+        message = new Message(space());
+    }
+
+    void begin(int size) {
+        records.position(0).limit(size);
+    }
+
+    boolean hasNext() {
+        return records.hasRemaining();
+    }
+
+    Event next() {
+        byte tag = records.get();
+        return tag == MESSAGE ? nextMessage() : nextAboutSource(tag);
+    }
+
+    void takeBackMessage() {
+        message.takeBack();
+    }
+
+    private Message nextMessage() {
+        Message.Names names = slots.get(records.getInt());
+        long seq = records.getLong();
+        int start = skipBytes();
+        return message.lend(names, seq, start, records.position());
+    }
+
+    private Event nextAboutSource(byte tag) {
+        String publisher = nextText();
+        long epoch = records.getLong();
+        return switch (tag) {
+            case NAMES -> {
+                slots.add(new Message.Names(publisher, epoch, nextText(), nextText()));
+                yield next();
+            }
+            case LOSS -> {
+                String stream = nextText();
+                long first = records.getLong();
+                long last = records.getLong();
+                OptionalLong end = last == 0 ? OptionalLong.empty() : OptionalLong.of(last);
+                yield new Event.Loss(publisher, epoch, stream, first, end, Event.Cause.values()[records.get()]);
+            }
+            case NEW_EPOCH -> {
+                slots.clear();
+                yield new Event.NewEpoch(publisher, epoch);
+            }
+            case SILENT -> new Event.Silent(publisher, epoch);
+            case BACK -> new Event.Back(publisher, epoch);
+            case CLOSED -> new Event.Closed(publisher, epoch);
+            case NAME_CONFLICT -> new Event.NameConflict(publisher, epoch);
+            default -> throw new LinkageError("the jar and its native library are of different versions");
+        };
+    }
+
+    private String nextText() {
+        int start = skipBytes();
+        return new String(space(), start, records.position() - start, StandardCharsets.UTF_8);
+    }
+
+    /** Steps over a length and that many bytes, and returns where the bytes start. */
+    private int skipBytes() {
+        int length = records.getInt();
+        int start = records.position();
+        records.position(start + length);
+        return start;
+    }
+}

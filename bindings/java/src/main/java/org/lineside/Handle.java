@@ -1,0 +1,72 @@
+package org.lineside;
+
+import java.lang.ref.Cleaner;
+import java.util.concurrent.locks.Lock;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+
+/** The address of a Rust object, lent to one call at a time, so that no misuse from Java can corrupt memory. */
+final class Handle {
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final Lock lock;
+    private final LongConsumer closer;
+    private volatile long address;
+
+    /** The object is also closed if its owner becomes unreachable. */
+    Handle(Object owner, long address, LongConsumer closer, Lock lock) {
+        this.address = address;
+        this.closer = closer;
+        this.lock = lock;
+        CLEANER.register(owner, this::close);
+    }
+
+    /** Must be followed by {@link #release}, unless it throws. */
+    long acquire() {
+        lock.lock();
+        if (address == 0) {
+            lock.unlock();
+            throw new ClosedException();
+        }
+        return address;
+    }
+
+    void release() {
+        lock.unlock();
+    }
+
+    /** For calls that are too rare for a lambda's allocation to matter. */
+    <T> T call(LongFunction<T> call) {
+        long acquired = acquire();
+        try {
+            return call.apply(acquired);
+        } finally {
+            release();
+        }
+    }
+
+    boolean isOpen() {
+        return address != 0;
+    }
+
+    void close() {
+        lock.lock();
+        try {
+            long closing = address;
+            address = 0;
+            if (closing != 0) {
+                closer.accept(closing);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    static final class ClosedException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        ClosedException() {
+            super("this publisher or subscriber is closed");
+        }
+    }
+}

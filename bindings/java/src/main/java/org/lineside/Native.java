@@ -1,0 +1,81 @@
+package org.lineside;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The calls into Rust, implemented in {@code native/src}. An address may be used only under its {@link Handle}. */
+final class Native {
+    static {
+        String chosen = System.getProperty("lineside.library");
+        if (chosen == null) {
+            loadFromJar();
+        } else {
+            System.load(Path.of(chosen).toAbsolutePath().toString());
+        }
+    }
+
+    private Native() {}
+
+    static native long openPublisher(String name, String file, String[] settings) throws IOException;
+
+    static native int declare(long publisher, String topic);
+
+    static native void declareStream(long publisher, String stream, String[] topics, int[] ids);
+
+    static native long publish(long publisher, int topic, byte[] bytes, int offset, int length);
+
+    static native void flush(long publisher);
+
+    static native long epoch(long publisher);
+
+    static native boolean hasTwin(long publisher);
+
+    static native String publisherCounters(long publisher);
+
+    static native void closePublisher(long publisher);
+
+    static native long openSubscriber(String file, String[] settings) throws IOException;
+
+    static native long subscribe(long subscriber, String pattern, long rewindNanos);
+
+    static native boolean unsubscribe(long subscriber, long subscription);
+
+    /** Returns the batch's size. One that does not fit is kept for the next call. */
+    static native int poll(long subscriber, long timeoutNanos, byte[] into) throws IOException;
+
+    static native String subscriberCounters(long subscriber);
+
+    static native void closeSubscriber(long subscriber);
+
+    static Map<String, Long> parseCounters(String text) {
+        Map<String, Long> counters = new TreeMap<>();
+        text.lines().map(line -> line.split(" ")).forEach(it -> counters.put(it[0], Long.parseUnsignedLong(it[1])));
+        return Collections.unmodifiableMap(counters);
+    }
+
+    private static void loadFromJar() {
+        String platform = System.getProperty("os.name") + "-" + System.getProperty("os.arch");
+        try (InputStream packed = Native.class.getResourceAsStream(platform + "/liblineside_jni.so")) {
+            if (packed == null) {
+                throw new UnsatisfiedLinkError("this Lineside jar was not built for " + platform);
+            }
+            Path file = Files.createTempFile("lineside", ".so");
+            try {
+                try (OutputStream unpacked = Files.newOutputStream(file)) {
+                    packed.transferTo(unpacked);
+                }
+                System.load(file.toAbsolutePath().toString());
+            } finally {
+                Files.delete(file);
+            }
+        } catch (IOException cause) {
+            throw new UnsatisfiedLinkError("cannot unpack Lineside's library; set lineside.library: " + cause);
+        }
+    }
+}

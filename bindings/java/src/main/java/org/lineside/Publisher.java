@@ -1,0 +1,143 @@
+package org.lineside;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+
+/**
+ * Publishes messages, and keeps them repairable for the length of its window.
+ *
+ * <p>Heartbeats and repairs come from a native thread that the collector never pauses, and the window is outside the
+ * heap. Threads may share a publisher. Close it before the program ends, or subscribers will take it to have crashed.
+ */
+public final class Publisher implements AutoCloseable {
+    /** The longest message, in bytes. */
+    public static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+    private final Handle handle;
+    private final long epoch;
+    /** For buffers that show no array. The handle guards it. */
+    private byte[] scratch = {};
+
+    private Publisher(long address) {
+        handle = new Handle(this, address, Native::closePublisher, new ReentrantLock());
+        epoch = handle.call(Native::epoch);
+    }
+
+    /**
+     * {@return a new epoch of a publisher, with the {@linkplain Config#usual usual settings}}
+     *
+     * @param name which no other live process on the bus should use
+     * @throws IOException if the sockets cannot be set up
+     */
+    public static Publisher open(String name) throws IOException {
+        return open(name, Config.usual());
+    }
+
+    /**
+     * {@return a new epoch of a publisher}
+     *
+     * @param name which no other live process on the bus should use
+     * @param config the settings
+     * @throws IOException if the sockets cannot be set up
+     */
+    public static Publisher open(String name, Config config) throws IOException {
+        return new Publisher(Native.openPublisher(Objects.requireNonNull(name), config.file, config.settings));
+    }
+
+    /**
+     * {@return a topic that is a stream of its own} It may be declared again.
+     *
+     * @param topic dotted tokens, such as {@code "signal.north.017"}
+     */
+    public Topic declare(String topic) {
+        Objects.requireNonNull(topic);
+        return new Topic(this, topic, handle.call(address -> Native.declare(address, topic)));
+    }
+
+    /**
+     * {@return topics that form one stream, so that their messages keep their order against each other}
+     *
+     * @param stream the name by which losses are reported
+     * @param topics none of which may belong to another stream
+     */
+    public List<Topic> declareStream(String stream, List<String> topics) {
+        Objects.requireNonNull(stream);
+        String[] names = List.copyOf(topics).toArray(String[]::new);
+        int[] ids = new int[names.length];
+        long address = handle.acquire();
+        try {
+            Native.declareStream(address, stream, names, ids);
+        } finally {
+            handle.release();
+        }
+        return IntStream.range(0, ids.length).mapToObj(index -> new Topic(this, names[index], ids[index])).toList();
+    }
+
+    /** Sends what has been published. It is never needed, but at the end of a burst it saves a little latency. */
+    public void flush() {
+        long address = handle.acquire();
+        try {
+            Native.flush(address);
+        } finally {
+            handle.release();
+        }
+    }
+
+    /** {@return the epoch that subscribers see in this publisher's events} */
+    public long epoch() {
+        return epoch;
+    }
+
+    /** {@return whether another live process publishes under this name} */
+    public boolean hasTwin() {
+        return handle.call(Native::hasTwin);
+    }
+
+    /** {@return what has happened so far, under the names that {@code lineside stat} uses} */
+    public Map<String, Long> counters() {
+        return Native.parseCounters(handle.call(Native::publisherCounters));
+    }
+
+    /** Ends every stream exactly, and waits for {@code close_linger} to repair the last messages. It may be repeated. */
+    @Override
+    public void close() {
+        handle.close();
+    }
+
+    long publish(int topic, byte[] bytes, int offset, int length) {
+        requireFits(length);
+        long address = handle.acquire();
+        try {
+            return Native.publish(address, topic, bytes, offset, length);
+        } finally {
+            handle.release();
+        }
+    }
+
+    long publishThroughScratch(int topic, ByteBuffer buffer) {
+        int length = requireFits(buffer.remaining());
+        long address = handle.acquire();
+        try {
+            if (scratch.length < length) {
+                scratch = new byte[2 * length];
+            }
+            buffer.get(buffer.position(), scratch, 0, length);
+            return Native.publish(address, topic, scratch, 0, length);
+        } finally {
+            handle.release();
+        }
+    }
+
+    /** The library would refuse it too, but only after it had been copied. */
+    private static int requireFits(int length) {
+        if (length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(length + " bytes are over the limit of " + MAX_MESSAGE_BYTES);
+        }
+        return length;
+    }
+}

@@ -1,0 +1,170 @@
+package org.lineside;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+
+/**
+ * Receives one ordered sequence of messages and notices.
+ *
+ * <p>It has no thread. A program that stops polling, or is stopped by its collector, is like a paused one: it troubles
+ * nobody else, and later gets all that is still in the publishers' windows. One thread at a time may poll, and any may
+ * subscribe, unsubscribe or close, as may the handler.
+ */
+public final class Subscriber implements AutoCloseable {
+    /** A long wait is made of short ones, between which other threads may subscribe, close or interrupt. */
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final Handle handle;
+    private final AtomicBoolean isPolling = new AtomicBoolean();
+    private final Batch batch = new Batch();
+
+    private Subscriber(long address) {
+        // The lock is fair, or a thread that polls without pause would shut the others out.
+        handle = new Handle(this, address, Native::closeSubscriber, new ReentrantLock(true));
+    }
+
+    /**
+     * {@return a subscriber that has joined the bus, with the {@linkplain Config#usual usual settings}}
+     *
+     * @throws IOException if the sockets cannot be set up
+     */
+    public static Subscriber open() throws IOException {
+        return open(Config.usual());
+    }
+
+    /**
+     * {@return a subscriber that has joined the bus}
+     *
+     * @param config the settings
+     * @throws IOException if the sockets cannot be set up
+     */
+    public static Subscriber open(Config config) throws IOException {
+        return new Subscriber(Native.openSubscriber(config.file, config.settings));
+    }
+
+    /**
+     * Asks for everything published from now on, by any publisher, on the matching topics.
+     *
+     * @param pattern in which {@code *} stands for one token, and a final {@code >} for one or more
+     * @return an id for {@link #unsubscribe}
+     */
+    public long subscribe(String pattern) {
+        return subscribe(pattern, Duration.ZERO);
+    }
+
+    /**
+     * Like {@link #subscribe(String)}, but starts in the past, as far as the publishers' windows reach.
+     *
+     * @param pattern the topics
+     * @param rewind how long ago to start
+     * @return an id for {@link #unsubscribe}
+     */
+    public long subscribe(String pattern, Duration rewind) {
+        Objects.requireNonNull(pattern);
+        if (rewind.isNegative()) {
+            throw new IllegalArgumentException("cannot rewind by " + rewind);
+        }
+        return handle.call(address -> Native.subscribe(address, pattern, TimeUnit.NANOSECONDS.convert(rewind)));
+    }
+
+    /**
+     * Ends a subscription. A batch that has been begun is still finished.
+     *
+     * @param subscription what {@code subscribe} returned
+     * @return whether it existed
+     */
+    public boolean unsubscribe(long subscription) {
+        return handle.call(address -> Native.unsubscribe(address, subscription));
+    }
+
+    /**
+     * Gives the next batch of events to a handler, on this thread. Nothing is allocated for a message.
+     *
+     * <p>If the handler throws, that event counts as handled, and the next poll begins with the one after it.
+     *
+     * @param timeout how long to wait for the first event
+     * @param handler takes each event; a {@link Message} is only lent to it
+     * @return how many there were: 0 if the time ran out, and -1 if the subscriber has been closed
+     * @throws IOException if the sockets fail
+     * @throws InterruptedException if the thread is interrupted, in which case no event is lost
+     */
+    public int poll(Duration timeout, Consumer<? super Event> handler) throws IOException, InterruptedException {
+        Objects.requireNonNull(handler);
+        if (!isPolling.compareAndSet(false, true)) {
+            throw new IllegalStateException("another call is already polling this subscriber");
+        }
+        try {
+            awaitBatch(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
+            int count = 0;
+            for (; batch.hasNext() && handle.isOpen(); count++) {
+                handler.accept(batch.next());
+            }
+            return count > 0 || handle.isOpen() ? count : -1;
+        } finally {
+            batch.takeBackMessage();
+            isPolling.set(false);
+        }
+    }
+
+    /**
+     * Polls until the subscriber is closed.
+     *
+     * @param handler as for {@link #poll}
+     * @throws IOException if the sockets fail
+     * @throws InterruptedException if the thread is interrupted, in which case no event is lost
+     */
+    public void run(Consumer<? super Event> handler) throws IOException, InterruptedException {
+        Duration aWhile = Duration.ofHours(1);
+        while (handle.isOpen()) {
+            poll(aWhile, handler);
+        }
+    }
+
+    /** {@return what has happened so far, under the names that {@code lineside stat} uses} */
+    public Map<String, Long> counters() {
+        return Native.parseCounters(handle.call(Native::subscriberCounters));
+    }
+
+    /** Leaves the bus, and ends any {@link #poll} or {@link #run}. It may be repeated. */
+    @Override
+    public void close() {
+        handle.close();
+    }
+
+    private void awaitBatch(long timeoutNanos) throws IOException, InterruptedException {
+        long began = System.nanoTime();
+        long left = timeoutNanos;
+        while (left >= 0 && !batch.hasNext() && handle.isOpen()) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            receive(Math.min(left, LONGEST_WAIT_NANOS));
+            left = timeoutNanos - (System.nanoTime() - began) - 1;
+        }
+    }
+
+    private void receive(long timeoutNanos) throws IOException {
+        long address;
+        try {
+            address = handle.acquire();
+        } catch (Handle.ClosedException closedMeanwhile) {
+            return;
+        }
+        try {
+            int size = Native.poll(address, timeoutNanos, batch.space());
+            if (size > batch.space().length) {
+                batch.reserve(Math.max(size, 2 * batch.space().length));
+                Native.poll(address, 0, batch.space());
+            }
+            batch.begin(size);
+        } finally {
+            handle.release();
+        }
+    }
+}

@@ -1,0 +1,18 @@
+"""The same as subscribe.py, as a task that shares its thread with others."""
+
+import asyncio
+import sys
+
+import lineside
+
+
+async def show_signals() -> None:
+    with lineside.Subscriber("signal.*.017") as subscriber:
+        async for event in subscriber:
+            if isinstance(event, lineside.Message):
+                print(f"{event.topic}: {event.payload.decode()}", flush=True)
+            else:
+                print(event, file=sys.stderr)
+
+
+asyncio.run(show_signals())

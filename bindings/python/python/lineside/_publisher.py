@@ -1,0 +1,66 @@
+import weakref
+from collections.abc import Sequence
+from typing import Self
+
+from . import _native
+from ._settings import FilePath, Setting, as_text
+
+
+class WindowFullError(BufferError):
+    """The window has reached `window_bytes`. There will be room again as old messages leave it."""
+
+
+class Publisher:
+    """Publishes messages, and keeps them repairable for the length of its window.
+
+    Heartbeats and repairs come from a native thread that never needs the interpreter lock. Threads may share a
+    publisher, and coroutines may call `publish`, which does not block. It cannot be used in the child of a fork.
+    """
+
+    def __init__(self, name: str, *, config: FilePath | None = None, **settings: Setting) -> None:
+        """Starts a new epoch of the publisher `name`, which no other live process on the bus should use."""
+        self._native = _native.Publisher(name, config, as_text(settings))
+        # Also at exit, or subscribers would take a finished program for a crashed one.
+        weakref.finalize(self, self._native.close)
+
+    def declare_stream(self, stream: str, topics: Sequence[str]) -> None:
+        """Makes topics, none of them used so far, one stream, so that their messages keep their order."""
+        self._native.declare_stream(stream, topics)
+
+    def publish(self, topic: str, payload: bytes | bytearray | memoryview) -> int:
+        """Copies a message, and returns its number in its stream. It never waits for a subscriber or the network.
+
+        A topic that was not declared becomes a stream of its own. A refused message uses up no number.
+
+        Raises:
+            ValueError: the topic is malformed, or the message is longer than MAX_MESSAGE_BYTES.
+            WindowFullError: there is no room for it yet.
+        """
+        return self._native.publish(topic, payload)
+
+    def flush(self) -> None:
+        """Sends what has been published. It is never needed, but at the end of a burst it saves a little latency."""
+        self._native.flush()
+
+    @property
+    def epoch(self) -> int:
+        """The epoch that subscribers see in this publisher's events."""
+        return self._native.epoch()
+
+    def has_twin(self) -> bool:
+        """Whether another live process publishes under this name."""
+        return self._native.has_twin()
+
+    def counters(self) -> dict[str, int]:
+        """What has happened so far, under the names that `lineside stat` uses."""
+        return self._native.counters()
+
+    def close(self) -> None:
+        """Ends every stream exactly, and waits for `close_linger` to repair the last messages. It may be repeated."""
+        self._native.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()

@@ -1,0 +1,67 @@
+"""What a subscriber sees: one ordered sequence of messages and notices, in which a loss cannot be overlooked."""
+
+from dataclasses import dataclass
+from typing import Literal, TypeAlias
+
+
+@dataclass(frozen=True, slots=True)
+class Message:
+    """A whole message, in its stream's order, for the first and only time."""
+
+    topic: str
+    payload: bytes
+    publisher: str
+    epoch: int
+    """Which of the publisher's lives sent it."""
+    stream: str
+    """The stream that orders it, which is named as the topic unless the publisher declared otherwise."""
+    seq: int
+    """Its number in that stream, from 1."""
+
+
+@dataclass(frozen=True, slots=True)
+class Notice:
+    """Any event but a message. Each is about one life, or epoch, of one publisher."""
+
+    publisher: str
+    epoch: int
+
+
+@dataclass(frozen=True, slots=True)
+class Loss(Notice):
+    """Messages `first` to `last` of a stream will not be delivered. It comes where they would have come."""
+
+    stream: str
+    first: int
+    last: int | None
+    """None if the publisher died, and anything from `first` on may have existed."""
+    cause: Literal["expired", "publisher_gone"]
+    """They grew older than the publisher's window, or the epoch ended and took its window with it."""
+
+
+@dataclass(frozen=True, slots=True)
+class NewEpoch(Notice):
+    """A publisher has appeared or restarted. This precedes the first message of every epoch."""
+
+
+@dataclass(frozen=True, slots=True)
+class Silent(Notice):
+    """A publisher can no longer be heard, so its topics may be stale rather than quiet."""
+
+
+@dataclass(frozen=True, slots=True)
+class Back(Notice):
+    """A silent publisher is heard again, in the same epoch."""
+
+
+@dataclass(frozen=True, slots=True)
+class Closed(Notice):
+    """A publisher has closed, and each of its messages has been delivered or reported lost."""
+
+
+@dataclass(frozen=True, slots=True)
+class NameConflict(Notice):
+    """This epoch is alive at the same time as another of the same name. Their streams are kept apart."""
+
+
+Event: TypeAlias = Message | Loss | NewEpoch | Silent | Back | Closed | NameConflict

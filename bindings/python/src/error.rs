@@ -1,0 +1,20 @@
+//! The library's errors as Python's.
+
+use lineside::{Error, ProtocolError};
+use pyo3::PyErr;
+use pyo3::exceptions::{PyOSError, PyValueError};
+
+pyo3::import_exception!(lineside, WindowFullError);
+
+pub fn exception(error: Error) -> PyErr {
+    let message = error.to_string();
+    match error {
+        Error::Protocol(ProtocolError::WindowFull { .. }) => WindowFullError::new_err(message),
+        Error::Io { cause, .. } => match cause.raw_os_error() {
+            // Given a number, Python picks the subclass, such as PermissionError.
+            Some(errno) => PyOSError::new_err((errno, message)),
+            None => PyOSError::new_err(message),
+        },
+        _ => PyValueError::new_err(message),
+    }
+}

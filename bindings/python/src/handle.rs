@@ -1,0 +1,73 @@
+//! A publisher or subscriber that Python may share among threads, close at any time, and carry through a fork.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use pyo3::exceptions::{PyRuntimeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::sync::MutexExt;
+
+use crate::error::exception;
+
+/// How many forks lie between this process and the one that imported the module.
+static GENERATION: AtomicU64 = AtomicU64::new(0);
+
+/// Called in the child of every fork.
+#[pyfunction]
+pub fn note_fork() {
+    GENERATION.fetch_add(1, Relaxed);
+}
+
+pub struct Handle<T> {
+    /// This mutex is eventually fair, so a thread that polls without pause does not shut the others out.
+    inner: Mutex<Option<T>>,
+    generation: u64,
+}
+
+impl<T: Send> Handle<T> {
+    pub fn new(inner: T) -> Self {
+        Self { inner: Mutex::new(Some(inner)), generation: GENERATION.load(Relaxed) }
+    }
+
+    /// No Python code may run while the guard is held: a signal handler that closed the handle would deadlock.
+    pub fn lock(&self, py: Python<'_>) -> PyResult<MappedMutexGuard<'_, T>> {
+        if self.is_inherited() {
+            return Err(PyRuntimeError::new_err("this was opened before a fork: open another in the child"));
+        }
+        MutexGuard::try_map(self.inner.lock_py_attached(py), Option::as_mut)
+            .map_err(|_| PyValueError::new_err("operation on a closed publisher or subscriber"))
+    }
+
+    /// Makes a call that may take a while, and lets other Python threads run meanwhile.
+    pub fn call<R: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut T) -> lineside::Result<R> + Send,
+    ) -> PyResult<R> {
+        let inner = &mut *self.lock(py)?;
+        py.detach(|| call(inner)).map_err(exception)
+    }
+
+    pub fn close(&self, py: Python<'_>) {
+        if !self.is_inherited() {
+            // A second caller waits too, so that it cannot end the process while a publisher lingers.
+            py.detach(|| *self.inner.lock() = None);
+        }
+    }
+}
+
+impl<T> Handle<T> {
+    fn is_inherited(&self) -> bool {
+        self.generation != GENERATION.load(Relaxed)
+    }
+}
+
+impl<T> Drop for Handle<T> {
+    fn drop(&mut self) {
+        if self.is_inherited() {
+            // Its sockets are still the parent's, and a publisher would wait for a thread that was not copied.
+            std::mem::forget(self.inner.get_mut().take());
+        }
+    }
+}

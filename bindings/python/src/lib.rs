@@ -1,0 +1,37 @@
+//! `lineside._native`: the calls that `python/lineside` dresses as a Python API. `_native.pyi` lists them.
+
+mod error;
+mod events;
+mod handle;
+mod publisher;
+mod subscriber;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use lineside::{Config, Counter};
+use pyo3::prelude::*;
+use tracing_subscriber::filter::LevelFilter;
+
+#[pymodule]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    // Not to `logging`: a publisher's thread must never wait for the interpreter lock.
+    let log = tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(LevelFilter::WARN);
+    let _already_set = log.without_time().try_init();
+
+    module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
+    module.add("MAX_MESSAGE_BYTES", lineside::MAX_MESSAGE_BYTES)?;
+    module.add_class::<publisher::Publisher>()?;
+    module.add_class::<subscriber::Subscriber>()?;
+    module.add_function(wrap_pyfunction!(handle::note_fork, module)?)
+}
+
+fn load_config(file: Option<PathBuf>, settings: BTreeMap<String, String>) -> lineside::Result<Config> {
+    let mut config = Config::load_from(file.as_deref())?;
+    settings.iter().try_for_each(|(key, value)| config.set(key, value))?;
+    Ok(config)
+}
+
+fn by_name(counters: impl Iterator<Item = Counter>) -> BTreeMap<&'static str, u64> {
+    counters.map(|counter| (counter.name, counter.value)).collect()
+}

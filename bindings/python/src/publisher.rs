@@ -1,0 +1,83 @@
+//! Publishing, by the topic's name.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+
+use lineside::TopicId;
+use pyo3::buffer::PyBuffer;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::error::exception;
+use crate::handle::Handle;
+
+#[pyclass(frozen, module = "lineside._native")]
+pub struct Publisher(Handle<Open>);
+
+struct Open {
+    publisher: lineside::Publisher,
+    topics: HashMap<String, TopicId>,
+}
+
+#[pymethods]
+impl Publisher {
+    #[new]
+    fn new(py: Python<'_>, name: &str, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
+        let publisher = py.detach(|| lineside::Publisher::open(&crate::load_config(file, settings)?, name));
+        Ok(Self(Handle::new(Open { publisher: publisher.map_err(exception)?, topics: HashMap::new() })))
+    }
+
+    fn declare_stream(&self, py: Python<'_>, stream: &str, topics: Vec<String>) -> PyResult<()> {
+        self.0.call(py, |open| {
+            let names: Vec<_> = topics.iter().map(String::as_str).collect();
+            let ids = open.publisher.declare_stream(stream, &names)?;
+            open.topics.extend(topics.into_iter().zip(ids));
+            Ok(())
+        })
+    }
+
+    /// It keeps the interpreter lock, since getting that back would cost more than the copy.
+    fn publish(&self, py: Python<'_>, topic: &str, payload: &Bound<'_, PyAny>) -> PyResult<u64> {
+        let payload = match payload.cast::<PyBytes>() {
+            Ok(bytes) => Cow::Borrowed(bytes.as_bytes()),
+            Err(_) => Cow::Owned(PyBuffer::<u8>::get(payload)?.to_vec(py)?),
+        };
+        self.0.lock(py)?.publish(topic, &payload).map_err(exception)
+    }
+
+    fn flush(&self, py: Python<'_>) -> PyResult<()> {
+        self.0.call(py, |open| {
+            open.publisher.flush();
+            Ok(())
+        })
+    }
+
+    fn epoch(&self, py: Python<'_>) -> PyResult<u64> {
+        self.0.call(py, |open| Ok(open.publisher.epoch().0))
+    }
+
+    fn has_twin(&self, py: Python<'_>) -> PyResult<bool> {
+        self.0.call(py, |open| Ok(open.publisher.has_twin()))
+    }
+
+    fn counters(&self, py: Python<'_>) -> PyResult<BTreeMap<&'static str, u64>> {
+        self.0.call(py, |Open { publisher, .. }| {
+            Ok(crate::by_name(publisher.counters().entries().chain(publisher.socket_counters().entries())))
+        })
+    }
+
+    fn close(&self, py: Python<'_>) {
+        self.0.close(py);
+    }
+}
+
+impl Open {
+    fn publish(&mut self, topic: &str, payload: &[u8]) -> lineside::Result<u64> {
+        let id = match self.topics.get(topic) {
+            Some(&id) => id,
+            None => *self.topics.entry(topic.to_owned()).or_insert(self.publisher.declare(topic)?),
+        };
+        Ok(self.publisher.publish(id, payload)?.0)
+    }
+}

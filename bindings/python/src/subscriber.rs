@@ -1,0 +1,65 @@
+//! Subscribing. Each poll crosses into Rust once, however many events it brings.
+
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, AsRawFd};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lineside::SubscriptionId;
+use pyo3::intern;
+use pyo3::prelude::*;
+
+use crate::error::exception;
+use crate::events::EventMaker;
+use crate::handle::Handle;
+
+#[pyclass(frozen, module = "lineside._native")]
+pub struct Subscriber(Handle<Open>);
+
+struct Open {
+    subscriber: lineside::Subscriber,
+    maker: EventMaker,
+}
+
+#[pymethods]
+impl Subscriber {
+    #[new]
+    fn new(py: Python<'_>, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
+        let subscriber = py.detach(|| lineside::Subscriber::open(&crate::load_config(file, settings)?));
+        Ok(Self(Handle::new(Open { subscriber: subscriber.map_err(exception)?, maker: EventMaker::new(py)? })))
+    }
+
+    fn subscribe(&self, py: Python<'_>, pattern: &str, rewind: Duration) -> PyResult<u64> {
+        self.0.call(py, |open| Ok(open.subscriber.subscribe_from(pattern, rewind)?.0))
+    }
+
+    fn unsubscribe(&self, py: Python<'_>, id: u64) -> PyResult<bool> {
+        self.0.call(py, |open| open.subscriber.unsubscribe(SubscriptionId(id)))
+    }
+
+    /// The events are added to `queue`, since a KeyboardInterrupt on the way out would discard a returned list.
+    fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64) -> PyResult<()> {
+        let timeout = Duration::try_from_secs_f64(timeout_s).unwrap_or_default();
+        let Open { subscriber, maker } = &mut *self.0.lock(py)?;
+        let batch = py.detach(|| subscriber.poll(timeout)).map_err(exception)?;
+        if !batch.is_empty() {
+            let events = batch.map(|event| maker.make(py, event)).collect::<PyResult<Vec<_>>>()?;
+            queue.call_method1(intern!(py, "extend"), (events,))?;
+        }
+        Ok(())
+    }
+
+    fn fileno(&self, py: Python<'_>) -> PyResult<i32> {
+        Ok(self.0.lock(py)?.subscriber.as_fd().as_raw_fd())
+    }
+
+    fn counters(&self, py: Python<'_>) -> PyResult<BTreeMap<&'static str, u64>> {
+        self.0.call(py, |Open { subscriber, .. }| {
+            Ok(crate::by_name(subscriber.counters().entries().chain(subscriber.socket_counters().entries())))
+        })
+    }
+
+    fn close(&self, py: Python<'_>) {
+        self.0.close(py);
+    }
+}

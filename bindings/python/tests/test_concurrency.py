@@ -1,0 +1,113 @@
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lineside import Closed, Message, NewEpoch, Publisher, Subscriber
+
+
+def test_other_threads_run_during_a_native_wait(subscriber: Subscriber) -> None:
+    interval, go, has_run = sys.getswitchinterval(), threading.Event(), threading.Event()
+
+    def run_when_told() -> None:
+        go.wait()
+        has_run.set()
+
+    # Nothing takes the interpreter lock from a thread now, so the other one runs only if `poll` gives it up.
+    sys.setswitchinterval(1000)
+    try:
+        threading.Thread(target=run_when_told).start()
+        go.set()
+        for _ in range(1000):
+            subscriber.poll(0.01)
+            if has_run.is_set():
+                return
+        pytest.fail("poll kept the interpreter lock")
+    finally:
+        sys.setswitchinterval(interval)
+
+
+def test_another_thread_may_subscribe_and_close_during_a_wait(publisher: Publisher) -> None:
+    with ThreadPoolExecutor() as pool, Subscriber() as subscriber:
+        first = pool.submit(next, (event for event in subscriber if isinstance(event, Message)))
+        time.sleep(0.05)
+        subscriber.subscribe("signal.17")
+        publisher.publish("signal.17", b"clear")
+        assert first.result().payload == b"clear"
+        rest = pool.submit(list, subscriber)
+        time.sleep(0.05)
+        subscriber.close()
+        assert not any(isinstance(event, Message) for event in rest.result())
+
+
+def test_ctrl_c_ends_a_wait(subscriber: Subscriber) -> None:
+    with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.05, os.kill, [os.getpid(), signal.SIGINT]).start()
+        subscriber.poll()
+
+
+def test_cancelled_waits_lose_nothing(subscriber: Subscriber, publisher: Publisher) -> None:
+    async def scenario() -> None:
+        seen: list[int] = []
+        cancelled = 0
+        while len(seen) < 200:
+            publisher.publish("signal.17", b"")
+            task = asyncio.create_task(subscriber.poll_async())
+            for _ in range(cancelled % 3 + 1):
+                await asyncio.sleep(0)
+            if len(seen) % 2 == cancelled % 2 and task.cancel():
+                cancelled += 1
+                await asyncio.wait([task])
+            if not task.cancelled():
+                seen += [event.seq for event in await task if isinstance(event, Message)]
+        assert cancelled > 0
+        assert seen == list(range(1, len(seen) + 1))
+
+    asyncio.run(scenario())
+
+
+def test_one_task_waits_and_close_ends_its_loop(subscriber: Subscriber) -> None:
+    async def drain() -> list[object]:
+        return [event async for event in subscriber]
+
+    async def scenario() -> None:
+        tasks = [asyncio.create_task(drain()), asyncio.create_task(drain())]
+        (refused,), (waiting,) = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        assert isinstance(refused.exception(), RuntimeError)
+        subscriber.close()
+        assert await waiting == []
+
+    asyncio.run(scenario())
+
+
+FORKING_PROGRAM = """
+import os, sys, lineside
+publisher = lineside.Publisher("north")
+if os.fork() == 0:
+    try:
+        publisher.publish("signal.17", b"child")
+    except RuntimeError:
+        sys.exit(0)
+    sys.exit(1)
+assert os.wait()[1] == 0
+publisher.publish("signal.17", b"parent")
+input()
+"""
+
+
+def test_a_fork_leaves_the_publisher_alone_and_exit_closes_it(subscriber: Subscriber) -> None:
+    environment = os.environ | {"LINESIDE_CLOSE_LINGER": "500ms"}
+    with subprocess.Popen([sys.executable, "-c", FORKING_PROGRAM], stdin=subprocess.PIPE, env=environment) as program:
+        events = (event for event in subscriber if isinstance(event, NewEpoch | Message | Closed))
+        assert isinstance(next(events), NewEpoch)
+        assert isinstance(message := next(events), Message) and message.payload == b"parent"
+        assert program.stdin
+        os.write(program.stdin.fileno(), b"\n")
+        assert isinstance(next(events), Closed)
+    assert program.returncode == 0

@@ -1,0 +1,70 @@
+//! The examples, and the documents that quote them.
+
+use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{fs, thread};
+
+use lineside_interop::{Program, c, in_repository, java, python};
+use lineside_testnet::{Direction, Link, Network};
+
+#[test]
+fn the_readmes_quote_examples_that_are_run() {
+    for language in ["python", "java"] {
+        let directory = in_repository("bindings").join(language);
+        let unindented = |text: &str| text.lines().map(str::trim).collect::<Vec<_>>().join("\n");
+        let read = |path| unindented(&fs::read_to_string(path).unwrap());
+        let examples: String =
+            directory.join("examples").read_dir().unwrap().map(|it| read(it.unwrap().path())).collect();
+        let readme = read(directory.join("README.md"));
+        let quotes: Vec<_> = readme.split("```").filter_map(|block| block.strip_prefix(language)).collect();
+        assert!(!quotes.is_empty());
+        quotes.iter().for_each(|quote| assert!(examples.contains(quote.trim()), "no example has this:{quote}"));
+    }
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn each_subscribing_example_shows_what_one_in_another_language_publishes() {
+    let rust = |example| Command::new(in_repository("target/debug/examples").join(example));
+    let script = |example| python(&format!("bindings/python/examples/{example}.py"));
+    let pairs = [
+        (rust("publish"), c("subscribe")),
+        (c("publish"), script("subscribe")),
+        (script("publish"), java("Subscribe")),
+        (java("Publish"), rust("subscribe")),
+        (rust("publish"), script("subscribe_async")),
+    ];
+    thread::scope(|scope| {
+        for (mut publish, mut subscribe) in pairs {
+            scope.spawn(move || {
+                let network = Network::with_hosts(2).unwrap();
+                network.set_loss(Link::Host(1), Direction::Down, 0.05).unwrap();
+                let subscriber = Program::start(network.host(1), &mut subscribe);
+                // The examples do not say when they are ready, so a stand-in publishes until it is heard.
+                let is_heard = AtomicBool::new(false);
+                thread::scope(|scope| {
+                    scope.spawn(|| network.host(0).run(|| call_until(&is_heard)));
+                    subscriber.next_line();
+                    is_heard.store(true, Relaxed);
+                });
+                let mut publisher = Program::start(network.host(0), publish.env("LINESIDE_CLOSE_LINGER", "2s"));
+                for aspect in ["clear", "danger"].repeat(5) {
+                    let line = subscriber.first_line(|line| !line.starts_with("signal.test."));
+                    assert_eq!(line, format!("signal.north.017: {aspect}"), "{subscriber}");
+                }
+                publisher.finish();
+            });
+        }
+    });
+}
+
+fn call_until(is_heard: &AtomicBool) {
+    let publisher = lineside::Publisher::open(&lineside::Config::default(), "stand-in").unwrap();
+    let topic = publisher.declare("signal.test.017").unwrap();
+    for _ in (0..2000).take_while(|_| !is_heard.load(Relaxed)) {
+        publisher.publish(topic, b"?").unwrap();
+        thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -1,0 +1,123 @@
+//! Every language against every other, on kernel multicast.
+
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use lineside_interop::{Program, c, java, python};
+use lineside_testnet::{Direction, Link, Network};
+
+const LANGUAGES: [&str; 4] = ["rust", "c", "python", "java"];
+/// Publishers have the first hosts. Python subscribes twice, once with asyncio.
+const HOSTS: usize = 2 * LANGUAGES.len() + 1;
+
+fn peer(language: &str) -> Command {
+    match language {
+        "rust" => Command::new(env!("CARGO_BIN_EXE_rust-peer")),
+        "c" => c("peer"),
+        "python" => python("bindings/tests/peers/peer.py"),
+        _ => java("Peer"),
+    }
+}
+
+fn start_subscribers(network: &Network) -> Vec<Program> {
+    let ways = LANGUAGES.map(|language| (language, "subscribe")).into_iter().chain([("python", "subscribe-async")]);
+    let start = |((language, way), host)| Program::start(network.host(host), peer(language).arg(way));
+    let subscribers: Vec<_> = ways.zip(LANGUAGES.len()..).map(start).collect();
+    subscribers.iter().for_each(|subscriber| assert_eq!(subscriber.next_line(), "ready"));
+    subscribers
+}
+
+/// Also returns the name and epoch with which subscribers' lines about it begin.
+fn start_publisher(network: &Network, host: usize, language: &str, window: &str) -> (Program, String) {
+    let mut command = peer(language);
+    command.args(["publish", language]).env("LINESIDE_WINDOW", window).env("LINESIDE_CLOSE_LINGER", "4s");
+    let publisher = Program::start(network.host(host), &mut command);
+    let source = format!("{language} {}", publisher.next_line());
+    (publisher, source)
+}
+
+/// Some are empty, and some need many packets.
+fn payload(publisher: usize, seq: usize) -> String {
+    let size = if seq.is_multiple_of(500) { 300_000 } else { seq * 7 % 400 };
+    hex::encode((0..size).map(|at| (at * 31 + seq + publisher) as u8).collect::<Vec<_>>())
+}
+
+/// On a busy machine any publisher may fall silent for a moment.
+fn is_certain(line: &str) -> bool {
+    !line.ends_with(" Silent") && !line.ends_with(" Back")
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_language_gets_all_that_every_other_sends_under_loss() {
+    const MESSAGES: usize = 2000;
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let links = || (LANGUAGES.len()..HOSTS).map(Link::Host);
+    let losses = links().flat_map(|link| [(link, Direction::Down, 0.05), (link, Direction::Up, 0.05)]);
+    network.set_losses(&losses.collect::<Vec<_>>()).unwrap();
+    let subscribers = start_subscribers(&network);
+    let start = |(host, language)| start_publisher(&network, host, language, "5m");
+    let mut publishers: Vec<_> = LANGUAGES.into_iter().enumerate().map(start).collect();
+
+    let mut expected: Vec<_> = publishers.iter().map(|(_, source)| vec![format!("{source} NewEpoch")]).collect();
+    for seq in 1..=MESSAGES {
+        for (index, (publisher, source)) in publishers.iter_mut().enumerate() {
+            let (payload, topic) = (payload(index, seq), ["yard.down", "yard.up"][seq % 2]);
+            publisher.tell(&payload);
+            expected[index].push(format!("{source} message yard {seq} {topic} {payload}"));
+        }
+    }
+    for subscriber in &subscribers {
+        let mut owed: Vec<_> = expected.iter().map(|lines| lines.iter()).collect();
+        for _ in 0..LANGUAGES.len() * (1 + MESSAGES) {
+            let line = subscriber.first_line(is_certain);
+            let from = LANGUAGES.iter().position(|&name| line.split(' ').next() == Some(name)).expect(&line);
+            assert_eq!(Some(&line), owed[from].next(), "{subscriber}");
+        }
+    }
+    assert!(links().all(|link| network.dropped(link, Direction::Down).unwrap() > 0), "nothing had to be repaired");
+
+    publishers.iter_mut().for_each(|(publisher, _)| drop(publisher.process.stdin.take()));
+    let mut farewells: Vec<_> = publishers.iter().map(|(_, source)| format!("{source} Closed")).collect();
+    farewells.sort();
+    for subscriber in &subscribers {
+        let mut lines = LANGUAGES.map(|_| subscriber.first_line(is_certain));
+        lines.sort();
+        assert_eq!(lines[..], farewells, "{subscriber}");
+    }
+    publishers.iter_mut().for_each(|(publisher, _)| publisher.finish());
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_language_is_told_of_silence_loss_and_a_restart() {
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let subscribers = start_subscribers(&network);
+    let all_await = |expected: String| subscribers.iter().for_each(|it| drop(it.first_line(|line| line == expected)));
+    let all_get_next = |expected: String| {
+        subscribers
+            .iter()
+            .for_each(|subscriber| assert_eq!(subscriber.first_line(is_certain), expected, "{subscriber}"));
+    };
+
+    let (mut publisher, source) = start_publisher(&network, 0, "java", "3s");
+    publisher.tell("01");
+    all_get_next(format!("{source} NewEpoch"));
+    all_get_next(format!("{source} message yard 1 yard.up 01"));
+
+    network.cut(Link::Host(0)).unwrap();
+    ["02", "03"].into_iter().for_each(|payload| publisher.tell(payload));
+    all_await(format!("{source} Silent"));
+    thread::sleep(Duration::from_secs(6));
+    network.heal(Link::Host(0)).unwrap();
+    all_await(format!("{source} Back"));
+    all_get_next(format!("{source} loss yard 2 3 expired"));
+
+    publisher.process.crash().unwrap();
+    let (mut publisher, successor) = start_publisher(&network, 0, "java", "5m");
+    publisher.tell("04");
+    all_get_next(format!("{source} loss yard 4 open publisher_gone"));
+    all_get_next(format!("{successor} NewEpoch"));
+    all_get_next(format!("{successor} message yard 1 yard.up 04"));
+}

@@ -1,0 +1,62 @@
+# Python and Java: bindings/. The tests build them with Cargo's dev profile, as they do everything else.
+
+BINDINGS := target/bindings
+PYTHON_BIN := $(BINDINGS)/python/bin
+PYTHON_SOURCES := $(addprefix bindings/,python/python python/tests python/examples tests/peers tests/desks)
+MAVEN := mvn --batch-mode --quiet --file bindings/java/pom.xml
+C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c) bindings/tests/peers/peer.c
+
+# $(call install-wheel,PROFILE) builds the wheel, and installs it where the tests' Python finds it.
+define install-wheel
+rm -rf $(BINDINGS)/wheel
+$(PYTHON_BIN)/maturin build --quiet --manifest-path bindings/python/Cargo.toml --profile $(1) --out $(BINDINGS)/wheel
+$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check --force-reinstall --no-index $(BINDINGS)/wheel/*.whl
+endef
+
+# $(call install-jar,FLAGS) builds the jar with these flags for Maven, and the programs that use it.
+define install-jar
+$(call need,default-jdk-headless maven)
+$(MAVEN) package $(1)
+install -D -m 644 bindings/java/target/lineside-$(VERSION).jar $(BINDINGS)/lineside.jar
+javac --release 17 -Xlint:all -Werror -cp $(BINDINGS)/lineside.jar -d $(BINDINGS)/java \
+	bindings/java/examples/*.java bindings/tests/*/*.java
+endef
+
+.PHONY: wheel jar bench-bindings test-python test-java test-languages
+test: test-languages
+
+wheel: $(PYTHON_BIN)/.ready ## Build the Python wheel into target/dist
+	$(call install-wheel,release)
+	install -D -m 644 -t $(DIST) $(BINDINGS)/wheel/*.whl
+
+jar: ## Build the Java library and its documentation into target/dist
+	$(call install-jar,-DskipTests)
+	install -D -m 644 -t $(DIST) bindings/java/target/lineside-$(VERSION)*.jar
+
+bench-bindings: tools wheel jar ## A full desk's load in Rust, Java and Python; BINDINGS_FLAGS="2 10" doubles it, for 10 s
+	$(AS_ROOT) $(CARGO) bench --quiet --locked -p lineside-interop --bench desks -- $(BINDINGS_FLAGS)
+
+test-python: tools $(PYTHON_BIN)/.ready
+	$(call install-wheel,dev)
+	$(PYTHON_BIN)/mypy --strict --cache-dir $(BINDINGS)/mypy $(PYTHON_SOURCES)
+	cd $(BINDINGS) && python/bin/stubtest --concise lineside._native
+	$(ALONE) timeout 300 $(PYTHON_BIN)/pytest --quiet -p no:cacheprovider bindings/python/tests
+
+test-java: tools
+	$(call install-jar,-Dcargo.profile=dev -Dcargo.output=$(CURDIR)/target/debug)
+	@grep -h 'Tests run' bindings/java/target/surefire-reports/*.txt
+
+# C is built against the installed Debian package.
+test-languages: test-python test-java test-deb
+	mkdir -p $(BINDINGS)/c
+	for source in $(C_PROGRAMS); do \
+		$(CC) -Wall -Wextra -Werror -o $(BINDINGS)/c/$$(basename $$source .c) $$source $(INSTALLED_C_FLAGS) || exit; \
+	done
+	$(CARGO) build --locked -p lineside --examples
+	$(AS_ROOT) $(CARGO) test --locked -p lineside-interop -- --ignored --test-threads 2
+
+$(PYTHON_BIN)/.ready: bindings/python/requirements-dev.txt
+	$(call need,python3-venv)
+	python3 -m venv $(BINDINGS)/python
+	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check --requirement $<
+	touch $@
