@@ -1,7 +1,7 @@
 //! Numbers for operators. Each is declared once, with the sentence that explains it.
 
 use crate::wire::Malformed;
-use crate::{Purpose, Transmit};
+use crate::{Destination, Purpose, Transmit};
 
 /// One named number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -73,7 +73,8 @@ counters! {
             repairs_sent: "Repairs sent in answer to NAKs.",
             probes_sent: "Packets sent to expose a lost last packet.",
             catch_up_sent: "Packets sent in answer to fetches.",
-            naks_received: "NAKs received.",
+            catch_up_shared: "Those of them that went to several subscribers at once.",
+        naks_received: "NAKs received.",
             naks_redundant: "NAKs whose repair was already on its way.",
             naks_refused: "NAKs over the repair budget, or for packets no longer kept.",
             fetches_received: "Requests for missing messages.",
@@ -119,6 +120,8 @@ counters! {
 
 impl PublisherCounters {
     pub(crate) fn count_sent(&mut self, transmit: &Transmit) {
+        let is_multicast = matches!(transmit.to, Destination::Group(_));
+        self.catch_up_shared += u64::from(is_multicast && transmit.purpose == Purpose::CatchUp);
         self.packets_sent += 1;
         self.bytes_sent += transmit.len as u64;
         match transmit.purpose {

@@ -1,12 +1,13 @@
 //! `lineside-lab swarm`: many small random simulations.
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::process::ExitCode;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
+use lineside_check::Report;
 use lineside_sim::swarm::{Failure, scenario, shrink, trial};
 
 use super::sim::cores;
@@ -41,30 +42,39 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// What the seeds so far have come to.
+#[derive(Default)]
+struct Tally {
+    started: u64,
+    failed: u64,
+    deliveries: u64,
+    notices: u64,
+    /// In milliseconds, with its seed.
+    longest_freeze: (f64, u64),
+    /// For each of the bus's counters, the seeds in which it moved. It shows which paths the swarm reaches.
+    reached: BTreeMap<String, u64>,
+}
+
 fn search(arguments: &Arguments) -> anyhow::Result<bool> {
     let bar = ProgressBar::new(arguments.seeds);
     bar.set_style(ProgressStyle::with_template("{human_pos} seeds {wide_bar} {elapsed}, about {eta} to go")?);
     let (began, time_limit) = (Instant::now(), arguments.time_limit.map_or(Duration::MAX, Duration::from_secs));
-    let [taken, failed, pairs] = [0; 3].map(AtomicU64::new);
-    let longest_freeze = Mutex::new((0.0, 0));
+    let shared = Mutex::new(Tally::default());
+    let tally = || shared.lock().expect("nothing panics under this lock");
+    let next_seed = || {
+        let mut tally = tally();
+        let goes_on = tally.started < arguments.seeds && tally.failed < arguments.max_failures;
+        (goes_on && began.elapsed() < time_limit).then(|| {
+            tally.started += 1;
+            arguments.from.wrapping_add(tally.started - 1)
+        })
+    };
     let work = || {
-        while failed.load(Relaxed) < arguments.max_failures && began.elapsed() < time_limit {
-            let Ok(index) =
-                taken.fetch_update(Relaxed, Relaxed, |taken| (taken < arguments.seeds).then_some(taken + 1))
-            else {
-                return;
-            };
-            let seed = arguments.from.wrapping_add(index);
+        while let Some(seed) = next_seed() {
             match trial(&scenario(seed)) {
-                Ok(report) => {
-                    pairs.fetch_add(report.healthy_pairs, Relaxed);
-                    let mut longest = longest_freeze.lock().expect("nothing panics under this lock");
-                    if let Some(freeze_ms) = report.freeze_ms.filter(|&freeze_ms| freeze_ms > longest.0) {
-                        *longest = (freeze_ms, seed);
-                    }
-                }
+                Ok(report) => tally().add(seed, report),
                 Err(failure) => {
-                    failed.fetch_add(1, Relaxed);
+                    tally().failed += 1;
                     bar.suspend(|| println!("lineside-lab swarm --replay {seed}  # {failure}"));
                 }
             }
@@ -78,12 +88,32 @@ fn search(arguments: &Arguments) -> anyhow::Result<bool> {
     });
     bar.finish_and_clear();
 
-    let [taken, failed, pairs] = [taken, failed, pairs].map(AtomicU64::into_inner);
+    let Tally { started, failed, deliveries, notices, longest_freeze: (freeze_ms, seed), reached } = &*tally();
+    println!("Seeds in which each counter moved:");
+    for row in reached.iter().collect::<Vec<_>>().chunks(3) {
+        println!("{}", row.iter().map(|(name, seeds)| format!("  {name:26}{seeds:>9}")).collect::<String>());
+    }
+    println!("The longest that a healthy desk waited for a message was {freeze_ms:.0} ms, with seed {seed}.");
     let (from, elapsed_s) = (arguments.from, began.elapsed().as_secs_f64());
-    println!("{taken} seeds from {from} in {elapsed_s:.0} s: {failed} failed; {pairs} healthy pairs in the rest");
-    let (freeze_ms, seed) = longest_freeze.into_inner()?;
-    println!("The longest that a healthy desk waited for a message was {freeze_ms:.0} ms, with seed {seed}");
-    Ok(failed == 0)
+    println!(
+        "{failed} of {started} seeds from {from} failed; the rest had {deliveries} deliveries and {notices} notices ({elapsed_s:.0} s)"
+    );
+    Ok(*failed == 0)
+}
+
+impl Tally {
+    fn add(&mut self, seed: u64, report: Report) {
+        self.deliveries += report.delivered;
+        self.notices += report.notices;
+        if let Some(freeze_ms) = report.freeze_ms.filter(|&freeze_ms| freeze_ms > self.longest_freeze.0) {
+            self.longest_freeze = (freeze_ms, seed);
+        }
+        let mut counters = report.publishers.counters;
+        report.desks.counters.into_iter().for_each(|(name, value)| *counters.entry(name).or_default() += value);
+        for (name, value) in counters {
+            *self.reached.entry(name).or_default() += u64::from(value > 0);
+        }
+    }
 }
 
 fn replay(seed: u64) -> bool {

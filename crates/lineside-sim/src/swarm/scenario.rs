@@ -4,6 +4,8 @@
 //! restarts in a row is rarely found by a mix in which restarts are one fault in ten. The load always fits the healthy
 //! network, and every fault but light loss ends, so the bus has no excuse for leaving anything unsettled.
 
+use std::ops::RangeInclusive;
+
 use fastrand::Rng;
 
 use crate::chance;
@@ -11,15 +13,21 @@ use crate::chance;
 /// The text of the workload file for `seed`.
 pub fn scenario(seed: u64) -> String {
     let mut rng = chance(seed, "scenario", [0, 0]);
+    // Parity, suppression and shared catch-up need busy lanes and a crowd, which are too dear for every seed.
+    let (load, crowd) = match rng.u32(..32) {
+        0 => (pick(&mut rng, &[10, 30]), 8..=20),
+        1..=4 => (pick(&mut rng, &[1, 3]), 5..=12),
+        5..=7 => (pick(&mut rng, &[3, 10]), 1..=4),
+        _ => (1, 1..=pick(&mut rng, &[2, 2, 3, 4])),
+    };
     let mut scenario = Scenario {
         text: String::new(),
         duration_s: pick(&mut rng, &[0.3, 0.6, 1.0, 1.5, 2.0, 3.0]),
         window_s: pick(&mut rng, &[0.5, 1.0, 1.0, 2.0, 3.0, 10.0]),
         regions: pick(&mut rng, &[1, 2, 4]),
         racks: rng.usize(1..=4),
-        // Parity, suppression and shared catch-up need a busy lane or a crowd, which are too dear for every seed.
-        load: pick(&mut rng, &[1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 3, 3, 10]),
-        crowd: pick(&mut rng, &[2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 12]),
+        load,
+        crowd,
         topics: 0,
         publishers: 0,
         desks: 0,
@@ -39,8 +47,8 @@ struct Scenario {
     racks: usize,
     /// Multiplies the message rate.
     load: usize,
-    /// The most hosts that a group of desks may have.
-    crowd: usize,
+    /// How many hosts a group of desks may have.
+    crowd: RangeInclusive<usize>,
     topics: usize,
     publishers: usize,
     desks: usize,
@@ -162,7 +170,7 @@ impl Scenario {
     }
 
     fn desk_group(&mut self, name: &str) {
-        let (count, topics) = (self.rng.usize(1..=self.crowd), self.rng.usize(1..=self.topics));
+        let (count, topics) = (self.rng.usize(self.crowd.clone()), self.rng.usize(1..=self.topics));
         put!(self, "\n[[desks]]\nname = '{name}'\ncount = {count}\ntopics = {topics}");
         self.place();
         self.maybe("subscribers", &[2]);
