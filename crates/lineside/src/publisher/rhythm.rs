@@ -13,6 +13,8 @@ use crate::clock::Alarm;
 /// several packets, and the higher the load, the more packets share each one.
 pub(super) const ROUND: Duration = Duration::from_micros(100);
 
+const MAX_ROUNDS_EARNED: u32 = 12;
+
 /// How long the first message after a lull waits for the rest of its burst.
 const HAND_OVER: Duration = Duration::from_micros(20);
 
@@ -24,8 +26,8 @@ pub(super) struct Rhythm {
     wake_at: Instant,
     alarm_is_set: bool,
     expects_flush: bool,
-    /// Published since the thread last went to sleep.
-    messages: u32,
+    /// Each message earns one round, so a lone one causes no extra wake-up and a steady flow bridges its pauses.
+    rounds_earned: u32,
 }
 
 /// How the background thread is to sleep.
@@ -37,11 +39,11 @@ pub(super) struct Sleep {
 
 impl Rhythm {
     pub(super) fn new(now: Instant) -> Self {
-        Self { wake_at: now, alarm_is_set: false, expects_flush: false, messages: 0 }
+        Self { wake_at: now, alarm_is_set: false, expects_flush: false, rounds_earned: 0 }
     }
 
     pub(super) fn published(&mut self, now: Instant, alarm: &Alarm) {
-        self.messages = self.messages.saturating_add(1);
+        self.rounds_earned = MAX_ROUNDS_EARNED.min(self.rounds_earned + 1);
         if self.wake_at > now + self.patience() {
             self.wake_by(now + if self.expects_flush { FLUSH_PATIENCE } else { HAND_OVER }, alarm);
         }
@@ -72,7 +74,8 @@ impl Rhythm {
         waiting_since: Option<Instant>,
         alarm: &Alarm,
     ) -> Sleep {
-        let is_busy = std::mem::take(&mut self.messages) > 1;
+        self.rounds_earned = self.rounds_earned.saturating_sub(1);
+        let is_busy = self.rounds_earned > 0;
         let next_messages = waiting_since.or(is_busy.then_some(began));
         self.wake_at = next_messages.map_or(due, |since| due.min(since + self.patience()));
         if std::mem::take(&mut self.alarm_is_set) {
