@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lineside::{Config, Counter};
-use lineside_workload::{FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Scale, Span, Workload};
+use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Scale, Span, Workload};
 use serde::{Deserialize, Serialize};
 
 use self::meter::{Meter, Metered};
@@ -144,8 +144,12 @@ impl Worker {
 
     /// Saving takes time from the work being measured, so it is frequent only when death or the end is near.
     fn save(&mut self, now: Nanos, record: Record, counters: impl Iterator<Item = Counter>) -> anyhow::Result<()> {
-        let death_is_near = if self.span.until == FOREVER { FOREVER } else { self.span.until - 2 * SECOND };
-        self.next_save = death_is_near.min(self.plan.duration).max(now + STATUS_EVERY);
+        // A pause may last until a crash, and then the record from before it is the last.
+        let faults = self.plan.faults_of(self.orders.process).filter(|fault| fault.span.until > now);
+        let stops = faults.filter(|fault| matches!(fault.effect, Effect::Pause | Effect::Crash));
+        let next_stop = stops.map(|fault| fault.span.from).min().filter(|_| self.span.until < FOREVER);
+        let danger_begins = next_stop.map_or(FOREVER, |stop| stop - 2 * SECOND);
+        self.next_save = danger_begins.min(self.plan.duration).max(now + STATUS_EVERY);
         records::save(&self.path, &record, &self.meter.usage(counters)?)
     }
 }
