@@ -1,0 +1,64 @@
+# Real multicast on one machine, and how far it agrees with the simulator
+
+All real figures are from one 32-core virtual machine that was busy with other work.
+
+## The test network
+
+**Namespaces have no names.** `ip netns add` leaves a mount behind that outlives a SIGKILL, and needs real root. Ours are
+held by descriptors, and every child gets the parent-death signal, so there is nothing to clean up and the same code runs
+in a user namespace. The price is that `ip netns exec` cannot reach them; `nsenter -n -t PID` can. Building 1,040 hosts
+takes 4.3 s, and 2,000 loss rules another 0.4 s.
+
+**Linux bridges flood IGMPv3 reports.** The first run with 1,000 desks lost 75 million packets inside the kernel, far more
+than the bus had sent. With 540 desks, each desk's port carried about 230,000 frames, of which the 1% loss rule had
+dropped some 70: so only 7,000 were UDP. The rest were other hosts' membership reports, which a real switch sends only
+towards the querier. One nftables rule now does the same. On one short workload, overflow went from 18 million packets
+with 540 desks to 1.7 million with 1,080.
+
+**The kernel cannot do everything in the format.** Without netem there is no delay, reordering, duplication or burst loss;
+a report says so, and the fabric covers them. Tests that need one chosen packet lost, repeated or replayed splice the
+host's cable through a thread instead (`Network::tap`).
+
+## Simulator against kernel
+
+The `baseline` tag, `--rate-div 200 --desk-div 100` (13 or 14 subscribers), one run of each. Every promise was kept in all
+ten, and no healthy desk lost anything. Packets, as simulated / real:
+
+| Workload | Data | Probes | NAKs | Repairs | Fetches | Catch-up |
+|---|---|---|---|---|---|---|
+| `peak-clean` | 291,910 / 289,673 | 892,262 / 883,945 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| `peak` | 291,910 / 289,191 | 892,261 / 881,841 | 5,042 / 5,061 | 4,701 / 4,782 | 0 / 0 | 0 / 0 |
+| `shared-loss` | 291,910 / 289,162 | 892,261 / 882,039 | 3,944 / 3,176 | 2,711 / 2,662 | 0 / 0 | 0 / 0 |
+| `bad-day` | 581,905 / 577,887 | 1,779,377 / 1,764,690 | 15,435 / 15,246 | 10,398 / 10,492 | **552 / 424** | 6,656 / 6,851 |
+| `congested-port` | 509,846 / 505,932 | 1,558,860 / 1,545,232 | **14,771 / 20,929** | 5,797 / 6,238 | **1,755 / 3,443** | **14,665 / 24,109** |
+
+Real NAKs on `shared-loss` are 19% fewer, probably because processes on a busy machine wake at more scattered times, which
+helps suppression. The figures in bold differ by more than 20%, and have one cause.
+
+Running each of `congested-port`'s faults alone showed that the hopeless port agreed, and that the difference lay in the
+links that are only somewhat too slow. Four guesses were wrong:
+
+| Guess | Test | NAKs |
+|---|---|---|
+| The result is just sensitive to link speed or seed | Simulated with the speeds moved by 10%, and with two more seeds | 13,877 to 14,787 |
+| Leaving a group takes longer on a bridge | Real, with fast leave on the uplinks too | 21,696 |
+| The simulator's queue locks large packets out | Simulated with a queue blind to size | 10,508 |
+| `tbf` differs from the format's queue | The rack's fault alone: simulated, on the kernel, and on the fabric, whose queues follow the format | 5,471; 12,488; 15,079 |
+
+The last pointed at the processes rather than the network. With a single desk behind the slow uplink, the simulated desk
+stopped sending anything once the queue was full: it held nearly all forty publishers to be silent. Simulated publishers
+all started in the same nanosecond and beat every 50 ms exactly, so forty heartbeats reached the full queue together, and
+the queue dropped them together. Real ones drift apart. With the simulated starts spread over 50 ms (a 1 ms `crash` of
+all publishers with `stagger_s = 0.05`), the difference goes:
+
+| Simulated with spread starts / real | NAKs | Fetches | Catch-up |
+|---|---|---|---|
+| `congested-port` | 21,464 / 20,929 | 3,358 / 3,443 | 24,484 / 24,109 |
+| `bad-day` | 15,349 / 15,246 | 405 / 424 | 6,498 / 6,851 |
+
+So the baseline's simulated results flatter a congested port, and heartbeats should not keep step.
+
+**Times do not agree, and cannot here.** On `peak` the simulator gave p50 0.62 ms and p99.9 2.7 ms; the kernel gave 0.85 and
+11.1 ms. With no loss at all the real p99.9 was 11.8 ms, so that tail is the machine's scheduling and not repair. A real
+desk also used 0.12 of a core against 0.044: at this rate most packets wake a sleeping process, and the kernel's switching
+is charged to whichever process it interrupts.
