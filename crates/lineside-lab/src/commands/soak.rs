@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use lineside_check::judge;
-use lineside_workload::{Nanos, Plan, Process, SECOND, Scale, Workload};
+use lineside_workload::{Plan, Scale, Workload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -35,9 +35,10 @@ pub struct Arguments {
 
 const PUBLISHERS: u32 = 4;
 const DESKS: u32 = 12;
-/// Memory is flat if the last third of the run needs no more than the middle third plus this share and these bytes,
-/// which allow for the allocator and for the checker's own timeline.
-const GROWTH_ALLOWED: (f64, u64) = (0.1, 1 << 20);
+/// The lab's own timelines grow in every worker, by about this much in a third of the usual run.
+const TIMELINE_BYTES: u64 = 1 << 20;
+/// The bus's tables vary with the topics held and the epochs remembered.
+const CHURN_BYTES: u64 = 64 << 10;
 /// The sockets that hold group memberships come and go with subscriptions.
 const MORE_DESCRIPTORS_ALLOWED: u64 = 2;
 
@@ -50,58 +51,68 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
     workload.name = "soak".to_owned();
     let plan = Arc::new(Plan::new(&workload, Scale::default()));
 
-    let mut peaks = BTreeMap::<Process, [Peak; 3]>::new();
-    let (mut line, mut next_sample) = (progress::Line::new(&plan), 0 as Nanos);
+    let mut holdings = BTreeMap::new();
+    let mut line = progress::Line::new(&plan);
     let run = multicast::run(&plan, None, &mut |view| {
         line.show(view);
-        if (next_sample..plan.duration).contains(&view.now) {
-            next_sample += SECOND;
-            for (process, &pid) in &view.pids {
-                let Ok(resources) = Resources::of(pid) else { continue };
-                let third = (view.now * 3 / plan.duration) as usize;
-                peaks.entry(*process).or_default()[third].raise(resources, view.statuses[process].bus_bytes);
-            }
+        if !(0..plan.duration).contains(&view.now) {
+            return;
+        }
+        for (&process, &pid) in &view.pids {
+            let Ok(resources) = Resources::of(pid) else { continue };
+            let thirds = holdings.entry(process).or_insert([Holdings::UNSEEN; 3]);
+            thirds[(view.now * 3 / plan.duration) as usize].add(resources, view.statuses[&process].bus_bytes as u64);
         }
     })?;
     drop(line);
 
     let verdict = arguments.output.conclude(&judge(&plan, &run))?;
-    println!("Peaks in each third of the run, for processes that were never killed:");
+    println!("In each third of the run, for processes that were never killed:");
     let mut all_flat = true;
-    for (&process, thirds) in peaks.iter().filter(|(process, _)| plan.lives(**process).len() == 1) {
-        let flat = is_flat(thirds[1], thirds[2]);
-        all_flat &= flat;
+    for (&process, &thirds) in holdings.iter().filter(|(process, _)| plan.lives(**process).len() == 1) {
+        all_flat &= is_flat(thirds);
         println!(
-            "  {:<8} resident KiB {:>6?}  the bus's KiB {:>5?}  descriptors {:>2?}  {}",
+            "  {:<7} resident KiB {:>5?}  in the bus, least {:>4?} and most {:>4?}  descriptors {:?}  {}",
             plan.name_of(process),
-            thirds.map(|peak| peak.resident_bytes >> 10),
-            thirds.map(|peak| peak.bus_bytes >> 10),
-            thirds.map(|peak| peak.descriptors),
-            if flat { "flat" } else { "GROWING" },
+            thirds.map(|third| third.most_resident_bytes >> 10),
+            thirds.map(|third| third.least_bus_bytes >> 10),
+            thirds.map(|third| third.most_bus_bytes >> 10),
+            thirds.map(|third| third.most_descriptors),
+            if is_flat(thirds) { "flat" } else { "GROWING" },
         );
     }
     Ok(if all_flat { verdict } else { ExitCode::FAILURE })
 }
 
-#[derive(Clone, Copy, Default)]
-struct Peak {
-    resident_bytes: u64,
-    bus_bytes: usize,
-    descriptors: u64,
+/// What one process held during one third of the run.
+#[derive(Clone, Copy)]
+struct Holdings {
+    most_resident_bytes: u64,
+    most_descriptors: u64,
+    least_bus_bytes: u64,
+    most_bus_bytes: u64,
 }
 
-impl Peak {
-    fn raise(&mut self, resources: Resources, bus_bytes: usize) {
-        self.resident_bytes = self.resident_bytes.max(resources.resident_bytes);
-        self.descriptors = self.descriptors.max(resources.descriptors);
-        self.bus_bytes = self.bus_bytes.max(bus_bytes);
+impl Holdings {
+    const UNSEEN: Self =
+        Self { most_resident_bytes: 0, most_descriptors: 0, least_bus_bytes: u64::MAX, most_bus_bytes: 0 };
+
+    fn add(&mut self, resources: Resources, bus_bytes: u64) {
+        self.most_resident_bytes = self.most_resident_bytes.max(resources.resident_bytes);
+        self.most_descriptors = self.most_descriptors.max(resources.descriptors);
+        self.least_bus_bytes = self.least_bus_bytes.min(bus_bytes);
+        self.most_bus_bytes = self.most_bus_bytes.max(bus_bytes);
     }
 }
 
-fn is_flat(earlier: Peak, later: Peak) -> bool {
-    let (share, bytes) = GROWTH_ALLOWED;
-    later.resident_bytes <= (earlier.resident_bytes as f64 * (1.0 + share)) as u64 + bytes
-        && later.descriptors <= earlier.descriptors + MORE_DESCRIPTORS_ALLOWED
+/// A late fault may make the bus hold more than it ever has, and the allocator then keeps those pages. That is no
+/// leak, provided that the bus accounts for it and that what the bus holds between faults has not risen.
+fn is_flat([first, middle, last]: [Holdings; 3]) -> bool {
+    let with_margin = |bytes: u64| bytes + bytes / 10;
+    let new_high = last.most_bus_bytes.saturating_sub(first.most_bus_bytes.max(middle.most_bus_bytes));
+    last.most_resident_bytes <= with_margin(middle.most_resident_bytes) + TIMELINE_BYTES + new_high
+        && last.least_bus_bytes <= with_margin(middle.least_bus_bytes) + CHURN_BYTES
+        && last.most_descriptors <= middle.most_descriptors + MORE_DESCRIPTORS_ALLOWED
 }
 
 /// A fault starts every few seconds. Only the upper half of the publishers and desks are ever killed, so that the rest
@@ -140,4 +151,21 @@ fn workload(duration_s: u32, seed: u64) -> String {
         at_s += random.random_range(1.0..9.0);
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leak_is_told_from_a_late_backlog() {
+        const MIB: u64 = 1 << 20;
+        let calm =
+            Holdings { most_resident_bytes: 8 * MIB, most_descriptors: 13, least_bus_bytes: MIB, most_bus_bytes: MIB };
+        let backlog = Holdings { most_resident_bytes: 12 * MIB, most_bus_bytes: 5 * MIB, ..calm };
+        assert!(is_flat([calm, calm, backlog]));
+        assert!(!is_flat([calm, calm, Holdings { most_bus_bytes: MIB, ..backlog }]));
+        assert!(!is_flat([calm, calm, Holdings { least_bus_bytes: 2 * MIB, ..backlog }]));
+        assert!(!is_flat([calm, calm, Holdings { most_descriptors: 16, ..calm }]));
+    }
 }
