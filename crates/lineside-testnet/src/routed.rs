@@ -8,8 +8,8 @@ use crate::Namespace;
 /// Two hosts, each on a network of its own, and the router that joins them.
 ///
 /// The kernel routes unicast. Many kernels are built without multicast routing, so nftables stands in for it: it
-/// carries every group across with its time to live less one, and drops a packet whose time has run out. Unlike a real
-/// router, it does not look at who has joined.
+/// carries every group across, unless a packet's time to live is 1. Unlike a real router, it neither looks at who has
+/// joined nor counts the time down.
 #[derive(Debug)]
 pub struct Routed {
     /// Each has one interface, `eth0`, and its default route through the router.
@@ -34,11 +34,7 @@ impl Routed {
             host.batch("ip", &format!("{address}\nlink set eth0 up\nroute add default via 10.202.{side}.1\n"))?;
             let (chain, other) = (format!("netdev routing from{side}"), 1 - side);
             rules += &format!("add chain {chain} {{ type filter hook ingress device to{side} priority 0; }}\n");
-            // nftables cannot subtract.
-            for ttl in 1..64 {
-                let routable = format!("ip daddr 224.0.1.0-239.255.255.255 ip ttl {}", ttl + 1);
-                rules += &format!("add rule {chain} {routable} ip ttl set {ttl} fwd to to{other}\n");
-            }
+            rules += &format!("add rule {chain} ip daddr 224.0.1.0-239.255.255.255 ip ttl > 1 fwd to to{other}\n");
         }
         routed.router.tool("nft", &["-f", "-"], &rules)?;
         routed.router.shell("echo 1 > /proc/sys/net/ipv4/ip_forward")?;
