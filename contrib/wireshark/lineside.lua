@@ -230,6 +230,14 @@ local function dissect_plain(tvb, tree)
     return summary(kind[1], reader.seen)
 end
 
+-- A capture on the sending host may show several datagrams as one, which the kernel has yet to cut up. They are of one
+-- epoch and, but for the last, of one size.
+local function segment_size(tvb)
+    local bytes = tvb:raw()
+    local epoch_at = bytes:find(bytes:sub(4, 11), 15, true)
+    return epoch_at and bytes:sub(epoch_at - 3, epoch_at - 2) == bytes:sub(1, 2) and epoch_at - 4 or tvb:len()
+end
+
 local function dissect_sealed(tvb, tree)
     tree:add(fields.key_id, tvb(1, 3), UInt64(tvb(1, 3):uint()))
     tree:add(fields.sender_id, tvb(4, 8))
@@ -253,7 +261,12 @@ function lineside.dissector(tvb, pinfo, root)
     local dissect = choose(tvb, pinfo)
     if not dissect then return 0 end
     pinfo.cols.protocol = "Lineside"
-    pinfo.cols.info = dissect(tvb, root:add(lineside, tvb()))
+    local size, summaries = dissect == dissect_plain and segment_size(tvb) or tvb:len(), {}
+    for at = 0, tvb:len() - 1, size do
+        local segment = size == tvb:len() and tvb or tvb(at, math.min(size, tvb:len() - at)):tvb()
+        if choose(segment, pinfo) then summaries[#summaries + 1] = dissect(segment, root:add(lineside, segment())) end
+    end
+    pinfo.cols.info = table.concat(summaries, "; ")
     return tvb:len()
 end
 

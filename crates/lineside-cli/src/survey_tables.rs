@@ -11,7 +11,7 @@ pub fn headline(bus: &str, survey: &Survey) -> String {
     let total = |rate: fn(Rates) -> f64| short(survey.publishers.iter().filter_map(|it| it.per_second).map(rate).sum());
     let desks = |state| survey.desks.iter().filter(|desk| desk.state == state).count();
     format!(
-        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s. Desks: {} starved, {} behind, {} lossy, {} silent",
+        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s\nDesks: {} starved, {} behind, {} lossy, {} silent",
         survey.publishers.iter().filter(|it| it.state == "live").count(),
         survey.publishers.len(),
         survey.topics.len(),

@@ -139,9 +139,9 @@ impl Screen<'_> {
     }
 
     fn draw(&mut self, frame: &mut Frame<'_>) {
-        let rows = [Constraint::Length(2), Constraint::Fill(1), Constraint::Length(1)];
+        let rows = [Constraint::Length(3), Constraint::Fill(1), Constraint::Length(1)];
         let [head, mut body, foot] = Layout::vertical(rows).areas(frame.area());
-        frame.render_widget(tables::headline(self.bus, &self.survey).bold(), head);
+        frame.render_widget(Text::from(tables::headline(self.bus, &self.survey)).bold(), head);
         let scrolled = match PAGES[self.page] {
             "overview" => {
                 let desks = tables::desks(&self.survey);

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use lineside_proto::wire::{Body, Malformed, Packet, VERSION};
 use lineside_testnet::{Direction, Link, Namespace, Network, Process};
 
-use crate::shell::{eventually, follow, run, start};
+use crate::shell::{eventually, feed, follow, listening, run, start};
 
 const DISSECTOR: &str = concat!("lua_script:", env!("CARGO_MANIFEST_DIR"), "/../../contrib/wireshark/lineside.lua");
 
@@ -91,6 +91,27 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
     }
     let expected = "Data Nak Heartbeat Hello Welcome Lookup Catalog Locate Located Fetch Replay Fetched Inquiry Status";
     assert!(expected.split(' ').all(|kind| kinds.contains(kind)), "the capture held only {kinds:?}");
+}
+
+#[test]
+fn on_the_sending_host_it_separates_datagrams_that_the_kernel_has_yet_to_cut_up() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("bus.pcapng");
+    let _dumpcap = capture(&host, "lo", &file);
+    let mut publisher = start(&host, "pub plan --interface lo");
+    feed(&mut publisher, "first\n");
+    let _desk = listening(&host, "plan --interface lo");
+    feed(&mut publisher, "x".repeat(20_000) + "\n");
+    let packets = eventually("the last piece is captured", || {
+        let fields = ["lineside.piece", "lineside.pieces", "lineside.malformed", "_ws.col.Info"];
+        let packets = (file.metadata().ok()?.len() > 20_000).then(|| dissect(&file, fields))?;
+        let numbers = |column: usize| {
+            BTreeSet::from_iter(packets.iter().flat_map(|it| it[column].split(',')).flat_map(str::parse::<usize>))
+        };
+        (numbers(1).first() == Some(&numbers(0).len())).then_some(packets)
+    });
+    assert!(packets.iter().all(|it| it[2].is_empty()), "{packets:?}");
+    assert!(packets.iter().any(|it| it[3].contains("; ")), "the kernel cut everything up before the capture");
 }
 
 #[test]
