@@ -10,20 +10,22 @@ use hdrhistogram::Histogram;
 use lineside::transport::{Datagram, Destination, Multicast, Purpose, Transport};
 use lineside::{Config, Event, Publisher, Subscriber};
 use lineside_proto::wire::{Body, List, Nak, Packet};
-use lineside_proto::{self as proto, Membership, trace};
+use lineside_proto::{self as proto, Membership, Transmit, trace};
 use lineside_seal::{Keyring, Opener, Route, Sealer};
 use lineside_testnet::{Direction, Link, Network};
 
 const DESKS: usize = 3;
 const MESSAGES_PER_SECOND: u32 = 100_000;
 const ATTACKS_PER_SECOND: u32 = 100_000;
+/// Between namespaces the sender pays for every copy, and one core cannot keep up.
+const JUNK_SENDERS: u32 = 2;
 const WARM_UP: Duration = Duration::from_secs(1);
 const LENGTH: Duration = Duration::from_secs(4);
 const GRACE: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Attack {
-    /// The attacker's host is one more desk, which behaves.
+    /// The attacker's host is one more desk, as it is in every case.
     None,
     /// Full-sized datagrams that name the right key, to the control group: they reach the publisher and every desk.
     Junk,
@@ -92,16 +94,39 @@ fn listen(config: &Config, start: Instant) -> Histogram<u64> {
     latencies
 }
 
-/// Subscribes like any desk, but with the envelope in its own hands. Returns how many hostile datagrams it sent.
+/// Returns how many hostile datagrams were sent.
 fn besiege(attack: Attack, config: &Config, keys: &Keyring, start: Instant) -> u64 {
+    thread::scope(|scope| {
+        let senders = if attack == Attack::Junk { JUNK_SENDERS } else { 0 };
+        let senders: Vec<_> = (0..senders).map(|_| scope.spawn(|| send_junk(config, keys, start))).collect();
+        let naks = act_as_desk(if attack == Attack::Naks { ATTACKS_PER_SECOND } else { 0 }, config, keys, start);
+        naks + senders.into_iter().map(|sender| sender.join().unwrap()).sum::<u64>()
+    })
+}
+
+fn send_junk(config: &Config, keys: &Keyring, start: Instant) -> u64 {
+    let everyone = SocketAddrV4::new(config.addresses().first_group, config.addresses().port);
+    // Sealed for another source address, it is refused only after a key is derived and all of it is decrypted.
+    let junk = Sealer::new(keys, everyone).seal(Route::Group(0), &[0; 1432]);
+    let (socket, mut sent) = (UdpSocket::bind("0.0.0.0:0").unwrap(), 0);
+    socket.set_multicast_loop_v4(false).unwrap();
+    while start.elapsed() < LENGTH {
+        let due = Duration::from_secs(sent) * JUNK_SENDERS / ATTACKS_PER_SECOND;
+        thread::sleep(due.saturating_sub(start.elapsed()));
+        socket.send_to(&junk, everyone).unwrap();
+        sent += 1;
+    }
+    sent
+}
+
+/// Subscribes like any desk, but with the envelope in its own hands. Returns how many needless NAKs it sent.
+fn act_as_desk(naks_per_second: u32, config: &Config, keys: &Keyring, start: Instant) -> u64 {
     let now = || proto::Instant::default() + start.elapsed();
     let mut desk = proto::Subscriber::new(proto::Settings::default(), [1; 32], now()).unwrap();
     desk.subscribe(now(), ">", Duration::ZERO).unwrap();
     let mut transport = Multicast::open(config).unwrap();
     let here = transport.local_address();
     let (mut sealer, mut opener) = (Sealer::new(keys, here), Opener::new(keys, here));
-    let (junk, junk_socket) = (sealer.seal(Route::Group(0), &[0; 1432]), UdpSocket::bind("0.0.0.0:0").unwrap());
-    let everyone = SocketAddrV4::new(config.addresses().first_group, config.addresses().port);
     let (mut buffer, mut welcomed, mut newest, mut sent) = ([0; 1472], None, None, 0);
 
     while start.elapsed() < LENGTH {
@@ -122,41 +147,25 @@ fn besiege(attack: Attack, config: &Config, keys: &Keyring, start: Instant) -> u
                 transport.settle();
             }
         }
-        let Some((publisher, mut requests)) = requests_of(&mut desk, now(), welcomed.map(|it| it.0)) else { continue };
 
-        let due = (start.elapsed() * ATTACKS_PER_SECOND).as_secs();
-        for _ in (sent..due).take(32) {
-            match (attack, welcomed.zip(newest)) {
-                (Attack::Junk, _) => _ = junk_socket.send_to(&junk, everyone),
-                (Attack::Naks, Some(((_, token), packet))) => {
-                    let (group, missing) = (packet.group, List::default());
-                    let nak = Nak { token, group, round_trip: Duration::ZERO, is_repeat: false, missing };
-                    let mut writer = Body::Nak(nak).start(packet.epoch, &mut buffer);
-                    writer.put(&packet.number);
-                    let len = writer.finish();
-                    requests.push(buffer[..len].to_vec());
-                }
-                _ => break,
-            }
-            sent += 1;
+        let mut requests = Vec::new();
+        while let Some(Transmit { to: Destination::Peer(peer), len, .. }) = desk.poll_transmit(now(), &mut buffer) {
+            requests.push((peer, sealer.seal(Route::Peer(peer), &buffer[..len])));
         }
-        let sealed: Vec<_> = requests.iter().map(|request| sealer.seal(Route::Peer(publisher), request)).collect();
-        let datagram = |bytes| Datagram { to: Destination::Peer(publisher), purpose: Purpose::Nak, bytes };
-        transport.send(&sealed.iter().map(|bytes| datagram(bytes)).collect::<Vec<_>>());
+        if let Some(((publisher, token), packet)) = welcomed.zip(newest) {
+            let (group, missing) = (packet.group, List::default());
+            let nak = Nak { token, group, round_trip: Duration::ZERO, is_repeat: false, missing };
+            let mut writer = Body::Nak(nak).start(packet.epoch, &mut buffer);
+            writer.put(&packet.number);
+            let len = writer.finish();
+            for _ in (sent..(start.elapsed() * naks_per_second).as_secs()).take(32) {
+                requests.push((publisher, sealer.seal(Route::Peer(publisher), &buffer[..len])));
+                sent += 1;
+            }
+        }
+        let batch =
+            requests.iter().map(|(to, bytes)| Datagram { to: Destination::Peer(*to), purpose: Purpose::Nak, bytes });
+        transport.send(&batch.collect::<Vec<_>>());
     }
     sent
-}
-
-/// What the desk has to say of its own accord, and the address of the one publisher, once that is known.
-fn requests_of(
-    desk: &mut proto::Subscriber,
-    now: proto::Instant,
-    mut publisher: Option<SocketAddrV4>,
-) -> Option<(SocketAddrV4, Vec<Vec<u8>>)> {
-    let (mut buffer, mut requests) = ([0; 1472], Vec::new());
-    while let Some(proto::Transmit { to: Destination::Peer(peer), len, .. }) = desk.poll_transmit(now, &mut buffer) {
-        publisher = Some(peer);
-        requests.push(buffer[..len].to_vec());
-    }
-    Some((publisher?, requests))
 }
