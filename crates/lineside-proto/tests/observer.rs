@@ -11,7 +11,7 @@ const FEED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 1);
 const OPERATOR: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 2), 1);
 
 fn desk(number: u16) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 3), number)
+    SocketAddrV4::new(Ipv4Addr::from_bits(0x0a00_0000 + u32::from(number)), 1)
 }
 
 struct Bus {

@@ -2,7 +2,6 @@
 //!
 //! One datagram cannot list a thousand, and need not: a desk in trouble is among the worst of some publisher's.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::audience::Audience;
@@ -60,29 +59,28 @@ pub(super) fn figures(uptime: Duration, counters: &PublisherCounters, settings: 
 }
 
 /// Takes the worst by each measure in turn, so that a crowd with one trouble cannot hide a desk with another.
-fn worst_of(mut listeners: Vec<ListenerState>) -> Vec<ListenerState> {
-    let measures: [fn(&ListenerState) -> u64; 4] = [
-        |it| it.report.backlog,
-        |it| it.report.loss_ppm.into(),
-        |it| it.naks_per_second.into(),
-        |it| it.quiet_for.as_millis() as u64,
+fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
+    let rankings = [
+        ranking(&listeners, |it| it.report.backlog.try_into().unwrap_or(u32::MAX)),
+        ranking(&listeners, |it| it.report.loss_ppm),
+        ranking(&listeners, |it| it.naks_per_second),
+        ranking(&listeners, |it| it.quiet_for.as_millis() as u32),
     ];
-    let count = listeners.len().min(MAX_LISTED);
-    let rankings = measures.map(|measure| {
-        let key = |it: &ListenerState| (Reverse(measure(it)), it.address);
-        if count < listeners.len() {
-            listeners.select_nth_unstable_by_key(count, key);
-        }
-        listeners[..count].sort_unstable_by_key(key);
-        listeners[..count].to_vec()
-    });
-    let mut worst = Vec::<ListenerState>::with_capacity(count);
-    for candidate in (0..count).flat_map(|rank| rankings.iter().map(move |ranking| ranking[rank])) {
-        if worst.len() < count && worst.iter().all(|it| it.address != candidate.address) {
-            worst.push(candidate);
-        }
+    let mut is_taken = vec![false; listeners.len()];
+    let in_turn = (0..rankings[0].len()).flat_map(|rank| rankings.iter().map(move |ranking| ranking[rank]));
+    let fresh = in_turn.filter(|&index| !std::mem::replace(&mut is_taken[index], true));
+    fresh.take(MAX_LISTED).map(|index| listeners[index]).collect()
+}
+
+/// The indices of the worst by one measure. Live data waits while this runs, so it sorts plain words.
+fn ranking(listeners: &[ListenerState], measure: impl Fn(&ListenerState) -> u32) -> Vec<usize> {
+    let mut keys: Vec<u64> = (0..).zip(listeners).map(|(index, it)| u64::from(!measure(it)) << 32 | index).collect();
+    if keys.len() > MAX_LISTED {
+        keys.select_nth_unstable(MAX_LISTED);
+        keys.truncate(MAX_LISTED);
     }
-    worst
+    keys.sort_unstable();
+    keys.into_iter().map(|key| key as u32 as usize).collect()
 }
 
 #[cfg(test)]
