@@ -45,3 +45,24 @@ fn overflow_is_told_from_network_loss_and_from_a_neighbours_traffic() {
     assert!(counter(&bystander, "socket_kernel_drops") > 100, "the filter's drops are in the kernel's count");
     assert_eq!(counter(&bystander, "socket_overflow_drops"), 0);
 }
+
+/// `make test-alerts` checks what the rules do. It cannot know whether they name real metrics.
+#[test]
+fn the_example_alerts_use_metrics_that_exist_and_each_is_explained() {
+    let rules = include_str!("../../../../contrib/prometheus/alerts.yml");
+    let host = Namespace::new().unwrap();
+    let processes = ["pub", "sub"].map(|verb| start(&host, &format!("{verb} signal.17 --interface lo")));
+    let metrics = eventually("both are up", || {
+        let (code, out) = run(&host, &format!("stat --prometheus {} {}", processes[0].id(), processes[1].id()));
+        (code == 0).then_some(out)
+    });
+    let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let named = words.filter(|word| word.starts_with("lineside_") && !word.ends_with('_'));
+    let by_pattern = rules.split("_dropped_(").nth(1).unwrap().split(')').next().unwrap().split('|');
+    for name in named.map(str::to_owned).chain(by_pattern.map(|reason| format!("_dropped_{reason}_total"))) {
+        assert!(metrics.contains(&format!("{name}{{")), "there is no metric {name}");
+    }
+    for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        assert!(include_str!("../../../../docs/operations.md").contains(&format!("| `{alert}` |")), "{alert}");
+    }
+}
