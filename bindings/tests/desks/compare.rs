@@ -5,6 +5,8 @@
 //! process's, the JVM's compiler and collector included, after ten seconds of warming up.
 
 use std::process::Command;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
@@ -19,11 +21,14 @@ const WARM_UP: Duration = Duration::from_secs(10);
 const FEED_HOSTS: usize = 4;
 const TICK: Duration = Duration::from_micros(100);
 
+static PUBLISHED: AtomicU64 = AtomicU64::new(0);
+
 struct Reading {
     at: Instant,
     cpu: Duration,
     messages: f64,
     losses: f64,
+    published: f64,
 }
 
 fn main() {
@@ -70,14 +75,16 @@ fn main() {
             scope.spawn(move || (name, read_at(&desk, began + WARM_UP), read_at(&desk, began + WARM_UP + measured)))
         };
         let watchers: Vec<_> = desks.into_iter().map(watch).collect();
-        println!("| rates × {factor} | msg/s | cores | ns a message | × Rust | losses |\n|---|---|---|---|---|---|");
+        println!("| rates × {factor} | msg/s | cores | ns a message | × Rust | messages behind at the end | losses |");
+        println!("|---|---|---|---|---|---|---|");
         let mut rust_ns = None;
         for (name, first, last) in watchers.into_iter().map(|watcher| watcher.join().unwrap()) {
             let (seconds, cpu_s) = ((last.at - first.at).as_secs_f64(), (last.cpu - first.cpu).as_secs_f64());
             let messages = last.messages - first.messages;
             let (rate, cores, ns) = (messages / seconds, cpu_s / seconds, cpu_s / messages * 1e9);
             let ratio = ns / *rust_ns.get_or_insert(ns);
-            println!("| {name} | {rate:.0} | {cores:.3} | {ns:.0} | {ratio:.2} | {} |", last.losses);
+            let behind = last.published - last.messages;
+            println!("| {name} | {rate:.0} | {cores:.3} | {ns:.0} | {ratio:.2} | {behind} | {} |", last.losses);
         }
     });
 }
@@ -95,14 +102,17 @@ fn feed(plan: &Plan, host: usize, wanted: &[usize], factor: f64, duration: Durat
     let (began, mut payload) = (Instant::now(), Vec::new());
     while began.elapsed() < duration {
         let now = began.elapsed().mul_f64(factor).as_nanos() as i64;
+        let mut published = 0;
         for (publisher, topics, schedule) in &mut publishers {
             while let Some(message) = schedule.pop_due(now) {
                 if let Some(topic) = topics[message.slot] {
                     message.write_payload(&mut payload);
                     publisher.publish(topic, &payload).unwrap();
+                    published += 1;
                 }
             }
         }
+        PUBLISHED.fetch_add(published, Relaxed);
         thread::sleep(TICK);
     }
 }
@@ -112,5 +122,6 @@ fn read_at(desk: &Program, when: Instant) -> Reading {
     let line = desk.first_line(|_| Instant::now() >= when);
     let cpu = ClockId::pid_cpu_clock_id(Pid::from_raw(desk.process.id() as i32)).unwrap().now().unwrap().into();
     let mut counts = line.split(' ').map(|count| count.parse().unwrap());
-    Reading { at: Instant::now(), cpu, messages: counts.next().unwrap(), losses: counts.next().unwrap() }
+    let (messages, losses) = (counts.next().unwrap(), counts.next().unwrap());
+    Reading { at: Instant::now(), cpu, messages, losses, published: PUBLISHED.load(Relaxed) as f64 }
 }
