@@ -47,6 +47,7 @@ fn main() {
     };
     let desks = [
         ("Rust", Command::new(env!("CARGO_BIN_EXE_rust-desk"))),
+        ("Rust again, to show the noise", Command::new(env!("CARGO_BIN_EXE_rust-desk"))),
         ("Java", java("Desk")),
         ("Python, batches", script("batches")),
         ("Python, iterator", script("iterator")),
