@@ -8,6 +8,9 @@ use crate::survey::{DeskState, Publisher, Rates, Survey, Topic};
 use crate::table::{Table, short, span};
 
 pub fn headline(bus: &str, survey: &Survey) -> String {
+    if survey.publishers.is_empty() {
+        return format!("{bus}: no publisher is heard; `lineside doctor` may say why");
+    }
     let total = |rate: fn(Rates) -> f64| short(survey.publishers.iter().filter_map(|it| it.per_second).map(rate).sum());
     let desks = |state| survey.desks.iter().filter(|desk| desk.state == state).count();
     format!(

@@ -50,7 +50,8 @@ pub fn short(figure: f64) -> String {
             let decimals = usize::from(scaled < 100.0) + usize::from(scaled < 10.0);
             format!("{scaled:.decimals$}{suffix}")
         }
-        _ => format!("{figure:.0}"),
+        // An empty sum is minus zero.
+        _ => format!("{:.0}", figure.abs()),
     }
 }
 
