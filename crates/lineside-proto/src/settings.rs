@@ -30,6 +30,7 @@ pub struct Settings {
     /// The cap on a publisher's window. At the cap, `publish` fails.
     pub window_bytes: usize,
     /// The cap on what a subscriber holds back behind gaps. At the cap, it drops messages and fetches them later.
+    /// To keep up under loss, it needs room for about four round trips of what it subscribes to.
     pub held_bytes: usize,
     /// How long a closed publisher stays to repair its last messages.
     pub close_linger: Duration,

@@ -55,8 +55,18 @@ impl Hold {
     }
 
     /// Copies a record, if there is room. Live records leave some for fetched ones, which are what drains the rest.
-    pub fn keep(&mut self, record: &Record<'_>, arrival: Arrival) -> Option<Held> {
-        let limit = if arrival == Arrival::Fetched { self.limit_bytes } else { self.limit_bytes / 4 * 3 };
+    ///
+    /// A shared record is kept only if the `ahead` messages that come before it would fit too. Otherwise what is sent
+    /// for desks far in front fills the hold, the publisher counts on us for near ones that we drop, and nobody moves.
+    pub fn keep(&mut self, record: &Record<'_>, arrival: Arrival, ahead: u64) -> Option<Held> {
+        let limit = match arrival {
+            Arrival::Live => self.limit_bytes / 4 * 3,
+            Arrival::Shared => {
+                let message_bytes = usize::from(record.pieces) * (record.bytes.len().max(SMALL_BYTES) + OVERHEAD_BYTES);
+                self.limit_bytes.saturating_sub(message_bytes.saturating_mul(ahead.try_into().unwrap_or(usize::MAX)))
+            }
+            Arrival::Fetched => self.limit_bytes,
+        };
         if self.held_bytes >= limit {
             return None;
         }

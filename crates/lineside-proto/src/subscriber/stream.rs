@@ -153,7 +153,7 @@ impl Stream {
             }
         } else if record.position < self.next || (!is_news && self.held.contains_key(&record.position)) {
             outlet.desk.counters.records_duplicate += 1;
-        } else if let Some(held) = outlet.desk.hold.keep(record, arrival) {
+        } else if let Some(held) = outlet.desk.hold.keep(record, arrival, record.position.seq - self.next.seq) {
             self.held.insert(record.position, held);
         } else {
             outlet.desk.counters.records_unheld += 1;
