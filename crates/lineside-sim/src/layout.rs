@@ -35,11 +35,7 @@ pub(crate) struct Place {
 
 impl Layout {
     pub fn new(plan: &Plan) -> Self {
-        let delays = plan.faults.iter().filter_map(|fault| match &fault.effect {
-            Effect::Link(link) => link.delay_us,
-            _ => None,
-        });
-        let least_delay = micros(delays.fold(plan.network.delay_us, f64::min));
+        let least_delay = micros(link_delays_us(plan).fold(f64::INFINITY, f64::min));
         let link_delay = least_delay.max(Link::LEAST_DELAY);
         let join_delay = millis(plan.network.join_ms).max(link_delay);
         let mut caveats = Vec::new();
@@ -82,4 +78,13 @@ impl Layout {
         let hosts = u16::try_from(self.places.len()).expect("the simulator holds at most 65,535 hosts");
         (0..hosts).filter(move |&host| self.place(host).zone == zone)
     }
+}
+
+/// Every delay that some link has at some time.
+pub(crate) fn link_delays_us(plan: &Plan) -> impl Iterator<Item = f64> {
+    let by_faults = plan.faults.iter().filter_map(|fault| match &fault.effect {
+        Effect::Link(link) => link.delay_us,
+        _ => None,
+    });
+    by_faults.chain([plan.network.delay_us])
 }

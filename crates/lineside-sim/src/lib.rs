@@ -38,11 +38,13 @@ pub struct Options {
     pub charges: Charges,
     /// Replaces the bus's default for [`Settings::held_bytes`], which small workloads would never reach.
     pub held_bytes: Option<usize>,
+    /// A sleeping process's timers fire only at multiples of this, as a real one's are late. With 0 they are exact.
+    pub timer_tick: Nanos,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: 1, charges: Charges::default(), held_bytes: None }
+        Self { threads: 1, charges: Charges::default(), held_bytes: None, timer_tick: 0 }
     }
 }
 
@@ -66,6 +68,9 @@ pub fn simulate(
     settings(plan, options).validate()?;
     let mut outcome = World::new(plan, options).run(progress);
     outcome.run.notes.push(format!("Each process has one core, charged {}.", options.charges));
+    if options.timer_tick > 0 {
+        outcome.run.notes.push(format!("Timers fire at multiples of {} µs.", options.timer_tick as f64 / 1e3));
+    }
     Ok(outcome)
 }
 

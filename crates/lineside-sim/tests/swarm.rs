@@ -23,4 +23,6 @@ macro_rules! found {
 
 found! {
     data_after_a_long_cut_is_not_expired,
+    a_convoy_with_full_holds_still_moves,
+    large_messages_reach_a_distant_desk_with_little_memory,
 }

@@ -43,6 +43,9 @@ struct Simulator {
     /// Cap what a subscriber may hold back behind gaps, as some of the swarm's seeds do
     #[arg(long, value_name = "KIB")]
     held_kib: Option<usize>,
+    /// Let timers fire only at multiples of this, to see what late wake-ups do
+    #[arg(long, default_value_t = 0, value_name = "US")]
+    timer_tick_us: u32,
 }
 
 pub fn main(Arguments { options, simulator }: Arguments) -> anyhow::Result<ExitCode> {
@@ -75,7 +78,8 @@ impl Simulator {
         let bar = ProgressBar::new((plan.duration - START) as u64);
         bar.set_style(ProgressStyle::with_template("simulated {msg} {wide_bar} {elapsed}, about {eta} to go")?);
         let began = Instant::now();
-        let options = Options { threads, charges, held_bytes: self.held_kib.map(|kib| kib.saturating_mul(1024)) };
+        let held_bytes = self.held_kib.map(|kib| kib.saturating_mul(1024));
+        let options = Options { threads, charges, held_bytes, timer_tick: i64::from(self.timer_tick_us) * 1000 };
         let mut outcome = lineside_sim::simulate(plan, &options, |now| {
             bar.set_message(format!("{:.1} s of {} s", seconds(now), seconds(plan.duration)));
             bar.set_position((now - START) as u64);

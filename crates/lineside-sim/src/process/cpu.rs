@@ -5,6 +5,8 @@ use std::fmt;
 use lineside_proto::Instant;
 use lineside_workload::{Nanos, START};
 
+use crate::Options;
+
 /// What work costs a simulated process, in nanoseconds of its core.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Charges {
@@ -42,6 +44,7 @@ pub(super) struct Cpu {
     pub busy: Nanos,
     /// What the host's monotonic clock reads at the start of the run. No two hosts agree.
     origin: u64,
+    timer_tick: u64,
     pub receive: Nanos,
     pub send: Nanos,
     pub message: Nanos,
@@ -50,10 +53,11 @@ pub(super) struct Cpu {
 }
 
 impl Cpu {
-    pub fn new(charges: Charges, origin: u64) -> Self {
+    pub fn new(&Options { charges, timer_tick, .. }: &Options, origin: u64) -> Self {
+        let timer_tick = timer_tick.max(0) as u64;
         let [receive, send, message] = [charges.receive_ns, charges.send_ns, charges.message_ns].map(|ns| ns as Nanos);
         let coded_byte_ns = charges.coded_byte_ns;
-        Self { now: START, busy: 0, origin, receive, send, message, coded_byte_ns, coded_bytes: 0 }
+        Self { now: START, busy: 0, origin, timer_tick, receive, send, message, coded_byte_ns, coded_bytes: 0 }
     }
 
     #[inline]
@@ -76,8 +80,11 @@ impl Cpu {
         Instant::from_nanos(self.origin + (self.now - START) as u64)
     }
 
+    /// When a process that sleeps until `deadline` wakes.
     #[inline]
-    pub fn run_time(&self, instant: Instant) -> Nanos {
-        Nanos::try_from(instant.as_nanos().saturating_sub(self.origin)).unwrap_or(Nanos::MAX) + START
+    pub fn wake_for(&self, deadline: Instant) -> Nanos {
+        let is_rounded = self.timer_tick > 0 && deadline > self.instant();
+        let tick = is_rounded.then(|| deadline.as_nanos().checked_next_multiple_of(self.timer_tick)).flatten();
+        Nanos::try_from(tick.unwrap_or(deadline.as_nanos()).saturating_sub(self.origin)).unwrap_or(Nanos::MAX) + START
     }
 }

@@ -58,7 +58,7 @@ impl Desk {
         if self.has_events {
             return io.cpu.now;
         }
-        let deadline = io.cpu.run_time(self.subscriber.next_deadline());
+        let deadline = io.cpu.wake_for(self.subscriber.next_deadline());
         self.changes.front().map_or(deadline, |change| change.at.min(deadline))
     }
 

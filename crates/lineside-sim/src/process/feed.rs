@@ -68,7 +68,7 @@ impl Feed {
                 break;
             }
         }
-        io.cpu.run_time(self.publisher.next_deadline()).min(self.next_publish())
+        io.cpu.wake_for(self.publisher.next_deadline()).min(self.next_publish())
     }
 
     fn next_publish(&self) -> Nanos {

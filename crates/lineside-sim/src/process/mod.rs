@@ -84,7 +84,7 @@ impl Process {
             application: None,
             deadline: FOREVER,
             condition: conditions(plan, who),
-            cpu: Cpu::new(options.charges, uptime),
+            cpu: Cpu::new(options, uptime),
             sockets: Sockets::new((plan.network.socket_kib * 1024.0) as usize),
             address: socket_address(host, 0),
             next_memory_sample: START,

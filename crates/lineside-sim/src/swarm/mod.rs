@@ -7,9 +7,10 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 
 use lineside_check::{Report, judge};
-use lineside_workload::{Effect, Fault, Nanos, Plan, SECOND, Scale, Workload};
+use lineside_workload::{Effect, Fault, Feed, MILLISECOND, Nanos, Plan, SECOND, Scale, Workload};
 
 pub use self::scenario::scenario;
+use crate::layout::link_delays_us;
 use crate::{Options, simulate};
 
 /// What a desk is given, once the last fault has ended, to fetch all that it missed.
@@ -23,9 +24,12 @@ pub enum Failure {
     Aborted(String),
 }
 
-/// The cap on held messages that goes with a workload's seed. One in eight has the least that the bus allows.
-pub fn held_kib(workload_seed: u64) -> Option<usize> {
-    (workload_seed % 8 == 7).then_some(64)
+/// What a workload file cannot say follows from its seed: one in eight has the least memory that a subscriber may be
+/// given, and two in five have coarse timers.
+fn options(workload_seed: u64) -> Options {
+    let held_bytes = (workload_seed % 8 == 7).then_some(64 * 1024);
+    let timer_tick = [0, 0, 0, MILLISECOND / 10, MILLISECOND][(workload_seed % 5) as usize];
+    Options { held_bytes, timer_tick, ..Options::default() }
 }
 
 /// Simulates and judges the workload in `text`, which is usually a [`scenario`].
@@ -35,9 +39,15 @@ pub fn held_kib(workload_seed: u64) -> Option<usize> {
 pub fn trial(text: &str) -> Result<Report, Failure> {
     let run = || -> Result<(Report, bool), Box<dyn std::error::Error>> {
         let plan = Arc::new(Plan::new(&Workload::parse(text)?, Scale::default()));
-        let options = Options { held_bytes: held_kib(plan.seed).map(|kib| kib * 1024), ..Options::default() };
-        let report = judge(&plan, &simulate(&plan, &options, |_| {})?.run);
-        let passed = report.passed() && report.healthy_lost == 0 && (may_lose(&plan) || report.owed_lost == 0);
+        let judged = |options| simulate(&plan, &options, |_| {}).map(|outcome| judge(&plan, &outcome.run));
+        let lost_nothing = |report: &Report| report.healthy_lost == 0 && (may_lose(&plan) || report.owed_lost == 0);
+        let (options, enough) = (options(plan.seed), bytes_to_hold(&plan));
+        let mut report = judged(options)?;
+        // With too little memory for the distance a desk must still keep the promises, and with enough, lose nothing.
+        if report.passed() && !lost_nothing(&report) && options.held_bytes.is_some_and(|bytes| bytes < enough) {
+            report = judged(Options { held_bytes: Some(enough), ..options })?;
+        }
+        let passed = report.passed() && lost_nothing(&report);
         Ok((report, passed))
     };
     match panic::catch_unwind(AssertUnwindSafe(run)) {
@@ -59,6 +69,14 @@ fn may_lose(plan: &Plan) -> bool {
     let until = impairing().map(|fault| fault.span.until).max().unwrap_or(0);
     let is_final = |fault: &Fault| matches!(fault.effect, Effect::Crash | Effect::Resubscribe { .. });
     until - from + RECOVERY > plan.window || plan.faults.iter().any(is_final)
+}
+
+/// What arrives while a lost packet is repaired has to be held, as in any protocol that delivers in order. This is
+/// four of the longest round trips at the mean rate.
+fn bytes_to_hold(plan: &Plan) -> usize {
+    let bytes_per_s = |feed: &Feed| feed.rate * (feed.size.start() + feed.size.end()).max(1000) as f64 / 2.0;
+    let delay_us = link_delays_us(plan).fold(0.0, f64::max);
+    (4.0 * 8.0 * delay_us * 1e-6 * plan.workload.feeds.iter().map(bytes_per_s).sum::<f64>()) as usize
 }
 
 /// Drops each fault that a failing workload fails without, which usually leaves one or two.

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use fastrand::Rng;
 
-use crate::chance;
+use crate::{Options, chance};
 
 /// The text of the workload file for `seed`.
 pub fn scenario(seed: u64) -> String {
@@ -20,9 +20,11 @@ pub fn scenario(seed: u64) -> String {
         5..=7 => (pick(&mut rng, &[3, 10]), 1..=4),
         _ => (1, 1..=pick(&mut rng, &[2, 2, 3, 4])),
     };
+    // So are the silences of several seconds after which a subscriber no longer believes what it hears.
+    let is_long = load == 1 && rng.u32(..12) == 0;
     let mut scenario = Scenario {
         text: String::new(),
-        duration_s: pick(&mut rng, &[0.3, 0.6, 1.0, 1.5, 2.0, 3.0]),
+        duration_s: pick(&mut rng, if is_long { &[6.0, 12.0] } else { &[0.3, 0.6, 1.0, 1.5, 2.0, 3.0] }),
         window_s: pick(&mut rng, &[0.5, 1.0, 1.0, 2.0, 3.0, 10.0]),
         regions: pick(&mut rng, &[1, 2, 4]),
         racks: rng.usize(1..=4),
@@ -61,6 +63,7 @@ enum Trouble {
     HeavyLoss,
     Cut,
     Disorder,
+    Stragglers,
     Congestion,
     Distance,
     Pause,
@@ -71,7 +74,7 @@ enum Trouble {
     Churn,
 }
 
-const TROUBLES: [Trouble; 14] = {
+const TROUBLES: [Trouble; 15] = {
     use Trouble::*;
     [
         LightLoss,
@@ -79,6 +82,7 @@ const TROUBLES: [Trouble; 14] = {
         Cut,
         Cut,
         Disorder,
+        Stragglers,
         Congestion,
         Distance,
         Pause,
@@ -103,9 +107,9 @@ impl Scenario {
     fn write(&mut self, seed: u64) {
         // TOML's integers are signed.
         put!(self, "seed = {}\nwarmup_s = 0", seed.cast_signed());
-        if let Some(kib) = super::held_kib(seed) {
-            put!(self, "# Simulate this with --held-kib {kib}.");
-        }
+        let Options { held_bytes, timer_tick, .. } = super::options(seed);
+        let held = held_bytes.map_or(String::new(), |bytes| format!(" --held-kib {}", bytes / 1024));
+        put!(self, "# lineside-lab sim THIS_FILE --timer-tick-us {}{held}", timer_tick / 1000);
         put!(self, "duration_s = {}\nwindow_s = {}", self.duration_s, self.window_s);
         put!(self, "regions = {:?}", &["north", "east", "south", "west"][..self.regions]);
         self.network();
@@ -218,6 +222,7 @@ impl Scenario {
                 put!(self, "duplicate = {}", self.pick(&[0.0, 0.05, 0.5]));
                 put!(self, "reorder = {}\nreorder_ms = {}", self.pick(&[0.02, 0.2, 0.6]), self.spread(0.1, 200.0));
             }
+            Trouble::Stragglers => put!(self, "reorder = 0.05\nreorder_ms = {}", self.spread(100.0, 4000.0)),
             Trouble::Congestion => put!(self, "gbit = {}\nbuffer_kib = 16", self.spread(0.0003, 0.02)),
             Trouble::Distance => put!(self, "delay_us = {}", self.pick(&[300, 3000, 10_000])),
             Trouble::Slow => put!(self, "msgs_per_s = {}", self.spread(10.0, 1000.0)),
