@@ -25,6 +25,9 @@ pub(crate) fn batch_cost() -> f64 {
     trial!("batch_cost", 5.0)
 }
 
+/// Before its first message a publisher is taken to be busy. If it is not, a wrong choice of lanes costs little.
+const RATE_TO_EXPECT: f64 = 1000.0;
+
 /// A publisher's lanes, with the messages a second on each.
 #[derive(Debug, Default)]
 pub(crate) struct Loads(FxHashMap<Group, f64>);
@@ -36,11 +39,12 @@ pub(crate) struct Cover {
 }
 
 impl Loads {
-    pub fn of(streams: impl Iterator<Item = (Route, f64)>) -> Self {
-        let mut loads = Self::default();
+    pub fn of(streams: impl Iterator<Item = (Route, f64)> + Clone) -> Self {
+        let (mut loads, has_begun) = (Self::default(), streams.clone().any(|(_, rate)| rate > 0.0));
         for (route, rate) in streams {
             // Even a stream that has not spoken counts for something, so that an idle bus is covered sensibly.
-            route.lanes().for_each(|group| *loads.0.entry(group).or_default() += rate.max(0.01));
+            let rate = if has_begun { rate.max(0.01) } else { RATE_TO_EXPECT };
+            route.lanes().for_each(|group| *loads.0.entry(group).or_default() += rate);
         }
         loads
     }

@@ -24,11 +24,15 @@ const MAX_SHARING: usize = 256;
 /// With this many fetches at once, everyone who is behind should share, however little of ours they want.
 const CROWD: usize = 64;
 
-const PACKETS_PER_SECOND: u32 = 180_000;
+const PACKETS_PER_SECOND: u32 = 220_000;
 
 /// A packet is shared if this many desks are waiting for it, or for a message shortly before it.
 const WORTH_SHARING: usize = 3;
-const NEARBY_MESSAGES: u64 = 256;
+
+/// Two convoys would each have to sift through the other's packets. So while one is moving, nothing that was published
+/// much later than its messages is shared, and those in front are gathered up as it passes.
+const CONVOY_LENGTH: Duration = ms(200);
+const CONVOY_GONE_AFTER: Duration = ms(20);
 
 /// A want younger than this is a healthy desk's small hole, and goes before any backlog.
 const URGENT: Duration = ms(100);
@@ -65,6 +69,8 @@ pub(super) struct CatchUp {
     /// What the latest shared packets held. The last is number `shared_sent`.
     in_flight: VecDeque<(Instant, Want)>,
     shared_sent: u64,
+    /// When the last shared packet was sent, and when its messages were published.
+    convoy: (Instant, Instant),
     crowded_until: Instant,
 }
 
@@ -78,6 +84,7 @@ impl CatchUp {
             turns: 0,
             in_flight: VecDeque::new(),
             shared_sent: 0,
+            convoy: Default::default(),
             crowded_until: Instant::default(),
         }
     }
@@ -99,7 +106,9 @@ impl CatchUp {
         let mut wants = Wants::new(request.wants.clone(), window);
         let unseen = request.shared_seen.map_or(0, |seen| self.shared_sent.saturating_sub(seen));
         let unseen = self.in_flight.iter().skip(self.in_flight.len().saturating_sub(unseen as usize));
-        unseen.filter(|(at, _)| now - *at < IN_FLIGHT_FOR).for_each(|(_, sent)| _ = wants.remove(*sent, window));
+        for &(_, sent) in unseen.filter(|(at, _)| now - *at < IN_FLIGHT_FOR) {
+            _ = wants.is_ready_for(sent) && wants.remove(sent, window);
+        }
         let oldest = wants.oldest().map(|(_, address)| address).filter(|_| request.credit > 0);
         // However slow its sender, a fetch is over in a second, so that none can keep its place for good.
         let per_second = request.pace.max(request.credit.into());
@@ -144,18 +153,30 @@ impl CatchUp {
             let len = Body::Fetched(Fetched { id, packets: sent_alone }).start(self.epoch, buffer).finish();
             return Some(Transmit::unicast(peer, len, Purpose::CatchUp));
         };
-        let is_waiting =
-            |other: &&Fetch| other.is_sharing && other.wants.is_waiting_at(want.stream, want.from, NEARBY_MESSAGES);
-        let is_popular = || self.fetches.iter().filter(is_waiting).nth(WORTH_SHARING - 1).is_some();
-        Some(
-            match group.filter(|_| fetch.is_sharing && window.record(want.stream, want.from).is_some() && is_popular())
-            {
-                Some(group) => {
-                    Transmit::multicast(group, self.write_shared(now, want, window, buffer), Purpose::CatchUp)
-                }
-                None => self.fetches[turn].send_alone(now, self.epoch, window, buffer),
-            },
-        )
+        Some(match group {
+            Some(group) if fetch.is_sharing && self.decide_to_share(now, want, window) => {
+                Transmit::multicast(group, self.write_shared(now, want, window, buffer), Purpose::CatchUp)
+            }
+            _ => self.fetches[turn].send_alone(now, self.epoch, window, buffer),
+        })
+    }
+
+    fn decide_to_share(&mut self, now: Instant, want: Want, window: &Window) -> bool {
+        let (Some(record), Some(address)) =
+            (window.record(want.stream, want.from), window.address(want.stream, want.from.seq))
+        else {
+            return false;
+        };
+        let (first, published_at) = (Want { until: record.end(), ..want }, window.published_at(address));
+        let waiting = self.fetches.iter().filter(|fetch| fetch.is_sharing && fetch.wants.is_ready_for(first));
+        let (moved_at, reached) = self.convoy;
+        let is_in_front =
+            now - moved_at < CONVOY_GONE_AFTER && published_at > reached + CONVOY_LENGTH && trial!("convoy", 1.0) > 0.0;
+        let shares = !is_in_front && waiting.take(WORTH_SHARING).count() == WORTH_SHARING;
+        if shares {
+            self.convoy = (now, published_at);
+        }
+        shares
     }
 
     fn whose_turn(&mut self, now: Instant) -> Option<usize> {
@@ -175,7 +196,7 @@ impl CatchUp {
         let mut writer = Body::SharedReplay(replay).start(self.epoch, buffer);
         let sent = write_run(&mut writer, want, window);
         for fetch in self.fetches.iter_mut().filter(|fetch| fetch.is_sharing) {
-            if fetch.wants.remove(sent, window) {
+            if fetch.wants.is_ready_for(sent) && fetch.wants.remove(sent, window) {
                 fetch.charge(now);
             }
         }

@@ -15,7 +15,7 @@ use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
 /// From the publication of a block's first message to its parity.
 fn block_time() -> Duration {
-    micros(trial!("block_us", 1300.0))
+    micros(trial!("block_us", 1200.0))
 }
 
 /// How long a message on an unprotected lane may wait for others to share its packet.

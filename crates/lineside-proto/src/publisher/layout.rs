@@ -86,7 +86,7 @@ fn trunks(streams: &[Profile], busiest_first: &[usize], limit: usize) -> Vec<Vec
         let quietest = streams[family[family.len() - 1]].followers;
         family.retain(|&stream| {
             let kinship = streams[stream].followers.kinship(&quietest);
-            streams[stream].rate * (1.0 - kinship) <= kinship * batch_cost() * trial!("hot", 2000.0)
+            streams[stream].rate * (1.0 - kinship) <= kinship * batch_cost() * trial!("hot", 1300.0)
         });
     }
     families.retain(|family| family.len() >= 3);

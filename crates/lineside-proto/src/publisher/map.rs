@@ -30,6 +30,10 @@ const REVIEW_INTERVAL: Duration = ms(250);
 /// A move has a price, so a new map must be at least this much cheaper for the audience.
 const WORTH_A_MOVE: f64 = 0.94;
 
+/// Once a map has stood this long, rates are known better, and a smaller gain will be enjoyed for longer.
+const SETTLING: Duration = ms(1000);
+const WORTH_A_LATE_MOVE: f64 = 0.98;
+
 /// Reviews look at about this many pairs of a stream and a subscriber, so that they never hold up live data for long.
 const REVIEW_EFFORT: usize = 16_384;
 
@@ -52,6 +56,7 @@ pub(super) struct Map {
     budget: u16,
     review_at: Instant,
     moves_at: Option<Instant>,
+    moved_at: Instant,
 }
 
 impl Map {
@@ -66,6 +71,7 @@ impl Map {
             budget: settings.groups,
             review_at: now + LISTEN_FIRST,
             moves_at: None,
+            moved_at: now,
         }
     }
 
@@ -118,6 +124,7 @@ impl Map {
             self.moves_at = Some(now + NOTICE);
         }
         if self.moves_at.take_if(|at| now >= *at).is_some() {
+            self.moved_at = now;
             for (id, entry) in (0..).map(StreamId).zip(&mut self.streams) {
                 entry.route = entry.next_route.take().unwrap_or(entry.route);
                 lanes.set_route(id, entry.route);
@@ -165,7 +172,9 @@ impl Map {
             proposed = self.streams.iter().map(|entry| Route { branch: branch(entry), trunk: None }).collect();
             is_trespassing = proposed != current;
         }
-        let moves = is_trespassing || cost(&proposed) < cost(&current) * trial!("move", WORTH_A_MOVE);
+        let moves = is_trespassing
+            || cost(&proposed)
+                < cost(&current) * if now - self.moved_at < SETTLING { WORTH_A_MOVE } else { WORTH_A_LATE_MOVE };
         if moves {
             for (entry, route) in self.streams.iter_mut().zip(proposed) {
                 entry.next_route = (route != entry.route).then_some(route);

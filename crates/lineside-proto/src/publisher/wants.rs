@@ -8,6 +8,9 @@ use crate::{Position, StreamId};
 /// A fetch may name this many holes. The rest are asked for again.
 const MAX_WANTS: usize = 256;
 
+/// How many messages early a shared packet may come and still be counted on.
+const REACH: u64 = 256;
+
 /// Holes that the window can fill, ordered by stream and position, each with the address of its first message.
 #[derive(Debug)]
 pub(super) struct Wants(Vec<(Want, Address)>);
@@ -25,10 +28,10 @@ impl Wants {
         self.0.iter().min_by_key(|(_, address)| *address).copied()
     }
 
-    /// Whether a hole includes this position, and begins no more than `slack` messages before it.
-    pub fn is_waiting_at(&self, stream: StreamId, position: Position, slack: u64) -> bool {
-        self.0.get(self.first_ending_after(stream, position)).is_some_and(|(want, _)| {
-            want.stream == stream && want.from <= position && position.seq - want.from.seq <= slack
+    /// Whether this stretch would come about when it is needed. Any further ahead, its receiver may not hold it.
+    pub fn is_ready_for(&self, stretch: Want) -> bool {
+        self.0.get(self.first_ending_after(stretch.stream, stretch.from)).is_some_and(|(want, _)| {
+            want.stream == stretch.stream && want.from < stretch.until && stretch.from.seq <= want.from.seq + REACH
         })
     }
 
