@@ -1,29 +1,18 @@
-//! Makes instances of the dataclasses in `lineside.events`.
+//! Turns the library's events into Python objects.
 //!
-//! Their fields are filled from here, without calling `__init__`. That is faster, and it runs no Python code, so no
-//! signal handler can raise an exception in the middle of a batch and lose the rest.
+//! It runs no Python code, not even a dataclass's `__init__`, so no signal handler can raise an exception in the
+//! middle of a batch and lose the rest.
 
-use std::collections::HashMap;
-
-use lineside::{Cause, Epoch, Event, Loss, Message, Source, TopicId};
+use lineside::{Cause, Epoch, Event, Loss, Source, TopicId};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyInt, PyModule, PyString};
-use pyo3::{IntoPyObjectExt, ffi, intern};
+use rustc_hash::FxHashMap;
 
-/// Sets each named field of an instance.
-macro_rules! fill {
-    ($instance:expr, $($field:ident: $value:expr),+) => {{
-        let (instance, py) = (&$instance, $instance.py());
-        $(set_field(instance, intern!(py, stringify!($field)), &$value.into_bound_py_any(py)?)?;)+
-    }};
-}
+use crate::message::Message;
 
 pub struct EventMaker {
-    module: Py<PyModule>,
-    message_class: Py<PyAny>,
-    /// `object.__new__`.
-    allocate: Py<PyAny>,
-    names: HashMap<(Epoch, TopicId), Names>,
+    notices: Py<PyModule>,
+    names: FxHashMap<(Epoch, TopicId), Names>,
 }
 
 /// What all the messages of one topic and epoch share.
@@ -36,18 +25,12 @@ struct Names {
 
 impl EventMaker {
     pub fn new(py: Python<'_>) -> PyResult<Self> {
-        let module = py.import("lineside.events")?;
-        Ok(Self {
-            message_class: module.getattr("Message")?.unbind(),
-            module: module.unbind(),
-            allocate: py.get_type::<PyAny>().getattr("__new__")?.unbind(),
-            names: HashMap::new(),
-        })
+        Ok(Self { notices: py.import("lineside.events")?.unbind(), names: FxHashMap::default() })
     }
 
     pub fn make<'py>(&mut self, py: Python<'py>, event: Event<'_>) -> PyResult<Bound<'py, PyAny>> {
         match event {
-            Event::Message(message) => self.message(py, message),
+            Event::Message(message) => Ok(Bound::new(py, self.message(py, message))?.into_any()),
             Event::Loss(loss) => self.loss(py, loss),
             Event::NewEpoch(source) => {
                 // Starting afresh is the simplest way not to keep the names of dead epochs for ever.
@@ -61,18 +44,21 @@ impl EventMaker {
         }
     }
 
-    fn message<'py>(&mut self, py: Python<'py>, message: Message<'_>) -> PyResult<Bound<'py, PyAny>> {
+    fn message(&mut self, py: Python<'_>, message: lineside::Message<'_>) -> Message {
         let names = self.names.entry((message.source.epoch, message.topic_id)).or_insert_with(|| Names {
             publisher: PyString::new(py, message.source.publisher).unbind(),
             epoch: PyInt::new(py, message.source.epoch.0).unbind(),
             stream: PyString::new(py, message.stream).unbind(),
             topic: PyString::new(py, message.topic).unbind(),
         });
-        let Names { publisher, epoch, stream, topic } = &*names;
-        let instance = self.allocate.bind(py).call1((&self.message_class,))?;
-        fill!(instance, publisher: publisher, epoch: epoch, stream: stream, topic: topic);
-        fill!(instance, seq: message.seq.0, payload: PyBytes::new(py, message.payload));
-        Ok(instance)
+        Message {
+            topic: names.topic.clone_ref(py),
+            payload: PyBytes::new(py, message.payload).unbind(),
+            publisher: names.publisher.clone_ref(py),
+            epoch: names.epoch.clone_ref(py),
+            stream: names.stream.clone_ref(py),
+            seq: message.seq.0,
+        }
     }
 
     fn loss<'py>(&self, py: Python<'py>, loss: Loss<'_>) -> PyResult<Bound<'py, PyAny>> {
@@ -80,23 +66,23 @@ impl EventMaker {
             Cause::Expired => "expired",
             Cause::PublisherGone => "publisher_gone",
         };
-        let instance = self.notice(py, "Loss", loss.source)?;
-        fill!(instance, stream: loss.stream, first: loss.first.0, last: loss.last.map(|last| last.0), cause: cause);
-        Ok(instance)
+        let notice = self.notice(py, "Loss", loss.source)?;
+        set_field(&notice, "stream", loss.stream)?;
+        set_field(&notice, "first", loss.first.0)?;
+        set_field(&notice, "last", loss.last.map(|last| last.0))?;
+        set_field(&notice, "cause", cause)?;
+        Ok(notice)
     }
 
     fn notice<'py>(&self, py: Python<'py>, class: &str, source: Source<'_>) -> PyResult<Bound<'py, PyAny>> {
-        let instance = self.allocate.bind(py).call1((self.module.getattr(py, class)?,))?;
-        fill!(instance, publisher: source.publisher, epoch: source.epoch.0);
-        Ok(instance)
+        let notice = py.get_type::<PyAny>().call_method1("__new__", (self.notices.getattr(py, class)?,))?;
+        set_field(&notice, "publisher", source.publisher)?;
+        set_field(&notice, "epoch", source.epoch.0)?;
+        Ok(notice)
     }
 }
 
 /// `object.__setattr__`, which is also how a frozen dataclass sets its own fields.
-fn set_field(instance: &Bound<'_, PyAny>, name: &Bound<'_, PyString>, value: &Bound<'_, PyAny>) -> PyResult<()> {
-    // SAFETY: a `Bound` is a live object, and shows that this thread is attached to the interpreter.
-    match unsafe { ffi::PyObject_GenericSetAttr(instance.as_ptr(), name.as_ptr(), value.as_ptr()) } {
-        0 => Ok(()),
-        _ => Err(PyErr::fetch(instance.py())),
-    }
+fn set_field<'py>(instance: &Bound<'py, PyAny>, name: &str, value: impl IntoPyObject<'py>) -> PyResult<()> {
+    instance.py().get_type::<PyAny>().call_method1("__setattr__", (instance, name, value)).map(drop)
 }

@@ -1,8 +1,11 @@
 //! `lineside._native`: the calls that `python/lineside` dresses as a Python API. `_native.pyi` lists them.
 
+#![forbid(unsafe_code)]
+
 mod error;
 mod events;
 mod handle;
+mod message;
 mod publisher;
 mod subscriber;
 
@@ -21,6 +24,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
 
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
     module.add("MAX_MESSAGE_BYTES", lineside::MAX_MESSAGE_BYTES)?;
+    module.add_class::<message::Message>()?;
     module.add_class::<publisher::Publisher>()?;
     module.add_class::<subscriber::Subscriber>()?;
     module.add_function(wrap_pyfunction!(handle::note_fork, module)?)

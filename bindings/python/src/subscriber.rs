@@ -13,6 +13,9 @@ use crate::error::exception;
 use crate::events::EventMaker;
 use crate::handle::Handle;
 
+/// A filled gap can release 100,000 events at once. Their objects would overflow the processor's cache.
+const MAX_BATCH_EVENTS: usize = 1024;
+
 #[pyclass(frozen, module = "lineside._native")]
 pub struct Subscriber(Handle<Open>);
 
@@ -41,7 +44,7 @@ impl Subscriber {
     fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64) -> PyResult<()> {
         let timeout = Duration::try_from_secs_f64(timeout_s).unwrap_or_default();
         let Open { subscriber, maker } = &mut *self.0.lock(py)?;
-        let batch = py.detach(|| subscriber.poll(timeout)).map_err(exception)?;
+        let batch = py.detach(|| subscriber.poll_at_most(MAX_BATCH_EVENTS, timeout)).map_err(exception)?;
         if !batch.is_empty() {
             let events = batch.map(|event| maker.make(py, event)).collect::<PyResult<Vec<_>>>()?;
             queue.call_method1(intern!(py, "extend"), (events,))?;

@@ -15,6 +15,8 @@ def test_an_epoch_comes_first_and_events_are_plain_values(subscriber: Subscriber
     events = [next(subscriber), next(subscriber)]
     epoch = publisher.epoch
     assert events == [NewEpoch("north", epoch), Message("signal.17", b"clear", "north", epoch, "signal.17", 1)]
+    assert repr(events[1]).startswith("Message(topic='signal.17', payload=b'clear', ")
+    assert len({*events, Message("signal.17", b"clear", "north", epoch, "signal.17", 2)}) == 3
     assert pickle.loads(pickle.dumps(events)) == events
     assert subscriber.counters()["socket_datagrams_received"] > 0
     assert publisher.counters()["socket_datagrams_sent"] > 0

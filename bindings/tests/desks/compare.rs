@@ -14,6 +14,7 @@ use lineside::{Config, Publisher};
 use lineside_interop::{Program, in_repository, java, python};
 use lineside_testnet::{Direction, HostPlan, Link, Network};
 use lineside_workload::{Plan, Scale, Workload};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::time::ClockId;
 use nix::unistd::Pid;
 
@@ -58,9 +59,11 @@ fn main() {
     let hosts = racks.map(|rack| HostPlan { rack, leaf: rack > 0 }).collect();
     let network = Network::build(&lineside_testnet::Plan { hosts, ..Default::default() }).unwrap();
     network.spread_racks_over_cpus().unwrap();
+    let other_cpus = cpus_but_last(1 + desks.len());
     let start = |((name, mut command), host): ((_, Command), _)| {
         network.set_loss(Link::Host(host), Direction::Down, 0.01).unwrap();
         let desk = Program::start(network.host(host), command.args(topics.iter().map(|&it| &plan.topics[it].name)));
+        sched_setaffinity(Pid::from_raw(desk.process.id() as i32), &other_cpus).unwrap();
         assert_eq!(desk.next_line(), "ready");
         (name, desk)
     };
@@ -88,6 +91,14 @@ fn main() {
             println!("| {name} | {rate:.0} | {cores:.3} | {ns:.0} | {ratio:.2} | {behind} | {} |", last.losses);
         }
     });
+}
+
+/// The racks have the last CPUs. A desk that ran on one of them would be charged for the switch's work.
+fn cpus_but_last(racks: usize) -> CpuSet {
+    let mut cpus = sched_getaffinity(Pid::from_raw(0)).unwrap();
+    let allowed: Vec<_> = (0..CpuSet::count()).filter(|&cpu| cpus.is_set(cpu) == Ok(true)).collect();
+    allowed[1..].iter().rev().take(racks).for_each(|&cpu| cpus.unset(cpu).unwrap());
+    cpus
 }
 
 /// Runs one host's share of the publishers.

@@ -32,6 +32,7 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
+    #[inline]
     pub fn write(&mut self, event: Event<'_>) {
         match event {
             Event::Message(message) => self.message(message),
@@ -48,6 +49,7 @@ impl BatchWriter {
         }
     }
 
+    #[inline]
     fn message(&mut self, message: Message<'_>) {
         let next_slot = self.slots.len() as u32;
         let slot = *self.slots.entry((message.source.epoch, message.topic_id)).or_insert(next_slot);
@@ -56,10 +58,12 @@ impl BatchWriter {
             self.sized(message.stream.as_bytes());
             self.sized(message.topic.as_bytes());
         }
-        self.bytes.push(Tag::Message as u8);
-        self.bytes.extend(slot.to_le_bytes());
-        self.bytes.extend(message.seq.0.to_le_bytes());
-        self.sized(message.payload);
+        let mut head = [Tag::Message as u8; 17];
+        head[1..5].copy_from_slice(&slot.to_le_bytes());
+        head[5..13].copy_from_slice(&message.seq.0.to_le_bytes());
+        head[13..].copy_from_slice(&(message.payload.len() as u32).to_le_bytes());
+        self.bytes.extend_from_slice(&head);
+        self.bytes.extend_from_slice(message.payload);
     }
 
     fn loss(&mut self, loss: Loss<'_>) {

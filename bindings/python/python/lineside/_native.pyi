@@ -6,12 +6,34 @@ from typing import Self, final
 from ._settings import FilePath
 from .events import Event
 
-__all__ = ["VERSION", "MAX_MESSAGE_BYTES", "Publisher", "Subscriber", "note_fork"]
+__all__ = ["VERSION", "MAX_MESSAGE_BYTES", "Message", "Publisher", "Subscriber", "note_fork"]
 
 VERSION: str
 MAX_MESSAGE_BYTES: int
 
 def note_fork() -> None: ...
+
+@final
+class Message:
+    """A whole message, in its stream's order, for the first and only time."""
+
+    __match_args__ = ("topic", "payload")
+
+    def __new__(cls, topic: str, payload: bytes, publisher: str, epoch: int, stream: str, seq: int) -> Self: ...
+    def __eq__(self, other: object, /) -> bool: ...
+    def __hash__(self) -> int: ...
+    @property
+    def topic(self) -> str: ...
+    @property
+    def payload(self) -> bytes: ...
+    @property
+    def publisher(self) -> str: ...
+    @property
+    def epoch(self) -> int: ...
+    @property
+    def stream(self) -> str: ...
+    @property
+    def seq(self) -> int: ...
 
 @final
 class Publisher:

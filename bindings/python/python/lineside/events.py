@@ -3,20 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal, TypeAlias
 
-
-@dataclass(frozen=True, slots=True)
-class Message:
-    """A whole message, in its stream's order, for the first and only time."""
-
-    topic: str
-    payload: bytes
-    publisher: str
-    epoch: int
-    """Which of the publisher's lives sent it."""
-    stream: str
-    """The stream that orders it, which is named as the topic unless the publisher declared otherwise."""
-    seq: int
-    """Its number in that stream, from 1."""
+from ._native import Message as Message
 
 
 @dataclass(frozen=True, slots=True)
