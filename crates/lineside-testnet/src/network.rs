@@ -122,6 +122,8 @@ impl Network {
 
     /// Gives each rack's copying to a CPU of its own, as if the switch were hardware. Otherwise the sender pays for
     /// every copy and every wake-up, one after another. Only real root may do this.
+    ///
+    /// Where there are CPUs to spare, a rack gets up to four, which share its flows as a network card's queues would.
     pub fn spread_racks_over_cpus(&self) -> io::Result<()> {
         let allowed = sched_getaffinity(Pid::from_raw(0))?;
         let cpus: Vec<usize> = (0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)).collect();
@@ -130,9 +132,13 @@ impl Network {
             unshare(CloneFlags::CLONE_NEWNS)?;
             mount(None::<&str>, "/", None::<&str>, MsFlags::MS_REC | MsFlags::MS_PRIVATE, None::<&str>)?;
             mount(Some("sysfs"), "/sys", Some("sysfs"), MsFlags::empty(), None::<&str>)?;
-            self.racks.iter().zip(cpus.iter().rev().cycle()).try_for_each(|(rack, cpu)| {
-                let mask = format!("{:x}{}", 1u32 << (cpu % 32), ",0".repeat(cpu / 32));
-                fs::write(format!("/sys/class/net/from-rack{rack}/queues/rx-0/rps_cpus"), mask)
+            let share = (cpus.len() / self.racks.len().max(1) / 2).clamp(1, 4);
+            let mut turns = cpus.iter().rev().cycle();
+            self.racks.iter().try_for_each(|rack| {
+                let mut words = vec![0u32; cpus.last().map_or(1, |cpu| cpu / 32 + 1)];
+                turns.by_ref().take(share).for_each(|cpu| words[cpu / 32] |= 1 << (cpu % 32));
+                let mask: Vec<_> = words.iter().rev().map(|word| format!("{word:x}")).collect();
+                fs::write(format!("/sys/class/net/from-rack{rack}/queues/rx-0/rps_cpus"), mask.join(","))
             })
         })
     }

@@ -29,7 +29,7 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
     let hosts = hosts.chain(operator.map(|_| HostPlan { rack: plan.hosts[0].rack, leaf: true }));
     let network = Network::build(&lineside_testnet::Plan { hosts: hosts.collect(), mtu: plan.network.mtu as u32 })?;
     let switching = match network.spread_racks_over_cpus() {
-        Ok(()) => "each rack's packets are copied on a CPU of its own",
+        Ok(()) => "each rack's packets are copied on CPUs of its own",
         Err(_) => "senders pay for every copy of their packets, since only real root may hand that to other CPUs",
     };
     let mut link_faults = LinkFaults::new(plan, &network);

@@ -9,11 +9,14 @@ use lineside_proto::Instant;
 
 use crate::clock::Alarm;
 
-/// While messages keep coming, the background thread works in rounds this far apart. A wake-up costs as much as
+/// While messages keep coming, the background thread works in rounds at least this far apart. A wake-up costs as much as
 /// several packets, and the higher the load, the more packets share each one.
 pub(super) const ROUND: Duration = Duration::from_micros(100);
 
-const MAX_ROUNDS_EARNED: u32 = 12;
+/// And at most this far apart. Messages in the intake are not yet known to the protocol's timers.
+const BUSY_PATIENCE: Duration = Duration::from_micros(200);
+
+const MAX_ROUNDS_EARNED: u32 = 7;
 
 /// How long the first message after a lull waits for the rest of its burst.
 const HAND_OVER: Duration = Duration::from_micros(20);
@@ -85,6 +88,6 @@ impl Rhythm {
     }
 
     fn patience(&self) -> Duration {
-        if self.expects_flush { FLUSH_PATIENCE } else { ROUND }
+        if self.expects_flush { FLUSH_PATIENCE } else { BUSY_PATIENCE }
     }
 }
