@@ -46,7 +46,7 @@ links that are only somewhat too slow. Four guesses were wrong:
 | `tbf` differs from the format's queue | The rack's fault alone: simulated, on the kernel, and on the fabric, whose queues follow the format | 5,471; 12,488; 15,079 |
 
 The last pointed at the processes rather than the network. With a single desk behind the slow uplink, the simulated desk
-stopped sending anything once the queue was full: it held nearly all forty publishers to be silent. Simulated publishers
+all but stopped asking once the queue was full: it held nearly all forty publishers to be silent. Simulated publishers
 all started in the same nanosecond and beat every 50 ms exactly, so forty heartbeats reached the full queue together, and
 the queue dropped them together. Real ones drift apart. With the simulated starts spread over 50 ms (a 1 ms `crash` of
 all publishers with `stagger_s = 0.05`), the difference goes:
