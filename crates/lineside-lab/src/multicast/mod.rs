@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use lineside_check::{Flow, HostTraffic, Run};
 use lineside_testnet::{HostPlan, Link, Namespace, Network};
-use lineside_workload::{Effect, Plan, START};
+use lineside_workload::{Effect, Plan, Process, START, seconds};
 
 use self::link_faults::LinkFaults;
+use crate::real::resources::CPU_WAIT_COUNTER;
 use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
 
 /// From telling the workers the time to their starting, which the format puts a second before the feeds.
@@ -67,8 +68,21 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
     run.caveats = caveats(plan);
     let cpus = thread::available_parallelism()?;
     run.notes.push(format!("{} processes on {cpus} CPUs; offloads off; {switching}", plan.processes().count()));
+    add_cpu_wait(&mut run);
     add_traffic(&mut run, plan, &network)?;
     Ok(run)
+}
+
+/// The format gives each desk a core of its own. This says how far the machine fell short of that.
+fn add_cpu_wait(run: &mut Run) {
+    let desks = run.usage.iter().filter(|usage| matches!(usage.process, Process::Subscriber(_)));
+    let Some(longest_ms) = desks.filter_map(|usage| usage.counters.get(CPU_WAIT_COUNTER)).max() else { return };
+    let share = *longest_ms as f64 / 1e3 / seconds(run.ended - START);
+    run.extra.insert("desk_cpu_wait_max".to_owned(), share.into());
+    if share >= 0.01 {
+        run.caveats
+            .push(format!("desks shared their CPUs: one spent {:.0}% of the run waiting for its turn", share * 100.0));
+    }
 }
 
 fn add_traffic(run: &mut Run, plan: &Plan, network: &Network) -> anyhow::Result<()> {

@@ -1,6 +1,16 @@
 //! What the kernel says a process holds.
 
+use std::time::Duration;
 use std::{fs, io};
+
+/// The counter in which a worker reports [`time_waiting_for_a_cpu`].
+pub const CPU_WAIT_COUNTER: &str = "lab_cpu_wait_ms";
+
+/// How long this thread has been ready to run while something else had the CPU, if the kernel keeps count.
+pub fn time_waiting_for_a_cpu() -> Option<Duration> {
+    let statistics = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    statistics.split_whitespace().nth(1)?.parse().ok().map(Duration::from_nanos)
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {

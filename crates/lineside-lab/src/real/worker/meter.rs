@@ -15,6 +15,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
 use crate::real::RunClock;
+use crate::real::resources::{CPU_WAIT_COUNTER, Resources, time_waiting_for_a_cpu};
 
 /// UDP, IP and Ethernet around each datagram.
 const OVERHEAD_BYTES: u64 = 66;
@@ -51,8 +52,11 @@ impl Meter {
         let resources = getrusage(UsageWho::RUSAGE_SELF)?;
         let mut usage = self.tally().usage.clone();
         usage.cpu_s = (resources.user_time() + resources.system_time()).num_microseconds() as f64 / 1e6;
-        usage.memory_bytes = crate::real::resources::Resources::of(std::process::id())?.peak_bytes;
+        usage.memory_bytes = Resources::of(std::process::id())?.peak_bytes;
         usage.counters = counters.map(|counter| (counter.name.to_owned(), counter.value)).collect();
+        usage
+            .counters
+            .extend(time_waiting_for_a_cpu().map(|wait| (CPU_WAIT_COUNTER.to_owned(), wait.as_millis() as u64)));
         Ok(usage)
     }
 
