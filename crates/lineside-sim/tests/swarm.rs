@@ -24,5 +24,13 @@ macro_rules! found {
 found! {
     data_after_a_long_cut_is_not_expired,
     a_convoy_with_full_holds_still_moves,
+    a_slow_desk_loses_nothing_within_the_window,
     large_messages_reach_a_distant_desk_with_little_memory,
+}
+
+#[test]
+fn a_slow_desk_is_current_soon_after_it_recovers() {
+    let outcome = trial(include_str!("found/a_slow_desk_is_current_soon_after_it_recovers.toml"));
+    let report = outcome.unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.0), "{report}");
 }

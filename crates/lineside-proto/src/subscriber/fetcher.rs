@@ -14,6 +14,9 @@ use crate::{Epoch, Instant, Position, StreamId};
 /// With a few round trips added, how long lanes get to fill a hole.
 const PATIENCE: Duration = ms(10);
 
+/// An application that polls slowly makes round trips look like seconds, which must not put off its fetches.
+const LONGEST_PATIENCE: Duration = ms(150);
+
 /// With a few round trips added, how much sending one fetch asks for.
 const BATCH: Duration = ms(10);
 
@@ -84,7 +87,7 @@ impl Fetcher {
 
     /// Writes a fetch if one is needed, and returns its length. Call it at the deadline.
     pub fn poll(&mut self, now: Instant, streams: &[Stream], terms: Terms, buffer: &mut [u8]) -> Option<usize> {
-        let patience = PATIENCE + terms.round_trip * 4;
+        let patience = (PATIENCE + terms.round_trip * 4).min(LONGEST_PATIENCE);
         if now >= self.marked_at + patience {
             std::mem::swap(&mut self.overdue, &mut self.marks);
             self.marks.clear();
