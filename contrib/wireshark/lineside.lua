@@ -38,7 +38,7 @@ local layouts = {
     Want = { "stream number", "from Position", "until Position" },
     Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "want *Want" },
     Replay = { "number number", "record *record" },
-    Fetched = { "id number", "packets number" },
+    Fetched = { "id number", "packets number", "shared number" },
 
     Inquiry = { "token tag", "nonce tag" },
     Figures = {

@@ -146,7 +146,7 @@ fn fetch_and_its_answers() {
     let fetch = Fetch { token: TOKEN, id: 6, credit: 40, pace: 10_000, shared_seen: Some(300), wants };
     is_written_as(Body::Fetch(fetch), 32, "TOKEN  06  28  90 4e  01 ac 02   02  09 01  80 80 80 80 80 80 80 80 20 00");
     is_written_as(Body::Replay(Replay { number: 6, records: list(&[WHOLE]) }), 33, "06  WHOLE");
-    is_written_as(Body::Fetched(Fetched { id: 6, packets: 40 }), 34, "06  28");
+    is_written_as(Body::Fetched(Fetched { id: 6, packets: 40, shared: 3 }), 34, "06  28  03");
     is_written_as(Body::SharedReplay(Replay { number: 300, records: list(&[PIECE]) }), 35, "ac 02  PIECE");
 }
 

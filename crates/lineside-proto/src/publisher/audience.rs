@@ -80,6 +80,8 @@ pub(super) struct LaneAudience {
     pub listeners: u16,
     /// How many of them lose any one packet, on average. Desks in trouble are left out: parity would not save them.
     pub losers: f64,
+    /// The same, counting distant ones several times over, since a NAK costs them so much longer.
+    pub weighted_losers: f64,
 }
 
 #[derive(Debug)]
@@ -164,7 +166,7 @@ impl Audience {
     /// As of the last census.
     pub fn of_lane(&self, group: Group) -> LaneAudience {
         // When the table is full, any lane may have a listener that it does not show.
-        let unseen = LaneAudience { listeners: u16::from(self.size() == MAX_LISTENERS), losers: 0.0 };
+        let unseen = LaneAudience { listeners: u16::from(self.size() == MAX_LISTENERS), ..Default::default() };
         self.lanes.get(&group).copied().unwrap_or(unseen)
     }
 
@@ -180,9 +182,11 @@ impl Audience {
         self.lanes.clear();
         for Listener { report, lanes, .. } in self.listeners.values() {
             let loss = if report.is_struggling { 0.0 } else { f64::from(report.loss_ppm.min(cap)) / 1e6 };
+            let distance = (report.round_trip.as_secs_f64() * 1000.0).clamp(1.0, 8.0);
             for &group in lanes {
                 let lane = self.lanes.entry(group).or_default();
                 (lane.listeners, lane.losers) = (lane.listeners.saturating_add(1), lane.losers + loss);
+                lane.weighted_losers += loss * distance;
             }
         }
     }

@@ -50,6 +50,7 @@ struct Fetch {
     id: u32,
     credit: u16,
     sent_alone: u16,
+    sent_shared: u16,
     pace: Budget,
     is_sharing: bool,
     is_urgent: bool,
@@ -117,6 +118,7 @@ impl CatchUp {
             id: request.id,
             credit: request.credit,
             sent_alone: 0,
+            sent_shared: 0,
             pace: Budget::pacer(now, per_second),
             is_sharing,
             is_urgent: oldest.is_some_and(|address| now - window.published_at(address) < URGENT),
@@ -149,8 +151,10 @@ impl CatchUp {
         self.budget.spend(now);
         let fetch = &self.fetches[turn];
         let Some((want, _)) = fetch.wants.oldest().filter(|_| fetch.credit > 0) else {
-            let Fetch { peer, id, sent_alone, .. } = self.fetches.swap_remove(turn);
-            let len = Body::Fetched(Fetched { id, packets: sent_alone }).start(self.epoch, buffer).finish();
+            let Fetch { peer, id, sent_alone, sent_shared, .. } = self.fetches.swap_remove(turn);
+            let len = Body::Fetched(Fetched { id, packets: sent_alone, shared: sent_shared })
+                .start(self.epoch, buffer)
+                .finish();
             return Some(Transmit::unicast(peer, len, Purpose::CatchUp));
         };
         Some(match group {
@@ -197,6 +201,7 @@ impl CatchUp {
         let sent = write_run(&mut writer, want, window);
         for fetch in self.fetches.iter_mut().filter(|fetch| fetch.is_sharing) {
             if fetch.wants.is_ready_for(sent) && fetch.wants.remove(sent, window) {
+                fetch.sent_shared = fetch.sent_shared.saturating_add(1);
                 fetch.charge(now);
             }
         }

@@ -96,7 +96,7 @@ impl Lane {
         let threshold = trial!("losers", 0.25) * if self.is_protected() { 0.6 } else { 1.0 };
         // Few blocks should lose two packets, so the lossier the links, the shorter the blocks.
         let limit = (trial!("block_loss", 0.09) / self.loss()).clamp(2.0, 32.0);
-        self.block_limit = if audience.losers > threshold { limit as u16 } else { 0 };
+        self.block_limit = if audience.weighted_losers > threshold { limit as u16 } else { 0 };
         let best = (self.mean_block_bytes * trial!("packet_price", 600.0)).sqrt();
         let is_split = self.is_protected() && self.mean_block_bytes > 0.0;
         self.packet_limit =

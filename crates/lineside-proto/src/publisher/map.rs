@@ -34,6 +34,9 @@ const WORTH_A_MOVE: f64 = 0.94;
 const SETTLING: Duration = ms(1000);
 const WORTH_A_LATE_MOVE: f64 = 0.98;
 
+/// In messages a second for the average listener. At low rates, what looks like a better map is only noise.
+const SMALLEST_GAIN: f64 = 50.0;
+
 /// Reviews look at about this many pairs of a stream and a subscriber, so that they never hold up live data for long.
 const REVIEW_EFFORT: usize = 16_384;
 
@@ -155,10 +158,11 @@ impl Map {
         let cost = |routes: &[Route]| -> f64 {
             let loads = Loads::of(routes.iter().zip(&profiles).map(|(route, profile)| (*route, profile.rate)));
             let listeners = sample.iter().step_by(sample.len().div_ceil(64).max(1));
+            let count = listeners.len().max(1) as f64;
             listeners
                 .map(|(_, listener)| {
                     let wanted = (0..).map(StreamId).zip(routes).filter(|(id, _)| listener.wants(*id));
-                    loads.cover(wanted.map(|(_, route)| *route), |_| false).cost
+                    loads.cover(wanted.map(|(_, route)| *route), |_| false).cost / count
                 })
                 .sum()
         };
@@ -173,7 +177,7 @@ impl Map {
             is_trespassing = proposed != current;
         }
         let moves = is_trespassing
-            || cost(&proposed)
+            || cost(&proposed) + SMALLEST_GAIN
                 < cost(&current) * if now - self.moved_at < SETTLING { WORTH_A_MOVE } else { WORTH_A_LATE_MOVE };
         if moves {
             for (entry, route) in self.streams.iter_mut().zip(proposed) {

@@ -12,7 +12,8 @@ const JOIN_TIME: Duration = ms(20);
 /// A longer gap in the shared packets is an outage, and says nothing about the right pace.
 const LONGEST_GAP: u64 = 256;
 
-/// How long to be served alone, after the group has brought nothing.
+/// When the group has brought nothing that it should have for this long, the desk is served alone for a while.
+const DEAF_AFTER: Duration = ms(60);
 const SHUN_FOR: Duration = ms(3000);
 
 #[derive(Debug, Default)]
@@ -22,6 +23,7 @@ pub(super) struct Convoy {
     pub is_crowded: bool,
     joined: Option<(Group, Instant)>,
     seen: u64,
+    unheard_since: Option<Instant>,
     shunned_until: Instant,
 }
 
@@ -36,14 +38,14 @@ impl Convoy {
         }
         if let (None, Some(group)) = (self.joined, group) {
             desk.groups.acquire(group);
-            self.joined = Some((group, now));
+            (self.joined, self.unheard_since) = (Some((group, now)), None);
         }
     }
 
-    /// Fetches are answered and yet nothing comes. Perhaps a switch has refused the join.
-    pub fn give_up(&mut self, now: Instant) {
-        if self.joined.is_some() {
-            self.shunned_until = now + SHUN_FOR;
+    /// The publisher says that it sent us so many packets on the group. If none ever comes, a switch has refused the join.
+    pub fn expect(&mut self, now: Instant, packets: u16) {
+        if packets > 0 && now - *self.unheard_since.get_or_insert(now) > DEAF_AFTER {
+            (self.shunned_until, self.unheard_since) = (now + SHUN_FOR, None);
         }
     }
 
@@ -56,6 +58,6 @@ impl Convoy {
         if (1..=LONGEST_GAP).contains(&number.saturating_sub(self.seen)) {
             desk.pace.observe(now, (number - self.seen) as u32, 1);
         }
-        self.seen = self.seen.max(number);
+        (self.seen, self.unheard_since) = (self.seen.max(number), None);
     }
 }

@@ -154,9 +154,7 @@ impl Feed {
                 self.receive(now, replay.records, Arrival::Shared, desk);
             }
             Body::Fetched(fetched) => {
-                if self.hunger.is_underfed() {
-                    self.convoy.give_up(now);
-                }
+                self.convoy.expect(now, fetched.shared);
                 self.fetcher.handle_fetched(now, &fetched, &mut desk.pace);
                 self.wake_at = self.wake_at.min(self.fetcher.deadline());
             }

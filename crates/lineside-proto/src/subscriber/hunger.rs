@@ -11,9 +11,6 @@ use crate::time::ms;
 /// With the time it takes to find a hole and ask, this is under half a second.
 const STARVED_AFTER: Duration = ms(350);
 
-/// Long enough for several fetches to have brought nothing.
-const UNDERFED_AFTER: Duration = ms(100);
-
 #[derive(Debug, Default)]
 pub(super) struct Hunger {
     unfed: Duration,
@@ -22,10 +19,6 @@ pub(super) struct Hunger {
 impl Hunger {
     pub fn is_starved(&self) -> bool {
         self.unfed >= STARVED_AFTER
-    }
-
-    pub fn is_underfed(&self) -> bool {
-        self.unfed >= UNDERFED_AFTER
     }
 
     /// Something that was asked for has come. Says whether that ends starvation.

@@ -11,7 +11,7 @@ use crate::wire::{Data, LaneHeader, Parity};
 use crate::{Group, Instant};
 
 /// A wider gap is an outage, and is left to a fetch.
-const MAX_MISSING: usize = 128;
+const MAX_MISSING: usize = 256;
 
 /// After this many NAKs the lane gives up, and leaves the gap to a fetch.
 const MAX_ATTEMPTS: u8 = 5;
@@ -189,7 +189,9 @@ impl Lane {
         if width <= (MAX_MISSING - self.missing.len()) as u64 {
             let patience = patience.filter(|_| width <= PARITY_REACH).map(|it| it.min(LONGEST_PATIENCE) + PARITY_SLACK);
             let nak_at = now + patience.unwrap_or_default() + backoff.draw(self.listeners, &mut desk.rng);
-            self.missing.extend(gap.map(|number| Missing { number, nak_at, attempts: 0 }));
+            // Packets from before the first one heard may be long gone, and are not worth insisting on.
+            let attempts = if previous.is_some() { 0 } else { MAX_ATTEMPTS - 2 };
+            self.missing.extend(gap.map(|number| Missing { number, nak_at, attempts }));
         }
         previous.is_some()
     }

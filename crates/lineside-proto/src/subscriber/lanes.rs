@@ -8,6 +8,7 @@ use super::backoff::Backoff;
 use super::desk::Desk;
 use super::lane::Lane;
 use super::loss_meter::LossMeter;
+use crate::budget::Budget;
 use crate::time::ms;
 use crate::trial::trial;
 use crate::wire::{Body, Data, LaneHeader, List, Nak, Parity, Tag};
@@ -24,6 +25,7 @@ pub(super) struct Lanes {
     pub backoff: Backoff,
     pub loss: LossMeter,
     nak_list: Vec<u64>,
+    struggling_naks: Option<Budget>,
 }
 
 impl Lanes {
@@ -107,7 +109,9 @@ impl Lanes {
         buffer: &mut [u8],
     ) -> Option<usize> {
         for lane in self.lanes.iter_mut().filter(|lane| lane.nak_at() <= now) {
-            if self.loss.is_struggling() && trial!("abstain", 1.0) > 0.0 {
+            // A short outage on many lanes looks like a struggle too, and its few NAKs are worth sending.
+            let allowance = self.struggling_naks.get_or_insert_with(|| Budget::new(100, 64));
+            if self.loss.is_struggling() && trial!("abstain", 1.0) > 0.0 && !allowance.try_spend(now) {
                 lane.give_up();
             }
             self.nak_list.clear();

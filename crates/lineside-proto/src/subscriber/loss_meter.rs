@@ -6,6 +6,11 @@ const QUICK_PACKETS: f32 = 64.0;
 /// A desk is struggling with gaps before this share of its packets, if that is also well above what others see.
 const STRUGGLING: f32 = 0.12;
 
+/// A path is taken to have had this before it was measured: 1% loss. Unneeded parity on a quiet lane costs next to
+/// nothing, and a busy one soon shows the truth.
+const PRIOR_GAPS: f32 = 0.02;
+const PRIOR_PACKETS: f32 = 2.0;
+
 #[derive(Debug, Default)]
 pub(super) struct LossMeter {
     quick: f32,
@@ -26,21 +31,26 @@ impl LossMeter {
         self.gaps += gap;
     }
 
-    /// A struggling desk does not NAK. Repairs would deepen its congestion and cost every other desk: it fetches.
+    /// A struggling desk hardly NAKs. Repairs would deepen its congestion and cost every other desk: it fetches.
     pub fn is_struggling(&self) -> bool {
         self.quick > STRUGGLING.max(2.5 * self.typical_ppm as f32 / 1e6)
     }
 
-    /// Whether loss has risen so far above the last report that the publisher should hear now.
+    /// Whether loss is so far from the last report that the publisher should hear now.
     pub fn has_news(&self) -> bool {
-        self.gaps >= 4.0 && self.gaps > 4.0 * self.reported * self.packets
+        let has_risen = self.gaps >= 4.0 && self.estimate() > 4.0 * self.reported;
+        has_risen || (self.gaps + 4.0 < self.reported * self.packets / 2.0)
     }
 
     /// Gaps for each million packets. Older counts fade with each report, but slowly if they are all there is.
     pub fn report(&mut self) -> u32 {
-        self.reported = self.gaps / self.packets.max(1.0);
+        self.reported = self.estimate();
         let kept = if self.packets > 200.0 { 0.5 } else { 1.0 };
         (self.packets, self.gaps) = (self.packets * kept, self.gaps * kept);
         (self.reported * 1e6) as u32
+    }
+
+    fn estimate(&self) -> f32 {
+        (self.gaps + PRIOR_GAPS) / (self.packets + PRIOR_PACKETS)
     }
 }

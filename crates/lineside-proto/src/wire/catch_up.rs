@@ -52,5 +52,7 @@ layout! {
         pub id: u32,
         /// How many packets were sent to it alone, from which the subscriber learns how many were lost.
         pub packets: u16,
+        /// How many more were sent to the catch-up group, and counted as answering it.
+        pub shared: u16,
     }
 }
