@@ -7,23 +7,20 @@
 use rustc_hash::FxHashMap;
 
 use crate::Group;
-use crate::trial::trial;
 use crate::wire::Route;
 
 /// What it costs to listen to a lane of so many messages a second, counted in messages a second.
 pub(crate) fn lane_cost(rate: f64) -> f64 {
     // A lane sends a batch about every millisecond, or for every message if they are rarer than that.
     let batches = rate / (1.0 + rate / 1000.0);
-    rate + batches * batch_cost() + IDLE_LANE_COST
+    rate + batches * BATCH_COST + IDLE_LANE_COST
 }
 
 /// Too small to matter once there is traffic. Before that, it puts desks that want nearly all of a family on its trunk.
 const IDLE_LANE_COST: f64 = 0.02;
 
 /// A batch's part-filled packet and its parity, and the work of receiving them, are worth this many messages.
-pub(crate) fn batch_cost() -> f64 {
-    trial!("batch_cost", 5.0)
-}
+const BATCH_COST: f64 = 5.0;
 
 /// Before its first message a publisher is taken to be busy. If it is not, a wrong choice of lanes costs little.
 const RATE_TO_EXPECT: f64 = 1000.0;

@@ -27,7 +27,6 @@ mod timers;
 pub mod topic;
 pub mod trace;
 mod transmit;
-mod trial;
 pub mod wire;
 
 pub use counters::{Counter, PublisherCounters, SubscriberCounters};

@@ -84,6 +84,13 @@ pub(super) struct LaneAudience {
     pub weighted_losers: f64,
 }
 
+impl LaneAudience {
+    /// The share of packets that the average listener loses.
+    pub fn loss(&self) -> f64 {
+        self.losers / f64::from(self.listeners.max(1))
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Audience {
     token_key: [u8; 16],

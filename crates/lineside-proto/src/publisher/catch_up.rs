@@ -13,7 +13,6 @@ use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
 use crate::time::ms;
-use crate::trial::trial;
 use crate::wire::{self, Body, Fetched, List, Replay, Want, Writer};
 use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
@@ -80,7 +79,7 @@ impl CatchUp {
         Self {
             epoch,
             fetches: Vec::new(),
-            budget: Budget::pacer(Instant::default(), trial!("catch_up_pps", f64::from(PACKETS_PER_SECOND)) as u32),
+            budget: Budget::pacer(Instant::default(), PACKETS_PER_SECOND),
             ready_at: Instant::NEVER,
             turns: 0,
             in_flight: VecDeque::new(),
@@ -97,7 +96,7 @@ impl CatchUp {
     /// Says whether there was room for the fetch.
     pub fn accept(&mut self, now: Instant, peer: SocketAddrV4, request: &wire::Fetch<'_>, window: &Window) -> bool {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
-        let is_sharing = request.shared_seen.is_some() && trial!("share", 1.0) > 0.0;
+        let is_sharing = request.shared_seen.is_some();
         if self.fetches.len() >= CROWD {
             self.crowded_until = now + ms(500);
         }
@@ -174,8 +173,7 @@ impl CatchUp {
         let (first, published_at) = (Want { until: record.end(), ..want }, window.published_at(address));
         let waiting = self.fetches.iter().filter(|fetch| fetch.is_sharing && fetch.wants.is_ready_for(first));
         let (moved_at, reached) = self.convoy;
-        let is_in_front =
-            now - moved_at < CONVOY_GONE_AFTER && published_at > reached + CONVOY_LENGTH && trial!("convoy", 1.0) > 0.0;
+        let is_in_front = now - moved_at < CONVOY_GONE_AFTER && published_at > reached + CONVOY_LENGTH;
         let shares = !is_in_front && waiting.take(WORTH_SHARING).count() == WORTH_SHARING;
         if shares {
             self.convoy = (now, published_at);

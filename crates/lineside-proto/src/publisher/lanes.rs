@@ -160,7 +160,7 @@ impl Lanes {
             return Some(transmit);
         }
         let Some(index) = self.ready.pop_front() else {
-            return self.repairs.poll_transmit(&mut self.lanes, self.epoch, buffer);
+            return self.repairs.poll_transmit(&self.lanes, self.epoch, buffer);
         };
         let lane = &mut self.lanes[index];
         lane.history.forget_old_packets(now, &mut self.buffers);

@@ -8,12 +8,13 @@ use std::cmp::Reverse;
 use rustc_hash::FxHashSet;
 
 use crate::Group;
-use crate::cover::batch_cost;
-use crate::trial::trial;
 use crate::wire::Route;
 
 /// Two streams are of a family if at least this share of the larger audience wants both.
 const KINSHIP: f64 = 0.4;
+
+/// What listening to one more busy lane costs a desk, in messages a second.
+const LANE_OVERHEAD: f64 = 6500.0;
 
 const MAX_FAMILIES: usize = 32;
 
@@ -50,7 +51,7 @@ pub(super) struct Profile {
 pub(super) fn lay_out(streams: &[Profile], groups: &[Group]) -> Vec<Route> {
     let mut order: Vec<_> = (0..streams.len()).collect();
     order.sort_by(|&a, &b| streams[b].rate.total_cmp(&streams[a].rate));
-    let trunks = if trial!("trunks", 1.0) > 0.0 { trunks(streams, &order, groups.len() / 4) } else { Vec::new() };
+    let trunks = trunks(streams, &order, groups.len() / 4);
     let mut trunk_of = vec![None; streams.len()];
     for (index, members) in trunks.iter().enumerate() {
         members.iter().for_each(|&stream| trunk_of[stream] = Some(index));
@@ -86,7 +87,7 @@ fn trunks(streams: &[Profile], busiest_first: &[usize], limit: usize) -> Vec<Vec
         let quietest = streams[family[family.len() - 1]].followers;
         family.retain(|&stream| {
             let kinship = streams[stream].followers.kinship(&quietest);
-            streams[stream].rate * (1.0 - kinship) <= kinship * batch_cost() * trial!("hot", 1300.0)
+            streams[stream].rate * (1.0 - kinship) <= kinship * LANE_OVERHEAD
         });
     }
     families.retain(|family| family.len() >= 3);
@@ -100,7 +101,7 @@ fn trunks(streams: &[Profile], busiest_first: &[usize], limit: usize) -> Vec<Vec
 /// Each of k streams on a branch brings its followers the other k - 1, and the total of that is least when every
 /// branch has the same sum of square roots of rates.
 fn branches<'a>(streams: &[Profile], mut line: &'a [usize], count: usize) -> Vec<&'a [usize]> {
-    let weight = |stream: &usize| (streams[*stream].rate + 1.0).powf(trial!("power", 0.5));
+    let weight = |stream: &usize| (streams[*stream].rate + 1.0).sqrt();
     let mut remaining: f64 = line.iter().map(weight).sum();
     let mut runs = Vec::new();
     while !line.is_empty() {

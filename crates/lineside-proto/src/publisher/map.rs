@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::audience::{Audience, MAX_LANES};
 use super::lanes::Lanes;
 use super::layout::{self, Followers, Profile};
@@ -14,7 +12,6 @@ use super::territory::Territory;
 use crate::cover::Loads;
 use crate::rate::Rate;
 use crate::time::ms;
-use crate::trial::trial;
 use crate::wire::Route;
 use crate::{Group, Instant, Settings, StreamId};
 
@@ -45,7 +42,6 @@ struct Entry {
     route: Route,
     next_route: Option<Route>,
     rate: Rate,
-    name_hash: u64,
 }
 
 #[derive(Debug)]
@@ -56,7 +52,6 @@ pub(super) struct Map {
     groups: Vec<Group>,
     catch_up_group: Option<Group>,
     max_lanes: usize,
-    budget: u16,
     review_at: Instant,
     moves_at: Option<Instant>,
     moved_at: Instant,
@@ -71,7 +66,6 @@ impl Map {
             catch_up_group: None,
             // A subscriber must be able to list them all in one report.
             max_lanes: (settings.max_datagram / 8).min(MAX_LANES / 2),
-            budget: settings.groups,
             review_at: now + LISTEN_FIRST,
             moves_at: None,
             moved_at: now,
@@ -89,16 +83,11 @@ impl Map {
     }
 
     /// Until there is something to know about it, a new stream goes on the next branch in turn.
-    pub fn add_stream(&mut self, name: &str, lanes: &mut Lanes) {
+    pub fn add_stream(&mut self, lanes: &mut Lanes) {
         let branch = self.groups.get(self.streams.len() % self.groups.len().max(1));
         let route = branch.map_or(Route::UNDECIDED, |&branch| Route { branch, trunk: None });
         lanes.set_route(StreamId(self.streams.len() as u32), route);
-        self.streams.push(Entry {
-            route,
-            next_route: None,
-            rate: Rate::default(),
-            name_hash: xxh3_64(name.as_bytes()),
-        });
+        self.streams.push(Entry { route, next_route: None, rate: Rate::default() });
     }
 
     /// Whether the first map has been made.
@@ -168,14 +157,8 @@ impl Map {
         };
 
         let current: Vec<_> = self.streams.iter().map(|entry| entry.route).collect();
-        let mut proposed = layout::lay_out(&profiles, &self.groups);
-        let mut is_trespassing =
-            current.iter().flat_map(|route| route.lanes()).any(|group| !self.groups.contains(&group));
-        if trial!("hash", 0.0) > 0.0 {
-            let branch = |entry: &Entry| Group(1 + (entry.name_hash % u64::from(self.budget - 1)) as u16);
-            proposed = self.streams.iter().map(|entry| Route { branch: branch(entry), trunk: None }).collect();
-            is_trespassing = proposed != current;
-        }
+        let proposed = layout::lay_out(&profiles, &self.groups);
+        let is_trespassing = current.iter().flat_map(|route| route.lanes()).any(|group| !self.groups.contains(&group));
         let moves = is_trespassing
             || cost(&proposed) + SMALLEST_GAIN
                 < cost(&current) * if now - self.moved_at < SETTLING { WORTH_A_MOVE } else { WORTH_A_LATE_MOVE };

@@ -14,6 +14,7 @@ mod lanes;
 mod layout;
 mod log;
 mod map;
+mod protection;
 mod repairs;
 mod replies;
 mod status;
@@ -127,7 +128,7 @@ impl Publisher {
         let ids = self.catalog.declare(stream, topics)?;
         if self.catalog.stream_names().len() > self.window.stream_count() {
             self.window.add_stream();
-            self.map.add_stream(stream, &mut self.lanes);
+            self.map.add_stream(&mut self.lanes);
         }
         if self.topics_announced < self.catalog.topic_count() {
             self.beacon.hurry();

@@ -9,7 +9,6 @@ use std::net::SocketAddrV4;
 use super::audience::Allowance;
 use super::lane::Lane;
 use crate::budget::Budget;
-use crate::trial::trial;
 use crate::wire::Nak;
 use crate::{Destination, Epoch, Instant, PublisherCounters, Purpose, Transmit};
 
@@ -24,24 +23,24 @@ const WIDE_NAK: usize = 4;
 const SPREAD_STEP: f32 = 0.01;
 
 #[derive(Debug)]
-enum Repair {
-    Resend { lane: usize, number: u64, to: Destination },
-    Symbol { lane: usize, first: u64 },
+struct Resend {
+    lane: usize,
+    number: u64,
+    to: Destination,
 }
 
 #[derive(Debug)]
 pub(super) struct Repairs {
-    waiting: VecDeque<Repair>,
+    waiting: VecDeque<Resend>,
     budget: Budget,
     /// How much of the longest backoff subscribers should use, from 0 to 1.
     spread: f32,
-    symbols: VecDeque<(Instant, usize, u64, u64)>,
 }
 
 impl Repairs {
     pub fn new() -> Self {
         let budget = Budget::new(REPAIRS_PER_SECOND, 512);
-        Self { waiting: VecDeque::new(), budget, spread: 1.0, symbols: VecDeque::new() }
+        Self { waiting: VecDeque::new(), budget, spread: 1.0 }
     }
 
     pub fn spread_percent(&self) -> u16 {
@@ -62,14 +61,6 @@ impl Repairs {
     ) {
         let (is_wide, waiting_before) = (nak.missing.clone().nth(WIDE_NAK).is_some(), self.waiting.len());
         let mut is_first = !nak.is_repeat && allowance.may_vote;
-        let newest = lane.history.newest();
-        let oldest = nak.missing.clone().next().unwrap_or(0);
-        let is_coded = trial!("coded", 0.0) > 0.0 && lane.is_protected() && !nak.is_repeat && oldest + 24 > newest;
-        let mut in_flight = self
-            .symbols
-            .iter()
-            .filter(|s| is_coded && now - s.0 <= nak.round_trip && s.1 == index && s.2 <= oldest && oldest <= s.3)
-            .count();
         for number in nak.missing.clone() {
             let Some(demand) = lane.history.demand(number) else { return counters.naks_refused += 1 };
             let is_shared = *demand.first_asker.get_or_insert(peer) != peer;
@@ -79,43 +70,23 @@ impl Repairs {
             if demand.multicast_at.is_some_and(|at| now - at <= nak.round_trip) {
                 continue;
             }
-            if in_flight > 0 {
-                in_flight -= 1;
-                continue;
-            }
             if self.waiting.len() == MAX_WAITING || !allowance.repairs.try_spend(now) || !self.budget.try_spend(now) {
                 return counters.naks_refused += 1;
             }
-            if is_coded && !is_wide {
-                let first = oldest.min(newest.saturating_sub(trial!("coded", 0.0) as u64 - 1)).max(1);
-                if self.symbols.len() == 64 {
-                    self.symbols.pop_front();
-                }
-                self.symbols.push_back((now, index, first, newest));
-                self.waiting.push_back(Repair::Symbol { lane: index, first });
-                continue;
-            }
-            let is_for_all = trial!("lone", 1.0) == 0.0
-                || (is_shared && demand.multicast_at.is_none())
+            let is_for_all = (is_shared && demand.multicast_at.is_none())
                 || ((is_shared || !is_wide) && allowance.multicasts.try_spend(now));
             if is_for_all {
                 demand.multicast_at = Some(now);
             }
             let to = if is_for_all { Destination::Group(nak.group) } else { Destination::Peer(peer) };
-            self.waiting.push_back(Repair::Resend { lane: index, number, to });
+            self.waiting.push_back(Resend { lane: index, number, to });
         }
         counters.naks_redundant += u64::from(self.waiting.len() == waiting_before);
     }
 
-    pub fn poll_transmit(&mut self, lanes: &mut [Lane], epoch: Epoch, buffer: &mut [u8]) -> Option<Transmit> {
-        std::iter::from_fn(|| self.waiting.pop_front()).find_map(|repair| match repair {
-            Repair::Resend { lane, number, to } => {
-                Some(Transmit { to, len: lanes[lane].write_resend(number, epoch, buffer)?, purpose: Purpose::Repair })
-            }
-            Repair::Symbol { lane, first } => {
-                let span = (lanes[lane].history.newest() + 1 - first).min(64) as u16;
-                Some(lanes[lane].mix(span, Purpose::Repair, epoch, buffer).0)
-            }
+    pub fn poll_transmit(&mut self, lanes: &[Lane], epoch: Epoch, buffer: &mut [u8]) -> Option<Transmit> {
+        std::iter::from_fn(|| self.waiting.pop_front()).find_map(|Resend { lane, number, to }| {
+            Some(Transmit { to, len: lanes[lane].write_resend(number, epoch, buffer)?, purpose: Purpose::Repair })
         })
     }
 }

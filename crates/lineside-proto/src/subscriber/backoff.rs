@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::time::{ms, us};
-use crate::trial::trial;
 
 /// A distant desk hears too late for its waiting to silence anyone, so no backoff is longer than this.
 const LONGEST: Duration = ms(5);
@@ -25,8 +24,7 @@ impl Backoff {
     pub fn draw(self, listeners: u16, rng: &mut impl Rng) -> Duration {
         let crowd = f64::from(listeners.max(1)).ln();
         let share = (rng.random::<f64>() * (crowd + 1.0).exp_m1()).ln_1p() / (crowd + 1.0);
-        let spread = if trial!("spread", -1.0) >= 0.0 { trial!("spread", -1.0) } else { self.spread };
-        self.round_trip.mul_f64(crowd * trial!("backoff", 1.5)).min(LONGEST).mul_f64(share * spread)
+        self.round_trip.mul_f64(crowd * 1.5).min(LONGEST).mul_f64(share * self.spread)
     }
 
     /// How long to wait for the answer to a NAK. It grows, in case the publisher is slow because it is busy.

@@ -10,7 +10,6 @@ use super::lane::Lane;
 use super::loss_meter::LossMeter;
 use crate::budget::Budget;
 use crate::time::ms;
-use crate::trial::trial;
 use crate::wire::{Body, Data, LaneHeader, List, Nak, Parity, Tag};
 use crate::{Epoch, Group, Instant};
 
@@ -111,7 +110,7 @@ impl Lanes {
         for lane in self.lanes.iter_mut().filter(|lane| lane.nak_at() <= now) {
             // A short outage on many lanes looks like a struggle too, and its few NAKs are worth sending.
             let allowance = self.struggling_naks.get_or_insert_with(|| Budget::new(100, 64));
-            if self.loss.is_struggling() && trial!("abstain", 1.0) > 0.0 && !allowance.try_spend(now) {
+            if self.loss.is_struggling() && !allowance.try_spend(now) {
                 lane.give_up();
             }
             self.nak_list.clear();

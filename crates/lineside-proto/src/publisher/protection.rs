@@ -1,0 +1,115 @@
+//! When a lane sends parity unasked, and over which packets.
+//!
+//! A lane that many desks hear over lossy links is *protected*. Its packets are sent in blocks, and each block is
+//! followed by parity no later than a fixed time after its first message was published. That one deadline bounds the
+//! latency of a lost message on a lane of any rate: a busy lane pays one packet in ten for it, a quiet one pays double.
+
+use std::time::Duration;
+
+use super::audience::LaneAudience;
+use crate::Instant;
+use crate::time::us;
+
+/// From the publication of a block's first message to its parity. This sets the 99.9th percentile under loss, and is
+/// as short as it can be while a desk at peak receives under twice what it wants (`journal/parity.md`).
+pub(super) const BLOCK_TIME: Duration = us(1200);
+
+/// Parity starts when this many listeners lose the average packet, and stops a little below that.
+const LOSERS_TO_START: f64 = 0.25;
+const LOSERS_TO_STOP: f64 = 0.15;
+
+/// Blocks are cut so that a listener loses a packet from about this share of them, and so two from very few.
+const LOSSY_BLOCKS: f64 = 0.09;
+
+/// What one more packet costs a listener, in bytes of equal worth.
+const PACKET_PRICE: f64 = 600.0;
+
+/// A block of fewer packets than this takes a part-filled one with it, which would otherwise need a parity of its own.
+const SHORT_BLOCK: u16 = 4;
+
+/// Blocks with more bytes than this have full packets, so mixing in the block before does not lengthen the parity.
+const OVERLAP_BYTES: f64 = 1500.0;
+
+#[derive(Debug, Clone, Copy)]
+struct Block {
+    packets: u16,
+    parity_at: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Protection {
+    /// The most packets in a block, or 0 if the lane is unprotected.
+    block_limit: u16,
+    packet_limit: Option<usize>,
+    /// The packets sent since the last parity.
+    block: Option<Block>,
+    previous: Option<Block>,
+    mean_block_bytes: f64,
+    block_bytes: usize,
+    parity_interval: Duration,
+}
+
+impl Protection {
+    pub fn is_on(&self) -> bool {
+        self.block_limit > 0
+    }
+
+    pub fn adapt_to(&mut self, audience: LaneAudience) {
+        let is_on = audience.weighted_losers > if self.is_on() { LOSERS_TO_STOP } else { LOSERS_TO_START };
+        self.block_limit = if is_on { (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16 } else { 0 };
+        // Parity is as long as a block's longest packet. Smaller packets shorten it but are more numerous, and the sum
+        // of the two costs is least at this size. Packets fall short of their limit by about half a message.
+        let best = (self.mean_block_bytes * PACKET_PRICE).sqrt().max(480.0) as usize + 120;
+        self.packet_limit = (is_on && self.mean_block_bytes > 0.0).then_some(best);
+    }
+
+    #[inline]
+    pub fn packet_limit(&self) -> usize {
+        self.packet_limit.unwrap_or(usize::MAX)
+    }
+
+    #[inline]
+    pub fn parity_at(&self) -> Option<Instant> {
+        self.block.map(|block| block.parity_at)
+    }
+
+    #[inline]
+    pub fn is_block_full(&self) -> bool {
+        self.block.is_some_and(|block| block.packets >= self.block_limit)
+    }
+
+    /// Whether parity is due, and should first take in the packet being filled.
+    pub fn wants_last_packet(&self, now: Instant) -> bool {
+        self.block.is_some_and(|block| now >= block.parity_at && block.packets < SHORT_BLOCK.min(self.block_limit))
+    }
+
+    /// Counts a packet that is being sent, and that needs its parity by `latest`. Returns the patience to ask for.
+    pub fn add_packet(&mut self, now: Instant, bytes: usize, latest: Instant) -> Option<Duration> {
+        if !self.is_on() {
+            return None;
+        }
+        let block = self.block.get_or_insert(Block { packets: 0, parity_at: latest });
+        block.packets += 1;
+        if block.packets >= self.block_limit {
+            block.parity_at = now;
+        }
+        self.block_bytes += bytes;
+        let wait = block.parity_at - now;
+        // If blocks overlap and come quickly, the next parity mends a second loss in time, for less than a NAK costs.
+        let has_second_chance = self.overlaps() && self.parity_interval < BLOCK_TIME * 7 / 10;
+        Some(if has_second_chance { wait + self.parity_interval } else { wait })
+    }
+
+    /// Ends the block, if there is one, and returns how many of the latest packets its parity should mix.
+    pub fn end_block(&mut self, now: Instant) -> Option<u16> {
+        let packets = self.block.take()?.packets;
+        let previous = self.previous.replace(Block { packets, parity_at: now });
+        self.parity_interval = previous.map_or(BLOCK_TIME, |previous| now - previous.parity_at);
+        self.mean_block_bytes += (std::mem::take(&mut self.block_bytes) as f64 - self.mean_block_bytes) / 16.0;
+        Some(packets + previous.filter(|_| self.overlaps()).map_or(0, |previous| previous.packets))
+    }
+
+    fn overlaps(&self) -> bool {
+        self.mean_block_bytes > OVERLAP_BYTES
+    }
+}
