@@ -60,9 +60,10 @@ impl Repairs {
         counters: &mut PublisherCounters,
     ) {
         let (is_wide, waiting_before) = (nak.missing.clone().nth(WIDE_NAK).is_some(), self.waiting.len());
-        let mut is_first = !nak.is_repeat && allowance.may_vote;
+        let (mut is_first, mut is_known) = (!nak.is_repeat && allowance.may_vote, false);
         for number in nak.missing.clone() {
-            let Some(demand) = lane.history.demand(number) else { return counters.naks_refused += 1 };
+            let Some(demand) = lane.history.demand(number) else { continue };
+            is_known = true;
             let is_shared = *demand.first_asker.get_or_insert(peer) != peer;
             if std::mem::take(&mut is_first) {
                 self.spread = (self.spread + if is_shared { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);
@@ -81,7 +82,8 @@ impl Repairs {
             let to = if is_for_all { Destination::Group(nak.group) } else { Destination::Peer(peer) };
             self.waiting.push_back(Resend { lane: index, number, to });
         }
-        counters.naks_redundant += u64::from(self.waiting.len() == waiting_before);
+        counters.naks_refused += u64::from(!is_known);
+        counters.naks_redundant += u64::from(is_known && self.waiting.len() == waiting_before);
     }
 
     pub fn poll_transmit(&mut self, lanes: &[Lane], epoch: Epoch, buffer: &mut [u8]) -> Option<Transmit> {

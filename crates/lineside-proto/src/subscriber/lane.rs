@@ -134,11 +134,11 @@ impl Lane {
     pub fn nak(&mut self, now: Instant, backoff: Backoff, desk: &mut Desk, list: &mut Vec<u64>) -> bool {
         let is_due =
             |missing: &Missing, decoder: &Decoder| missing.nak_at <= now && !decoder.will_follow(missing.number);
-        let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
-        let attempts = due.map(|missing| missing.attempts).max().unwrap_or(0);
-        if attempts == MAX_ATTEMPTS {
-            self.give_up();
+        if self.missing.extract_if(.., |it| is_due(it, &self.decoder) && it.attempts >= MAX_ATTEMPTS).count() > 0 {
+            self.decoder = Decoder::default();
         }
+        let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
+        let attempts = due.map(|missing| missing.attempts).max().unwrap_or(0).min(MAX_ATTEMPTS);
         let retry_at = now + backoff.patience(attempts) + backoff.draw(self.listeners, &mut desk.rng);
         for missing in self.missing.iter_mut().filter(|missing| is_due(missing, &self.decoder)) {
             list.push(missing.number);
