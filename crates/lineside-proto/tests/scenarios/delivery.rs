@@ -53,14 +53,15 @@ fn the_lost_first_message_of_a_new_stream_is_repaired() {
 
 #[test]
 fn a_nak_is_answered_even_if_it_also_names_a_packet_long_gone() {
-    let (mut bus, feed, _) = Bus::pair();
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
     bus.publish(feed, "a", 1);
     bus.run(ms(500));
     let latecomer = bus.start_subscriber(">");
     bus.run(ms(500));
     // This is the first that the latecomer hears of the lane, so it asks for the packet before as well.
     let fetches = bus.net.record(|datagram| datagram.purpose == Purpose::Fetch);
-    bus.net.lose_next(2, Purpose::Data);
+    bus.net.lose_next(1, Purpose::Data);
     bus.publish(feed, "a", 1);
     bus.run(ms(200));
     assert_eq!(bus.account(latecomer, feed, "a"), [Got(feed, 2..=2)]);
