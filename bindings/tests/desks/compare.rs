@@ -1,8 +1,9 @@
 //! One desk of `peak.toml` in Rust, Java and Python, side by side, each losing 1% of its packets: `make bench-bindings`.
 //!
-//! The arguments are a factor for the rates and the seconds to measure. All 40 publishers run, but send only the desk's
-//! 300 topics: unwanted packets would cost every language the same, and so flatter the slower ones. CPU is the whole
-//! process's, the JVM's compiler and collector included, after ten seconds of warming up.
+//! The arguments are a factor for the rates, the seconds to measure, and the desks to run beside `rust` (by default all).
+//! All 40 publishers run, but send only the desk's 300 topics: unwanted packets would cost every language the same, and
+//! so flatter the slower ones. CPU is the whole process's, the JVM's compiler and collector included, after ten seconds
+//! of warming up.
 
 use std::process::Command;
 use std::sync::atomic::AtomicU64;
@@ -46,14 +47,17 @@ fn main() {
         command.arg(way);
         command
     };
-    let desks = [
-        ("Rust", Command::new(env!("CARGO_BIN_EXE_rust-desk"))),
-        ("Rust again, to show the noise", Command::new(env!("CARGO_BIN_EXE_rust-desk"))),
-        ("Java", java("Desk")),
-        ("Python, batches", script("batches")),
-        ("Python, iterator", script("iterator")),
-        ("Python, asyncio batches", script("asyncio")),
+    let mut desks = vec![
+        ("rust", Command::new(env!("CARGO_BIN_EXE_rust-desk"))),
+        // Its difference from the first shows the noise.
+        ("rust-again", Command::new(env!("CARGO_BIN_EXE_rust-desk"))),
+        ("java", java("Desk")),
+        ("python-batches", script("batches")),
+        ("python-iterator", script("iterator")),
+        ("python-asyncio", script("asyncio")),
     ];
+    let chosen: Vec<_> = env::args().filter(|argument| desks.iter().any(|(name, _)| name == argument)).collect();
+    desks.retain(|(name, _)| *name == "rust" || chosen.is_empty() || chosen.iter().any(|it| it == name));
     // Every desk has a rack, and so a CPU, to copy its packets, as a switch would.
     let racks = (0..FEED_HOSTS).map(|_| 0).chain(1..=desks.len());
     let hosts = racks.map(|rack| HostPlan { rack, leaf: rack > 0 }).collect();
