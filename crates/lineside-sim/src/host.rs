@@ -22,6 +22,7 @@ pub(crate) struct Host {
     outbox: Outbox,
     largest_wire_bytes: u32,
     next_time: Nanos,
+    ran_until: Nanos,
 }
 
 /// What some hosts did in one round. Each entry has its time and its host.
@@ -65,6 +66,7 @@ impl Host {
             outbox: Outbox::default(),
             largest_wire_bytes: plan.network.mtu.saturating_sub(IP_OVERHEAD) as u32 + WIRE_OVERHEAD,
             next_time: START,
+            ran_until: START,
         }
     }
 
@@ -81,12 +83,14 @@ impl Host {
             self.next_time = self.next_time.min(self.outbox.datagrams.next_time());
             output.packets_handled += offered.len();
         }
+        self.ran_until = until;
         output.next_time = output.next_time.min(self.next_time);
     }
 
     fn receive(&mut self, offered: &[(Nanos, PacketCopy)]) {
         for &(at, copy) in offered {
             self.down.carry(at, copy.wire_bytes, copy.purpose, |at| {
+                assert!(at >= self.ran_until, "a round ran further than the links' delay allows");
                 self.processes.iter_mut().for_each(|process| process.expect(at, copy));
             });
         }

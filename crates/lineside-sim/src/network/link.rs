@@ -19,6 +19,7 @@ pub(crate) struct Link {
     shape: Phases<Shape>,
     /// When the queue will be empty.
     drained_at: Nanos,
+    last_offer: Nanos,
     jitter: Nanos,
     last_arrival: Nanos,
     rng: Rng,
@@ -77,6 +78,7 @@ impl Link {
         Self {
             shape: Phases::new(shape_at(START), spans(), shape_at),
             drained_at: START,
+            last_offer: START,
             jitter: if direction == Direction::Down { micros(jitter_us) } else { 0 },
             last_arrival: START,
             rng: chance(plan.seed, "link", [place, direction as usize]),
@@ -93,6 +95,8 @@ impl Link {
     /// Offers a packet at `now`, which never goes back. `arrive` is told when each copy, if any, reaches the far end.
     #[inline]
     pub fn carry(&mut self, now: Nanos, wire_bytes: u32, purpose: Purpose, mut arrive: impl FnMut(Nanos)) {
+        assert!(now >= self.last_offer, "a queue was offered packets out of order");
+        self.last_offer = now;
         let Some(sent_at) = self.enqueue(now, wire_bytes) else {
             self.overflowed += 1;
             return;

@@ -1,0 +1,55 @@
+# The swarm, and what it found
+
+**The problem.** The workloads that we wrote test the failures that we thought of. The swarm makes up a small workload
+from each seed, simulates it, and has the checker judge it. All figures here are simulated.
+
+## Choices
+
+- **A seed is a workload file.** So a failure can be read, cut down and run by `sim`, and is kept as text in
+  `crates/lineside-sim/tests/found/`. Keeping seeds would not do: each change to the generator changes their meaning.
+- **A few kinds of trouble for each seed**, repeated, rather than a little of all thirteen.
+- **Small and cheap**, some 2,500 deliveries and 6 ms a seed, because the simulator skips idle time. One seed in four has
+  a crowd or a busy feed, without which parity and shared catch-up are rarely reached.
+- **Stricter than the promises.** A bus could keep every promise by reporting everything lost. So healthy desks must
+  lose nothing, and nobody may if nothing crashed and all trouble ended a second inside the window. Every finding below
+  but the first came from these two rules.
+- **A small hold.** One seed in eight gives subscribers 64 KiB for messages behind gaps. A toy workload then meets the
+  limit that a real desk meets with 32 MiB.
+
+## Found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A loss notice 28 ms after publication, in 3 of the first 1,500 seeds | After a cut longer than the window, data came back before the first heartbeat. The publisher still counted as silent, so all that it was known to have sent counted as expired | Records are news too |
+| A healthy, distant desk lost large messages at 5% loss | It fetched far more than it could hold, so after each lost piece the rest of the answer was wasted | Ask for no more than fits (8771d2b) |
+| 47 subscribers back from short cuts took 2.8 s to catch up, and lost 268 messages | A livelock in shared catch-up. Packets for desks in front filled the holds of those behind. They then dropped near packets, which the publisher had struck from their wants, and gained about a message a fetch | Hold a shared record only if all before it would fit too. Over four seeds, catching up took 1.1 to 1.6 s instead of 1.7 to 3.2 s, and nothing was lost |
+| A slow application lost messages 1 s after it had recovered | Polling slowly made the round trip look like 271 ms, and a fetch waits four round trips, twice | The least of three samples, and a cap on that wait. Over 100 seeds the worst recovery was 1.50 s without the cap and 0.58 s with it |
+
+Our first guess at the livelock was wrong. We thought that others' packets used up a laggard's pace, and stopped
+charging them: 77 messages were still lost. A trace of one desk's fetches showed the full hold.
+
+Two failures were the swarm's own. With 64 KiB to hold and 2 to 4 MB/s over round trips of 8 to 20 ms, healthy desks
+lost messages, with notices: the hold was too small for the distance. Such a seed must now keep the promises with
+64 KiB, and lose nothing with room for four round trips. `Settings::held_bytes` states that need.
+
+## Can it fail?
+
+We broke the subscriber in twelve ways, one at a time, and ran up to 30,000 seeds or a minute on each.
+
+| Break | First seed to fail |
+|---|---|
+| A subscription starts one message late | 0 |
+| It starts when the publisher is found, not when it was made | 0 |
+| A notice names one message too many | 2 |
+| Heartbeats do not reveal a lost tail | 6 |
+| No open notice when an epoch dies | 18 |
+| Nor for a stream whose start was never learnt | 18 |
+| A new epoch starts before the old one ends | 22 |
+| Subscribing again forgets what was delivered | 314 |
+| Parity is decoded against an overwritten packet | 13,678 |
+| A half-built message is kept after its loss | Not caught: the swarm does not look for leaks |
+| A stale answer about a subscription's start is believed | Not caught |
+| An epoch that is found after its successor is delivered | Not caught |
+
+The workload format has no wildcards, rewinds, streams of several topics, clean closes or publishers of one name, so the
+swarm has none. The protocol's scenario tests cover those.
