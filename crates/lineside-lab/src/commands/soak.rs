@@ -35,8 +35,8 @@ pub struct Arguments {
 
 const PUBLISHERS: u32 = 4;
 const DESKS: u32 = 12;
-/// The lab's own timelines grow in every worker, by about this much in a third of the usual run.
-const TIMELINE_BYTES: u64 = 1 << 20;
+/// The lab's own record of traffic grows in every worker, by 136 bytes ten times a second.
+const TIMELINE_BYTES_PER_S: u64 = 1360;
 /// The bus's tables vary with the topics held and the epochs remembered.
 const CHURN_BYTES: u64 = 64 << 10;
 /// The sockets that hold group memberships come and go with subscriptions.
@@ -70,7 +70,8 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
     println!("In each third of the run, for processes that were never killed:");
     let mut all_flat = true;
     for (&process, &thirds) in holdings.iter().filter(|(process, _)| plan.lives(**process).len() == 1) {
-        all_flat &= is_flat(thirds);
+        let flat = is_flat(thirds, u64::from(arguments.minutes) * 20);
+        all_flat &= flat;
         println!(
             "  {:<7} resident KiB {:>5?}  in the bus, least {:>4?} and most {:>4?}  descriptors {:?}  {}",
             plan.name_of(process),
@@ -78,7 +79,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
             thirds.map(|third| third.least_bus_bytes >> 10),
             thirds.map(|third| third.most_bus_bytes >> 10),
             thirds.map(|third| third.most_descriptors),
-            if is_flat(thirds) { "flat" } else { "GROWING" },
+            if flat { "flat" } else { "GROWING" },
         );
     }
     Ok(if all_flat { verdict } else { ExitCode::FAILURE })
@@ -107,10 +108,10 @@ impl Holdings {
 
 /// A late fault may make the bus hold more than it ever has, and the allocator then keeps those pages. That is no
 /// leak, provided that the bus accounts for it and that what the bus holds between faults has not risen.
-fn is_flat([first, middle, last]: [Holdings; 3]) -> bool {
+fn is_flat([first, middle, last]: [Holdings; 3], third_s: u64) -> bool {
     let with_margin = |bytes: u64| bytes + bytes / 10;
     let new_high = last.most_bus_bytes.saturating_sub(first.most_bus_bytes.max(middle.most_bus_bytes));
-    last.most_resident_bytes <= with_margin(middle.most_resident_bytes) + TIMELINE_BYTES + new_high
+    last.most_resident_bytes <= with_margin(middle.most_resident_bytes) + TIMELINE_BYTES_PER_S * third_s + new_high
         && last.least_bus_bytes <= with_margin(middle.least_bus_bytes) + CHURN_BYTES
         && last.most_descriptors <= middle.most_descriptors + MORE_DESCRIPTORS_ALLOWED
 }
@@ -163,9 +164,9 @@ mod tests {
         let calm =
             Holdings { most_resident_bytes: 8 * MIB, most_descriptors: 13, least_bus_bytes: MIB, most_bus_bytes: MIB };
         let backlog = Holdings { most_resident_bytes: 12 * MIB, most_bus_bytes: 5 * MIB, ..calm };
-        assert!(is_flat([calm, calm, backlog]));
-        assert!(!is_flat([calm, calm, Holdings { most_bus_bytes: MIB, ..backlog }]));
-        assert!(!is_flat([calm, calm, Holdings { least_bus_bytes: 2 * MIB, ..backlog }]));
-        assert!(!is_flat([calm, calm, Holdings { most_descriptors: 16, ..calm }]));
+        assert!(is_flat([calm, calm, backlog], 600));
+        assert!(!is_flat([calm, calm, Holdings { most_bus_bytes: MIB, ..backlog }], 600));
+        assert!(!is_flat([calm, calm, Holdings { least_bus_bytes: 2 * MIB, ..backlog }], 600));
+        assert!(!is_flat([calm, calm, Holdings { most_descriptors: 16, ..calm }], 600));
     }
 }
