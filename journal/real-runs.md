@@ -21,7 +21,7 @@ host's cable through a thread instead (`Network::tap`).
 
 ## Simulator against kernel
 
-The `baseline` tag, `--rate-div 200 --desk-div 100` (13 or 14 subscribers), one run of each. Every promise was kept in all
+The `baseline` tag (with the IGMP rule, 0c9fc43), `--rate-div 200 --desk-div 100` (13 or 14 subscribers), one run of each. Every promise was kept in all
 ten, and no healthy desk lost anything. Packets, as simulated / real:
 
 | Workload | Data | Probes | NAKs | Repairs | Fetches | Catch-up |
