@@ -1,0 +1,75 @@
+//! A subscriber that writes down every event and draws no conclusions.
+
+use anyhow::{Result, ensure};
+use lineside::{Cause, Config, Event, Subscriber, SubscriptionId};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Client, Desk};
+use crate::record::{Fact, MS, Micros, News, SECOND, Source, duration};
+
+const POLL_TIMEOUT: Micros = 20 * MS;
+
+pub(super) fn run(client: &mut Client, config: &Config, desk: &Desk) -> Result<()> {
+    let mut subscriber = Subscriber::open(config)?;
+    for pattern in &desk.patterns {
+        subscribe(client, &mut subscriber, pattern, desk.rewind)?;
+    }
+    let mut passing: Option<(&str, SubscriptionId)> = None;
+    let mut change_due = client.clock.now() + SECOND;
+    while client.is_running() {
+        let batch = subscriber.poll(duration(POLL_TIMEOUT))?;
+        let now = client.clock.now();
+        batch.for_each(|event| client.recorder.note(now, fact_of(event)));
+        client.note_counters_if_due(|| subscriber.counters().entries());
+        if now < change_due {
+            continue;
+        }
+        change_due = now + client.random.random_range(10 * MS..4 * SECOND);
+        if let Some((pattern, id)) = passing.take() {
+            ensure!(subscriber.unsubscribe(id)?, "the subscription to {pattern} was forgotten");
+            client.note(Fact::Unsubscribed { pattern });
+        } else if let Some(pattern) = desk.passing_patterns.choose(&mut client.random) {
+            passing = Some((pattern, subscribe(client, &mut subscriber, pattern, 0)?));
+        }
+    }
+    Ok(())
+}
+
+fn subscribe(client: &Client, subscriber: &mut Subscriber, pattern: &str, rewind: Micros) -> Result<SubscriptionId> {
+    client.note(Fact::Subscribing { pattern, rewind });
+    let id = match rewind {
+        0 => subscriber.subscribe(pattern)?,
+        _ => subscriber.subscribe_from(pattern, duration(rewind))?,
+    };
+    client.note(Fact::Subscribed);
+    Ok(id)
+}
+
+fn fact_of(event: Event<'_>) -> Fact<'_> {
+    fn source(source: lineside::Source<'_>) -> Source<'_> {
+        Source { publisher: source.publisher, epoch: source.epoch.0 }
+    }
+    match event {
+        Event::Message(message) => Fact::Message {
+            source: source(message.source),
+            stream: message.stream,
+            topic: message.topic,
+            seq: message.seq.0,
+            digest: xxh3_64(message.payload),
+        },
+        Event::Loss(loss) => Fact::Loss {
+            source: source(loss.source),
+            stream: loss.stream,
+            first: loss.first.0,
+            last: loss.last.map(|last| last.0),
+            is_expired: loss.cause == Cause::Expired,
+        },
+        Event::NewEpoch(of) => Fact::Told(News::NewEpoch, source(of)),
+        Event::Silent(of) => Fact::Told(News::Silent, source(of)),
+        Event::Back(of) => Fact::Told(News::Back, source(of)),
+        Event::Closed(of) => Fact::Told(News::Closed, source(of)),
+        Event::NameConflict(of) => Fact::Told(News::NameConflict, source(of)),
+    }
+}

@@ -1,0 +1,115 @@
+//! The programs under audit. They know the bus only by its public API.
+
+mod desk;
+mod feed;
+pub(crate) mod witness;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Result;
+use lineside::{Config, Counter};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Clock, Fact, MS, Micros, Recorder};
+pub(crate) use feed::{FAMILIES, WATERMARK};
+
+const COUNTERS_EVERY: Micros = 200 * MS;
+
+/// All that a client's process is told.
+#[derive(Serialize, Deserialize)]
+pub struct Orders {
+    pub(crate) role: Role,
+    /// Where they differ from the defaults.
+    pub(crate) settings: Vec<(String, String)>,
+    pub(crate) seed: u64,
+    pub(crate) clock: Clock,
+    pub(crate) record: PathBuf,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Feed(Feed),
+    Desk(Desk),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Feed {
+    pub name: String,
+    pub messages_per_s: i64,
+    /// A stranger's are not, since it may have no key to hide them with.
+    pub has_watermarks: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Desk {
+    /// Held for life.
+    pub patterns: Vec<String>,
+    pub rewind: Micros,
+    /// Taken up and dropped again, all the time.
+    pub passing_patterns: Vec<String>,
+}
+
+/// Plays one life, until SIGTERM.
+pub fn run(orders: &Orders) -> Result<()> {
+    let mut config = Config::default();
+    for (key, value) in &orders.settings {
+        config.set(key, value)?;
+    }
+    let recorder = Arc::new(Recorder::create(&orders.record)?);
+    let mut client = Client {
+        clock: orders.clock,
+        recorder: Arc::clone(&recorder),
+        random: ChaCha8Rng::seed_from_u64(orders.seed),
+        is_stopping: Arc::default(),
+        counters_due: 0,
+    };
+    signal_hook::flag::register(signal_hook::consts::SIGTERM, Arc::clone(&client.is_stopping))?;
+    let mut witness = witness::Witness::new(orders.clock)?;
+    std::thread::spawn(move || {
+        loop {
+            if let Some((since, at)) = witness.watch() {
+                recorder.note(at, Fact::Starved { since });
+            }
+            recorder.flush();
+        }
+    });
+    match &orders.role {
+        Role::Feed(feed) => feed::run(&mut client, &config, feed)?,
+        Role::Desk(desk) => desk::run(&mut client, &config, desk)?,
+    }
+    client.note(Fact::Finished);
+    client.recorder.flush();
+    Ok(())
+}
+
+struct Client {
+    clock: Clock,
+    recorder: Arc<Recorder>,
+    random: ChaCha8Rng,
+    is_stopping: Arc<AtomicBool>,
+    counters_due: Micros,
+}
+
+impl Client {
+    fn is_running(&self) -> bool {
+        !self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    fn note(&self, fact: Fact<'_>) {
+        self.recorder.note(self.clock.now(), fact);
+    }
+
+    fn note_counters_if_due<I: Iterator<Item = Counter>>(&mut self, counters: impl FnOnce() -> I) {
+        let now = self.clock.now();
+        if now >= self.counters_due {
+            self.counters_due = now + COUNTERS_EVERY;
+            for Counter { name, value, .. } in counters() {
+                self.recorder.note(now, Fact::Counter { name, value });
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! What one life of a feed really published, and the promises that its own record can break.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::hardship::Hardship;
+use super::spans::NEVER;
+use super::verdict::{Rule, Verdict, seconds};
+use crate::record::{Fact, Life, Line, MS, Micros, Run, SECOND, Source, WINDOW};
+
+const LONGEST_PUBLISH: Micros = 100 * MS;
+/// The default linger is half of this.
+const LONGEST_CLOSE: Micros = SECOND;
+/// What the guide says a message costs in the window, beside its bytes.
+const OVERHEAD_BYTES: usize = 24;
+/// The window takes and frees its memory in blocks.
+const SLACK_BYTES: usize = 3 << 20;
+
+pub(super) struct Epoch<'a> {
+    pub life: &'a Life,
+    pub source: Source<'a>,
+    pub hardship: Hardship,
+    pub opened: Micros,
+    pub closing: Option<Micros>,
+    /// When another live process first had its name.
+    pub twin_since: Micros,
+    pub streams: BTreeMap<&'a str, Stream<'a>>,
+}
+
+#[derive(Default)]
+pub(super) struct Stream<'a> {
+    pub declared: Micros,
+    /// Those on which anything was offered.
+    pub topics: Vec<&'a str>,
+    /// Message `n` is at `n - 1`.
+    pub messages: Vec<Published<'a>>,
+}
+
+pub(super) struct Published<'a> {
+    pub topic: &'a str,
+    pub digest: u64,
+    pub offered: Micros,
+    /// `None` if the feed was killed before it could say, so that the message may or may not exist.
+    pub accepted: Option<Micros>,
+}
+
+impl<'a> Epoch<'a> {
+    /// `None` for a life that ended before it had begun an epoch.
+    pub fn read(run: &Run, life: &'a Life, lines: &[Line<'a>], verdict: &mut Verdict) -> Option<Self> {
+        let (opened, source) = lines.iter().find_map(|line| match line.fact {
+            Fact::Opened(source) => Some((line.at, source)),
+            _ => None,
+        })?;
+        let hardship = Hardship::of(run, life, lines, opened);
+        let mut epoch =
+            Self { life, source, hardship, opened, closing: None, twin_since: NEVER, streams: BTreeMap::new() };
+        epoch.read_messages(lines, verdict);
+        epoch.check_memory(lines, verdict);
+        Some(epoch)
+    }
+
+    /// Whether the two were alive together under one name.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        self.is_namesake_of(other) && self.opened < other.life.ended && other.opened < self.life.ended
+    }
+
+    pub fn is_namesake_of(&self, other: &Self) -> bool {
+        self.life.is_stranger == other.life.is_stranger
+            && self.source.publisher == other.source.publisher
+            && self.source.epoch != other.source.epoch
+    }
+
+    fn read_messages(&mut self, lines: &[Line<'a>], verdict: &mut Verdict) {
+        let who = &self.life.record;
+        let mut offered_to = "";
+        for &Line { at, fact } in lines {
+            match fact {
+                Fact::Declared { stream } => self.streams.entry(stream).or_default().declared = at,
+                Fact::Offered { stream, topic, digest, .. } => {
+                    offered_to = stream;
+                    let stream = self.streams.entry(stream).or_default();
+                    stream.messages.push(Published { topic, digest, offered: at, accepted: None });
+                    if !stream.topics.contains(&topic) {
+                        stream.topics.push(topic);
+                    }
+                }
+                Fact::Accepted { .. } | Fact::RefusedAsFull => {
+                    let messages = &mut self.streams.entry(offered_to).or_default().messages;
+                    let mut message = messages.pop().expect("an answer follows an offer");
+                    let took = self.hardship.stopped.outside(message.offered, at);
+                    verdict.measure("publish", took);
+                    verdict.check(Rule::NeverWaits, took <= LONGEST_PUBLISH, || {
+                        format!("{who}: publish took {} at {}", seconds(took), seconds(at))
+                    });
+                    if let Fact::Accepted { seq } = fact {
+                        message.accepted = Some(at);
+                        messages.push(message);
+                        verdict.check(Rule::Numbered, seq == messages.len() as u64, || {
+                            format!("{who}: message {} of {offered_to} was numbered {seq}", messages.len())
+                        });
+                    }
+                }
+                Fact::Closing => self.closing = Some(at),
+                Fact::Finished => {
+                    let took = self.hardship.stopped.outside(self.closing.unwrap_or(at), at);
+                    verdict.check(Rule::NeverWaits, took <= LONGEST_CLOSE, || {
+                        format!("{who}: close took {}", seconds(took))
+                    });
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Holds the window's size, and each refusal, against what was published in the last window or so.
+    fn check_memory(&self, lines: &[Line<'a>], verdict: &mut Verdict) {
+        let who = &self.life.record;
+        let mut recent = VecDeque::new();
+        let (mut recent_bytes, mut offered_bytes) = (0, 0);
+        for &Line { at, fact } in lines {
+            // A feed that was stopped has had no chance to free anything.
+            while let Some(&(then, bytes)) = recent.front()
+                && self.hardship.stopped.outside(then + WINDOW, at) > SECOND
+            {
+                recent.pop_front();
+                recent_bytes -= bytes;
+            }
+            let justified = recent_bytes + recent_bytes / 4 + SLACK_BYTES;
+            match fact {
+                Fact::Offered { bytes, .. } => offered_bytes = bytes + OVERHEAD_BYTES,
+                Fact::Accepted { .. } => {
+                    recent.push_back((at, offered_bytes));
+                    recent_bytes += offered_bytes;
+                }
+                Fact::RefusedAsFull => {
+                    verdict.check(Rule::RefusedOnlyWhenFull, justified + offered_bytes > self.life.memory_cap, || {
+                        format!("{who}: refused at {}, with {recent_bytes} bytes in its window", seconds(at))
+                    });
+                }
+                Fact::Counter { name: "window_bytes", value } => {
+                    verdict.check(Rule::Bounded, value as usize <= justified.min(self.life.memory_cap), || {
+                        format!("{who}: a window of {value} bytes at {}, for {recent_bytes} published", seconds(at))
+                    });
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! When a process could not do its part, through no fault of the bus.
+
+use super::spans::{NEVER, Spans};
+use crate::record::{Fact, Harm, Life, Line, Micros, Run};
+
+pub(super) struct Hardship {
+    /// Paused, or kept from a processor.
+    pub stopped: Spans,
+    /// Struck by any fault of the plan.
+    pub faulted: Spans,
+    /// Either of those, or not alive.
+    pub hindered: Spans,
+    /// Certainly unable to be heard if it is a feed, or to hear if it is a desk.
+    pub severed: Spans,
+}
+
+impl Hardship {
+    pub fn of(run: &Run, life: &Life, lines: &[Line<'_>], began: Micros) -> Self {
+        let faults = || run.faults.iter().filter(|fault| fault.nodes.contains(&life.node));
+        let starved = lines.iter().filter_map(|line| match line.fact {
+            Fact::Starved { since } => Some((since, line.at)),
+            _ => None,
+        });
+        let paused = faults().filter(|fault| matches!(fault.harm, Harm::Pause | Harm::Starved));
+        let stopped: Spans = paused.map(|fault| fault.at_most).chain(starved).collect();
+        let faulted: Spans = faults().filter(|fault| fault.harm != Harm::Starved).map(|fault| fault.at_most).collect();
+
+        let last_seen = lines.iter().map(|line| line.at).max().unwrap_or(began);
+        let hindered = stopped.iter().chain(faulted.iter()).chain([(-NEVER, began), (last_seen, NEVER)]).collect();
+
+        let severing = faults().filter(|fault| match fault.harm {
+            Harm::Cut | Harm::Unplugged => true,
+            Harm::Pause | Harm::Mute => life.is_feed,
+            Harm::Deaf => !life.is_feed,
+            _ => false,
+        });
+        let dead = life.is_feed.then_some((life.ended, NEVER));
+        Self { stopped, faulted, hindered, severed: severing.map(|fault| fault.at_least).chain(dead).collect() }
+    }
+}

@@ -1,0 +1,117 @@
+//! Holds the records of a run against the promises. It looks at nothing else, so a run can be judged again later.
+
+mod epoch;
+mod exercise;
+mod hardship;
+mod interest;
+mod pair;
+mod spans;
+mod story;
+mod tidings;
+mod verdict;
+
+use std::collections::BTreeMap;
+
+use lineside::MAX_MESSAGE_BYTES;
+
+use crate::record::{Life, Line, Run};
+use epoch::Epoch;
+use hardship::Hardship;
+use interest::Interest;
+use pair::Pair;
+use spans::NEVER;
+use story::{Reader, Story};
+use verdict::seconds;
+pub use verdict::{Rule, Verdict};
+
+/// Judges a run. `record_of` is asked once for each life, so only one desk's lines need be in memory at a time.
+pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec<Line<'a>>, E>) -> Result<Verdict, E> {
+    let mut verdict = Verdict::default();
+    if run.is_keyed {
+        let legible = run.legible_datagrams;
+        verdict.check(Rule::Private, legible == 0, || format!("{legible} datagrams could be read without the key"));
+    } else {
+        verdict.count("legible datagrams", run.legible_datagrams);
+    }
+    for life in &run.lives {
+        verdict.check(Rule::Survives, life.failure.is_none(), || format!("{}: {:?}", life.record, life.failure));
+    }
+
+    let mut epochs = BTreeMap::new();
+    for life in run.lives.iter().filter(|life| life.is_feed) {
+        let lines = record_of(life)?;
+        exercise::count(life, &lines, &mut verdict);
+        if let Some(epoch) = Epoch::read(run, life, &lines, &mut verdict) {
+            let is_new = epochs.insert(epoch.source.epoch, epoch).is_none();
+            verdict.check(Rule::Announced, is_new, || format!("{} reused an epoch", life.record));
+        }
+    }
+    introduce_twins(&mut epochs);
+
+    for life in run.lives.iter().filter(|life| !life.is_feed) {
+        let lines = record_of(life)?;
+        exercise::count(life, &lines, &mut verdict);
+        judge_desk(run, life, &lines, &epochs, &mut verdict);
+    }
+    Ok(verdict)
+}
+
+fn introduce_twins(epochs: &mut BTreeMap<u64, Epoch<'_>>) {
+    let twin_since = |epoch: &Epoch<'_>| {
+        epochs.values().filter(|other| other.is_twin_of(epoch)).map(|other| other.opened).min().unwrap_or(NEVER)
+    };
+    let times: Vec<_> = epochs.values().map(twin_since).collect();
+    epochs.values_mut().zip(times).for_each(|(epoch, time)| epoch.twin_since = time);
+}
+
+fn judge_desk<'a>(
+    run: &Run,
+    desk: &'a Life,
+    lines: &[Line<'a>],
+    epochs: &BTreeMap<u64, Epoch<'a>>,
+    verdict: &mut Verdict,
+) {
+    let mut interest = Interest::read(lines);
+    let Some(began) = interest.began() else { return };
+    let hardship = Hardship::of(run, desk, lines, began);
+    let desk_end = lines.iter().map(|line| line.at).max().unwrap_or(began).min(desk.ending);
+
+    let allowed = desk.memory_cap + desk.memory_cap / 2 + MAX_MESSAGE_BYTES;
+    for (at, held) in exercise::samples(lines, "held_bytes") {
+        verdict.check(Rule::Bounded, held as usize <= allowed, || {
+            format!("{} held {held} bytes at {}", desk.record, seconds(at))
+        });
+    }
+
+    let mut reader = Reader { desk, epochs, verdict, stories: BTreeMap::new() };
+    lines.iter().for_each(|&line| reader.read(line));
+    let stories = reader.stories;
+    if desk.is_stranger {
+        return;
+    }
+
+    let untold = Story::default();
+    let members = epochs.values().filter(|epoch| !epoch.life.is_stranger);
+    let pairs: Vec<_> = members
+        .map(|epoch| Pair {
+            desk,
+            desk_hardship: &hardship,
+            desk_end,
+            epoch,
+            story: stories.get(&epoch.source.epoch).unwrap_or(&untold),
+            faulted: hardship.faulted.iter().chain(epoch.hardship.faulted.iter()).collect(),
+            hindered: hardship.hindered.iter().chain(epoch.hardship.hindered.iter()).collect(),
+        })
+        .collect();
+    for pair in &pairs {
+        pair.check_messages(&mut interest, verdict);
+        pair.check_tidings(&mut interest, verdict);
+        for twin in pairs.iter().filter(|other| other.epoch.is_twin_of(pair.epoch)) {
+            pair.check_conflict_is_told(twin, verdict);
+        }
+        if pair.faulted.iter().next().is_none() {
+            let (from, until) = (began.max(pair.epoch.opened), desk_end.min(pair.epoch.life.ending));
+            verdict.weigh_starvation(pair.clear(from, until), (until - from).max(0));
+        }
+    }
+}

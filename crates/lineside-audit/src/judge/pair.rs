@@ -1,0 +1,168 @@
+//! One life of a desk and one of a feed: every message that was owed, and what became of it.
+//!
+//! *Clear* time is time in which both were alive and running, and no fault stood between them.
+
+use super::epoch::{Epoch, Published, Stream};
+use super::hardship::Hardship;
+use super::interest::{Hold, Interest};
+use super::spans::{NEVER, Spans};
+use super::story::{Fate, Story};
+use super::verdict::{Rule, Verdict, seconds};
+use crate::record::{Life, MS, Micros, SECOND, WINDOW};
+
+/// Clear time enough to find a publisher, and learn its topics and where to start.
+pub(super) const TIME_TO_MEET: Micros = 500 * MS;
+/// Clear time enough to fetch the oldest thing that is missing.
+const TIME_TO_REPAIR: Micros = 2 * SECOND;
+/// The greatest latency, in clear time, of a pair that has no trouble of its own.
+const CURRENT: Micros = 250 * MS;
+/// How long after the window a gap may still hold its stream: half a second is promised, and it must first be heard of.
+const LONGEST_STALL: Micros = SECOND;
+/// How early a subscription may start on a network that is well.
+const EARLY_START: Micros = 100 * MS;
+
+pub(super) struct Pair<'a, 'b> {
+    pub desk: &'b Life,
+    pub desk_hardship: &'b Hardship,
+    /// When the desk's record ends.
+    pub desk_end: Micros,
+    pub epoch: &'b Epoch<'a>,
+    pub story: &'b Story<'a>,
+    pub faulted: Spans,
+    pub hindered: Spans,
+}
+
+impl<'a> Pair<'a, '_> {
+    pub fn clear(&self, from: Micros, until: Micros) -> Micros {
+        self.hindered.outside(from, until)
+    }
+
+    /// Whether neither had a fault in this time, or so shortly before it as still to be catching up.
+    pub fn is_untroubled(&self, from: Micros, until: Micros) -> bool {
+        self.faulted.within(from - WINDOW, until) == 0
+    }
+
+    pub fn name(&self) -> String {
+        format!("{} of {}", self.desk.record, self.epoch.life.record)
+    }
+
+    pub fn check_messages(&self, interest: &mut Interest<'a>, verdict: &mut Verdict) {
+        for (name, stream) in &self.epoch.streams {
+            let fates = self.story.streams.get(name).map_or(&[][..], |telling| &telling.fates);
+            let mut moved_on = NEVER;
+            for (index, message) in stream.messages.iter().enumerate().rev() {
+                let fate = fates.get(index).copied().flatten();
+                let case = || {
+                    let fate = fate.map_or("never settled".into(), |(at, fate)| format!("{fate:?} at {}", seconds(at)));
+                    format!("{}: {name} {}, published at {}, {fate}", self.name(), index + 1, seconds(message.offered))
+                };
+                if let Some((at, fate)) = fate {
+                    // A notice names numbers, so it answers to the oldest subscription to any topic of its stream.
+                    let topics = if fate == Fate::Delivered { &[message.topic][..] } else { &stream.topics };
+                    let holds = topics.iter().filter_map(|topic| interest.hold_at(topic, at));
+                    self.check_start(holds.min_by_key(|hold| hold.asked), message, fate, verdict, case);
+                }
+                let holds = interest.holds(message.topic);
+                if let Some(&hold) = holds.iter().rfind(|hold| self.is_owed(hold, message)) {
+                    // What is still on its way when the topic is dropped is owed no longer.
+                    let fate = fate.filter(|(at, _)| *at <= hold.dropped);
+                    self.check_gap(stream, hold, fate.is_some(), moved_on, verdict, case);
+                    self.check_times(message, hold, fate, verdict, case);
+                }
+                moved_on = fate.map_or(moved_on, |(at, _)| at);
+            }
+        }
+    }
+
+    fn is_owed(&self, hold: &Hold, message: &Published<'_>) -> bool {
+        // A rewind goes only as far as the window reaches when the publisher is found.
+        let is_rewound = || {
+            hold.granted - hold.rewind < message.offered
+                && self.clear(hold.granted, message.offered + WINDOW) >= TIME_TO_MEET
+        };
+        message.accepted.is_some_and(|accepted| accepted < hold.dropped.min(self.desk_end))
+            && (hold.granted < message.offered || is_rewound())
+    }
+
+    fn check_start(
+        &self,
+        hold: Option<Hold>,
+        message: &Published<'_>,
+        fate: Fate,
+        verdict: &mut Verdict,
+        case: impl Fn() -> String,
+    ) {
+        verdict.check(Rule::Wanted, hold.is_some(), &case);
+        let (Some(hold), Some(accepted)) = (hold, message.accepted) else { return };
+        let knew_where_to_start = self.clear(hold.asked, hold.asked + WINDOW) >= TIME_TO_MEET;
+        if accepted < hold.asked && (fate == Fate::Delivered || knew_where_to_start) {
+            // The start errs early by the network's delay, which a fault or a wait for a processor adds to.
+            let stopped = |of: &Hardship| of.stopped.within(hold.asked - TIME_TO_MEET, hold.asked + TIME_TO_MEET);
+            let faulted = self.faulted.within(hold.asked - WINDOW, hold.asked + WINDOW);
+            let delay = faulted + stopped(self.desk_hardship) + stopped(&self.epoch.hardship);
+            let early = hold.asked - hold.rewind - accepted;
+            verdict.check(Rule::NoHistory, early <= EARLY_START + delay, || {
+                format!("{}, subscribed at {} with a rewind of {}", case(), seconds(hold.asked), seconds(hold.rewind))
+            });
+        }
+    }
+
+    fn check_gap(
+        &self,
+        stream: &Stream<'_>,
+        hold: Hold,
+        is_settled: bool,
+        moved_on: Micros,
+        verdict: &mut Verdict,
+        case: impl Fn() -> String,
+    ) {
+        // Nothing can be said of a topic whose name never reached the desk.
+        let knew_of_it = || self.clear(stream.declared, NEVER) >= TIME_TO_MEET;
+        let is_passed =
+            || moved_on < hold.dropped || self.story.ended().is_some_and(|at| at < hold.dropped && knew_of_it());
+        verdict.check(Rule::NoSilentGap, is_settled || !is_passed(), case);
+    }
+
+    fn check_times(
+        &self,
+        message: &Published<'_>,
+        hold: Hold,
+        fate: Option<(Micros, Fate)>,
+        verdict: &mut Verdict,
+        case: impl Fn() -> String,
+    ) {
+        let published = message.accepted.unwrap_or(message.offered);
+        let owed_from = published.max(hold.granted);
+        let settled = fate.map_or(hold.dropped.min(self.desk_end), |(at, _)| at);
+        let waited = self.clear(owed_from, settled);
+        let case = || format!("{}, after {} clear", case(), seconds(waited));
+
+        let is_delivered = fate.is_some_and(|(_, fate)| fate == Fate::Delivered);
+        let expires = message.offered + WINDOW;
+        // If time was cut short by a death, older messages may still have been ahead of it.
+        let backlog = if expires < settled.min(self.epoch.life.ending) {
+            0
+        } else {
+            self.faulted.within(published - WINDOW, settled)
+        };
+        let had_time = self.clear(owed_from, expires.min(settled)) >= TIME_TO_REPAIR + backlog;
+        verdict.check(Rule::Repaired, is_delivered || !had_time, case);
+
+        // Rewound messages are a backlog too, and so is what waits behind them or behind a predecessor.
+        let is_under_way = owed_from >= (hold.granted + hold.rewind).max(self.epoch.opened + TIME_TO_MEET);
+        if is_under_way && self.is_untroubled(published, settled) {
+            verdict.measure("untroubled latency", waited);
+            verdict.check(Rule::Undisturbed, waited <= CURRENT, case);
+        }
+
+        if settled > expires {
+            // A dead publisher's known gaps must be named too, though its unknown tail has to wait for a successor.
+            let is_known = fate.is_some_and(|(_, fate)| fate != Fate::MaybeLost);
+            let since_death =
+                if is_known { self.desk_hardship.hindered.outside(self.epoch.life.ended, settled) } else { 0 };
+            let overdue = self.clear(published + WINDOW, settled).max(since_death - WINDOW);
+            verdict.measure("stall beyond the window", overdue);
+            verdict.check(Rule::NoStall, overdue <= LONGEST_STALL, case);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Sets of moments, such as those in which a node was stopped or cut off.
+
+use crate::record::Micros;
+
+/// Later than any run, with room for arithmetic.
+pub(super) const NEVER: Micros = Micros::MAX / 4;
+
+#[derive(Clone, Default)]
+pub(super) struct Spans {
+    /// In order, and apart.
+    spans: Vec<(Micros, Micros)>,
+    /// The length of all before each.
+    before: Vec<Micros>,
+}
+
+impl Spans {
+    pub fn iter(&self) -> impl Iterator<Item = (Micros, Micros)> + '_ {
+        self.spans.iter().copied()
+    }
+
+    /// How much of this time is in the set.
+    pub fn within(&self, from: Micros, until: Micros) -> Micros {
+        (self.up_to(until) - self.up_to(from)).max(0)
+    }
+
+    /// How much of it is not.
+    pub fn outside(&self, from: Micros, until: Micros) -> Micros {
+        (until - from).max(0) - self.within(from, until)
+    }
+
+    fn up_to(&self, time: Micros) -> Micros {
+        match self.spans.partition_point(|span| span.0 < time).checked_sub(1) {
+            Some(last) => self.before[last] + time.min(self.spans[last].1) - self.spans[last].0,
+            None => 0,
+        }
+    }
+}
+
+impl FromIterator<(Micros, Micros)> for Spans {
+    fn from_iter<I: IntoIterator<Item = (Micros, Micros)>>(spans: I) -> Self {
+        let mut sorted: Vec<_> = spans.into_iter().filter(|(from, until)| from < until).collect();
+        sorted.sort_unstable();
+        let mut set = Self::default();
+        for (from, until) in sorted {
+            match set.spans.last_mut() {
+                Some(last) if from <= last.1 => last.1 = last.1.max(until),
+                _ => {
+                    set.before.push(set.up_to(from));
+                    set.spans.push((from, until));
+                }
+            }
+        }
+        set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overlapping_spans_count_once() {
+        let spans: Spans = [(20, 30), (0, 10), (5, 12), (22, 25), (40, 40)].into_iter().collect();
+        assert_eq!([spans.within(-5, 50), spans.within(8, 24), spans.within(24, 8)], [22, 8, 0]);
+        assert_eq!([spans.outside(-5, 50), spans.outside(8, 24), spans.outside(24, 8)], [33, 8, 0]);
+    }
+}

@@ -1,0 +1,167 @@
+//! What one desk was told of each epoch, and the promises that the mere order and content of its events can break.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::epoch::Epoch;
+use super::verdict::{Rule, Verdict, seconds};
+use crate::record::{Fact, Life, Line, Micros, News, WINDOW};
+
+/// One epoch, as one desk heard it.
+#[derive(Default)]
+pub(super) struct Story<'a> {
+    pub announced: Option<Micros>,
+    /// When a later life of the publisher was announced.
+    pub succeeded: Option<Micros>,
+    pub closed: Option<Micros>,
+    pub has_conflict: bool,
+    /// Each from its `Silent` until its `Back`.
+    pub silences: Vec<(Micros, Option<Micros>)>,
+    pub streams: HashMap<&'a str, Telling>,
+}
+
+/// One stream of a story.
+#[derive(Default)]
+pub(super) struct Telling {
+    /// The highest number delivered, or named by an exact notice.
+    pub reached: u64,
+    /// What became of message `n` is at `n - 1`.
+    pub fates: Vec<Option<(Micros, Fate)>>,
+    /// When it got an open notice.
+    pub left_open: Option<Micros>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Fate {
+    Delivered,
+    Expired,
+    Gone,
+    /// Covered by an open notice.
+    MaybeLost,
+}
+
+impl Story<'_> {
+    pub fn ended(&self) -> Option<Micros> {
+        self.closed.or(self.succeeded)
+    }
+
+    /// A twin that was taken for dead and has come back owes all that it owed before.
+    fn take_back_open_notices(&mut self) {
+        for telling in self.streams.values_mut().filter(|telling| telling.left_open.is_some()) {
+            telling.left_open = None;
+            telling.fates.truncate(telling.reached as usize);
+        }
+    }
+}
+
+pub(super) struct Reader<'a, 'b> {
+    pub desk: &'a Life,
+    pub epochs: &'b BTreeMap<u64, Epoch<'a>>,
+    pub verdict: &'b mut Verdict,
+    pub stories: BTreeMap<u64, Story<'a>>,
+}
+
+impl<'a> Reader<'a, '_> {
+    pub fn read(&mut self, line: Line<'a>) {
+        let (Fact::Message { source, .. } | Fact::Loss { source, .. } | Fact::Told(_, source)) = line.fact else {
+            return;
+        };
+        let desk = self.desk;
+        let event = || format!("{} at {}: {:?}", desk.record, seconds(line.at), line.fact);
+        let Some(epoch) = self.epochs.get(&source.epoch).filter(|epoch| epoch.source == source) else {
+            self.verdict.check(Rule::Genuine, false, event);
+            return;
+        };
+        self.verdict.check(Rule::Private, epoch.life.is_stranger == desk.is_stranger, event);
+
+        let story = self.stories.entry(source.epoch).or_default();
+        let is_announcement = matches!(line.fact, Fact::Told(News::NewEpoch, _));
+        self.verdict.check(Rule::Announced, story.announced.is_none() == is_announcement, event);
+        self.verdict.check(Rule::Unmixed, story.ended().is_none(), event);
+        match line.fact {
+            Fact::Told(news, _) => self.read_news(epoch, line.at, news, event),
+            _ => self.read_stream(epoch, line, event),
+        }
+    }
+
+    fn read_news(&mut self, epoch: &Epoch<'a>, at: Micros, news: News, event: impl Fn() -> String + Copy) {
+        let story = self.stories.entry(epoch.source.epoch).or_default();
+        if matches!(news, News::Back | News::NameConflict) && epoch.twin_since <= at {
+            story.take_back_open_notices();
+        }
+        let silence = story.silences.last_mut().filter(|(_, back)| back.is_none());
+        match news {
+            News::NewEpoch => {
+                story.announced = Some(at);
+                let namesakes = self.epochs.values().filter(|other| other.is_namesake_of(epoch));
+                for other in namesakes.filter(|other| !other.is_twin_of(epoch)) {
+                    let Some(other_story) = self.stories.get_mut(&other.source.epoch) else { continue };
+                    self.verdict.check(Rule::Unmixed, other.opened < epoch.opened, event);
+                    other_story.succeeded.get_or_insert(at);
+                }
+            }
+            News::Silent => {
+                if self.verdict.check(Rule::SilenceTrue, silence.is_none(), event) {
+                    story.silences.push((at, None));
+                }
+            }
+            News::Back => {
+                self.verdict.check(Rule::SilenceTrue, silence.map(|(_, back)| *back = Some(at)).is_some(), event);
+            }
+            News::Closed => {
+                story.closed = Some(at);
+                let is_exact = !story.streams.values().any(|telling| telling.left_open.is_some());
+                self.verdict.check(Rule::Ended, is_exact && epoch.closing.is_some_and(|closing| closing <= at), event);
+            }
+            News::NameConflict => {
+                story.has_conflict = true;
+                self.verdict.check(Rule::Twins, epoch.twin_since <= at, event);
+            }
+        }
+    }
+
+    fn read_stream(&mut self, epoch: &Epoch<'a>, Line { at, fact }: Line<'a>, event: impl Fn() -> String + Copy) {
+        let (Fact::Message { stream, .. } | Fact::Loss { stream, .. }) = fact else { return };
+        let Some(messages) = epoch.streams.get(stream).map(|stream| &stream.messages) else {
+            self.verdict.check(Rule::Genuine, false, event);
+            return;
+        };
+        let published = |seq: u64| messages.get((seq as usize).wrapping_sub(1)).filter(|message| message.offered <= at);
+        let (first, last, fate) = match fact {
+            Fact::Message { topic, seq, digest, .. } => {
+                let is_genuine = published(seq).is_some_and(|sent| (sent.topic, sent.digest) == (topic, digest));
+                self.verdict.check(Rule::Genuine, is_genuine, event);
+                (seq, seq, Fate::Delivered)
+            }
+            Fact::Loss { first, last: Some(last), is_expired: true, .. } => {
+                let is_old = published(last).is_none_or(|newest| newest.offered + WINDOW <= at);
+                self.verdict.check(Rule::FullWindow, is_old, event);
+                self.verdict.check(Rule::ExactNotice, 0 < first && first <= last && published(last).is_some(), event);
+                (first, last, Fate::Expired)
+            }
+            Fact::Loss { first, last, is_expired, .. } => {
+                // One that is away while another takes its name may be taken for dead.
+                let is_gone = epoch.life.ending <= at || epoch.twin_since <= at;
+                let existed = match last {
+                    Some(last) => 0 < first && first <= last && published(last).is_some(),
+                    None => (1..=messages.len() as u64 + 1).contains(&first),
+                };
+                self.verdict.check(Rule::ExactNotice, is_gone && existed && !is_expired, event);
+                last.map_or((first, u64::MAX, Fate::MaybeLost), |last| (first, last, Fate::Gone))
+            }
+            _ => return,
+        };
+
+        let telling = self.stories.entry(epoch.source.epoch).or_default().streams.entry(stream).or_default();
+        self.verdict.check(Rule::Unmixed, telling.left_open.is_none(), event);
+        self.verdict.check(Rule::InOrder, first > telling.reached, event);
+        telling.left_open = (fate == Fate::MaybeLost).then_some(at);
+        let last = last.min(messages.len() as u64);
+        if telling.left_open.is_none() {
+            telling.reached = telling.reached.max(last);
+        }
+        telling.fates.resize(messages.len(), None);
+        for seq in first.max(1)..=last {
+            telling.fates[seq as usize - 1] = Some((at, fate));
+        }
+    }
+}

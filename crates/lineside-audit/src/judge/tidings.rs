@@ -1,0 +1,97 @@
+//! Whether a desk was told in time that a publisher had fallen silent, come back, closed, crashed or got a twin.
+
+use super::interest::Interest;
+use super::pair::{Pair, TIME_TO_MEET};
+use super::spans::{NEVER, Spans};
+use super::verdict::{Rule, Verdict, seconds};
+use crate::record::{MS, Micros, SECOND};
+
+const SILENT_WITHIN: Micros = 500 * MS;
+/// Four heartbeats. With less trouble than this in the second before, `Silent` is a false alarm.
+const CAUSE_FOR_SILENCE: Micros = 200 * MS;
+/// Clear time in which a desk must notice that a publisher is back, or has a twin.
+const TIME_TO_NOTICE: Micros = SECOND;
+/// A desk that was held up may still be reading old heartbeats for this long.
+const TIME_TO_DRAIN: Micros = SECOND;
+/// Clear time, out of a linger of 500 ms, in which a close cannot be missed.
+const TIME_TO_HEAR_CLOSE: Micros = 300 * MS;
+
+impl<'a> Pair<'a, '_> {
+    pub fn check_tidings(&self, interest: &mut Interest<'a>, verdict: &mut Verdict) {
+        let Some(announced) = self.story.announced else { return };
+        // Open notices say more than `Silent` would, and may come well before the successor can be announced.
+        let given_up = self.story.streams.values().filter_map(|telling| telling.left_open).min();
+        let end = given_up.or(self.story.ended()).unwrap_or(self.desk_end);
+        self.check_silence_is_told(announced, end, verdict);
+        self.check_silence_is_true(end, verdict);
+        self.check_ending(interest, verdict);
+    }
+
+    /// For two epochs that the desk had both been told of.
+    pub fn check_conflict_is_told(&self, twin: &Self, verdict: &mut Verdict) {
+        let hindered: Spans = self.hindered.iter().chain(twin.hindered.iter()).collect();
+        let both_known = self.story.announced.zip(twin.story.announced).map_or(NEVER, |(one, other)| one.max(other));
+        if hindered.outside(both_known, NEVER) >= TIME_TO_NOTICE {
+            verdict.check(Rule::Twins, self.story.has_conflict, || format!("{}: no NameConflict", self.name()));
+        }
+    }
+
+    fn check_silence_is_told(&self, announced: Micros, end: Micros, verdict: &mut Verdict) {
+        let desk = self.desk_hardship;
+        let severed: Spans = desk.severed.iter().chain(self.epoch.hardship.severed.iter()).collect();
+        for (from, until) in severed.iter().filter(|(from, _)| (announced..end).contains(from)) {
+            let is_draining = desk.faulted.within(from - TIME_TO_DRAIN, from - TIME_TO_DRAIN / 2) > 0;
+            let silence =
+                self.story.silences.iter().find(|(_, back)| back.is_none_or(|back| back > from + SILENT_WITHIN));
+            let told = silence.map_or(NEVER, |(silent, _)| *silent);
+            let took = desk.stopped.outside(from, told.min(until).min(end));
+            if !is_draining {
+                verdict.measure("wait for Silent", took);
+                verdict.check(Rule::SilenceTold, took <= SILENT_WITHIN, || {
+                    format!("{}: severed at {}, and not Silent for {}", self.name(), seconds(from), seconds(took))
+                });
+            }
+        }
+    }
+
+    fn check_silence_is_true(&self, end: Micros, verdict: &mut Verdict) {
+        for &(silent, back) in &self.story.silences {
+            let trouble = self.hindered.within(silent - SECOND, silent);
+            let lingered = self.clear(silent, back.unwrap_or(end));
+            verdict.measure("wait for Back", lingered);
+            verdict.check(Rule::SilenceTrue, trouble >= CAUSE_FOR_SILENCE && lingered <= TIME_TO_NOTICE, || {
+                let (trouble, lingered) = (seconds(trouble), seconds(lingered));
+                format!(
+                    "{}: Silent at {} after {trouble} of trouble, for {lingered} clear",
+                    self.name(),
+                    seconds(silent)
+                )
+            });
+        }
+    }
+
+    fn check_ending(&self, interest: &mut Interest<'a>, verdict: &mut Verdict) {
+        let life = self.epoch.life;
+        match self.epoch.closing {
+            Some(closing) => {
+                let could_hear = self.clear(closing, life.ended) >= TIME_TO_HEAR_CLOSE;
+                if could_hear && self.desk_hardship.stopped.outside(life.ended, self.desk_end) >= TIME_TO_NOTICE {
+                    verdict.check(Rule::Ended, self.story.closed.is_some(), || format!("{}: no Closed", self.name()));
+                }
+            }
+            None => {
+                let Some(succeeded) = self.story.succeeded else { return };
+                for (name, stream) in &self.epoch.streams {
+                    let telling = self.story.streams.get(name);
+                    let is_known = telling.is_some() || self.clear(stream.declared, NEVER) >= TIME_TO_MEET;
+                    let mut holds = stream.topics.iter().filter_map(|topic| interest.hold_at(topic, succeeded));
+                    if is_known && holds.any(|hold| hold.granted < life.ending) {
+                        let is_left_open = telling.is_some_and(|telling| telling.left_open.is_some());
+                        verdict
+                            .check(Rule::Ended, is_left_open, || format!("{}: no open notice for {name}", self.name()));
+                    }
+                }
+            }
+        }
+    }
+}

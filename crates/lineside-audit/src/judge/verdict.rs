@@ -1,0 +1,136 @@
+//! The rules, and how each fared.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::record::{MS, Micros};
+
+const EXAMPLES_KEPT: usize = 5;
+
+macro_rules! rules {
+    ($($rule:ident: $promise:literal, $text:literal;)*) => {
+        /// Something that the documents promise, in a form that a record can contradict.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Rule { $(#[doc = $text] $rule,)* }
+
+        impl Rule {
+            /// Every rule, by promise.
+            pub const ALL: &[Self] = &[$(Self::$rule,)*];
+
+            fn describe(self) -> (&'static str, &'static str) {
+                match self { $(Self::$rule => ($promise, $text),)* }
+            }
+        }
+    };
+}
+
+rules! {
+    Numbered: "1", "each stream counts from 1, and a refused message uses no number";
+    Genuine: "1", "a message is what that epoch published under that number and topic";
+    InOrder: "1", "no number is delivered or noticed twice, or after a later one";
+    Wanted: "1", "messages and notices are of subscribed topics only";
+    NoSilentGap: "2", "what is owed is delivered or named before its stream or epoch moves on";
+    ExactNotice: "2", "a notice names only what was published, and its cause is true";
+    NoHistory: "2", "nothing is delivered or noticed from before a subscription and its rewind";
+    SilenceTold: "2", "a publisher that cannot be heard is Silent within 500 ms";
+    SilenceTrue: "2", "Silent is said only of one in trouble, and Back follows";
+    FullWindow: "3", "nothing expires before the window is over";
+    Repaired: "3", "a message is delivered if its publisher could be reached for long enough";
+    NoStall: "3", "a gap holds its stream for little more than the window";
+    RefusedOnlyWhenFull: "3", "publish fails only near the cap on memory";
+    NeverWaits: "4", "publish returns at once, and close after its linger";
+    Undisturbed: "4", "a desk and a feed with no fault of their own stay current";
+    Bounded: "4", "no window is held open, and a desk holds no more than it may";
+    Survives: "4", "no process fails or hangs";
+    Announced: "5", "every life is a new epoch, announced once and before its messages";
+    Unmixed: "5", "nothing of an epoch follows its successor or its close";
+    Ended: "5", "a crash ends in open notices, and a close in Closed";
+    Twins: "5", "NameConflict is told of two live epochs of one name, and of no others";
+    Private: "key", "nothing passes to or from a stranger, and a key hides every message";
+}
+
+/// What the records showed.
+#[derive(Default)]
+pub struct Verdict {
+    tallies: [Tally; Rule::ALL.len()],
+    /// Sums that show what the run really put the bus through.
+    exercised: BTreeMap<&'static str, u64>,
+    /// The nearest that the bus came to each limit on time.
+    longest: BTreeMap<&'static str, Micros>,
+    /// Of the time that pairs with no faults shared, how much was not excused by starvation.
+    counted: Micros,
+    shared: Micros,
+}
+
+#[derive(Default)]
+struct Tally {
+    checked: u64,
+    broken: u64,
+    examples: Vec<String>,
+}
+
+impl Verdict {
+    /// The rules that were broken at least once.
+    pub fn broken(&self) -> Vec<Rule> {
+        Rule::ALL.iter().copied().filter(|&rule| self.tallies[rule as usize].broken > 0).collect()
+    }
+
+    /// The rules that were never put to the test, and the parts of the bus that never ran.
+    pub fn untested(&self) -> Vec<String> {
+        let rules = Rule::ALL.iter().filter(|&&rule| self.tallies[rule as usize].checked == 0);
+        let parts = self.exercised.iter().filter(|(_, count)| **count == 0);
+        rules.map(|rule| format!("{rule:?}")).chain(parts.map(|(name, _)| name.to_string())).collect()
+    }
+
+    pub(super) fn check(&mut self, rule: Rule, is_kept: bool, breach: impl FnOnce() -> String) -> bool {
+        let tally = &mut self.tallies[rule as usize];
+        tally.checked += 1;
+        if !is_kept {
+            tally.broken += 1;
+            // Breaches come in runs, so later examples say more than the next few would.
+            if tally.examples.len() < EXAMPLES_KEPT && tally.broken == 10u64.pow(tally.examples.len() as u32) {
+                tally.examples.push(breach());
+            }
+        }
+        is_kept
+    }
+
+    pub(super) fn count(&mut self, what: &'static str, count: u64) {
+        *self.exercised.entry(what).or_default() += count;
+    }
+
+    pub(super) fn weigh_starvation(&mut self, counted: Micros, shared: Micros) {
+        self.counted += counted;
+        self.shared += shared;
+    }
+
+    pub(super) fn measure(&mut self, what: &'static str, length: Micros) {
+        let longest = self.longest.entry(what).or_default();
+        *longest = length.max(*longest);
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "promise    checks  broken  rule")?;
+        for (rule, tally) in Rule::ALL.iter().zip(&self.tallies) {
+            let (promise, text) = rule.describe();
+            writeln!(f, "{promise:<7} {:>9} {:>7}  {rule:?}: {text}", tally.checked, tally.broken)?;
+            tally.examples.iter().try_for_each(|example| writeln!(f, "{:27}! {example}", ""))?;
+        }
+        let exercised: Vec<_> = self.exercised.iter().map(|(what, count)| format!("{what} {count}")).collect();
+        let longest: Vec<_> = self.longest.iter().map(|(what, length)| format!("{what} {} ms", length / MS)).collect();
+        writeln!(f, "Exercised: {}", exercised.join(", "))?;
+        writeln!(
+            f,
+            "The machine starved a desk or its feed for {}% of the time",
+            100 - 100 * self.counted / self.shared.max(1)
+        )?;
+        writeln!(f, "Longest, less faults and starvation: {}", longest.join(", "))
+    }
+}
+
+/// A time, for people.
+pub(super) fn seconds(time: Micros) -> String {
+    format!("{:.3} s", time as f64 / 1e6)
+}

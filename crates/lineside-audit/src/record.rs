@@ -1,0 +1,240 @@
+//! The evidence: what each client did and saw, and what was done to it.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use nix::time::{ClockId, clock_gettime};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// A length of time, or a time since the run began.
+pub type Micros = i64;
+/// A millisecond.
+pub const MS: Micros = 1_000;
+/// A second.
+pub const SECOND: Micros = 1_000_000;
+/// The window that the promises name, which the clients get by default.
+pub const WINDOW: Micros = 10 * SECOND;
+
+/// The machine's monotonic clock, which all its processes share.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Clock {
+    origin: Micros,
+}
+
+impl Clock {
+    /// A clock that reads 0 now.
+    pub fn start() -> Self {
+        Self { origin: Self { origin: 0 }.now() }
+    }
+
+    /// The time since the start.
+    pub fn now(self) -> Micros {
+        let time = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has a monotonic clock");
+        Duration::from(time).as_micros() as Micros - self.origin
+    }
+
+    /// Returns at once if that time has passed.
+    pub fn sleep_until(self, time: Micros) {
+        std::thread::sleep(duration(time - self.now()));
+    }
+}
+
+/// Zero for a negative length.
+pub fn duration(length: Micros) -> Duration {
+    Duration::from_micros(length.max(0) as u64)
+}
+
+/// One line of a client's record.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line<'a> {
+    /// When it was so.
+    pub at: Micros,
+    /// What was so.
+    #[serde(borrow)]
+    pub fact: Fact<'a>,
+}
+
+/// A call, its result, or an event. The fields are the public API's.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Fact<'a> {
+    Opened(Source<'a>),
+    Declared {
+        stream: &'a str,
+    },
+    /// On disk before `publish` is called, so that a crash cannot leave a message that nobody recorded.
+    Offered {
+        stream: &'a str,
+        topic: &'a str,
+        digest: u64,
+        bytes: usize,
+    },
+    Accepted {
+        seq: u64,
+    },
+    RefusedAsFull,
+    Closing,
+
+    Subscribing {
+        pattern: &'a str,
+        rewind: Micros,
+    },
+    Subscribed,
+    Unsubscribed {
+        pattern: &'a str,
+    },
+    Message {
+        source: Source<'a>,
+        stream: &'a str,
+        topic: &'a str,
+        seq: u64,
+        digest: u64,
+    },
+    Loss {
+        source: Source<'a>,
+        stream: &'a str,
+        first: u64,
+        last: Option<u64>,
+        is_expired: bool,
+    },
+    Told(News, Source<'a>),
+
+    /// One of the process's threads could have run since then, and was not let.
+    Starved {
+        since: Micros,
+    },
+    Counter {
+        name: &'a str,
+        value: u64,
+    },
+    Finished,
+}
+
+/// One life of a publisher.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Source<'a> {
+    pub publisher: &'a str,
+    pub epoch: u64,
+}
+
+/// The events that are about a whole epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum News {
+    NewEpoch,
+    Silent,
+    Back,
+    Closed,
+    NameConflict,
+}
+
+/// Writes a record, for all of a process's threads.
+pub struct Recorder(Mutex<BufWriter<File>>);
+
+impl Recorder {
+    /// An empty record.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        Ok(Self(Mutex::new(BufWriter::with_capacity(1 << 16, File::create(path)?))))
+    }
+
+    /// Adds a line. A client that cannot keep its record has no reason to go on.
+    pub fn note(&self, at: Micros, fact: Fact<'_>) {
+        postcard::to_io(&Line { at, fact }, &mut *self.0.lock()).expect("the record can be written");
+    }
+
+    /// Puts what has been noted beyond the reach of SIGKILL.
+    pub fn flush(&self) {
+        self.0.lock().flush().expect("the record can be written");
+    }
+}
+
+/// The lines of a record, less a last one that a crash cut short.
+pub fn parse(mut bytes: &[u8]) -> postcard::Result<Vec<Line<'_>>> {
+    let mut lines = Vec::new();
+    loop {
+        match postcard::take_from_bytes(bytes) {
+            Ok((line, rest)) => {
+                lines.push(line);
+                bytes = rest;
+            }
+            Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok(lines),
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// What the stage did in one run.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    /// Whether the bus had a key.
+    pub is_keyed: bool,
+    /// Every process that was started.
+    pub lives: Vec<Life>,
+    /// Every fault but those that end a life.
+    pub faults: Vec<Fault>,
+    /// Datagrams on a tapped cable in which a message could be read.
+    pub legible_datagrams: u64,
+}
+
+/// One process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Life {
+    /// The part that it plays. A restart begins a new life of the same node.
+    pub node: String,
+    /// The name of its record's file.
+    pub record: String,
+    /// Whether it publishes or subscribes.
+    pub is_feed: bool,
+    /// It lacks the key, or is on another bus, so nothing may pass between it and the others.
+    pub is_stranger: bool,
+    /// Its `window_bytes` if it is a feed, or else its `held_bytes`.
+    pub memory_cap: usize,
+    /// It was running until then.
+    pub ending: Micros,
+    /// It was gone by then.
+    pub ended: Micros,
+    /// Why, if it ended other than as it was told to.
+    pub failure: Option<String>,
+}
+
+/// A fault. Making and lifting one takes a while, so each has two times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// Whom it struck.
+    pub nodes: Vec<String>,
+    /// What it did.
+    pub harm: Harm,
+    /// It was not in force outside these times.
+    pub at_most: (Micros, Micros),
+    /// It was in force between these.
+    pub at_least: (Micros, Micros),
+}
+
+/// What a fault does to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Harm {
+    /// SIGSTOP.
+    Pause,
+    /// Its cable carries nothing.
+    Cut,
+    /// Nothing reaches it.
+    Deaf,
+    /// Nothing leaves it.
+    Mute,
+    /// Its interface is down.
+    Unplugged,
+    /// It loses two packets in five, each way.
+    Lossy,
+    /// Its port is far slower than its feeds.
+    Congested,
+    /// SIGKILL, and a new life afterwards.
+    Kill,
+    /// A clean end, and a new life afterwards.
+    Close,
+    /// Not a fault of the plan: the machine kept the stage from passing on its packets.
+    Starved,
+}

@@ -1,0 +1,209 @@
+//! Runs the clients on a private network and makes them fail. A thread for each node sees it through its mishaps.
+
+mod cast;
+mod keys;
+mod meddler;
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::Ordering;
+use std::{env, io, thread};
+
+use anyhow::Result;
+use lineside::Config;
+use lineside_testnet::{Direction, HostPlan, Link, Network, Plan, Process, Rate};
+use parking_lot::Mutex;
+
+use crate::clients::witness::Witness;
+use crate::clients::{Orders, Role};
+use crate::record::{Clock, Fault, Harm, Life, MS, Micros, Run, SECOND, duration};
+use cast::{Cast, FAULTS_END, Mishap, Node, REMOTE_RACK, Standing};
+use keys::Keys;
+
+const FEEDS_END: Micros = FAULTS_END + 6 * SECOND;
+const DESKS_END: Micros = FEEDS_END + 3 * SECOND;
+const TIME_TO_EXIT: Micros = 10 * SECOND;
+const SLOW_PORT: Rate = Rate { bits_per_s: 5_000_000, buffer_bytes: 32 << 10 };
+const HEAVY_LOSS: f64 = 0.4;
+const SIGKILL: i32 = signal_hook::consts::SIGKILL;
+
+/// One run of a little over a minute, whose records go in `folder`. This program must be the audit's own.
+pub fn perform(seed: u64, is_keyed: bool, folder: &Path) -> Result<Run> {
+    let cast = Cast::draw(seed);
+    let hosts = cast.racks.iter().map(|&rack| HostPlan { rack, leaf: false }).collect();
+    let network = Network::build(&Plan { hosts, ..Plan::default() })?;
+    let tap = network.tap(cast.tapped_host)?;
+    let legible_datagrams = meddler::meddle(&tap, seed);
+    let keys = is_keyed.then(|| Keys::generate(folder)).transpose()?;
+    let losses: Vec<_> = (0..cast.racks.len()).flat_map(|host| usual_losses(&cast, Link::Host(host))).collect();
+    network.set_losses(&losses)?;
+
+    let run = Mutex::new(Run { is_keyed, ..Run::default() });
+    let stage = &Stage { cast, network, keys, folder, clock: Clock::start(), run };
+    thread::scope(|scope| {
+        let mut threads: Vec<_> = stage.cast.nodes.iter().map(|node| scope.spawn(|| stage.play(node))).collect();
+        threads.push(scope.spawn(|| stage.trouble_uplink()));
+        threads.push(scope.spawn(|| stage.watch_tap()));
+        threads.extend(stage.keys.as_ref().map(|keys| scope.spawn(|| keys.rotate(stage.clock))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("the stage does not panic"))
+    })?;
+    let run = std::mem::take(&mut *stage.run.lock());
+    Ok(Run { legible_datagrams: legible_datagrams.load(Ordering::Relaxed), ..run })
+}
+
+/// A desk loses 3% of what it is sent, and everybody misses 1% of what a feed sends.
+fn usual_losses(cast: &Cast, link: Link) -> [(Link, Direction, f64); 2] {
+    let is_feed = |host| cast.nodes.iter().any(|node| node.host == host && matches!(node.role, Role::Feed(_)));
+    let (down, up) = match link {
+        Link::Host(host) if is_feed(host) => (0.01, 0.01),
+        Link::Host(_) => (0.03, 0.01),
+        Link::Rack(_) => (0.0, 0.0),
+    };
+    [(link, Direction::Down, down), (link, Direction::Up, up)]
+}
+
+struct Stage<'a> {
+    cast: Cast,
+    network: Network,
+    keys: Option<Keys>,
+    folder: &'a Path,
+    clock: Clock,
+    run: Mutex<Run>,
+}
+
+impl Stage<'_> {
+    fn play(&self, node: &Node) -> Result<()> {
+        self.clock.sleep_until(node.starts_at);
+        let mut number = 0;
+        let mut process = self.start(node, number)?;
+        for &mishap in &node.mishaps {
+            self.clock.sleep_until(mishap.at);
+            let nodes = vec![node.name.clone()];
+            match mishap.harm {
+                Harm::Kill | Harm::Close => {
+                    self.end(node, number, process, mishap.harm)?;
+                    thread::sleep(duration(mishap.lasts));
+                    number += 1;
+                    process = self.start(node, number)?;
+                }
+                Harm::Pause => self.inflict(nodes, mishap, |on| if on { process.pause() } else { process.resume() })?,
+                Harm::Unplugged => {
+                    self.inflict(nodes, mishap, |on| self.network.host(node.host).set_interface_up(!on))?
+                }
+                harm => self.inflict(nodes, mishap, |on| self.set_link(Link::Host(node.host), harm, on))?,
+            }
+        }
+        self.clock.sleep_until(if matches!(node.role, Role::Feed(_)) { FEEDS_END } else { DESKS_END });
+        self.end(node, number, process, Harm::Close)
+    }
+
+    fn trouble_uplink(&self) -> Result<()> {
+        for &mishap in &self.cast.uplink_mishaps {
+            self.clock.sleep_until(mishap.at);
+            let nodes = self.names_on(|host| self.cast.racks[host] == REMOTE_RACK);
+            self.inflict(nodes, mishap, |on| self.set_link(Link::Rack(REMOTE_RACK), mishap.harm, on))?;
+        }
+        Ok(())
+    }
+
+    /// The tapped desk's packets pass through this process, so it is starved whenever we are.
+    fn watch_tap(&self) -> Result<()> {
+        let mut witness = Witness::new(self.clock)?;
+        while self.clock.now() < DESKS_END {
+            if let Some(span) = witness.watch() {
+                let nodes = self.names_on(|host| host == self.cast.tapped_host);
+                self.run.lock().faults.push(Fault { nodes, harm: Harm::Starved, at_most: span, at_least: span });
+            }
+        }
+        Ok(())
+    }
+
+    fn names_on(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<String> {
+        self.cast.nodes.iter().filter(|node| is_wanted(node.host)).map(|node| node.name.clone()).collect()
+    }
+
+    fn inflict(&self, nodes: Vec<String>, mishap: Mishap, mut set: impl FnMut(bool) -> io::Result<()>) -> Result<()> {
+        let begun = self.clock.now();
+        set(true)?;
+        let in_force = self.clock.now();
+        self.clock.sleep_until(begun + mishap.lasts);
+        let lifting = self.clock.now();
+        set(false)?;
+        let (at_most, at_least) = ((begun, self.clock.now()), (in_force, lifting));
+        self.run.lock().faults.push(Fault { nodes, harm: mishap.harm, at_most, at_least });
+        Ok(())
+    }
+
+    fn set_link(&self, link: Link, harm: Harm, on: bool) -> io::Result<()> {
+        match harm {
+            Harm::Congested => self.network.set_rate(link, Direction::Down, on.then_some(SLOW_PORT)),
+            _ if !on => self.network.set_losses(&usual_losses(&self.cast, link)),
+            Harm::Deaf => self.network.set_loss(link, Direction::Down, 1.0),
+            Harm::Mute => self.network.set_loss(link, Direction::Up, 1.0),
+            Harm::Lossy => {
+                self.network.set_losses(&[Direction::Down, Direction::Up].map(|way| (link, way, HEAVY_LOSS)))
+            }
+            _ => self.network.cut(link),
+        }
+    }
+
+    fn start(&self, node: &Node, number: u64) -> Result<Process> {
+        let orders = Orders {
+            role: node.role.clone(),
+            settings: self.settings(node).into_iter().map(|(key, value)| (key.into(), value)).collect(),
+            seed: node.seed.wrapping_add(number),
+            clock: self.clock,
+            record: self.folder.join(record_name(node, number)),
+        };
+        let mut command = Command::new(env::current_exe()?);
+        command.args(["client", &serde_json::to_string(&orders)?]);
+        Ok(self.network.host(node.host).spawn(&mut command)?)
+    }
+
+    fn settings(&self, node: &Node) -> Vec<(&str, String)> {
+        // Fewer groups than streams, so that streams share them and have reason to move.
+        let mut settings =
+            vec![("groups", "96".into()), ("first_group", "239.193.0.0".into()), ("port", "24000".into())];
+        let cap = if matches!(node.role, Role::Feed(_)) { "window_bytes" } else { "held_bytes" };
+        settings.extend(node.memory_cap.map(|bytes| (cap, bytes.to_string())));
+        match &self.keys {
+            Some(keys) => {
+                settings.extend(keys.file_for(node.standing).map(|file| ("key_file", file.display().to_string())))
+            }
+            None => settings.extend((node.standing != Standing::Member).then(|| ("bus", "another".into()))),
+        }
+        settings
+    }
+
+    fn end(&self, node: &Node, number: u64, mut process: Process, how: Harm) -> Result<()> {
+        let ending = self.clock.now();
+        if how == Harm::Close {
+            process.terminate()?;
+            while process.try_wait()?.is_none() && self.clock.now() < ending + TIME_TO_EXIT {
+                thread::sleep(duration(2 * MS));
+            }
+        }
+        process.crash()?;
+        let status = process.wait()?;
+        // One that had only just been started may not have been listening for SIGTERM yet.
+        let expected_signal = if how == Harm::Kill { SIGKILL } else { signal_hook::consts::SIGTERM };
+        let is_feed = matches!(node.role, Role::Feed(_));
+        let defaults = Config::default();
+        self.run.lock().lives.push(Life {
+            node: node.name.clone(),
+            record: record_name(node, number),
+            is_feed,
+            is_stranger: node.standing != Standing::Member,
+            memory_cap: node.memory_cap.unwrap_or(if is_feed { defaults.window_bytes } else { defaults.held_bytes }),
+            ending,
+            ended: self.clock.now(),
+            failure: (!status.success() && status.signal() != Some(expected_signal)).then(|| status.to_string()),
+        });
+        Ok(())
+    }
+}
+
+fn record_name(node: &Node, number: u64) -> String {
+    format!("{}.{number}", node.name)
+}

@@ -1,0 +1,217 @@
+//! The audit can fail: the records of a faultless bus are accepted, and each rule catches a change to them.
+
+use std::convert::Infallible;
+
+use lineside_audit::judge::{Rule, judge};
+use lineside_audit::record::{Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Source};
+
+const OLD: Source = Source { publisher: "signals", epoch: 11 };
+const NEW: Source = Source { publisher: "signals", epoch: 22 };
+const TOPIC: &str = "signal.north";
+const SUBSCRIBED: Micros = 1_050 * MS;
+const CUT: (Micros, Micros) = (15_050 * MS, 28_050 * MS);
+const CRASH: Micros = 45_050 * MS;
+const RESTART: Micros = 46 * SECOND;
+const CLOSE: Micros = 50_050 * MS;
+
+/// A feed publishes ten messages a second, crashes, restarts and closes. A desk is cut off for 13 s on the way.
+struct Records {
+    run: Run,
+    old: Vec<Line<'static>>,
+    new: Vec<Line<'static>>,
+    desk: Vec<Line<'static>>,
+}
+
+fn line(at: Micros, fact: Fact<'static>) -> Line<'static> {
+    Line { at, fact }
+}
+
+fn message(source: Source<'static>, seq: u64) -> Fact<'static> {
+    Fact::Message { source, stream: TOPIC, topic: TOPIC, seq, digest: source.epoch * 1_000 + seq }
+}
+
+fn loss(first: u64, last: Option<u64>) -> Fact<'static> {
+    Fact::Loss { source: OLD, stream: TOPIC, first, last, is_expired: last.is_some() }
+}
+
+fn time_of(seq: u64) -> Micros {
+    seq as Micros * 100 * MS
+}
+
+fn feed(source: Source<'static>, opened: Micros, messages: u64) -> Vec<Line<'static>> {
+    let mut lines = vec![line(opened, Fact::Opened(source)), line(opened, Fact::Declared { stream: TOPIC })];
+    for seq in 1..=messages {
+        let offer = Fact::Offered { stream: TOPIC, topic: TOPIC, digest: source.epoch * 1_000 + seq, bytes: 100 };
+        lines.extend([line(opened + time_of(seq), offer), line(opened + time_of(seq) + 1, Fact::Accepted { seq })]);
+    }
+    lines
+}
+
+fn life(record: &str, is_feed: bool, ending: Micros, ended: Micros) -> Life {
+    let node = if is_feed { "feed" } else { "desk" }.into();
+    Life {
+        node,
+        record: record.into(),
+        is_feed,
+        is_stranger: false,
+        memory_cap: 32 << 20,
+        ending,
+        ended,
+        failure: None,
+    }
+}
+
+impl Records {
+    fn honest() -> Self {
+        let lives = vec![
+            life("old", true, CRASH, CRASH),
+            life("new", true, CLOSE, CLOSE + 500 * MS),
+            life("desk", false, 55 * SECOND, 55 * SECOND),
+        ];
+        let faults = vec![Fault { nodes: vec!["desk".into()], harm: Harm::Cut, at_most: CUT, at_least: CUT }];
+        let mut new = feed(NEW, RESTART, 40);
+        new.extend([line(CLOSE, Fact::Closing), line(CLOSE + 500 * MS, Fact::Finished)]);
+        let mut desk = vec![
+            line(SUBSCRIBED, Fact::Subscribing { pattern: "signal.*", rewind: 0 }),
+            line(SUBSCRIBED, Fact::Subscribed),
+            line(SUBSCRIBED, Fact::Told(News::NewEpoch, OLD)),
+            line(CUT.0 + 400 * MS, Fact::Told(News::Silent, OLD)),
+            line(CUT.1, Fact::Told(News::Back, OLD)),
+            line(CUT.1, loss(151, Some(180))),
+            line(CRASH + 400 * MS, Fact::Told(News::Silent, OLD)),
+            line(RESTART + MS, loss(451, None)),
+            line(RESTART + MS, Fact::Told(News::NewEpoch, NEW)),
+            line(CLOSE + MS, Fact::Told(News::Closed, NEW)),
+            line(55 * SECOND, Fact::Finished),
+        ];
+        desk.extend((11..=150).map(|seq| line(time_of(seq) + MS, message(OLD, seq))));
+        desk.extend((181..=450).map(|seq| line(time_of(seq).max(CUT.1) + MS, message(OLD, seq))));
+        desk.extend((1..=40).map(|seq| line(RESTART + time_of(seq) + MS, message(NEW, seq))));
+        Self { run: Run { is_keyed: true, lives, faults, legible_datagrams: 0 }, old: feed(OLD, 0, 450), new, desk }
+    }
+
+    fn event(&mut self, fact: Fact<'_>) -> &mut Line<'static> {
+        self.desk.iter_mut().find(|line| line.fact == fact).expect("the honest record has it")
+    }
+
+    fn remove(&mut self, fact: Fact<'_>) {
+        self.event(fact).fact = Fact::Counter { name: "nothing", value: 0 };
+    }
+
+    fn add(&mut self, at: Micros, fact: Fact<'static>) {
+        self.desk.push(line(at, fact));
+    }
+
+    fn broken(mut self) -> Vec<Rule> {
+        self.desk.sort_by_key(|line| line.at);
+        let record_of = |life: &Life| {
+            Ok::<_, Infallible>(match life.record.as_str() {
+                "old" => self.old.clone(),
+                "new" => self.new.clone(),
+                _ => self.desk.clone(),
+            })
+        };
+        let Ok(verdict) = judge(&self.run, record_of);
+        verdict.broken()
+    }
+}
+
+type Tampering = (Rule, &'static str, fn(&mut Records));
+
+const TAMPERINGS: &[Tampering] = &[
+    (Rule::Numbered, "a number is skipped", |r| r.old[3].fact = Fact::Accepted { seq: 2 }),
+    (Rule::Genuine, "another life's bytes", |r| {
+        r.event(message(NEW, 7)).fact =
+            Fact::Message { source: NEW, stream: TOPIC, topic: TOPIC, seq: 7, digest: 11_007 };
+    }),
+    (Rule::Genuine, "an epoch that never was", |r| r.add(9 * SECOND, message(Source { epoch: 33, ..OLD }, 1))),
+    (Rule::InOrder, "a duplicate", |r| r.add(time_of(50) + 2 * MS, message(OLD, 50))),
+    (Rule::InOrder, "two change places", |r| r.event(message(OLD, 50)).at += 150 * MS),
+    (Rule::InOrder, "one comes after its notice", |r| r.add(CUT.1 + 1, message(OLD, 180))),
+    (Rule::Wanted, "one comes after unsubscribing", |r| r.add(49 * SECOND, Fact::Unsubscribed { pattern: "signal.*" })),
+    (Rule::NoSilentGap, "one is skipped", |r| r.remove(message(OLD, 50))),
+    (Rule::NoSilentGap, "the first after subscribing is skipped", |r| r.remove(message(OLD, 11))),
+    (Rule::NoSilentGap, "the first of an epoch is skipped", |r| r.remove(message(NEW, 1))),
+    (Rule::NoSilentGap, "the last before a crash is skipped", |r| r.remove(message(OLD, 450))),
+    (Rule::NoSilentGap, "the last before a close is skipped", |r| r.remove(message(NEW, 40))),
+    (Rule::NoSilentGap, "a notice is one short", |r| r.event(loss(151, Some(180))).fact = loss(151, Some(179))),
+    (Rule::ExactNotice, "a notice of what never was", |r| r.event(loss(451, None)).fact = loss(451, Some(460))),
+    (Rule::ExactNotice, "an open notice of the living", |r| r.add(40 * SECOND, loss(400, None))),
+    (Rule::NoHistory, "one from before subscribing", |r| r.add(SUBSCRIBED + 1, message(OLD, 5))),
+    (Rule::SilenceTold, "Silent is late", |r| r.event(Fact::Told(News::Silent, OLD)).at += 101 * MS),
+    (Rule::SilenceTrue, "Back is late", |r| r.event(Fact::Told(News::Back, OLD)).at += 2 * SECOND),
+    (Rule::SilenceTrue, "a false alarm", |r| {
+        r.add(5 * SECOND, Fact::Told(News::Silent, OLD));
+        r.add(5 * SECOND, Fact::Told(News::Back, OLD));
+    }),
+    (Rule::FullWindow, "one expires 50 ms early", |r| {
+        r.remove(message(OLD, 181));
+        r.event(loss(151, Some(180))).fact = loss(151, Some(181));
+    }),
+    (Rule::Repaired, "a desk waits for the window to pass", |r| {
+        (181..=450).for_each(|seq| r.remove(message(OLD, seq)));
+        r.event(loss(451, None)).fact = loss(181, None);
+    }),
+    (Rule::NoStall, "a notice is late", |r| {
+        let held = r.desk.iter_mut().filter(|line| (CUT.1..CUT.1 + 2 * SECOND).contains(&line.at));
+        held.filter(|line| !matches!(line.fact, Fact::Told(..))).for_each(|line| line.at = CUT.1 + 2 * SECOND);
+    }),
+    (Rule::RefusedOnlyWhenFull, "an empty window refuses", |r| r.old[3].fact = Fact::RefusedAsFull),
+    (Rule::NeverWaits, "publish blocks", |r| r.old[3].at += 150 * MS),
+    (Rule::NeverWaits, "close waits", |r| r.new.last_mut().unwrap().at += SECOND),
+    (Rule::Undisturbed, "a healthy desk freezes", freeze),
+    (Rule::Bounded, "a window stays open", |r| {
+        r.old.push(line(CRASH, Fact::Counter { name: "window_bytes", value: 9 << 20 }))
+    }),
+    (Rule::Bounded, "a desk hoards", |r| r.add(CRASH, Fact::Counter { name: "held_bytes", value: 64 << 20 })),
+    (Rule::Survives, "a process panics", |r| r.run.lives[2].failure = Some("exit status: 101".into())),
+    (Rule::Announced, "a restart goes unannounced", |r| r.remove(Fact::Told(News::NewEpoch, NEW))),
+    (Rule::Announced, "an epoch is used again", |r| r.new[0].fact = Fact::Opened(OLD)),
+    (Rule::Unmixed, "a straggler", |r| r.event(message(OLD, 450)).at = RESTART + SECOND),
+    (Rule::Ended, "a crash with no open notice", |r| r.remove(loss(451, None))),
+    (Rule::Ended, "a close goes untold", |r| r.remove(Fact::Told(News::Closed, NEW))),
+    (Rule::Ended, "a crash passes for a close", |r| r.event(loss(451, None)).fact = Fact::Told(News::Closed, OLD)),
+    (Rule::Twins, "a restart passes for a conflict", |r| r.add(47 * SECOND, Fact::Told(News::NameConflict, NEW))),
+    (Rule::Private, "a stranger is believed", |r| r.run.lives[1].is_stranger = true),
+    (Rule::Private, "a message is legible", |r| r.run.legible_datagrams = 1),
+];
+
+fn freeze(records: &mut Records) {
+    (50..54).for_each(|seq| records.event(message(OLD, seq)).at = time_of(54));
+}
+
+#[test]
+fn a_faultless_bus_passes() {
+    assert_eq!(Records::honest().broken(), []);
+}
+
+#[test]
+fn every_tampering_breaks_its_rule() {
+    for (rule, what, tamper) in TAMPERINGS {
+        let mut records = Records::honest();
+        tamper(&mut records);
+        let broken = records.broken();
+        assert!(broken.contains(rule), "{what}: expected {rule:?}, found {broken:?}");
+    }
+}
+
+#[test]
+fn every_rule_is_tampered_with() {
+    for rule in Rule::ALL {
+        assert!(TAMPERINGS.iter().any(|(tampered, ..)| tampered == rule), "nothing shows that {rule:?} can fail");
+    }
+}
+
+#[test]
+fn starvation_excuses_a_delay_but_not_a_gap() {
+    let mut records = Records::honest();
+    freeze(&mut records);
+    records.add(time_of(54), Fact::Starved { since: time_of(50) });
+    records.remove(message(OLD, 52));
+    assert!(records.broken().contains(&Rule::NoSilentGap));
+
+    let mut records = Records::honest();
+    freeze(&mut records);
+    records.add(time_of(54), Fact::Starved { since: time_of(50) });
+    assert_eq!(records.broken(), []);
+}
