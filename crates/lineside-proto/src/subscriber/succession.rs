@@ -41,12 +41,11 @@ pub(super) fn settle(now: Instant, namesakes: &mut [&mut Feed], desk: &mut Desk)
     }
 }
 
-/// Orders epochs that are not twins. One that lingers after closing has already given up its turn.
+/// Orders epochs that are not twins. One that lingers after closing has already given up its turn. So has one that was
+/// taken for dead, whatever it answers, until a heartbeat shows it to be a twin.
 fn turn(feed: &Feed) -> (Instant, u64) {
-    (
-        if feed.pulse.is_leaving() { feed.pulse.open_until(&feed.contact) } else { feed.contact.alive_until() },
-        feed.epoch.0,
-    )
+    let has_given_up = feed.pulse.is_leaving() || feed.standing == Standing::Superseded;
+    (if has_given_up { feed.pulse.open_until(&feed.contact) } else { feed.contact.alive_until() }, feed.epoch.0)
 }
 
 fn are_twins(a: &Feed, b: &Feed) -> bool {

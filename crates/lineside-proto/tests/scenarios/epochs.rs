@@ -232,6 +232,25 @@ fn an_epoch_that_was_only_cut_off_comes_back_as_a_twin_and_repeats_nothing() {
 }
 
 #[test]
+fn an_epoch_that_comes_back_does_not_end_its_living_successor() {
+    let (mut bus, old, desk) = three_delivered();
+    bus.net.cut(old);
+    let new = start_again(&mut bus);
+    bus.run(ms(1000));
+    bus.net.heal();
+    // A new topic's name draws a hello, so the desk has the old epoch's welcome before its heartbeat.
+    const HEARTBEAT: u8 = 16;
+    bus.net.lose(move |datagram| datagram.from == new || datagram.bytes[2] == HEARTBEAT);
+    bus.publish(old, "b", 1);
+    bus.run(ms(300));
+    bus.net.heal();
+    bus.run(ms(300));
+    assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)]);
+    assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=3), GoneFrom(old, 4)]);
+    assert!(bus.story(desk).contains(&NameConflict(old)));
+}
+
+#[test]
 fn a_clean_close_ends_every_stream_exactly() {
     let (mut bus, feed, desk) = three_delivered();
     bus.publish(feed, "a", 2);
