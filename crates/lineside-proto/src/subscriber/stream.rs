@@ -175,7 +175,7 @@ impl Stream {
 
     /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
     pub fn expire(&mut self, outlet: &mut Outlet<'_>) {
-        if !self.held.is_empty() {
+        if !self.held.is_empty() || self.known.seq > self.owed_from {
             self.start_unlocated(outlet);
         }
         self.settle_before(self.known.seq, Cause::Expired, outlet);

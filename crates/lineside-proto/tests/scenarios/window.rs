@@ -100,6 +100,19 @@ fn a_gap_is_named_though_its_publisher_is_never_heard_again() {
 }
 
 #[test]
+fn a_gap_is_named_though_its_publisher_died_before_saying_where_the_stream_starts() {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber(">"), bus.start_publisher("feed"));
+    bus.run(ms(250));
+    bus.net.lose(move |datagram| datagram.from == desk || datagram.purpose != Purpose::Control);
+    bus.publish(feed, "late", 2);
+    bus.run(ms(100));
+    bus.crash(feed);
+    bus.run(ms(10_500));
+    assert_eq!(bus.account(desk, feed, "late"), [Expired(feed, 1..=2)]);
+}
+
+#[test]
 fn part_of_a_message_is_never_delivered() {
     let (mut bus, feed, desk) = Bus::pair();
     let mut packets = 0..;
