@@ -25,6 +25,15 @@ const CROWD: usize = 64;
 
 const PACKETS_PER_SECOND: u32 = 220_000;
 
+/// Many desks that fall behind together often share a bottleneck, and serving each as fast as it asks would swamp that
+/// for good. As one convoy they need only outrun the feed. So a party of this size gets a multiple of the feed's rate
+/// and no more, which also keeps the budget short enough for the convoy to form.
+const PARTY: usize = 8;
+const PARTY_SPEED_UP: f64 = 5.0;
+/// Each member also has losses of its own to be made good.
+const SPEED_UP_A_MEMBER: f64 = 0.03;
+const PARTY_PACKETS_PER_SECOND: u32 = 12_000;
+
 /// A packet is shared if this many desks are waiting for it, or for a message shortly before it.
 const WORTH_SHARING: usize = 3;
 
@@ -50,6 +59,7 @@ struct Fetch {
     credit: u16,
     sent_alone: u16,
     sent_shared: u16,
+    per_second: u32,
     pace: Budget,
     is_sharing: bool,
     is_urgent: bool,
@@ -72,6 +82,10 @@ pub(super) struct CatchUp {
     /// When the last shared packet was sent, and when its messages were published.
     convoy: (Instant, Instant),
     crowded_until: Instant,
+    /// How many full packets a second the messages in the window made.
+    pub feed_per_second: f64,
+    /// How many desks say that they are in trouble. A large party has more members than there is room for fetches.
+    pub struggling: usize,
 }
 
 impl CatchUp {
@@ -86,6 +100,8 @@ impl CatchUp {
             shared_sent: 0,
             convoy: Default::default(),
             crowded_until: Instant::default(),
+            feed_per_second: 0.0,
+            struggling: 0,
         }
     }
 
@@ -118,6 +134,7 @@ impl CatchUp {
             credit: request.credit,
             sent_alone: 0,
             sent_shared: 0,
+            per_second,
             pace: Budget::pacer(now, per_second),
             is_sharing,
             is_urgent: oldest.is_some_and(|address| now - window.published_at(address) < URGENT),
@@ -126,7 +143,22 @@ impl CatchUp {
             oldest,
         });
         self.ready_at = now;
+        self.budget.repace(now, self.affordable_per_second(now).min(PACKETS_PER_SECOND));
         true
+    }
+
+    fn affordable_per_second(&self, now: Instant) -> u32 {
+        // In a crowd, those who have yet to join the convoy must not be served so well that they never do.
+        let is_crowded = self.is_crowded(now);
+        let is_of_party = |fetch: &&Fetch| !fetch.is_urgent && (fetch.is_sharing || is_crowded);
+        let members = self.fetches.iter().filter(is_of_party).count();
+        if members < PARTY {
+            return PACKETS_PER_SECOND;
+        }
+        let speed_up = PARTY_SPEED_UP + SPEED_UP_A_MEMBER * members.max(self.struggling) as f64;
+        let party = ((self.feed_per_second * speed_up) as u32).max(PARTY_PACKETS_PER_SECOND);
+        let others = self.fetches.iter().filter(|fetch| !is_of_party(fetch) && !is_crowded);
+        others.map(|fetch| fetch.per_second).fold(party, u32::saturating_add)
     }
 
     pub fn deadline(&self) -> Instant {
