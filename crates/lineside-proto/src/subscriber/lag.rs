@@ -40,20 +40,27 @@ impl Lag {
         self.is_behind || self.changed_at.is_some_and(|at| now - at < RELAPSE)
     }
 
+    pub fn is_slipping(&self, now: Instant) -> bool {
+        self.severe_since.is_some() || self.was_behind_lately(now)
+    }
+
     pub fn backlog_packets(&self) -> f64 {
         self.backlog.messages as f64 * self.packets_per_message
     }
 
+    pub fn live_packets_per_second(&self) -> f64 {
+        self.backlog.wanted_per_second * self.packets_per_message
+    }
+
     /// No faster than this is worth fetching: it would end a moment sooner, at the expense of everyone nearby.
     pub fn useful_packets_per_second(&self) -> f64 {
-        (5.0 * self.backlog.wanted_per_second * self.packets_per_message).max(self.backlog_packets()).max(4000.0)
+        (5.0 * self.live_packets_per_second()).max(self.backlog_packets()).max(4000.0)
     }
 
     /// Says whether `is_behind` has changed.
     pub fn review(&mut self, now: Instant, backlog: Backlog) -> bool {
         self.backlog = backlog;
-        let live_packets = backlog.wanted_per_second * self.packets_per_message;
-        let severity = self.backlog_packets() / (live_packets * BEHIND_SECONDS).max(BEHIND_PACKETS);
+        let severity = self.backlog_packets() / (self.live_packets_per_second() * BEHIND_SECONDS).max(BEHIND_PACKETS);
         self.severe_since = (severity > 1.0).then(|| self.severe_since.unwrap_or(now));
         let has_lasted = self.severe_since.is_some_and(|since| now - since >= PERSISTENCE);
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);

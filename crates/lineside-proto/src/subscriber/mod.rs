@@ -238,6 +238,9 @@ impl Subscriber {
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
         self.desk.pace.backlog_packets = live().map(|feed| feed.lag.backlog_packets()).sum();
+        if !live().any(|feed| feed.lag.is_slipping(now)) {
+            self.desk.pace.keeps_up_with(live().map(|feed| feed.lag.live_packets_per_second()).sum());
+        }
         let counters = &mut self.desk.counters;
         counters.backlog_messages = live().map(|feed| feed.lag.backlog.messages).fold(0, u64::saturating_add);
         counters.publishers = live().count() as u64;

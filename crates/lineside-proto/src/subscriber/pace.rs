@@ -58,6 +58,11 @@ impl Pace {
         self.packets_per_second * ((backlog_packets + 1.0) / (self.backlog_packets + 1.0)).clamp(SMALLEST_SHARE, 1.0)
     }
 
+    /// The subscriber is keeping up with this many live packets a second, so its port can take at least as many.
+    pub fn keeps_up_with(&mut self, packets_per_second: f64) {
+        self.packets_per_second = self.packets_per_second.max(packets_per_second.min(FASTEST));
+    }
+
     /// Whether the port has shown no sign of being slow.
     pub fn is_brisk(&self) -> bool {
         self.packets_per_second > STARTING / 2.0
