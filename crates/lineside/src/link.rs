@@ -50,10 +50,10 @@ impl Link {
 
     /// Hands one batch of arrivals to `handle`, and returns how many there were.
     pub(crate) fn receive(&mut self, mut handle: impl FnMut(Instant, SocketAddrV4, &[u8])) -> std::io::Result<usize> {
-        // Read after the system call, so that no datagram seems to arrive before it was sent.
-        let mut now = None;
         self.transport.receive(&mut |from, bytes| {
-            let now = *now.get_or_insert_with(clock::now);
+            // A datagram that seemed to arrive before it was sent would make later subscriptions start late, and
+            // silently. So each gets its own reading: the process may be stopped between two of a batch.
+            let now = clock::now();
             if let Some(bytes) = self.envelope.unwrap(now, from, bytes) {
                 handle(now, from, bytes);
             }
@@ -71,5 +71,57 @@ impl Link {
             self.transport.tend();
             self.envelope.tend(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::net::Ipv4Addr;
+    use std::os::fd::{AsFd, BorrowedFd};
+
+    use super::*;
+    use crate::transport::{Datagram, Group};
+
+    const STALL: Duration = Duration::from_millis(2);
+
+    /// Is held up between its two sockets, which each have a datagram.
+    struct Stalling(io::Stdin);
+
+    impl AsFd for Stalling {
+        fn as_fd(&self) -> BorrowedFd<'_> {
+            self.0.as_fd()
+        }
+    }
+
+    impl Transport for Stalling {
+        fn local_address(&self) -> SocketAddrV4 {
+            SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1)
+        }
+
+        fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+            deliver(self.local_address(), b"before");
+            std::thread::sleep(STALL);
+            deliver(self.local_address(), b"after");
+            Ok(2)
+        }
+
+        fn send(&mut self, _: &[Datagram<'_>]) {}
+
+        fn join(&mut self, _: Group) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn leave(&mut self, _: Group) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn no_datagram_seems_to_arrive_before_it_did() {
+        let (mut link, _) = Link::new(&Config::default(), Box::new(Stalling(io::stdin()))).unwrap();
+        let mut times = Vec::new();
+        link.receive(|now, _, _| times.push(now)).unwrap();
+        assert!(times[1] - times[0] >= STALL);
     }
 }
