@@ -64,6 +64,7 @@ pub enum Fact<'a> {
     Opened(Source<'a>),
     Declared {
         stream: &'a str,
+        topic: &'a str,
     },
     /// On disk before `publish` is called, so that a crash cannot leave a message that nobody recorded.
     Offered {

@@ -39,7 +39,8 @@ fn time_of(seq: u64) -> Micros {
 }
 
 fn feed(source: Source<'static>, opened: Micros, messages: u64) -> Vec<Line<'static>> {
-    let mut lines = vec![line(opened, Fact::Opened(source)), line(opened, Fact::Declared { stream: TOPIC })];
+    let mut lines =
+        vec![line(opened, Fact::Opened(source)), line(opened, Fact::Declared { stream: TOPIC, topic: TOPIC })];
     for seq in 1..=messages {
         let offer = Fact::Offered { stream: TOPIC, topic: TOPIC, digest: source.epoch * 1_000 + seq, bytes: 100 };
         lines.extend([line(opened + time_of(seq), offer), line(opened + time_of(seq) + 1, Fact::Accepted { seq })]);
@@ -169,6 +170,9 @@ const TAMPERINGS: &[Tampering] = &[
     (Rule::Announced, "an epoch is used again", |r| r.new[0].fact = Fact::Opened(OLD)),
     (Rule::Unmixed, "a straggler", |r| r.event(message(OLD, 450)).at = RESTART + SECOND),
     (Rule::Ended, "a crash with no open notice", |r| r.remove(loss(451, None))),
+    (Rule::Ended, "a close is left open", |r| {
+        r.add(CLOSE, Fact::Loss { source: NEW, stream: TOPIC, first: 41, last: None, is_expired: false });
+    }),
     (Rule::Ended, "a close goes untold", |r| r.remove(Fact::Told(News::Closed, NEW))),
     (Rule::Ended, "a crash passes for a close", |r| r.event(loss(451, None)).fact = Fact::Told(News::Closed, OLD)),
     (Rule::Twins, "a restart passes for a conflict", |r| r.add(47 * SECOND, Fact::Told(News::NameConflict, NEW))),

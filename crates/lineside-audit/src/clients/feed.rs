@@ -77,7 +77,7 @@ pub(super) fn run(client: &mut Client, config: &Config, feed: &Feed) -> Result<(
 }
 
 fn declare(client: &Client, publisher: &Publisher, stream: &str, names: &[String]) -> Result<Vec<Topic>> {
-    client.note(Fact::Declared { stream });
+    names.iter().for_each(|topic| client.note(Fact::Declared { stream, topic }));
     client.recorder.flush();
     let ids = match names {
         [name] => vec![publisher.declare(name)?],

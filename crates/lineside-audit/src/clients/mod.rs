@@ -55,6 +55,8 @@ pub(crate) struct Desk {
 
 /// Plays one life, until SIGTERM.
 pub fn run(orders: &Orders) -> Result<()> {
+    // Linux may share out processors by session, and one share among all the clients would starve them.
+    nix::unistd::setsid()?;
     let mut config = Config::default();
     for (key, value) in &orders.settings {
         config.set(key, value)?;

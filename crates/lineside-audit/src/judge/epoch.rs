@@ -29,7 +29,6 @@ pub(super) struct Epoch<'a> {
 #[derive(Default)]
 pub(super) struct Stream<'a> {
     pub declared: Micros,
-    /// Those on which anything was offered.
     pub topics: Vec<&'a str>,
     /// Message `n` is at `n - 1`.
     pub messages: Vec<Published<'a>>,
@@ -74,14 +73,15 @@ impl<'a> Epoch<'a> {
         let mut offered_to = "";
         for &Line { at, fact } in lines {
             match fact {
-                Fact::Declared { stream } => self.streams.entry(stream).or_default().declared = at,
+                Fact::Declared { stream, topic } => {
+                    let stream = self.streams.entry(stream).or_default();
+                    stream.declared = at;
+                    stream.topics.push(topic);
+                }
                 Fact::Offered { stream, topic, digest, .. } => {
                     offered_to = stream;
                     let stream = self.streams.entry(stream).or_default();
                     stream.messages.push(Published { topic, digest, offered: at, accepted: None });
-                    if !stream.topics.contains(&topic) {
-                        stream.topics.push(topic);
-                    }
                 }
                 Fact::Accepted { .. } | Fact::RefusedAsFull => {
                     let messages = &mut self.streams.entry(offered_to).or_default().messages;

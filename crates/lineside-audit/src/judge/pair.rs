@@ -57,10 +57,12 @@ impl<'a> Pair<'a, '_> {
                     format!("{}: {name} {}, published at {}, {fate}", self.name(), index + 1, seconds(message.offered))
                 };
                 if let Some((at, fate)) = fate {
-                    // A notice names numbers, so it answers to the oldest subscription to any topic of its stream.
-                    let topics = if fate == Fate::Delivered { &[message.topic][..] } else { &stream.topics };
-                    let holds = topics.iter().filter_map(|topic| interest.hold_at(topic, at));
-                    self.check_start(holds.min_by_key(|hold| hold.asked), message, fate, verdict, case);
+                    // A stream is followed whole, from the oldest subscription to any of its topics.
+                    let holds = stream.topics.iter().filter_map(|topic| interest.hold_at(topic, at));
+                    let oldest = holds.min_by_key(|hold| hold.asked);
+                    let wanted = if fate == Fate::Delivered { interest.hold_at(message.topic, at) } else { oldest };
+                    verdict.check(Rule::Wanted, wanted.is_some(), case);
+                    self.check_start(oldest, message, fate, verdict, case);
                 }
                 let holds = interest.holds(message.topic);
                 if let Some(&hold) = holds.iter().rfind(|hold| self.is_owed(hold, message)) {
@@ -92,7 +94,6 @@ impl<'a> Pair<'a, '_> {
         verdict: &mut Verdict,
         case: impl Fn() -> String,
     ) {
-        verdict.check(Rule::Wanted, hold.is_some(), &case);
         let (Some(hold), Some(accepted)) = (hold, message.accepted) else { return };
         let knew_where_to_start = self.clear(hold.asked, hold.asked + WINDOW) >= TIME_TO_MEET;
         if accepted < hold.asked && (fate == Fate::Delivered || knew_where_to_start) {

@@ -109,8 +109,7 @@ impl<'a> Reader<'a, '_> {
             }
             News::Closed => {
                 story.closed = Some(at);
-                let is_exact = !story.streams.values().any(|telling| telling.left_open.is_some());
-                self.verdict.check(Rule::Ended, is_exact && epoch.closing.is_some_and(|closing| closing <= at), event);
+                self.verdict.check(Rule::Ended, epoch.closing.is_some_and(|closing| closing <= at), event);
             }
             News::NameConflict => {
                 story.has_conflict = true;

@@ -76,7 +76,9 @@ impl<'a> Pair<'a, '_> {
             Some(closing) => {
                 let could_hear = self.clear(closing, life.ended) >= TIME_TO_HEAR_CLOSE;
                 if could_hear && self.desk_hardship.stopped.outside(life.ended, self.desk_end) >= TIME_TO_NOTICE {
-                    verdict.check(Rule::Ended, self.story.closed.is_some(), || format!("{}: no Closed", self.name()));
+                    let is_exact = self.story.streams.values().all(|telling| telling.left_open.is_none());
+                    let is_told = self.story.closed.is_some() && is_exact;
+                    verdict.check(Rule::Ended, is_told, || format!("{}: no Closed, or an open notice", self.name()));
                 }
             }
             None => {
