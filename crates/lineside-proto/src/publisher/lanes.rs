@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -10,12 +11,17 @@ use super::history::Buffers;
 use super::lane::Lane;
 use super::repairs::Repairs;
 use super::window::Window;
+use crate::budget::Budget;
 use crate::timers::Timers;
 use crate::wire::{self, Nak, Record, Route};
 use crate::{Epoch, Group, Instant, Position, PublisherCounters, Settings, StreamId, Transmit};
 
 /// Finished packets that may wait to be sent. Beyond that, messages wait in the window, where they are anyway.
 const MAX_READY: usize = 256;
+
+/// A backlog goes at this many times the usual rate, and at no fewer messages a second than this.
+const RECOVERY_SPEED: f64 = 2.5;
+const SLOWEST_RECOVERY: f64 = 100_000.0;
 
 #[derive(Debug, Clone, Copy)]
 struct Cursor {
@@ -40,6 +46,8 @@ pub(super) struct Lanes {
     ready: VecDeque<usize>,
     pub repairs: Repairs,
     opens_at: Instant,
+    /// A limit on messages, and when it ends.
+    throttle: Option<(Budget, Instant)>,
     flushing: bool,
 }
 
@@ -57,12 +65,20 @@ impl Lanes {
             ready: VecDeque::new(),
             repairs: Repairs::new(),
             opens_at: Instant::NEVER,
+            throttle: None,
             flushing: false,
         }
     }
 
     pub fn open_at(&mut self, time: Instant) {
         self.opens_at = time;
+    }
+
+    /// The process has been stopped, so its application has a backlog. Sent at full speed, that would swamp desks and
+    /// hold up what they get from every other publisher.
+    pub fn recover_from_stop(&mut self, now: Instant, stopped_for: Duration, usual_per_second: f64) {
+        let per_second = (usual_per_second * RECOVERY_SPEED).max(SLOWEST_RECOVERY);
+        self.throttle = Some((Budget::pacer(now, per_second as u32), now + stopped_for));
     }
 
     pub fn count_heard(&self) -> usize {
@@ -126,8 +142,11 @@ impl Lanes {
     }
 
     pub fn deadline(&self) -> Instant {
-        let has_work = self.flushing || !(self.unpacked.is_empty() && self.ready.is_empty() && self.repairs.is_idle());
-        if has_work { self.opens_at } else { self.timers.earliest() }
+        if !self.ready.is_empty() || !self.repairs.is_idle() || (self.flushing && self.is_drained()) {
+            return self.opens_at;
+        }
+        let packing_at = if self.is_drained() { Instant::NEVER } else { self.next_packing_at() };
+        packing_at.min(self.timers.earliest())
     }
 
     /// Live data goes first, with its parity and probes. Repairs take what time is left.
@@ -180,8 +199,13 @@ impl Lanes {
         })
     }
 
+    fn next_packing_at(&self) -> Instant {
+        self.throttle.as_ref().map_or(self.opens_at, |(budget, _)| budget.ready_at().max(self.opens_at))
+    }
+
     fn pack(&mut self, now: Instant, window: &Window) {
-        while now >= self.opens_at
+        self.throttle.take_if(|(_, until)| now >= *until);
+        while now >= self.next_packing_at()
             && self.ready.len() < MAX_READY
             && let Some(&stream) = self.unpacked.front()
         {
@@ -201,6 +225,7 @@ impl Lanes {
             self.cursors[stream.index()].next = next;
             if next.piece == 0 {
                 self.unpacked.pop_front();
+                self.throttle.iter_mut().for_each(|(budget, _)| budget.spend(now));
             }
         }
     }

@@ -72,6 +72,10 @@ impl Map {
         }
     }
 
+    pub fn messages_per_second(&self) -> f64 {
+        self.streams.iter().map(|entry| entry.rate.per_second()).sum()
+    }
+
     pub fn catch_up_group(&self) -> Option<Group> {
         self.catch_up_group
     }

@@ -48,6 +48,9 @@ use crate::{
 /// A publisher younger than this has yet to hear who else is on the bus.
 const NEWCOMER: Duration = ms(20);
 
+/// A heartbeat this late means that the process was not running.
+const STOPPED: Duration = ms(100);
+
 /// The sending side of the protocol, for one epoch of one publisher.
 #[derive(Debug)]
 pub struct Publisher {
@@ -319,6 +322,10 @@ impl Publisher {
     }
 
     fn tidy(&mut self, now: Instant) {
+        let overdue = now - self.beacon.deadline();
+        if overdue > STOPPED {
+            self.lanes.recover_from_stop(now, overdue, self.map.messages_per_second());
+        }
         if self.life == Life::Draining && self.lanes.is_drained() {
             self.life = Life::Lingering { until: now + self.settings.close_linger };
             self.beacon.hurry();

@@ -33,6 +33,23 @@ fn with_one_in_trouble(begin: impl FnOnce(&mut Bus, Node)) -> (Bus, Node, Node) 
 }
 
 #[test]
+fn a_publisher_that_was_stopped_does_not_swamp_desks_with_its_backlog() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.publish(feed, "a", 1);
+    bus.run(ms(300));
+    bus.pause(feed);
+    bus.run(ms(1000));
+    bus.resume(feed);
+    bus.run(ms(1));
+    bus.publish(feed, "a", 50_000);
+    bus.run(ms(100));
+    let got = *bus.settled(desk, feed, "a").end();
+    assert!((5000..15_000).contains(&got), "{got}");
+    bus.run(ms(500));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
 fn a_subscriber_paused_for_five_seconds_loses_nothing_and_delays_nobody() {
     let (bus, feed, paused) = with_one_in_trouble(Bus::pause);
     // Its own absence is not the publisher's silence.
