@@ -31,7 +31,7 @@ impl Beacon {
         Self {
             // Publishers that start together must drift apart, or their heartbeats would reach a full queue as one burst.
             interval: HEARTBEAT_INTERVAL.mul_f64(rng.random_range(0.9..1.0)),
-            last_at: Instant::default(),
+            last_at: now - QUICK_INTERVAL,
             next_at: now,
             quick_beats_left: QUICK_BEATS,
             pages_sent: 0,
