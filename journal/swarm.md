@@ -28,9 +28,11 @@ from each seed, simulates it, and has the checker judge it. All figures here are
 Our first guess at the livelock was wrong. We thought that others' packets used up a laggard's pace, and stopped
 charging them: 77 messages were still lost. A trace of one desk's fetches showed the full hold.
 
-Two failures were the swarm's own. With 64 KiB to hold and 2 to 4 MB/s over round trips of 8 to 20 ms, healthy desks
-lost messages, with notices: the hold was too small for the distance. Such a seed must now keep the promises with
-64 KiB, and lose nothing with room for four round trips. `Settings::held_bytes` states that need.
+Three failures we put down to the swarm's own demands. With 64 KiB to hold, healthy desks lost messages, with notices:
+two at 2 to 4 MB/s over round trips of 8 to 20 ms, and one at 7 MB/s with 60% of packets held up to 5 ms. The hold was
+too small for the delay. Such a seed must now keep the promises with 64 KiB, and lose nothing with room for four round
+trips; `Settings::held_bytes` states that need. The bus does not degrade gracefully there. In the third, 86% of the
+records that reached a desk were dropped for want of room, while with 128 KiB no message took over 6 ms.
 
 ## Can it fail?
 

@@ -75,7 +75,11 @@ fn may_lose(plan: &Plan) -> bool {
 /// four of the longest round trips at the mean rate.
 fn bytes_to_hold(plan: &Plan) -> usize {
     let bytes_per_s = |feed: &Feed| feed.rate * (feed.size.start() + feed.size.end()).max(1000) as f64 / 2.0;
-    let delay_us = link_delays_us(plan).fold(0.0, f64::max);
+    let mean_reordering_us = |fault: &Fault| match fault.effect {
+        Effect::Link(link) => link.reorder * link.reorder_ms * 1e3 / 2.0,
+        _ => 0.0,
+    };
+    let delay_us = link_delays_us(plan).chain(plan.faults.iter().map(mean_reordering_us)).fold(0.0, f64::max);
     (4.0 * 8.0 * delay_us * 1e-6 * plan.workload.feeds.iter().map(bytes_per_s).sum::<f64>()) as usize
 }
 
