@@ -4,9 +4,9 @@ The aims: Python takes 500,000 msg/s in batches, and Java takes a full desk's lo
 allocation for a message.
 
 Every figure is from one 32-core virtual machine, on kernel multicast in namespaces, **while other work kept its load
-average between 28 and 97**. A quiet machine has not been measured. `make bench-bindings` runs one desk of `peak.toml`
+average between 28 and 110**. A quiet machine has not been measured. `make bench-bindings` runs one desk of `peak.toml`
 (300 topics, 411,000 msg/s, 1% loss) in each language side by side, and counts each whole process's CPU. Two identical
-Rust desks agreed within 1% when all kept up, but differed by 19% and more when desks were behind.
+Rust desks agreed within 1% in steady runs, but differed by 17% and more when desks had been behind.
 
 ## Java: one copy of a batch, and a message that is only lent
 
@@ -19,6 +19,7 @@ holds publishing and receiving together under one byte a message.
 | first version | 620, 669, 729 | 797, 810, 909 | 1.28, 1.21, 1.25 |
 | the same at 1.3 times the rate | 810 | 1,007 | 1.24 |
 | a record's head written at once, desks kept off the switches' CPUs | 838, 561 | 1,016, 677 | **1.21, 1.21** |
+| the same, catching up from a stall (the second Rust desk: 1.17) | 787 | 822 | 1.04 |
 
 The margin is thin, and the comparison is harsh: the handler does nothing, and the desk gets no unwanted packets. Of
 3,340 profile samples in Java, against Rust's 2,844, about 210 were compiled Java, 100 the writing of records, 65 the
@@ -49,10 +50,12 @@ The machine's speed drifted by up to 40% within a sitting, so the first row show
 | Offered, native class | Rust took | Python took, in batches | load average |
 |---|---|---|---|
 | 535,000 msg/s | all | 460,000, falling behind | 70 |
+| 535,000 msg/s | all | 530,000 on 0.67 cores, ending 45,000 behind | 110 |
+| 535,000 msg/s, after a stall | 587,000, catching up | 694,000 on 0.88 cores, catching up | 74 |
 | 700,000 msg/s | all | 582,000, falling behind | 49 |
 
-So Python's ceiling on this busy machine lies around the aim, not safely above it. Publishing costs 260 to 640 ns a call
-from Python, so there is no batch call for it.
+So Python passed the aim in three of these four runs, with no losses in any, and on a busy machine it is not safely
+above it. Publishing costs 260 to 640 ns a call from Python, so there is no batch call for it.
 
 Building events runs no Python code, and a poll adds them straight to the subscriber's queue. Otherwise Ctrl-C in the
 middle of a batch would discard messages with no notice. For the same reason asyncio waits on the descriptor and then
@@ -60,10 +63,10 @@ polls without awaiting: a cancelled task is never holding events.
 
 ## Runs that say nothing about the languages
 
-In ten runs the *Rust* desk fell behind too, by up to 7.9 million messages, while using under 0.4 cores. Most ended in
-loss notices. Their Java ratios ranged from 1.15 to 1.94. Publishers that were short of CPU seem to have sent catch-up
-more slowly than the live feed, so a stall never healed. The benchmark now prints how far behind each desk ends, so
-that such a run cannot pass for a result.
+In thirteen runs the *Rust* desk fell behind too, by up to 7.9 million messages, while using under 0.4 cores. Most
+ended in loss notices. Their Java ratios ranged from 1.09 to 1.94. Publishers that were short of CPU seem to have sent
+catch-up more slowly than the live feed, so a stall never healed. The benchmark now prints how far behind each desk
+ends, so that such a run cannot pass for a result.
 
 ## Smaller choices
 
