@@ -123,3 +123,35 @@ impl Trunks {
         bundles
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lineside_workload::{Plan, SECOND, Scale, Workload};
+
+    use super::*;
+    use crate::bundle::{Endpoint, Label, Reach, host_address};
+
+    #[test]
+    fn a_silent_switch_is_sent_nothing_more_until_it_speaks() {
+        let text = "duration_s = 1\nfeed = [{ name = 'f', publishers = 1, racks = [0, 0], topics = 8, rate = 8 }]\n\
+                    desks = [{ name = 'd', count = 1, racks = [1, 1], topics = 8 }]";
+        let plan = Plan::new(&Workload::parse(text).unwrap(), Scale::default());
+        let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let addresses = sockets.each_ref().map(|socket| crate::socket::address_of(socket).unwrap());
+        let mut trunks = Trunks::new(Arc::new(Layout::together(&plan, &addresses)), 0);
+        let [from, to] = [0, 1].map(|host| Endpoint::from_address(SocketAddrV4::new(host_address(host), 1)).unwrap());
+        let label = Label { from, to: Recipient::Process(to), reach: Reach::Everywhere, serial: 0, sent_us: None };
+        let bundles_sent_of_20 = |trunks: &mut Trunks, now| {
+            let send = |_| {
+                trunks.forward(Packet { label, payload: &[0; 50_000] });
+                trunks.post(now, &sockets[0], &mut Statistics::default())
+            };
+            (0..20).map(send).sum::<u64>()
+        };
+
+        assert_eq!(bundles_sent_of_20(&mut trunks, 0), 11);
+        trunks.heard_from(SECOND, 1);
+        assert_eq!(bundles_sent_of_20(&mut trunks, SECOND), 20);
+        assert_eq!(bundles_sent_of_20(&mut trunks, 2 * SECOND), 0);
+    }
+}

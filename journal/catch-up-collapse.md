@@ -1,0 +1,46 @@
+# A crowd that falls behind together must not be served one by one
+
+## The problem, and how we knew
+
+On 200 real machines with all 1,080 subscribers at a tenth of the rate (8e31152), four of the five complete runs lost
+messages at healthy desks, with notices. One was `peak-clean.toml`, which has no faults. The machines' network stalls now
+and then for up to a second. In `peak.toml`, from 5 s to the end of the feeds, publishers sent about 280,000 catch-up
+packets a second, as many as all the live data, and 1% of them were shared. One publisher averaged 1.6 Gbit/s for a feed
+of under 0.1. The relay on its path lost 2.8 million packets, and desks behind it slid back until the window ran out.
+
+The simulator had never shown this, because its publishers have 10 Gbit/s. A convoy formed only when the publisher's own
+budget of 220,000 packets a second ran short, since only then do those in front wait for those behind. On a narrower
+path the budget is never short. Every desk is served alone, the path fills, and live data is lost in it too.
+
+## On one machine
+
+`crates/lineside-sim/tests/bottleneck.rs`: one publisher of 15,000 msg/s, 160 desks with 1% loss, 150 of them cut off for
+0.7 s. All figures below are simulated, with 7 s of feed and a window of 3 s, and 4.9 million healthy pairs. Each cell is
+the healthy pairs lost, then the freeze, then the time to catch up. The last two columns are other workloads on
+10 Gbit/s, and give only the time to catch up.
+
+| The catch-up budget | 0.5 Gbit/s, 16 MiB queue | 0.5 Gbit/s, 512 KiB | 0.25 Gbit/s, 4 MiB | 30 desks that want a tenth each | 1,000 desks cut for 1 s |
+|---|---|---|---|---|---|
+| Fixed (before) | 2,199,627, infinite, 7.6 s | 1,838,942, infinite, 7.4 s | 2,273,967, infinite, 7.4 s | 0.77 s | 0.96 s |
+| Twice the mean pace of those sharing | 2, infinite, 6.7 s | 0, 193 ms, 1.9 s | 0, 557 ms, 2.7 s | | |
+| Twice the mean pace of all who are behind | 0, 26 ms, 2.2 s | 0, 26 ms, 2.2 s | 0, 1,146 ms, 3.9 s | 12 s, with losses | |
+| 5 times the feed | 0, 227 ms, 2.3 s | 0, 189 ms, 2.4 s | 0, 1,818 ms, 5.3 s | 0.77 s | |
+| ...plus 0.03 a fetch | 0, 87 ms, 1.5 s | 0, 95 ms, 1.5 s | 2,036, infinite, 6.1 s | | 4.8 s, with losses |
+| **...plus 0.03 a desk in trouble** (c32b8a0) | 0, 138 ms, 1.5 s | 0, 190 ms, 1.6 s | 14,713, infinite, 5.7 s | 0.77 s | 1.23 s |
+
+Following the desks' paces adapts to the path, but starves desks with narrow interests, each of which asks for little. A
+plain multiple of the feed forgets that every shared packet is lost by 1% of the convoy, and those losses are made good one
+by one. Counting fetches undercounts a large crowd, as only 256 are kept. The price of the chosen rule on a free path: a
+rack of 24 full-rate desks, cut off for 2 s, is current after 1.04 s instead of 0.86.
+
+## Wrong guesses
+
+That desks left the convoy because their pace fell, and that long queues made the publisher send shared packets twice.
+Changing both made no difference in three of the four cases, and 1% in the other.
+
+## What is left
+
+- The publisher still takes no notice of loss. A path with less than about ten times the feed's rate collapses under
+  150 desks, as the third column shows, though it now loses under a hundredth of what it did.
+- A fetch that times out does not slow a desk's pace. Only one that is answered in part does.
+- **The fix has not been run on many machines.** The machines could not be had a second time.
