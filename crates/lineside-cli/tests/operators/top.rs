@@ -45,17 +45,12 @@ fn top_tells_a_congested_desk_a_lossy_one_and_a_hung_one_from_the_rest() {
     let addresses: Vec<_> = desks.iter().map(|desk| reading(desk).unwrap()["address"].clone()).collect();
     let mut top = start(network.host(0), "top --json --count 240");
     let mut updates = follow(&mut top);
-    // The slow port loses about half its packets, which is where the one state becomes the other.
-    let fits = |state: &Value, expected: &str| state == expected || (expected == "behind" && state == "starved");
     let mut wait_for = |expected: [&str; 6]| {
         let matches = |update: &Value| {
             let state = |address: &Value| {
                 Some(&update["desks"].as_array()?.iter().find(|it| it["address"] == *address)?["state"])
             };
-            addresses
-                .iter()
-                .zip(expected)
-                .all(|(address, expected)| state(address).is_some_and(|it| fits(it, expected)))
+            addresses.iter().zip(expected).all(|(address, expected)| state(address).is_some_and(|it| it == expected))
         };
         let mut last = Value::Null;
         let found = updates.by_ref().take(60).inspect(|update| last = update["desks"].clone()).find(matches);
@@ -63,7 +58,7 @@ fn top_tells_a_congested_desk_a_lossy_one_and_a_hung_one_from_the_rest() {
     };
     wait_for(["ok"; 6]);
 
-    let trickle = Rate { bits_per_s: 5_000_000, buffer_bytes: 32 << 10 };
+    let trickle = Rate { bits_per_s: 1_000_000, buffer_bytes: 32 << 10 };
     network.set_rate(Link::Host(3), Direction::Down, Some(trickle)).unwrap();
     network.set_loss(Link::Host(4), Direction::Down, 0.1).unwrap();
     desks[4].pause().unwrap();
