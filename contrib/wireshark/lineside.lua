@@ -23,7 +23,7 @@ local layouts = {
         "message_bytes number", "typical_loss_ppm number", "spread_percent number", "catch_up_group ?number",
         "is_crowded flag", "first_stream number", "stream_state *StreamState",
     },
-    Report = { "loss_ppm number", "round_trip time", "backlog number", "is_struggling flag" },
+    Report = { "loss_ppm number", "round_trip time", "backlog number", "groups number", "is_struggling flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time" },
     Lookup = { "token tag", "first_topic number" },

@@ -113,10 +113,10 @@ fn heartbeat() {
 
 #[test]
 fn hello_and_welcome() {
-    let report = Report { loss_ppm: 10_000, round_trip: us(200), backlog: 3, is_struggling: true };
+    let report = Report { loss_ppm: 10_000, round_trip: us(200), backlog: 3, groups: 9, is_struggling: true };
     let (nonce, stamp, token, lanes) = (NONCE, STAMP, TOKEN, list(&[Group(5), Group(300)]));
     let hello = Hello { nonce, stamp, token, report, interests: &[0b101], lanes };
-    is_written_as(Body::Hello(hello), 17, "NONCE STAMP TOKEN  90 4e  c8 01  03  01  01 05  05  ac 02");
+    is_written_as(Body::Hello(hello), 17, "NONCE STAMP TOKEN  90 4e  c8 01  03  09  01  01 05  05  ac 02");
     is_written_as(Body::Welcome(Welcome { nonce, stamp, token, uptime: us(500) }), 18, "NONCE STAMP TOKEN  f4 03");
 }
 
@@ -170,7 +170,7 @@ fn inquiry_and_status() {
     };
     let (address, report) = ("192.0.2.1:300".parse().unwrap(), Report { backlog: 3, ..Report::default() });
     let listeners = list(&[ListenerState { address, quiet_for: us(200), report, naks_per_second: 6 }]);
-    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c   c0 00 02 01 ac 02  c8 01  00 00 03 00  06";
+    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c   c0 00 02 01 ac 02  c8 01  00 00 03 00 00  06";
     is_written_as(Body::Status(Status { nonce: NONCE, figures, listeners }), 49, fields);
 }
 

@@ -82,6 +82,8 @@ pub(super) struct LaneAudience {
     pub losers: f64,
     /// The same, counting distant ones several times over, since a NAK costs them so much longer.
     pub weighted_losers: f64,
+    /// How many groups the publisher's typical subscriber is in, ours and others'.
+    pub typical_groups: u16,
 }
 
 impl LaneAudience {
@@ -182,19 +184,24 @@ impl Audience {
         self.absent.retain(|(peer, it)| now - it.heard_at < ABSENT_FOR && !self.listeners.contains_key(peer));
         self.absent.extend(self.listeners.extract_if(.., |_, listener| now - listener.heard_at >= FORGET_AFTER));
         self.absent.drain(..self.absent.len().saturating_sub(MAX_ABSENT));
-        let mut losses: Vec<_> = self.listeners.values().map(|listener| listener.report.loss_ppm).collect();
-        let middle = losses.len() / 2;
-        self.typical_loss_ppm = if losses.is_empty() { 0 } else { *losses.select_nth_unstable(middle).1 };
+        self.typical_loss_ppm = median(self.listeners.values().map(|listener| listener.report.loss_ppm));
+        let typical_groups = median(self.listeners.values().map(|listener| listener.report.groups));
         let cap = LOSS_CAP_PPM.max(self.typical_loss_ppm.saturating_mul(3));
         self.lanes.clear();
         for Listener { report, lanes, .. } in self.listeners.values() {
             let loss = if report.is_struggling { 0.0 } else { f64::from(report.loss_ppm.min(cap)) / 1e6 };
             let distance = (report.round_trip.as_secs_f64() * 1000.0).clamp(1.0, 8.0);
             for &group in lanes {
-                let lane = self.lanes.entry(group).or_default();
+                let lane = self.lanes.entry(group).or_insert(LaneAudience { typical_groups, ..Default::default() });
                 (lane.listeners, lane.losers) = (lane.listeners.saturating_add(1), lane.losers + loss);
                 lane.weighted_losers += loss * distance;
             }
         }
     }
+}
+
+fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.collect();
+    let middle = values.len() / 2;
+    if values.is_empty() { T::default() } else { *values.select_nth_unstable(middle).1 }
 }

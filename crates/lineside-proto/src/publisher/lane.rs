@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::audience::LaneAudience;
 use super::history::{Buffers, History};
-use super::protection::{BLOCK_TIME, Protection};
+use super::protection::Protection;
 use crate::time::{ms, us};
 use crate::wire::{Body, Data, LaneHeader, List, Parity, Record, Rest};
 use crate::{Epoch, Group, Instant, Purpose, Transmit};
@@ -100,7 +100,7 @@ impl Lane {
         self.next_probe = usize::from(!is_hurried);
         self.probe_at = now + PROBE_GAPS[self.next_probe];
 
-        let parity_by = begun_at + if self.is_quiet() { QUIET_BLOCK_TIME } else { BLOCK_TIME };
+        let parity_by = begun_at + if self.is_quiet() { QUIET_BLOCK_TIME } else { self.protection.block_time() };
         let lane = self.header(self.history.newest());
         let records = self.history.get(lane.number).expect("packets are kept until they are sent");
         let patience = self.protection.add_packet(now, records.len(), parity_by);
@@ -145,7 +145,7 @@ impl Lane {
     fn linger(&self) -> Duration {
         match (self.is_quiet(), self.protection.is_on()) {
             (true, _) => QUIET_LINGER,
-            (false, true) => BLOCK_TIME,
+            (false, true) => self.protection.block_time(),
             (false, false) => LINGER,
         }
     }

@@ -12,7 +12,12 @@ use crate::time::us;
 
 /// From the publication of a block's first message to its parity. This sets the 99.9th percentile under loss, and is
 /// as short as it can be while a desk at peak receives under twice what it wants (`journal/parity.md`).
-pub(super) const BLOCK_TIME: Duration = us(1200);
+const BLOCK_TIME: Duration = us(1200);
+
+/// Each busy lane costs its listeners two packets a block or more. Desks in more groups than this would run out of
+/// core, so their blocks are longer in proportion, up to a limit.
+const AFFORDABLE_GROUPS: f64 = 125.0;
+const LONGEST_STRETCH: f64 = 2.2;
 
 /// Parity starts when this many listeners lose the average packet, and stops a little below that.
 const LOSERS_TO_START: f64 = 0.25;
@@ -40,6 +45,7 @@ struct Block {
 pub(super) struct Protection {
     /// The most packets in a block, or 0 if the lane is unprotected.
     block_limit: u16,
+    block_time: Duration,
     packet_limit: Option<usize>,
     /// The packets sent since the last parity.
     block: Option<Block>,
@@ -57,10 +63,17 @@ impl Protection {
     pub fn adapt_to(&mut self, audience: LaneAudience) {
         let is_on = audience.weighted_losers > if self.is_on() { LOSERS_TO_STOP } else { LOSERS_TO_START };
         self.block_limit = if is_on { (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16 } else { 0 };
+        let stretch = (f64::from(audience.typical_groups) / AFFORDABLE_GROUPS).clamp(1.0, LONGEST_STRETCH);
+        self.block_time = BLOCK_TIME.mul_f64(stretch);
         // Parity is as long as a block's longest packet. Smaller packets shorten it but are more numerous, and the sum
         // of the two costs is least at this size. Packets fall short of their limit by about half a message.
-        let best = (self.mean_block_bytes * PACKET_PRICE).sqrt().max(480.0) as usize + 120;
+        let best = (self.mean_block_bytes * PACKET_PRICE * stretch * stretch).sqrt().max(480.0) as usize + 120;
         self.packet_limit = (is_on && self.mean_block_bytes > 0.0).then_some(best);
+    }
+
+    #[inline]
+    pub fn block_time(&self) -> Duration {
+        self.block_time
     }
 
     #[inline]
@@ -96,7 +109,7 @@ impl Protection {
         self.block_bytes += bytes;
         let wait = block.parity_at - now;
         // If blocks overlap and come quickly, the next parity mends a second loss in time, for less than a NAK costs.
-        let has_second_chance = self.overlaps() && self.parity_interval < BLOCK_TIME * 7 / 10;
+        let has_second_chance = self.overlaps() && self.parity_interval < self.block_time * 7 / 10;
         Some(if has_second_chance { wait + self.parity_interval } else { wait })
     }
 
@@ -104,7 +117,7 @@ impl Protection {
     pub fn end_block(&mut self, now: Instant) -> Option<u16> {
         let packets = self.block.take()?.packets;
         let previous = self.previous.replace(Block { packets, parity_at: now });
-        self.parity_interval = previous.map_or(BLOCK_TIME, |previous| now - previous.parity_at);
+        self.parity_interval = previous.map_or(self.block_time, |previous| now - previous.parity_at);
         self.mean_block_bytes += (std::mem::take(&mut self.block_bytes) as f64 - self.mean_block_bytes) / 16.0;
         Some(packets + previous.filter(|_| self.overlaps()).map_or(0, |previous| previous.packets))
     }

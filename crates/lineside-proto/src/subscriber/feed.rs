@@ -265,7 +265,8 @@ impl Feed {
             return None;
         }
         if self.pulse.is_silent() {
-            let hello = (has_stirred && now >= self.contact.hello_due_at()).then(|| self.write_hello(now, buffer));
+            let hello =
+                (has_stirred && now >= self.contact.hello_due_at()).then(|| self.write_hello(now, desk, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer);
@@ -384,7 +385,7 @@ impl Feed {
             }
         }
         if now >= self.contact.hello_due_at() {
-            return Some((self.write_hello(now, buffer), Purpose::Control));
+            return Some((self.write_hello(now, desk, buffer), Purpose::Control));
         }
         let token = self.contact.token().filter(|_| !self.is_over())?;
         let (epoch, round_trip) = (self.epoch, self.contact.round_trip());
@@ -417,11 +418,12 @@ impl Feed {
         Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
     }
 
-    fn write_hello(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+    fn write_hello(&mut self, now: Instant, desk: &Desk, buffer: &mut [u8]) -> usize {
         let report = Report {
             loss_ppm: self.lanes.loss.report(),
             round_trip: self.contact.round_trip(),
             backlog: self.lag.backlog.messages,
+            groups: u16::try_from(desk.groups.count()).unwrap_or(u16::MAX),
             is_struggling: self.lanes.loss.is_struggling() || self.lag.was_behind_lately(now),
         };
         let interests = self.streams.interests(buffer.len() / 4);

@@ -103,6 +103,8 @@ layout! {
         pub round_trip: Duration,
         /// Messages known to exist that have not arrived.
         pub backlog: u64,
+        /// How many groups it is in, for all publishers together.
+        pub groups: u16,
         /// It loses far more than others or has lately fallen behind, so its loss should not shape the lanes.
         pub is_struggling: bool,
     }
