@@ -23,7 +23,7 @@ const IDLE_LANE_COST: f64 = 0.02;
 const BATCH_COST: f64 = 5.0;
 
 /// Before its first message a publisher is taken to be busy. If it is not, a wrong choice of lanes costs little.
-const RATE_TO_EXPECT: f64 = 1000.0;
+pub(crate) const RATE_TO_EXPECT: f64 = 1000.0;
 
 /// A publisher's lanes, with the messages a second on each.
 #[derive(Debug, Default)]

@@ -61,9 +61,9 @@ impl Lane {
         self.audience.listeners = self.audience.listeners.max(1);
     }
 
-    pub fn adapt_to(&mut self, audience: LaneAudience) {
+    pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64) {
         self.audience = audience;
-        self.protection.adapt_to(audience);
+        self.protection.adapt_to(audience, lane_rate);
     }
 
     /// Adds a record to the packet being filled, unless that has no room for it.

@@ -12,6 +12,7 @@ use super::lane::Lane;
 use super::repairs::Repairs;
 use super::window::Window;
 use crate::budget::Budget;
+use crate::cover::RATE_TO_EXPECT;
 use crate::timers::Timers;
 use crate::wire::{self, Nak, Record, Route};
 use crate::{Epoch, Group, Instant, Position, PublisherCounters, Settings, StreamId, Transmit};
@@ -121,9 +122,12 @@ impl Lanes {
         }
     }
 
-    pub fn adapt_to(&mut self, audience_of: impl Fn(Group) -> LaneAudience) {
+    pub fn adapt_to(&mut self, messages_per_second: f64, audience_of: impl Fn(Group) -> LaneAudience) {
+        let expected =
+            if messages_per_second > 0.0 { messages_per_second } else { RATE_TO_EXPECT * self.cursors.len() as f64 };
+        let lane_rate = expected / self.count_heard().max(1) as f64;
         for (index, lane) in self.lanes.iter_mut().enumerate() {
-            lane.adapt_to(audience_of(lane.group));
+            lane.adapt_to(audience_of(lane.group), lane_rate);
             self.timers.set(index, lane.deadline());
         }
     }

@@ -337,7 +337,7 @@ impl Publisher {
             self.beacon.hurry();
         }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
-        self.lanes.adapt_to(|group| self.audience.of_lane(group));
+        self.lanes.adapt_to(self.map.messages_per_second(), |group| self.audience.of_lane(group));
         let filled_in = (now - self.born_at).clamp(ms(1), self.settings.window.max(ms(1))).as_secs_f64();
         self.catch_up.feed_per_second = self.window.bytes() as f64 / self.settings.max_datagram as f64 / filled_in;
         self.catch_up.struggling = self.audience.listeners().filter(|(_, it)| it.report.is_struggling).count();

@@ -14,9 +14,9 @@ use crate::time::us;
 /// as short as it can be while a desk at peak receives under twice what it wants (`journal/parity.md`).
 const BLOCK_TIME: Duration = us(1200);
 
-/// Each busy lane costs its listeners two packets a block or more. Desks in more groups than this would run out of
+/// Each block costs its listeners two packets or more. Desks with more than this many open at once would run out of
 /// core, so their blocks are longer in proportion, up to a limit.
-const AFFORDABLE_GROUPS: f64 = 125.0;
+const AFFORDABLE_BLOCKS: f64 = 95.0;
 const LONGEST_STRETCH: f64 = 2.2;
 
 /// Parity starts when this many listeners lose the average packet, and stops a little below that.
@@ -60,10 +60,13 @@ impl Protection {
         self.block_limit > 0
     }
 
-    pub fn adapt_to(&mut self, audience: LaneAudience) {
+    /// `lane_rate` is the messages a second on the publisher's average lane, which other publishers' are taken to match.
+    pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64) {
         let is_on = audience.weighted_losers > if self.is_on() { LOSERS_TO_STOP } else { LOSERS_TO_START };
         self.block_limit = if is_on { (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16 } else { 0 };
-        let stretch = (f64::from(audience.typical_groups) / AFFORDABLE_GROUPS).clamp(1.0, LONGEST_STRETCH);
+        let arrivals = lane_rate * BLOCK_TIME.as_secs_f64();
+        let open_blocks = f64::from(audience.typical_groups) * arrivals / (1.0 + arrivals);
+        let stretch = (open_blocks / AFFORDABLE_BLOCKS).clamp(1.0, LONGEST_STRETCH);
         self.block_time = BLOCK_TIME.mul_f64(stretch);
         // Parity is as long as a block's longest packet. Smaller packets shorten it but are more numerous, and the sum
         // of the two costs is least at this size. Packets fall short of their limit by about half a message.
