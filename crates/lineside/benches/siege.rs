@@ -21,7 +21,7 @@ const ATTACKS_PER_SECOND: u32 = 100_000;
 const JUNK_SENDERS: u32 = 2;
 const WARM_UP: Duration = Duration::from_secs(1);
 const LENGTH: Duration = Duration::from_secs(4);
-const GRACE: Duration = Duration::from_millis(500);
+const COUNTED: u64 = (LENGTH.as_secs() - WARM_UP.as_secs()) * MESSAGES_PER_SECOND as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Attack {
@@ -48,10 +48,11 @@ fn main() {
             let desks = (1..=DESKS).map(|host| scope.spawn(move || network.host(host).run(|| listen(config, start))));
             let desks: Vec<_> = desks.collect();
             let attacker = scope.spawn(move || network.host(DESKS + 1).run(|| besiege(attack, config, keys, start)));
-            let (published, repairs) = network.host(0).run(|| publish(config, start));
+            let publisher = network.host(0).run(|| publish(config, start));
+            let repairs = publisher.counters().repairs_sent;
             let latencies: Vec<_> = desks.into_iter().map(|desk| desk.join().unwrap()).collect();
             let worst = |share| latencies.iter().map(|desk| desk.value_at_quantile(share)).max().unwrap();
-            let undelivered: u64 = latencies.iter().map(|desk| published - desk.len()).sum();
+            let undelivered: u64 = latencies.iter().map(|desk| COUNTED - desk.len()).sum();
             let [attacks, repairs] = [attacker.join().unwrap(), repairs].map(|count| count / LENGTH.as_secs());
             let name = format!("{attack:?}");
             println!("{name:6} {attacks:10} {repairs:10} {undelivered:12} {:19} {:9}", worst(0.5), worst(0.999));
@@ -59,11 +60,11 @@ fn main() {
     }
 }
 
-/// Returns how many messages count, and how many repairs were sent. Each message says when it was due.
-fn publish(config: &Config, start: Instant) -> (u64, u64) {
+/// Each message says when it was due. The publisher is returned, to go on repairing.
+fn publish(config: &Config, start: Instant) -> Publisher {
     let publisher = Publisher::open(config, "feed").unwrap();
     let topics: Vec<_> = (0..4).map(|number| publisher.declare(&format!("track.{number}")).unwrap()).collect();
-    let (mut message, mut counted) = ([0; 240], 0);
+    let mut message = [0; 240];
     for (number, topic) in (0..).zip(topics.iter().cycle()) {
         let due = Duration::from_secs(number) / MESSAGES_PER_SECOND;
         if due >= LENGTH {
@@ -72,16 +73,15 @@ fn publish(config: &Config, start: Instant) -> (u64, u64) {
         thread::sleep(due.saturating_sub(start.elapsed()));
         message[..16].copy_from_slice(&due.as_micros().to_le_bytes());
         publisher.publish(*topic, &message).unwrap();
-        counted += u64::from(due >= WARM_UP);
     }
-    (counted, publisher.counters().repairs_sent)
+    publisher
 }
 
 fn listen(config: &Config, start: Instant) -> Histogram<u64> {
     let (mut subscriber, mut latencies) = (Subscriber::open(config).unwrap(), Histogram::new(3).unwrap());
     subscriber.subscribe(">").unwrap();
-    while start.elapsed() < LENGTH + GRACE {
-        let events = subscriber.poll(GRACE).unwrap();
+    while latencies.len() < COUNTED && start.elapsed() < LENGTH + config.window {
+        let events = subscriber.poll(WARM_UP).unwrap();
         let now = start.elapsed().as_micros();
         for event in events {
             let Event::Message(message) = event else { continue };
