@@ -86,6 +86,7 @@ pub(super) struct CatchUp {
     pub feed_per_second: f64,
     /// How many desks say that they are in trouble. A large party has more members than there is room for fetches.
     pub struggling: usize,
+    pub audience: usize,
 }
 
 impl CatchUp {
@@ -102,6 +103,7 @@ impl CatchUp {
             crowded_until: Instant::default(),
             feed_per_second: 0.0,
             struggling: 0,
+            audience: 0,
         }
     }
 
@@ -152,7 +154,9 @@ impl CatchUp {
         let is_crowded = self.is_crowded(now);
         let is_of_party = |fetch: &&Fetch| !fetch.is_urgent && (fetch.is_sharing || is_crowded);
         let members = self.fetches.iter().filter(is_of_party).count();
-        if members < PARTY {
+        // A rack's worth of desks says nothing about our own path: if serving them swamps it, more will soon struggle.
+        let is_widespread = is_crowded || self.struggling >= CROWD.min(self.audience / 2);
+        if members < PARTY || !is_widespread {
             return PACKETS_PER_SECOND;
         }
         let speed_up = PARTY_SPEED_UP + SPEED_UP_A_MEMBER * members.max(self.struggling) as f64;

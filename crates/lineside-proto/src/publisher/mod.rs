@@ -340,6 +340,7 @@ impl Publisher {
         self.lanes.adapt_to(self.map.messages_per_second(), |group| self.audience.of_lane(group));
         let filled_in = (now - self.born_at).clamp(ms(1), self.settings.window.max(ms(1))).as_secs_f64();
         self.catch_up.feed_per_second = self.window.bytes() as f64 / self.settings.max_datagram as f64 / filled_in;
+        self.catch_up.audience = self.audience.size();
         self.catch_up.struggling = self.audience.listeners().filter(|(_, it)| it.report.is_struggling).count();
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
