@@ -11,10 +11,11 @@ use nix::sys::epoll::Epoll;
 
 use crate::clock::{self, Alarm};
 use crate::counter_page::CounterPage;
+use crate::deafness::Deafness;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
-use crate::transport::{Multicast, Transport};
+use crate::transport::{Group, Multicast, Transport};
 use crate::{Config, Result, SocketCounters, sys};
 
 /// Receives one ordered sequence of messages and notices.
@@ -32,6 +33,7 @@ pub struct Subscriber {
     descriptor: Descriptor,
     page: CounterPage,
     load: Load,
+    deafness: Deafness,
 }
 
 /// The events of one [`Subscriber::poll`], borrowed until the next call. That call discards them, read or not.
@@ -57,7 +59,8 @@ impl Subscriber {
         link.transport.settle();
         let counters = protocol.counters().entries().chain(link.counters().entries());
         let page = CounterPage::new(&config.bus, None, link.transport.local_address(), counters);
-        Ok(Self { protocol, link, lent: 0, descriptor, page, load: Load::new(clock::now()) })
+        let now = clock::now();
+        Ok(Self { protocol, link, lent: 0, descriptor, page, load: Load::new(now), deafness: Deafness::new(now) })
     }
 
     /// Asks for everything published from now on, by any publisher, on the topics that match `pattern`.
@@ -80,7 +83,7 @@ impl Subscriber {
         self.take_back_events();
         let now = clock::now();
         let existed = self.protocol.unsubscribe(now, id);
-        self.update_memberships();
+        self.update_memberships([]);
         self.descriptor.wake_at(|| now);
         Ok(existed)
     }
@@ -160,15 +163,19 @@ impl Subscriber {
             }
         }
         // Joins go first, since a request may be answered on the group just joined.
-        self.update_memberships();
+        self.update_memberships([]);
+        if self.deafness.calls_for_rejoin(now, self.protocol.counters().publishers > 0) {
+            self.update_memberships([Membership::Leave(Group::CONTROL), Membership::Join(Group::CONTROL)]);
+        }
         self.link.send();
         self.link.tend(now);
         self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
     }
 
-    fn update_memberships(&mut self) {
+    /// Makes the changes that the protocol asks for, and then these.
+    fn update_memberships<const N: usize>(&mut self, more: [Membership; N]) {
         let (mut changed, mut failure) = (false, None);
-        while let Some(change) = self.protocol.poll_membership() {
+        for change in std::iter::from_fn(|| self.protocol.poll_membership()).chain(more) {
             changed = true;
             let outcome = match change {
                 Membership::Join(group) => self.link.transport.join(group),

@@ -1,10 +1,10 @@
-//! The kernel transport alone, on private networks with stock settings.
+//! The kernel transport, on private networks with stock settings.
 
 use std::net::SocketAddrV4;
 use std::time::{Duration, Instant};
 
 use lineside::transport::{Datagram, Destination, Group, Multicast, Purpose, Transport};
-use lineside::{Config, Error};
+use lineside::{Config, Error, Event, Publisher, Subscriber};
 use lineside_testnet::{Namespace, Network};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -153,4 +153,29 @@ fn a_network_that_cannot_carry_the_bus_is_refused_with_the_cure() {
     assert!(matches!(missing, Error::NoInterface { .. }) && missing.to_string().contains("eth0 (10.201.0.1)"));
     let fragments = refusal(Config { max_datagram: 1473, ..Config::default() });
     assert!(fragments.to_string().contains("set it to 1472 or less"), "{fragments}");
+}
+
+#[test]
+fn a_subscriber_that_its_switch_has_forgotten_joins_again() {
+    let network = Network::with_hosts(2).unwrap();
+    let config = Config::default();
+    let mut subscriber = network.host(1).run(|| Subscriber::open(&config)).unwrap();
+    subscriber.subscribe("signal").unwrap();
+    let publisher = network.host(0).run(|| Publisher::open(&config, "box")).unwrap();
+    publisher.declare("signal").unwrap();
+    let mut wait_for = |what: &str, is_it: fn(Event<'_>) -> bool| {
+        let started = Instant::now();
+        while !network.host(1).run(|| subscriber.poll(Duration::from_millis(100)).unwrap().any(is_it)) {
+            assert!(started.elapsed() < PATIENCE, "{what} was never told");
+        }
+    };
+    wait_for("NewEpoch", |event| matches!(event, Event::NewEpoch(_)));
+
+    // No query may come to the rescue, nor the kernel's repeat of its first report.
+    network.switches().shell("ip link set core type bridge mcast_querier 0").unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    let control = config.addresses().address(Group::CONTROL);
+    network.switches().shell(&format!("bridge mdb del dev rack0 port host1 grp {control}")).unwrap();
+    wait_for("Silent", |event| matches!(event, Event::Silent(_)));
+    wait_for("Back", |event| matches!(event, Event::Back(_)));
 }
