@@ -16,6 +16,8 @@ pub(super) struct Story<'a> {
     pub has_conflict: bool,
     /// Each from its `Silent` until its `Back`.
     pub silences: Vec<(Micros, Option<Micros>)>,
+    /// The first open notice of each time that it was taken for dead, and when it came back if it did.
+    pub deaths: Vec<(Micros, Option<Micros>)>,
     pub streams: HashMap<&'a str, Telling>,
 }
 
@@ -26,8 +28,7 @@ pub(super) struct Telling {
     pub reached: u64,
     /// What became of message `n` is at `n - 1`.
     pub fates: Vec<Option<(Micros, Fate)>>,
-    /// When it got an open notice.
-    pub left_open: Option<Micros>,
+    pub is_left_open: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,9 +46,10 @@ impl Story<'_> {
     }
 
     /// A twin that was taken for dead and has come back owes all that it owed before.
-    fn take_back_open_notices(&mut self) {
-        for telling in self.streams.values_mut().filter(|telling| telling.left_open.is_some()) {
-            telling.left_open = None;
+    fn take_back_open_notices(&mut self, at: Micros) {
+        self.deaths.iter_mut().for_each(|(_, back)| *back = back.or(Some(at)));
+        for telling in self.streams.values_mut().filter(|telling| telling.is_left_open) {
+            telling.is_left_open = false;
             telling.fates.truncate(telling.reached as usize);
         }
     }
@@ -86,7 +88,7 @@ impl<'a> Reader<'a, '_> {
     fn read_news(&mut self, epoch: &Epoch<'a>, at: Micros, news: News, event: impl Fn() -> String + Copy) {
         let story = self.stories.entry(epoch.source.epoch).or_default();
         if matches!(news, News::Back | News::NameConflict) && epoch.twin_since <= at {
-            story.take_back_open_notices();
+            story.take_back_open_notices(at);
         }
         let silence = story.silences.last_mut().filter(|(_, back)| back.is_none());
         match news {
@@ -150,12 +152,16 @@ impl<'a> Reader<'a, '_> {
             _ => return,
         };
 
-        let telling = self.stories.entry(epoch.source.epoch).or_default().streams.entry(stream).or_default();
-        self.verdict.check(Rule::Unmixed, telling.left_open.is_none(), event);
+        let story = self.stories.entry(epoch.source.epoch).or_default();
+        if fate == Fate::MaybeLost && story.deaths.last().is_none_or(|(_, back)| back.is_some()) {
+            story.deaths.push((at, None));
+        }
+        let telling = story.streams.entry(stream).or_default();
+        self.verdict.check(Rule::Unmixed, !telling.is_left_open, event);
         self.verdict.check(Rule::InOrder, first > telling.reached, event);
-        telling.left_open = (fate == Fate::MaybeLost).then_some(at);
+        telling.is_left_open = fate == Fate::MaybeLost;
         let last = last.min(messages.len() as u64);
-        if telling.left_open.is_none() {
+        if !telling.is_left_open {
             telling.reached = telling.reached.max(last);
         }
         telling.fates.resize(messages.len(), None);

@@ -19,9 +19,7 @@ const TIME_TO_HEAR_CLOSE: Micros = 300 * MS;
 impl<'a> Pair<'a, '_> {
     pub fn check_tidings(&self, interest: &mut Interest<'a>, verdict: &mut Verdict) {
         let Some(announced) = self.story.announced else { return };
-        // Open notices say more than `Silent` would, and may come well before the successor can be announced.
-        let given_up = self.story.streams.values().filter_map(|telling| telling.left_open).min();
-        let end = given_up.or(self.story.ended()).unwrap_or(self.desk_end);
+        let end = self.story.ended().unwrap_or(self.desk_end);
         self.check_silence_is_told(announced, end, verdict);
         self.check_silence_is_true(end, verdict);
         self.check_ending(interest, verdict);
@@ -41,9 +39,10 @@ impl<'a> Pair<'a, '_> {
         let severed: Spans = desk.severed.iter().chain(self.epoch.hardship.severed.iter()).collect();
         for (from, until) in severed.iter().filter(|(from, _)| (announced..end).contains(from)) {
             let is_draining = desk.faulted.within(from - TIME_TO_DRAIN, from - TIME_TO_DRAIN / 2) > 0;
-            let silence =
-                self.story.silences.iter().find(|(_, back)| back.is_none_or(|back| back > from + SILENT_WITHIN));
-            let told = silence.map_or(NEVER, |(silent, _)| *silent);
+            // Open notices say more than `Silent` would.
+            let warnings = self.story.silences.iter().chain(&self.story.deaths);
+            let standing = warnings.filter(|(_, back)| back.is_none_or(|back| back > from + SILENT_WITHIN));
+            let told = standing.map(|(told, _)| *told).min().unwrap_or(NEVER);
             let took = desk.stopped.outside(from, told.min(until).min(end));
             if !is_draining {
                 verdict.measure("wait for Silent", took);
@@ -76,7 +75,7 @@ impl<'a> Pair<'a, '_> {
             Some(closing) => {
                 let could_hear = self.clear(closing, life.ended) >= TIME_TO_HEAR_CLOSE;
                 if could_hear && self.desk_hardship.stopped.outside(life.ended, self.desk_end) >= TIME_TO_NOTICE {
-                    let is_exact = self.story.streams.values().all(|telling| telling.left_open.is_none());
+                    let is_exact = self.story.streams.values().all(|telling| !telling.is_left_open);
                     let is_told = self.story.closed.is_some() && is_exact;
                     verdict.check(Rule::Ended, is_told, || format!("{}: no Closed, or an open notice", self.name()));
                 }
@@ -88,7 +87,7 @@ impl<'a> Pair<'a, '_> {
                     let is_known = telling.is_some() || self.clear(stream.declared, NEVER) >= TIME_TO_MEET;
                     let mut holds = stream.topics.iter().filter_map(|topic| interest.hold_at(topic, succeeded));
                     if is_known && holds.any(|hold| hold.granted < life.ending) {
-                        let is_left_open = telling.is_some_and(|telling| telling.left_open.is_some());
+                        let is_left_open = telling.is_some_and(|telling| telling.is_left_open);
                         verdict
                             .check(Rule::Ended, is_left_open, || format!("{}: no open notice for {name}", self.name()));
                     }
