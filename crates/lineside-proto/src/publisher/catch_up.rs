@@ -4,11 +4,12 @@
 //! that want the same messages get them together, on a group that only they have joined. Nobody organises this: when
 //! the budget is short the oldest want goes first, so those in front wait for those behind, and they move as one.
 
-use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use super::convoy::Convoy;
 use super::log::Address;
+use super::party::Party;
 use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
@@ -20,37 +21,16 @@ use crate::{Epoch, Group, Instant, Purpose, Transmit};
 const MAX_FETCHES: usize = 1024;
 const MAX_SHARING: usize = 256;
 
-/// With this many fetches at once, everyone who is behind should share, however little of ours they want.
-const CROWD: usize = 64;
-
 const PACKETS_PER_SECOND: u32 = 220_000;
-
-/// Many desks that fall behind together often share a bottleneck, and serving each as fast as it asks would swamp that
-/// for good. As one convoy they need only outrun the feed. So a party of this size gets a multiple of the feed's rate
-/// and no more, which also keeps the budget short enough for the convoy to form.
-const PARTY: usize = 8;
-const PARTY_SPEED_UP: f64 = 5.0;
-/// Each member also has losses of its own to be made good.
-const SPEED_UP_A_MEMBER: f64 = 0.03;
-const PARTY_PACKETS_PER_SECOND: u32 = 12_000;
 
 /// A packet is shared if this many desks are waiting for it, or for a message shortly before it.
 const WORTH_SHARING: usize = 3;
-
-/// Two convoys would each have to sift through the other's packets. So while one is moving, nothing that was published
-/// much later than its messages is shared, and those in front are gathered up as it passes.
-const CONVOY_LENGTH: Duration = ms(200);
-const CONVOY_GONE_AFTER: Duration = ms(20);
 
 /// A want younger than this is a healthy desk's small hole, and goes before any backlog.
 const URGENT: Duration = ms(100);
 
 /// One packet in this many goes to whoever has waited longest, so that no desk can starve another.
 const FAIR_TURN: u64 = 8;
-
-/// A shared packet that a subscriber has not seen is taken to be on its way for this long, and then to be lost.
-const IN_FLIGHT_FOR: Duration = ms(30);
-const MAX_IN_FLIGHT: usize = 2048;
 
 #[derive(Debug)]
 struct Fetch {
@@ -76,17 +56,8 @@ pub(super) struct CatchUp {
     budget: Budget,
     ready_at: Instant,
     turns: u64,
-    /// What the latest shared packets held. The last is number `shared_sent`.
-    in_flight: VecDeque<(Instant, Want)>,
-    shared_sent: u64,
-    /// When the last shared packet was sent, and when its messages were published.
-    convoy: (Instant, Instant),
-    crowded_until: Instant,
-    /// How many full packets a second the messages in the window made.
-    pub feed_per_second: f64,
-    /// How many desks say that they are in trouble. A large party has more members than there is room for fetches.
-    pub struggling: usize,
-    pub audience: usize,
+    convoy: Convoy,
+    pub party: Party,
 }
 
 impl CatchUp {
@@ -97,34 +68,21 @@ impl CatchUp {
             budget: Budget::pacer(Instant::default(), PACKETS_PER_SECOND),
             ready_at: Instant::NEVER,
             turns: 0,
-            in_flight: VecDeque::new(),
-            shared_sent: 0,
-            convoy: Default::default(),
-            crowded_until: Instant::default(),
-            feed_per_second: 0.0,
-            struggling: 0,
-            audience: 0,
+            convoy: Convoy::default(),
+            party: Party::default(),
         }
-    }
-
-    pub fn is_crowded(&self, now: Instant) -> bool {
-        now < self.crowded_until
     }
 
     /// Says whether there was room for the fetch.
     pub fn accept(&mut self, now: Instant, peer: SocketAddrV4, request: &wire::Fetch<'_>, window: &Window) -> bool {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
         let is_sharing = request.shared_seen.is_some();
-        if self.fetches.len() >= CROWD {
-            self.crowded_until = now + ms(500);
-        }
+        self.party.count_fetches(now, self.fetches.len());
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }
         let mut wants = Wants::new(request.wants.clone(), window);
-        let unseen = request.shared_seen.map_or(0, |seen| self.shared_sent.saturating_sub(seen));
-        let unseen = self.in_flight.iter().skip(self.in_flight.len().saturating_sub(unseen as usize));
-        for &(_, sent) in unseen.filter(|(at, _)| now - *at < IN_FLIGHT_FOR) {
+        for sent in request.shared_seen.into_iter().flat_map(|seen| self.convoy.in_flight_after(now, seen)) {
             _ = wants.is_ready_for(sent) && wants.remove(sent, window);
         }
         let oldest = wants.oldest().map(|(_, address)| address).filter(|_| request.credit > 0);
@@ -151,16 +109,10 @@ impl CatchUp {
 
     fn affordable_per_second(&self, now: Instant) -> u32 {
         // In a crowd, those who have yet to join the convoy must not be served so well that they never do.
-        let is_crowded = self.is_crowded(now);
+        let is_crowded = self.party.is_crowded(now);
         let is_of_party = |fetch: &&Fetch| !fetch.is_urgent && (fetch.is_sharing || is_crowded);
         let members = self.fetches.iter().filter(is_of_party).count();
-        // A rack's worth of desks says nothing about our own path: if serving them swamps it, more will soon struggle.
-        let is_widespread = is_crowded || self.struggling >= CROWD.min(self.audience / 2);
-        if members < PARTY || !is_widespread {
-            return PACKETS_PER_SECOND;
-        }
-        let speed_up = PARTY_SPEED_UP + SPEED_UP_A_MEMBER * members.max(self.struggling) as f64;
-        let party = ((self.feed_per_second * speed_up) as u32).max(PARTY_PACKETS_PER_SECOND);
+        let Some(party) = self.party.limit(now, members) else { return PACKETS_PER_SECOND };
         let others = self.fetches.iter().filter(|fetch| !is_of_party(fetch) && !is_crowded);
         others.map(|fetch| fetch.per_second).fold(party, u32::saturating_add)
     }
@@ -192,29 +144,8 @@ impl CatchUp {
                 .finish();
             return Some(Transmit::unicast(peer, len, Purpose::CatchUp));
         };
-        Some(match group {
-            Some(group) if fetch.is_sharing && self.decide_to_share(now, want, window) => {
-                Transmit::multicast(group, self.write_shared(now, want, window, buffer), Purpose::CatchUp)
-            }
-            _ => self.fetches[turn].send_alone(now, self.epoch, window, buffer),
-        })
-    }
-
-    fn decide_to_share(&mut self, now: Instant, want: Want, window: &Window) -> bool {
-        let (Some(record), Some(address)) =
-            (window.record(want.stream, want.from), window.address(want.stream, want.from.seq))
-        else {
-            return false;
-        };
-        let (first, published_at) = (Want { until: record.end(), ..want }, window.published_at(address));
-        let waiting = self.fetches.iter().filter(|fetch| fetch.is_sharing && fetch.wants.is_ready_for(first));
-        let (moved_at, reached) = self.convoy;
-        let is_in_front = now - moved_at < CONVOY_GONE_AFTER && published_at > reached + CONVOY_LENGTH;
-        let shares = !is_in_front && waiting.take(WORTH_SHARING).count() == WORTH_SHARING;
-        if shares {
-            self.convoy = (now, published_at);
-        }
-        shares
+        let shared = group.filter(|_| fetch.is_sharing).and_then(|group| self.share(now, group, want, window, buffer));
+        Some(shared.unwrap_or_else(|| self.fetches[turn].send_alone(now, self.epoch, window, buffer)))
     }
 
     fn whose_turn(&mut self, now: Instant) -> Option<usize> {
@@ -228,9 +159,22 @@ impl CatchUp {
         Some(turn)
     }
 
-    fn write_shared(&mut self, now: Instant, want: Want, window: &Window, buffer: &mut [u8]) -> usize {
-        self.shared_sent += 1;
-        let replay = Replay { number: self.shared_sent, records: List::default() };
+    /// Sends the start of a want to the catch-up group, if enough desks are ready for it.
+    fn share(
+        &mut self,
+        now: Instant,
+        group: Group,
+        want: Want,
+        window: &Window,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        let first = Want { until: window.record(want.stream, want.from)?.end(), ..want };
+        let published_at = window.published_at(window.address(want.stream, want.from.seq)?);
+        let mut ready = self.fetches.iter().filter(|fetch| fetch.is_sharing && fetch.wants.is_ready_for(first));
+        if self.convoy.is_far_behind(now, published_at) || ready.nth(WORTH_SHARING - 1).is_none() {
+            return None;
+        }
+        let replay = Replay { number: self.convoy.next_number(), records: List::default() };
         let mut writer = Body::SharedReplay(replay).start(self.epoch, buffer);
         let sent = write_run(&mut writer, want, window);
         for fetch in self.fetches.iter_mut().filter(|fetch| fetch.is_sharing) {
@@ -239,11 +183,8 @@ impl CatchUp {
                 fetch.charge(now);
             }
         }
-        if self.in_flight.len() == MAX_IN_FLIGHT {
-            self.in_flight.pop_front();
-        }
-        self.in_flight.push_back((now, sent));
-        writer.finish()
+        self.convoy.record(now, sent, published_at);
+        Some(Transmit::multicast(group, writer.finish(), Purpose::CatchUp))
     }
 }
 

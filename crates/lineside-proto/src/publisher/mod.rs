@@ -7,6 +7,7 @@ mod audience;
 mod beacon;
 mod catalog;
 mod catch_up;
+mod convoy;
 mod doorman;
 mod history;
 mod lane;
@@ -14,6 +15,7 @@ mod lanes;
 mod layout;
 mod log;
 mod map;
+mod party;
 mod protection;
 mod repairs;
 mod replies;
@@ -339,9 +341,8 @@ impl Publisher {
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
         self.lanes.adapt_to(self.map.messages_per_second(), |group| self.audience.of_lane(group));
         let filled_in = (now - self.born_at).clamp(ms(1), self.settings.window.max(ms(1))).as_secs_f64();
-        self.catch_up.feed_per_second = self.window.bytes() as f64 / self.settings.max_datagram as f64 / filled_in;
-        self.catch_up.audience = self.audience.size();
-        self.catch_up.struggling = self.audience.listeners().filter(|(_, it)| it.report.is_struggling).count();
+        let feed_packets_per_second = self.window.bytes() as f64 / self.settings.max_datagram as f64 / filled_in;
+        self.catch_up.party.survey(feed_packets_per_second, &self.audience);
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
         self.counters.lanes = self.lanes.count_heard() as u64;
@@ -359,7 +360,7 @@ impl Publisher {
             typical_loss_ppm: self.audience.typical_loss_ppm(),
             spread_percent: self.lanes.repairs.spread_percent(),
             catch_up_group: self.map.catch_up_group(),
-            is_crowded: self.catch_up.is_crowded(now),
+            is_crowded: self.catch_up.party.is_crowded(now),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),
         };
