@@ -24,6 +24,7 @@ macro_rules! found {
 found! {
     data_after_a_long_cut_is_not_expired,
     a_convoy_with_full_holds_still_moves,
+    a_recovered_port_is_not_judged_by_its_old_queue,
     a_slow_desk_loses_nothing_within_the_window,
     large_messages_reach_a_distant_desk_with_little_memory,
 }

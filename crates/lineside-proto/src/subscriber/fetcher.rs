@@ -14,7 +14,8 @@ use crate::{Epoch, Instant, Position, StreamId};
 /// With a few round trips added, how long lanes get to fill a hole.
 const PATIENCE: Duration = ms(10);
 
-/// An application that polls slowly makes round trips look like seconds, which must not put off its fetches.
+/// A slow application or a full queue makes round trips look like seconds, even for a while after it has recovered.
+/// That must not put off a fetch, or the next try of one.
 const LONGEST_PATIENCE: Duration = ms(150);
 
 /// With a few round trips added, how much sending one fetch asks for.
@@ -105,7 +106,7 @@ impl Fetcher {
         let credit = (terms.packets_per_second * batch).min(terms.room_packets).clamp(MIN_CREDIT, MAX_CREDIT);
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.received) = (self.id.wrapping_add(1), 0);
-        self.spacing = terms.round_trip + Duration::from_secs_f64(1.0 / pace);
+        self.spacing = terms.round_trip.min(LONGEST_PATIENCE / 2) + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
 
         let (token, id, shared_seen) = (terms.token, self.id, terms.shared_seen);
