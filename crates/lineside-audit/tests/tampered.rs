@@ -173,6 +173,10 @@ const TAMPERINGS: &[Tampering] = &[
     (Rule::Ended, "a close is left open", |r| {
         r.add(CLOSE, Fact::Loss { source: NEW, stream: TOPIC, first: 41, last: None, is_expired: false });
     }),
+    (Rule::Ended, "a close that was barely heard is left open", |r| {
+        r.add(CLOSE + 501 * MS, Fact::Starved { since: CLOSE + 2 * MS });
+        r.add(CLOSE, Fact::Loss { source: NEW, stream: TOPIC, first: 41, last: None, is_expired: false });
+    }),
     (Rule::Ended, "a close goes untold", |r| r.remove(Fact::Told(News::Closed, NEW))),
     (Rule::Ended, "a crash passes for a close", |r| r.event(loss(451, None)).fact = Fact::Told(News::Closed, OLD)),
     (Rule::Twins, "a restart passes for a conflict", |r| r.add(47 * SECOND, Fact::Told(News::NameConflict, NEW))),

@@ -78,6 +78,8 @@ impl<'a> Pair<'a, '_> {
                     let is_exact = self.story.streams.values().all(|telling| !telling.is_left_open);
                     let is_told = self.story.closed.is_some() && is_exact;
                     verdict.check(Rule::Ended, is_told, || format!("{}: no Closed, or an open notice", self.name()));
+                } else if self.story.closed.is_some() {
+                    self.check_known_streams_end_exactly(closing, verdict);
                 }
             }
             None => {
@@ -92,6 +94,17 @@ impl<'a> Pair<'a, '_> {
                             .check(Rule::Ended, is_left_open, || format!("{}: no open notice for {name}", self.name()));
                     }
                 }
+            }
+        }
+    }
+
+    /// The heartbeat that tells of a close also says where each stream ends, so only one not yet known may be left open.
+    fn check_known_streams_end_exactly(&self, closing: Micros, verdict: &mut Verdict) {
+        for (name, stream) in &self.epoch.streams {
+            let Some(telling) = self.story.streams.get(name) else { continue };
+            let was_heard = telling.fates.iter().flatten().any(|&(at, _)| at < closing);
+            if was_heard || self.clear(stream.declared, closing) >= TIME_TO_MEET {
+                verdict.check(Rule::Ended, !telling.is_left_open, || format!("{}: {name} is left open", self.name()));
             }
         }
     }
