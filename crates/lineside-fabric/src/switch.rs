@@ -26,8 +26,9 @@ const LONGEST_REST: Nanos = MILLISECOND;
 /// A switch that has read this much sends before it reads more.
 const MOST_BYTES_A_ROUND: usize = 1 << 20;
 
-/// Our list of groups is repeated this often, which shows that we are alive, and a changed one is sent no more often than the second.
+/// Our list of groups is repeated this often, which shows that we are alive.
 const LIST_INTERVAL: Nanos = 25 * MILLISECOND;
+/// A changed list is sent no more often than this.
 const CHANGED_LIST_INTERVAL: Nanos = 2 * MILLISECOND;
 
 /// A switch that ports can attach to, but that passes nothing on yet.

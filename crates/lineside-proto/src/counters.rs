@@ -74,7 +74,7 @@ counters! {
             probes_sent: "Packets sent to expose a lost last packet.",
             catch_up_sent: "Packets sent in answer to fetches.",
             catch_up_shared: "Those of them that went to several subscribers at once.",
-        naks_received: "NAKs received.",
+            naks_received: "NAKs received.",
             naks_redundant: "NAKs whose repair was already on its way.",
             naks_refused: "NAKs over the repair budget, or for packets no longer kept.",
             fetches_received: "Requests for missing messages.",

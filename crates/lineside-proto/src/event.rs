@@ -56,7 +56,7 @@ pub struct Loss<'a> {
     pub stream: &'a str,
     /// The first missing message.
     pub first: Seq,
-    /// The last missing message, or `None` if the publisher died and anything from `first` on may have existed.
+    /// The last missing message, or `None` if the stream's end is unknown and anything from `first` on may have existed.
     pub last: Option<Seq>,
     /// Why they cannot be repaired.
     pub cause: Cause,

@@ -70,6 +70,7 @@ impl Subscriber {
     }
 
     /// Like [`subscribe`](Self::subscribe), but starts up to `rewind` ago, as far as the publishers' windows reach.
+    /// It does not go back in a stream that another subscription already follows.
     pub fn subscribe_from(&mut self, pattern: &str, rewind: Duration) -> Result<SubscriptionId> {
         self.take_back_events();
         let now = clock::now();

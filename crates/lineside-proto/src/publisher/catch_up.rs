@@ -3,6 +3,7 @@
 //! One desk is answered by unicast. A rack that comes back from a cut would need more than a core that way, so desks
 //! that want the same messages get them together, on a group that only they have joined. Nobody organises this: when
 //! the budget is short the oldest want goes first, so those in front wait for those behind, and they move as one.
+//! The `convoy` remembers what they have been sent, and the `party` says how fast they may go.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;

@@ -20,7 +20,7 @@ use crate::{Epoch, Group, Instant, Position, PublisherCounters, Settings, Stream
 /// Finished packets that may wait to be sent. Beyond that, messages wait in the window, where they are anyway.
 const MAX_READY: usize = 256;
 
-/// A backlog goes at this many times the usual rate, and at no fewer messages a second than this.
+/// After a stop, the backlog goes at this many times the usual rate, and at no fewer messages a second than this.
 const RECOVERY_SPEED: f64 = 2.5;
 const SLOWEST_RECOVERY: f64 = 100_000.0;
 
@@ -47,7 +47,7 @@ pub(super) struct Lanes {
     ready: VecDeque<usize>,
     pub repairs: Repairs,
     opens_at: Instant,
-    /// A limit on messages, and when it ends.
+    /// After a stop: the pace at which messages go onto lanes, and until when.
     throttle: Option<(Budget, Instant)>,
     flushing: bool,
 }

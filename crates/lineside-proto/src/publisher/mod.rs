@@ -1,7 +1,7 @@
 //! The publisher, which only connects its parts.
 //!
-//! A message goes into the `window`, and from there onto the `lanes` that the `map` names. The `beacon` times the heartbeats that describe
-//! both. Requests are answered by `lanes` (NAKs), `catch_up` (fetches) and `replies` (the rest).
+//! A message goes into the `window`, and from there onto the `lanes` that the `map` names. The `beacon` times the
+//! heartbeats that describe both. Requests are answered by `lanes` (NAKs), `catch_up` (fetches) and `replies` (the rest).
 
 mod audience;
 mod beacon;

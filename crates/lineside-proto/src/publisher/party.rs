@@ -1,8 +1,8 @@
 //! How much catch-up a publisher can afford when many desks are behind at once.
 //!
 //! Many desks that fall behind together often share a bottleneck, and serving each as fast as it asks would swamp that
-//! for good. As one convoy they need only outrun the feed. So such a party gets a multiple of the feed's rate and no
-//! more, which also keeps the budget short enough for the convoy to form.
+//! for good. As one convoy they need only outrun the feed. So when trouble is widespread, such a party gets a multiple
+//! of the feed's rate and no more, which also keeps the budget short enough for the convoy to form.
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ const SMALLEST: usize = 8;
 const CROWD: usize = 64;
 const CROWDED_FOR: Duration = ms(500);
 
+/// The multiple of the feed's rate that a party gets.
 const SPEED_UP: f64 = 5.0;
 /// Each member also has losses of its own to be made good.
 const SPEED_UP_A_MEMBER: f64 = 0.03;

@@ -1,8 +1,8 @@
 //! When a lane sends parity unasked, and over which packets.
 //!
 //! A lane that many desks hear over lossy links is *protected*. Its packets are sent in blocks, and each block is
-//! followed by parity no later than a fixed time after its first message was published. That one deadline bounds the
-//! latency of a lost message on a lane of any rate: a busy lane pays one packet in ten for it, a quiet one pays double.
+//! followed by parity no later than the block time after its first message was published. That one deadline bounds the
+//! latency of a lost message on a lane of any rate: at 1% loss a busy lane pays one packet in ten, a quiet one double.
 
 use std::time::Duration;
 

@@ -109,7 +109,7 @@ impl Subscriber {
 
     /// Asks for everything published on matching topics from now on, and for `rewind` of what the windows still hold.
     ///
-    /// No message is ever delivered twice, so a rewind stops short of whatever this subscriber has already had.
+    /// No message is ever delivered twice, so a rewind stops short of whatever a stream has delivered or passed.
     pub fn subscribe(&mut self, now: Instant, pattern: &str, rewind: Duration) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
         let id = self.desk.subscriptions.add(pattern, JoinPoint { since: now, rewind });
@@ -255,6 +255,7 @@ impl Subscriber {
         for namesakes in proven.chunk_by_mut(|a, b| a.name_hash == b.name_hash) {
             succession::settle(now, namesakes, &mut self.desk);
         }
+        // Only to set the timers of the feeds that changed.
         self.each_feed(|_, _| {});
     }
 
