@@ -99,6 +99,7 @@ fn judge_desk<'a>(
             desk_end,
             epoch,
             story: stories.get(&epoch.source.epoch).unwrap_or(&untold),
+            stopped: hardship.stopped.iter().chain(epoch.hardship.stopped.iter()).collect(),
             faulted: hardship.faulted.iter().chain(epoch.hardship.faulted.iter()).collect(),
             hindered: hardship.hindered.iter().chain(epoch.hardship.hindered.iter()).collect(),
         })

@@ -28,6 +28,7 @@ pub(super) struct Pair<'a, 'b> {
     pub desk_end: Micros,
     pub epoch: &'b Epoch<'a>,
     pub story: &'b Story<'a>,
+    pub stopped: Spans,
     pub faulted: Spans,
     pub hindered: Spans,
 }
@@ -38,8 +39,9 @@ impl<'a> Pair<'a, '_> {
     }
 
     /// Whether neither had a fault in this time, or so shortly before it as still to be catching up.
-    pub fn is_untroubled(&self, from: Micros, until: Micros) -> bool {
-        self.faulted.within(from - WINDOW, until) == 0
+    fn is_untroubled(&self, from: Micros, until: Micros) -> bool {
+        let latest_fault = self.faulted.iter().take_while(|(begun, _)| *begun < until).last();
+        latest_fault.is_none_or(|(_, lifted)| self.stopped.outside(lifted, from) >= WINDOW)
     }
 
     pub fn name(&self) -> String {
@@ -150,7 +152,8 @@ impl<'a> Pair<'a, '_> {
         verdict.check(Rule::Repaired, is_delivered || !had_time, case);
 
         // Rewound messages are a backlog too, and so is what waits behind them or behind a predecessor.
-        let is_under_way = owed_from >= (hold.granted + hold.rewind).max(self.epoch.opened + TIME_TO_MEET);
+        let is_under_way = self.stopped.outside(hold.granted, owed_from) >= hold.rewind
+            && owed_from >= self.epoch.opened + TIME_TO_MEET;
         if is_under_way && self.is_untroubled(published, settled) {
             verdict.measure("untroubled latency", waited);
             verdict.check(Rule::Undisturbed, waited <= CURRENT, case);
