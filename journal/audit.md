@@ -1,0 +1,116 @@
+# The audit, and what it found
+
+**The problem.** The lab's checker and the scenario tests were written beside the protocol, and share its authors'
+picture of it. The audit (`crates/lineside-audit`, `make audit`) was written from the documents and the public API,
+without reading the protocol or that checker. Their source was opened only to explain a failure.
+
+All figures are from real processes on kernel multicast, on one 32-core machine that was busy with other work.
+
+## A run
+
+Ten feeds and 25 desks run for 65 s, in namespaces on four racks, with the real window of 10 s. The feeds publish
+about 24,000 messages a second, from empty to 1 MiB. Each desk loses 3%, and 1% more is lost at each feed. A seed deals
+out pauses, kills, clean restarts, cuts (both ways or one), interfaces going down, 40% loss and slow ports. Each lasts
+for a blink, for less than the window or for more. One rack loses its uplink, one feed crashes in a loop, one gets a twin,
+one has too little memory, and one desk's packets are repeated, reordered and played again later. Four of the processes
+are strangers, with another key, no key or another bus. `make audit` runs without a key and then with one, which is
+replaced on the way.
+
+Clients write down every call and every event, and conclude nothing. A feed's record is on disk before each `publish`.
+A run has some 1.4 million messages and 12 million deliveries. It passes only if the counters show that parity, resends,
+shared catch-up, changes of lanes, full holds and a full window all happened, and every rule was applied.
+
+**Time on a busy machine.** Generous limits would hide stalls, and tight ones would fail at random. So each client
+records how long the kernel kept its threads waiting for a processor, and limits count only *clear* time: both ends
+alive, running and with no fault between them. A bus that sleeps, blocks or spins gains no excuse that way. The cost is
+that limits on time are looser on a starved machine, so each run prints how much it excused. Order, content, gaps and
+the length of the window are never excused.
+
+## Each promise, and its evidence
+
+From the README, [promises.md](../docs/promises.md), [security.md](../docs/security.md) and the API's documentation.
+
+| Promise | Rule | What is demanded |
+|---|---|---|
+| 1. In order, once, whole | `InOrder`, `Genuine` | Numbers only rise, through overlapping and changing subscriptions. Topic and digest are what that epoch published |
+| Streams count from 1; a refusal uses no number | `Numbered` | Of every call to `publish` |
+| Only what was asked for | `Wanted` | Of every message and notice |
+| 2. No silent gap, from the call to `subscribe` | `NoSilentGap` | Every owed message is delivered or named before its stream moves on or its epoch ends. That includes late topics and rewinds |
+| Notices are exact | `ExactNotice`, `NoHistory` | They name published messages, with the true cause. Nothing starts over 100 ms early |
+| `Silent` within 500 ms; `Back` | `SilenceTold`, `SilenceTrue` | 500 ms of the desk's running time. No false alarm, and `Back` within 1 s |
+| 3. Repairable for 10 s | `FullWindow`, `Repaired` | Nothing expires a microsecond early. With 2 s of clear time in its window, a message is delivered |
+| A gap stalls for the window at most | `NoStall` | 1 s more, including the known gaps of a dead publisher |
+| The window is never quietly shortened | `RefusedOnlyWhenFull` | `publish` fails only near the cap, and what it took still meets `FullWindow` |
+| 4. No publisher waits | `NeverWaits` | `publish` within 100 ms, `close` within 1 s |
+| A desk's trouble is its own | `Undisturbed`, `Survives` | 250 ms for every message between two with no recent fault, a paused desk's host-mate included |
+| No window held open; `held_bytes` bounds a desk | `Bounded` | By the bus's own gauges, five times a second |
+| 5. Epochs are seen | `Announced` | Every life is new, and announced once, before its messages |
+| Never mixed, nor revived by stragglers | `Unmixed` | Nothing after a successor, a close or an open notice |
+| A crash ends openly, a close exactly | `Ended` | An open notice for each stream, or `Closed` with none |
+| Twins are kept apart and reported | `Twins` | `NameConflict` for both, and never for a restart |
+| Without the key nobody reads or forges; keys change live; buses do not mix | `Private` | No event crosses to or from a stranger. No message is legible on a tapped cable, where without a key they are |
+
+**Not audited here**, and resting on the tests that their documents name: clocks that drift or are set back, the bounds
+on tables under forged traffic, floods, the envelope's construction, `Silent` from a publisher that is heard but does not
+answer, that a gap holds up only its own stream, `has_twin`, source-specific multicast, the operator's tools, the other
+languages, and every figure for speed or scale, the freeze of 50 ms among them.
+
+## It can fail
+
+`make test` hands the judge a faultless record and 39 tamperings, at least one for each rule. Four builds of the bus
+were also sabotaged, and run once each with seed 5. All exited with 1.
+
+| Sabotage | Breaches |
+|---|---|
+| The window is 300 ms short | `FullWindow` 15,962 |
+| No notice for a gap of exactly seven | `NoSilentGap` 2,922, `NoStall` 1,592 |
+| One open notice in fifty is left out, and silence takes 700 ms | `NoSilentGap` 1,022, `Ended` 90, `SilenceTold` 268 |
+| A bit flips in large messages, and one size of message blocks `publish` | `Genuine` 4,469, `NeverWaits` 1 |
+
+## What it found in the bus
+
+Each has a test that fails without its fix. A seed repeats the faults but not the timing, so the tests are the replays.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| **A silent gap.** Two messages, published 2 and 5 ms after `subscribe` returned, never came (seed 2, with a key) | One reading of the clock served both sockets. A desk held up between them dated a welcome before it was sent, put the publisher's clock too far ahead, and began its next subscription late | Read the clock for each datagram (9e933a6) |
+| **A desk deaf for good.** On a congested port it stopped hearing anything, and still heard no publisher 16 s after the port was cured (seed 3062391032, with a key) | By inference: it missed the IGMP query that follows another process's leave, and the switch forgot it. Deleting the switch's entry by hand does the same. The test network's cuts let IGMP pass, so only a slow port could show this | Join again while no publisher is heard (a6bfd71) |
+| Open notices for a living publisher (seed 2, with a key) | An epoch taken for dead came back. Its welcome showed it alive before a heartbeat showed it a twin, so it "succeeded" its own successor | fefb236 |
+| A dead publisher's known gaps were named only when a successor came, 26 s later (the same run) | Their stream was still waiting to be told where it began | 58a4b04 |
+
+The silent gap appeared once, on a machine that starved the clients for 86% of the time. Three attempts to provoke it by
+adding stalls to a whole run failed, and for a while we doubted the cause. `tests/held_up.rs` then reproduced it every time.
+
+**Left open.**
+
+- Joining again tells the switch nothing if another process on the host also holds the control group. Such a host
+  stays deaf until the next general query.
+- Catch-up is slow on a starved machine. A desk that waited for a processor two thirds of the time took 3.5 s to clear a
+  rewind of 2 s. At 86%, one with a hold of 1 MiB was 3 s behind 16 s after a cut, and lost that much, with notices, when the feeds closed.
+
+## Where the audit was wrong
+
+Each of these failed a run. The rule was corrected, and the kept record judged again where its format allowed.
+
+| It demanded | Why that was wrong | Now |
+|---|---|---|
+| No legible datagram with a key | It counted those of the stranger that has no key | Strangers' messages carry no watermark. The limit is still 0 |
+| That a notice fit the subscription to each message's own topic | It names numbers of a whole stream, as documented | The oldest subscription to any declared topic of the stream |
+| No `Closed` after an open notice, of a twin | One taken for dead may come back, as documented | It then owes again everything that the notice covered, which is stricter |
+| `Silent` within 500 ms | Open notices had come sooner, and say more | Either, within the same 500 ms |
+| That a backlog be cleared in so much time by the wall | Every other limit leaves out starvation | The same lengths, without it. On an idle machine nothing changes |
+
+Twice the documents promised too much, and they were changed rather than the bus. A topic added to a stream that is already
+followed starts where that stream has got to, which was once 19 s before the call. And a desk that first meets a publisher in
+its last moments gets open notices before `Closed`, as the protocol's specification already said. Neither loses a message silently.
+
+## Fault tests that others changed
+
+| Change | Finding |
+|---|---|
+| `top`'s congested desk got a faster port, and either of two states (bd81060, 2e802fe) | Weaker, and needlessly. The first port and the exact state are back (183287e), and passed 6 runs of 6 |
+| The soak lets memory rise with the bus's own high-water mark (c5bf70a, a44cc2e) | Sound. The old rule took a late backlog for a leak. The new floor catches a leak that the bus accounts for, and the allowance shrank |
+| The swarm excuses loss, with notices, when a hold of 64 KiB is under four round trips of the feed (1b9ecb7, 433d8f7) | Accepted, though weaker there: nothing promises no loss with so little memory. Promises are still demanded, and no loss with enough. Of 16,000 seeds, 176 could have used the excuse and none did |
+| A close that leaves a gap now expects `Silent` too (3fd9fd6) | As strict: it still compares the whole story, and the event is newly promised |
+| Larger messages for the distant subscriber (4d62942); the latecomer alone (16c6f29) | Stricter |
+| The isolation tests wait 250 ms before traffic (0cc5eb0); streams move among 16 groups (3fd9fd6) | Sound. The fault still strikes under load with the same 2 ms limit, and the second asserts that something moved |
