@@ -1,0 +1,76 @@
+# Parity by deadline
+
+**The problem.** With 1,000 desks each losing its own 1%, somebody misses nearly every packet. Backoff has nothing to
+suppress, a publisher hears 40,000 NAKs a second, and it resends almost everything. A quiet lane is worse, because
+nothing follows a lost packet to expose it.
+
+Unless marked, figures are simulated on `workloads/peak-slice.toml` (seed 11, 4 s) at 2aa5ae7, one run each. That file is
+a fifth of the peak with every lane's real rate and audience, so a desk's CPU is a fifth too. Its wire ratio runs about
+0.05 above the full peak's. The rivals were switched with `LINESIDE_TRIAL`, which 0ab2ac5 removed along with them.
+
+## Options
+
+| Repair | `LINESIDE_TRIAL` | Worst p99.9 | Wire, desks | Wire, publishers | Most NAKs a second | Desk's cores |
+|---|---|---|---|---|---|---|
+| Plain resends | `losers=9999` | 3.02 ms | 2.53 | 3.16 | 41,230 | 0.101 |
+| **Parity ahead, plain resends for the rest** | | 1.37 | 2.03 | 2.75 | 1,304 | 0.089 |
+| Parity ahead, sliding-window symbols for the rest | `coded=12` | 1.34 | 2.02 | 2.75 | 1,121 | 0.089 |
+| The same, with longer blocks and more on demand | `coded=12,block_loss=0.3,wait=0` | 1.34 | 2.01 | 2.73 | 1,615 | 0.088 |
+| Parity ahead, never waiting for a second parity | `wait=0` | 1.34 | 2.04 | 2.76 | 1,375 | 0.089 |
+| Parity ahead, without the cap on packet size | `packet_price=99999` | 1.35 | 2.09 | 2.86 | 1,197 | 0.082 |
+
+Differences of 0.03 ms in the worst of 1,000 desks over two timed seconds are noise.
+
+**Coded answers to NAKs lost.** We expected one symbol to serve several desks. But after parity, so few NAKs are left that
+two rarely come within one round trip, and a desk that holds an equation needs only one of its two packets resent anyway.
+Under 1% of the bytes did not pay for a second kind of suppression. Coded repair *only* on demand, with no parity ahead,
+was not built, in either a block or a sliding form: it keeps the NAK, the round trip and the blindness to a lost last
+packet, which are what set the tail.
+
+## The frontier
+
+One number, the time from a block's first message to its parity, sets the p99.9: it is that time plus the network's 0.14 ms.
+
+| Block time | Worst p99.9 | Wire, desks | Wire, publishers | Desk's cores, times five |
+|---|---|---|---|---|
+| 0.6 ms | 0.74 ms | 2.20 | 2.98 | 0.56 |
+| 0.9 ms | 1.05 | 2.09 | 2.84 | 0.49 |
+| **1.2 ms** | 1.37 | 2.03 | 2.75 | 0.44 |
+| 1.6 ms | 1.85 | 1.97 | 2.67 | 0.41 |
+| 2.4 ms | 2.59 | 1.91 | 2.57 | 0.37 |
+
+Latency outranks bytes, so we took the shortest time that keeps the full peak under 2.0: it gives 1.97 to 1.99 there. A site
+with bandwidth and cores to spare could nearly halve its tail by changing `BLOCK_TIME`.
+
+## What we got wrong
+
+**Longer blocks would be much cheaper.** The first version gave 1.15 ms at a wire ratio of 2.19 (full peak, 3 s). Going from
+1.0 to 1.4 ms saved only 0.07. On a quiet lane a block is one packet and its parity is a copy, so a longer block just makes
+both bigger. Parity is as long as the longest packet, and capping packets at the square root of the block's size times a
+packet's price is what shortens it.
+
+**Waiting for the next parity is always cheaper than a NAK.** Blocks overlap, so a second loss is mended one block later. But
+everything behind a gap waits with it, and letting all overlapping lanes wait took the worst desk past 2.3 ms. Only lanes
+whose next parity comes within the deadline wait now, and the table shows that even this gains little.
+
+**A desk must know exactly which block is open.** The first header named it, and the desk tracked which loss each parity
+would mend. One number, how long to wait, replaced all that with no loss in the figures.
+
+**One block time suits every audience.** With `uniform-interest.toml` a desk is in 280 groups instead of 80, at two packets
+a block each. At a tenth of the desks, with parity forced on from the start, they ran out of core, fell behind together
+and never recovered (p99.9 1.6 s). Desks now report how many groups they are in, and blocks stretch in proportion: 2.8 ms
+at 0.54 of a core, at full size.
+
+## Quiet lanes and idle ones
+
+A lane with messages over 3 ms apart does not wait for company, and sends its parity 0.2 ms later. Probes follow at 4, 12
+and 28 ms, so that a last packet is missed only if five in a row are lost. Then the lane is silent. A path counts as
+losing 1% until it has been measured, because a topic that speaks once a minute would never prove otherwise.
+An idle bus of 40 publishers sends a desk 880 packets a second, all heartbeats and answers to its reports.
+
+## Left
+
+- Parity is sent whether desks lose the same packets or different ones. For shared loss, NAKs alone would use a quarter
+  fewer bytes and take 2.5 ms instead of 1.4.
+- Parity does nothing for outages that last milliseconds. Those take a probe and a NAK.
+- With under about 25 listeners at 1% loss a lane has no parity, and the p99.9 is about 2.1 ms.
