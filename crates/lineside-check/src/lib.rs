@@ -15,7 +15,7 @@ mod report;
 mod usage;
 mod violation;
 
-pub use desk::{Checker, Clock, Delivery, Notice, Progress};
+pub use desk::{Checker, Delivery, Notice, Progress};
 pub use judge::{is_settled, judge};
 pub use record::{PublisherRecord, Run, SubscriberRecord};
 pub use report::*;

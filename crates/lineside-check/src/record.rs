@@ -82,7 +82,7 @@ pub struct SubscriberRecord {
 }
 
 impl SubscriberRecord {
-    /// Admits an error in the clock that only came to light after the run, such as drift.
+    /// Admits that its clock may have been wrong by this much. Verdicts on time allow for it, and the report states it.
     pub fn allow_for_clock_error(&mut self, error: Nanos) {
         self.clock_error = self.clock_error.max(error);
     }

@@ -42,10 +42,6 @@ impl Ledger {
         }
     }
 
-    pub(super) fn allow_for(&mut self, clock_error: Nanos) {
-        self.record.clock_error = self.record.clock_error.max(clock_error);
-    }
-
     pub(super) fn subscribed(&mut self, slots: &mut [Slot], now: Nanos, topic: usize) {
         if self.holding_of.get(&topic).is_none_or(|&holding| self.record.holdings[holding].span.until < FOREVER) {
             self.holding_of.insert(topic, self.record.holdings.len());
@@ -141,7 +137,7 @@ impl Ledger {
     /// Finds the visit that a message continues.
     fn place(&mut self, now: Nanos, message: Delivery, stamp: Stamp) -> Result<usize, Refusal> {
         let Delivery { epoch, seq, .. } = message;
-        let held_then = |holding: usize| stamp.at <= self.record.holdings[holding].span.until + self.record.clock_error;
+        let held_then = |holding: usize| stamp.at <= self.record.holdings[holding].span.until;
         let mut holding = self.holding_for(stamp.stream)?;
         if !held_then(holding) {
             return Err((Breach::Unwanted, "was scheduled after its topic was dropped"));

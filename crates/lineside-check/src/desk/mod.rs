@@ -21,7 +21,6 @@ use crate::violation::Breach;
 #[derive(Debug)]
 pub struct Checker {
     plan: Arc<Plan>,
-    clock: Clock,
     /// By stream.
     slots: Vec<Slot>,
     delivered: u64,
@@ -60,15 +59,6 @@ pub struct Notice<'a> {
     pub last: Option<u64>,
 }
 
-/// How a process's clock stands to the true one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Clock {
-    /// Added to the process's time to give the true time.
-    pub offset: Nanos,
-    /// How far that may be wrong. Verdicts on time allow for it, and the report states it.
-    pub error: Nanos,
-}
-
 /// Running totals, for a live display.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
@@ -99,7 +89,6 @@ impl Checker {
     /// Begins a life of `plan.subscribers[subscriber]`, with no subscriptions.
     pub fn new(plan: Arc<Plan>, subscriber: usize, now: Nanos) -> Checker {
         Checker {
-            clock: Clock::default(),
             slots: vec![Slot::default(); plan.streams.len()],
             delivered: 0,
             latest_latency: 0,
@@ -109,36 +98,29 @@ impl Checker {
         }
     }
 
-    /// Corrects the times given from here on.
-    pub fn set_clock(&mut self, clock: Clock) {
-        self.clock = clock;
-        self.ledger.allow_for(clock.error);
-    }
-
     /// The application has subscribed to a topic.
     pub fn subscribed(&mut self, now: Nanos, topic: usize) {
-        self.ledger.subscribed(&mut self.slots, now + self.clock.offset, topic);
+        self.ledger.subscribed(&mut self.slots, now, topic);
     }
 
     /// The application has dropped a topic.
     pub fn unsubscribed(&mut self, now: Nanos, topic: usize) {
-        self.ledger.unsubscribed(&mut self.slots, now + self.clock.offset, topic);
+        self.ledger.unsubscribed(&mut self.slots, now, topic);
     }
 
     /// The application has been told of an epoch.
     pub fn new_epoch(&mut self, now: Nanos, publisher: &str, epoch: u64) {
-        self.ledger.new_epoch(now + self.clock.offset, publisher, epoch);
+        self.ledger.new_epoch(now, publisher, epoch);
     }
 
     /// The application has a loss notice.
     pub fn loss(&mut self, now: Nanos, notice: Notice) {
-        self.ledger.loss(&mut self.slots, now + self.clock.offset, notice);
+        self.ledger.loss(&mut self.slots, now, notice);
     }
 
     /// The application has a message.
     #[inline]
     pub fn message(&mut self, now: Nanos, message: Delivery) {
-        let now = now + self.clock.offset;
         self.delivered += 1;
         let stamp = Stamp::verify(message.payload, message.seq).filter(|stamp| stamp.stream < self.slots.len());
         let Some(stamp) = stamp else {
@@ -164,7 +146,7 @@ impl Checker {
     /// The life so far. A process that may be killed should save one several times a second.
     pub fn record(&self, now: Nanos) -> SubscriberRecord {
         SubscriberRecord {
-            until: now + self.clock.offset,
+            until: now,
             delivered: self.delivered,
             timing: self.stopwatch.timing(),
             ..self.ledger.record(&self.slots)

@@ -41,7 +41,7 @@ pub struct Bus {
     pub publishers: Vec<PublisherRecord>,
     /// What happens at desk 0, which is the one that tests meddle with. Events of one instant keep their order.
     pub events: Vec<(Nanos, Event)>,
-    pub clock: Clock,
+    pub clock_error: Nanos,
 }
 
 pub fn epoch_of(publisher: usize, life: u16) -> u64 {
@@ -67,7 +67,7 @@ impl Bus {
                 publishers.push(record);
             }
         }
-        let mut bus = Bus { plan, publishers, events: Vec::new(), clock: Clock::default() };
+        let mut bus = Bus { plan, publishers, events: Vec::new(), clock_error: 0 };
         bus.events = bus.faultless(0);
         bus
     }
@@ -181,10 +181,8 @@ impl Bus {
             (&plan.publishers[plan.streams[stream].publisher].name, &plan.topics[plan.streams[stream].topic].name)
         };
         let (mut checker, mut payload) = (Checker::new(Arc::clone(plan), subscriber, START), Vec::new());
-        checker.set_clock(self.clock);
         events.sort_by_key(|&(at, _)| at);
-        for (at, event) in events.into_iter().take_while(|&(at, _)| at <= until) {
-            let now = at - self.clock.offset;
+        for (now, event) in events.into_iter().take_while(|&(at, _)| at <= until) {
             match event {
                 Event::Subscribe(topic) => checker.subscribed(now, topic),
                 Event::Unsubscribe(topic) => checker.unsubscribed(now, topic),
@@ -201,6 +199,8 @@ impl Bus {
                 }
             }
         }
-        checker.record(until - self.clock.offset)
+        let mut record = checker.record(until);
+        record.allow_for_clock_error(self.clock_error);
+        record
     }
 }

@@ -5,7 +5,7 @@ mod scoring;
 
 use bus::{Bus, Event, Message, epoch_of};
 use lineside_check::Breach::*;
-use lineside_check::{Breach, Clock, is_settled, judge};
+use lineside_check::{Breach, is_settled, judge};
 use lineside_workload::{MILLISECOND, SECOND, nanos};
 
 const PUBLISHER_CRASH: &str = "kind = 'crash', on = 'feed', pick = [0, 0], at_s = 5, for_s = 1";
@@ -256,13 +256,11 @@ fn a_publish_that_waits_is_excused_only_by_a_pause() {
 }
 
 #[test]
-fn a_clock_is_corrected_and_its_error_allowed_for() {
+fn the_error_of_a_clock_is_allowed_for() {
     let mut bus = Bus::with(&[]);
-    bus.clock = Clock { offset: -54 * MILLISECOND, error: 0 };
-    assert_eq!(bus.report().freeze_ms, Some(0.2));
     bus.lose(4.0, 4.3, 6.2);
     assert_breaches(&bus, &[EarlyNotice]);
-    bus.clock.error = 100 * MILLISECOND;
+    bus.clock_error = 100 * MILLISECOND;
     assert_breaches(&bus, &[]);
 }
 
