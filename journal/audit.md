@@ -57,7 +57,7 @@ languages, and every figure for speed or scale, the freeze of 50 ms among them.
 
 ## It can fail
 
-`make test` hands the judge a faultless record and 39 tamperings, at least one for each rule. Four builds of the bus
+`make test` hands the judge a faultless record and 40 tamperings, at least one for each rule. Four builds of the bus
 were also sabotaged, and run once each with seed 5. All exited with 1.
 
 | Sabotage | Breaches |
@@ -103,6 +103,11 @@ Each of these failed a run. The rule was corrected, and the kept record judged a
 Twice the documents promised too much, and they were changed rather than the bus. A topic added to a stream that is already
 followed starts where that stream has got to, which was once 19 s before the call. And a desk that first meets a publisher in
 its last moments gets open notices before `Closed`, as the protocol's specification already said. Neither loses a message silently.
+
+A second reader checked the changes in 47c4d13, b74a518 and 9aab133. One rule had been loosened too far: any desk that could
+hear a close for under 300 ms was let off ending exactly, even for streams that it had long followed. Since e06c5a1 only
+a stream that it had not met is. 47c4d13 also gave each client its own share of the processors. Less starvation is then
+excused, so limits on time are tighter, but there is also less of the starvation that exposed the silent gap.
 
 ## Fault tests that others changed
 
