@@ -28,7 +28,8 @@ Each fixed choice loses one case, and the adaptive one is close to the better in
 ## What we got wrong
 
 **One long round trip is information.** It was a queue: every desk answered a publisher's news in the same instant. The
-estimate grew eightfold on one sample, the backoff with it, and runs began with a freeze of 36 ms. The estimate is now the
+estimate could grow eightfold on one sample, and the backoff with it, which is the likeliest cause of the 36 ms freeze
+that every early run had. The estimate is now the
 least of three samples, reports are staggered over 8 ms, and no backoff is longer than 5 ms.
 
 **A desk with many gaps is congested, and should not NAK.** After a 2 ms outage it has a gap on every lane at once, and

@@ -50,14 +50,15 @@ both bigger. Parity is as long as the longest packet, and capping packets at the
 packet's price is what shortens it.
 
 **Waiting for the next parity is always cheaper than a NAK.** Blocks overlap, so a second loss is mended one block later. But
-everything behind a gap waits with it, and letting all overlapping lanes wait took the worst desk past 2.3 ms. Only lanes
+everything behind a gap waits with it. With all overlapping lanes waiting the worst desk was past 2.3 ms, though a fault in
+the [backoff](backoff.md) was mended at the same time and may share the blame. Only lanes
 whose next parity comes within the deadline wait now, and the table shows that even this gains little.
 
 **A desk must know exactly which block is open.** The first header named it, and the desk tracked which loss each parity
 would mend. One number, how long to wait, replaced all that with no loss in the figures.
 
 **One block time suits every audience.** With `uniform-interest.toml` a desk is in 280 groups instead of 80, at two packets
-a block each. At a tenth of the desks, with parity forced on from the start, they ran out of core, fell behind together
+a block each. In a run with a tenth of the desks they ran out of core, fell behind together
 and never recovered (p99.9 1.6 s). Desks now report how many groups they are in, and blocks stretch in proportion: 2.8 ms
 at 0.54 of a core, at full size.
 

@@ -7,7 +7,7 @@ without loss. Parity makes it worse: a quiet lane pays double, for unwanted mess
 ## Options
 
 Simulated on `workloads/peak-slice.toml` (seed 11, 4 s) at 2aa5ae7, all with the same parity. The rivals were removed in
-0ab2ac5. The hash does worse here than on the full peak, since the slice's hottest topics are a larger part of it.
+0ab2ac5. The slice's hottest topics are a larger part of it than the full peak's are, which probably makes the hash look worse.
 
 | Map | `LINESIDE_TRIAL` | Worst p99.9 | p50 | Wire, desks | Wire, publishers | Desk's cores, times five |
 |---|---|---|---|---|---|---|
@@ -27,7 +27,7 @@ A lane with no listeners is not sent, so where everyone wants everything there i
 The first version drew lots for each group (weighted rendezvous hashing, replaced in 726bb6c), so that a newcomer moves as
 little as possible. But shares then vary by about a fifth, and a publisher with too few groups costs its listeners more than
 one with too many saves. Now publishers stand in the order of their names' hashes and take exact runs. A newcomer shifts
-everyone a little, which is rare and harmless, and the code is half as long. We expected 0.06 off the wire ratio, and
+everyone a little, which is rare and harmless, and the code is shorter. We expected 0.06 off the wire ratio, and
 did not measure it apart from other changes.
 
 ## Moves
@@ -35,8 +35,8 @@ did not measure it apart from other changes.
 A move is announced 70 ms ahead and desks listen to both routes meanwhile. Nothing depends on their hearing it
 ([two layers](two-layers.md)). Three things had to be learned:
 
-- **A desk must go on mending the old lane** until it has really left it. It used to stop at once, and the first full-size
-  run had 866 fetches and a freeze of 52 ms. Later ones have freezes of 7 to 16 ms.
+- **A desk must go on mending the old lane** until it has really left it. It used to stop at once. With that and one other
+  bug in moves, the first full-size run had 866 fetches and a freeze of 52 ms. Later ones have freezes of 7 to 16 ms.
 - **The first map matters.** With no rates yet, no trunk looked worthwhile, and desks' sockets overflowed in the first third
   of a second. A publisher that has not spoken is now assumed to be busy.
 - **At low rates a better map is only noise.** Maps moved again and again, and every move drew NAKs. A move must now save
@@ -45,5 +45,5 @@ A move is announced 70 ms ahead and desks listen to both routes meanwhile. Nothi
 ## What limits it
 
 A quarter of what a desk receives is unwanted: part from trunks, part from branches that hold two or three topics. In a
-model of the layout, no threshold or exponent moved the wire ratio by more than 0.01 for the better, splitting trunks made it
+throwaway model of the layout, no threshold or exponent moved the wire ratio by more than 0.01 for the better, splitting trunks made it
 worse, and doubling the groups took off 0.26. The group table is the limit.
