@@ -74,6 +74,10 @@ impl CatchUp {
         }
     }
 
+    pub fn must_share(&self, now: Instant) -> bool {
+        self.party.must_share(now, PACKETS_PER_SECOND)
+    }
+
     /// Says whether there was room for the fetch.
     pub fn accept(&mut self, now: Instant, peer: SocketAddrV4, request: &wire::Fetch<'_>, window: &Window) -> bool {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();

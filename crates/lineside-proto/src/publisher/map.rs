@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::audience::{Audience, MAX_LANES};
+use super::audience::{Audience, Listener, MAX_LANES};
 use super::lanes::Lanes;
 use super::layout::{self, Followers, Profile};
 use super::territory::Territory;
@@ -74,6 +74,11 @@ impl Map {
 
     pub fn messages_per_second(&self) -> f64 {
         self.streams.iter().map(|entry| entry.rate.per_second()).sum()
+    }
+
+    pub fn share_wanted_by(&self, listener: &Listener) -> f64 {
+        let wanted = (0..).map(StreamId).zip(&self.streams).filter(|(id, _)| listener.wants(*id));
+        wanted.map(|(_, entry)| entry.rate.per_second()).sum::<f64>() / self.messages_per_second().max(1.0)
     }
 
     pub fn catch_up_group(&self) -> Option<Group> {

@@ -342,7 +342,9 @@ impl Publisher {
         self.lanes.adapt_to(self.map.messages_per_second(), |group| self.audience.of_lane(group));
         let filled_in = (now - self.born_at).clamp(ms(1), self.settings.window.max(ms(1))).as_secs_f64();
         let feed_packets_per_second = self.window.bytes() as f64 / self.settings.max_datagram as f64 / filled_in;
-        self.catch_up.party.survey(feed_packets_per_second, &self.audience);
+        self.catch_up
+            .party
+            .survey(feed_packets_per_second, &self.audience, |listener| self.map.share_wanted_by(listener));
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
         self.counters.lanes = self.lanes.count_heard() as u64;
@@ -360,7 +362,7 @@ impl Publisher {
             typical_loss_ppm: self.audience.typical_loss_ppm(),
             spread_percent: self.lanes.repairs.spread_percent(),
             catch_up_group: self.map.catch_up_group(),
-            is_crowded: self.catch_up.party.is_crowded(now),
+            is_crowded: self.catch_up.must_share(now),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),
         };

@@ -6,18 +6,21 @@
 
 use std::time::Duration;
 
-use super::audience::Audience;
+use super::audience::{Audience, Listener};
 use crate::Instant;
 use crate::time::ms;
 
 /// Fewer desks than this are served as fast as they ask.
 const SMALLEST: usize = 8;
 
-/// With this many fetches at once, everyone who is behind should share, however little of ours they want.
+/// This many fetches at once are a crowd.
 const CROWD: usize = 64;
 const CROWDED_FOR: Duration = ms(500);
 
 /// The multiple of the feed's rate that a party gets.
+/// At twice the feed's rate, a desk is current after as long as it was away. This leaves some margin.
+const LEAST_SPEED_UP: f64 = 2.4;
+
 const SPEED_UP: f64 = 5.0;
 /// Each member also has losses of its own to be made good.
 const SPEED_UP_A_MEMBER: f64 = 0.03;
@@ -30,13 +33,27 @@ pub(super) struct Party {
     /// How many desks say that they are in trouble. A large party has more members than there is room for fetches.
     struggling: usize,
     audience: usize,
+    /// The packets a second that it would take just to keep them from falling further behind, one by one.
+    unicast_need: f64,
 }
 
 impl Party {
-    pub fn survey(&mut self, feed_packets_per_second: f64, audience: &Audience) {
+    /// `share_wanted` gives the part of the feed that a listener wants.
+    pub fn survey(
+        &mut self,
+        feed_packets_per_second: f64,
+        audience: &Audience,
+        share_wanted: impl Fn(&Listener) -> f64,
+    ) {
+        let struggling = || audience.listeners().map(|(_, listener)| listener).filter(|it| it.report.is_struggling);
         self.feed_packets_per_second = feed_packets_per_second;
-        self.struggling = audience.listeners().filter(|(_, listener)| listener.report.is_struggling).count();
-        self.audience = audience.size();
+        (self.struggling, self.audience) = (struggling().count(), audience.size());
+        self.unicast_need = feed_packets_per_second * struggling().take(CROWD).map(share_wanted).sum::<f64>();
+    }
+
+    /// Whether everyone who is behind should share, however little of ours they want, given this budget.
+    pub fn must_share(&self, now: Instant, packets_per_second: u32) -> bool {
+        self.is_crowded(now) || self.unicast_need * LEAST_SPEED_UP > f64::from(packets_per_second)
     }
 
     pub fn count_fetches(&mut self, now: Instant, fetches: usize) {
