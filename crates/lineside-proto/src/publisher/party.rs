@@ -17,10 +17,10 @@ const SMALLEST: usize = 8;
 const CROWD: usize = 64;
 const CROWDED_FOR: Duration = ms(500);
 
-/// The multiple of the feed's rate that a party gets.
 /// At twice the feed's rate, a desk is current after as long as it was away. This leaves some margin.
 const LEAST_SPEED_UP: f64 = 2.4;
 
+/// The multiple of the feed's rate that a party gets.
 const SPEED_UP: f64 = 5.0;
 /// Each member also has losses of its own to be made good.
 const SPEED_UP_A_MEMBER: f64 = 0.03;

@@ -31,7 +31,7 @@ layout! {
         pub spread_percent: u16,
         /// Where subscribers that have fallen behind can catch up together.
         pub catch_up_group: Option<Group>,
-        /// So many are catching up that all of them should do it together.
+        /// So much is being caught up on that all who are behind should do it together.
         pub is_crowded: bool,
         /// The stream that the list begins with. A long list is spread over several heartbeats.
         pub first_stream: StreamId,
