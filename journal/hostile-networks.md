@@ -1,0 +1,90 @@
+# Hostile networks
+
+What is and is not defended is in [docs/security.md](../docs/security.md). This is how it came to be so, and what was measured.
+All figures are from one 32-core virtual machine.
+
+## Where the key goes
+
+The key is an envelope around whole datagrams, outside the protocol. The other place was inside it, encrypting payloads and
+authenticating headers. That would save a few bytes, but every kind of packet would need its own care, and junk would reach
+the parser. Outside, a resend or a parity packet is simply another datagram, and cannot reuse a nonce.
+
+Nanoseconds to open one datagram, copy included (idle machine, best of 15):
+
+| Cipher | 64 bytes | 750 | 1,440 |
+|---|---|---|---|
+| **AES-256-GCM, aws-lc-rs** | 81 | 177 | 217 |
+| AES-128-GCM, aws-lc-rs | 76 | 165 | 197 |
+| AES-256-GCM, ring | 87 | 190 | 250 |
+| AES-256-GCM-SIV, aws-lc-rs | 166 | 356 | 454 |
+| ChaCha20-Poly1305, aws-lc-rs | 218 | 654 | 920 |
+
+GCM-SIV would survive a snapshot of a running machine by itself, but doubles the cost at each of a thousand desks. GCM with 48
+fresh random bits in each nonce costs a system call at the one sender instead. The whole envelope (`seal-cost`, 1,432 bytes, idle)
+took 556 ns to seal, 262 to open, and 829 to refuse the costliest junk.
+
+One replay window for each sender would not do: a desk hears a sparse part of a publisher's packets, and one busy group would
+push a quiet one's out of the window. So each group counts for itself. The sender's address is in its key, because otherwise a host
+with no key could relay a handshake and make itself the address that a desk sends its NAKs to.
+
+**Cost at a full desk** (kernel multicast, 423,000 messages and 83,000 packets a second, 1% loss; load average 64 to 91):
+`lineside-lab run workloads/one-full-desk.toml`, with and without `LINESIDE_KEY_FILE`, alternately, at ef4e5f4.
+
+| | The desk's cores, five runs | Median |
+|---|---|---|
+| No key | 0.284, 0.277, 0.276, 0.250, 0.273 | 0.276 |
+| Key | 0.296, 0.463, 0.300, 0.272, 0.323 | 0.300 |
+
+That is 0.024 core, against a target of 0.1. In the run at 0.463 the desk fell 1.4 s behind and was catching up.
+Six tries with all of `peak.toml` (cut to 8 s, four desks) said nothing about the key, since that machine could not carry it: five lost messages, with
+notices, two of them without a key. One, with a key, **failed** with 70 late notices, while a desk was waiting for a CPU 69% of the time.
+
+## What reading the protocol as an attacker found
+
+| Attack | Before | Now |
+|---|---|---|
+| Withhold traffic from a desk, and play it back after the publisher has gone | Delivered as live, with `Back` and `Closed`. The envelope passes it, as the desk never had it | After 2 s of silence, only fresh proof is believed |
+| Hellos with a bystander's address | One welcome each: 10,000 in half a second | At most 120 in that test |
+| Hellos, lookups or locates without end | Nothing limited one address's share of the answers, or of the work | 5% of the publisher's time for an address |
+| NAKs without end | Each moved everyone's backoff, so one desk decided it | One vote in as many milliseconds as there are other desks |
+| NAKs that claim a round trip of zero | One desk could spend the whole multicast repair budget | A budget for each desk, and its lone repairs go to it alone |
+| A fetch at one packet a second | Kept its place for 18 hours, and 1,024 of them shut everyone out | A fetch is paced to end within a second |
+
+The first needs no key and breaks a promise. We had assumed that the handshake settled replay, but it settles only the *first* contact.
+
+## Floods on real sockets
+
+`cargo bench -p lineside --bench siege -- 7` at 91ba4f3: a key, 100,000 messages a second, three honest desks with 1% loss. The load
+average was about 70, and the bench ran at raised priority. Medians and ranges of seven rounds, at the worst desk:
+
+| 100,000 a second of | Undelivered | Repairs a second | p50, ms | p99.9, ms |
+|---|---|---|---|---|
+| Nothing | 0 | 720 | 0.41 | 4.3 (2.9 to 9.9) |
+| Junk, at the publisher and every desk | 0 | 678 | 0.58 | 5.4 (1.5 to 23) |
+| NAKs, from a desk with the key | 0 | 10,670 | 0.43 | 5.8 (3.1 to 36) |
+
+The target for the NAK flood is a p99.9 within 1.25 times. **These medians give 1.34, so it is not shown to be met.** The noise is larger
+than the difference, and it needs a quiet machine. Under a fake clock, where work takes no time, it is met (`scenarios/floods.rs`).
+If it proves real, the first thing to cut is the 10,000 repairs a second that the mad desk still gets.
+
+At ordinary priority on the same overloaded machine it was far worse. p99.9 was 15 to 690 ms with no attack, and under either flood
+desks fell up to 2.9 s behind in four rounds of seven. A flood does cost CPU, and hurts when there is none to spare.
+
+## Fuzzing
+
+Random bytes never pass the handshake, so the inputs are scripts that lose, replay and edit what real state machines say.
+
+| Target | CPU minutes | Inputs | Failures |
+|---|---|---|---|
+| Parser | 64 | 995 million | 0 |
+| Envelope | 65 | 14.7 million | 0 |
+| Decoder | 74 | 1.5 million | 0 |
+| Publisher | 74 | 1.6 million | 0 |
+| Subscriber | 73 | 1.7 million | 0 |
+
+The protocol was changing meanwhile, and the corpus was carried from build to build. The last 18 minutes of each (8 of the envelope's) were
+at 5d1018a; the first 10 of the last three were before there was any parity. At 300 inputs a second, those three are far from exhausted.
+
+A fuzzer that finds nothing may be blind, so seven bugs were planted: two in the decoder, two missing bounds checks, two underflows, and
+the replay check removed. The fuzzers' own inputs caught all seven. The shrunken corpus of that moment caught five, missing both bounds checks.
+With only two desks the publisher seldom sends parity and never shares a catch-up, which is why the scripts have a chorus of sixteen more.
