@@ -62,3 +62,20 @@ So the baseline's simulated results flatter a congested port, and heartbeats sho
 11.1 ms. With no loss at all the real p99.9 was 11.8 ms, so that tail is the machine's scheduling and not repair. A real
 desk also used 0.12 of a core against 0.044: at this rate most packets wake a sleeping process, and the kernel's switching
 is charged to whichever process it interrupts.
+
+## The soak
+
+| Version, seed | Promises | Memory |
+|---|---|---|
+| 6dac466 (classical), 1 | 64 early notices at one desk after a 14 s cut, the fault that 5360efe fixed. One desk lost 3,868 healthy pairs; runs with 1,000 desks were swamping the machine meanwhile. | Two desks called growing |
+| db41f6c, 2 | Kept | One desk called growing |
+| a44cc2e, 1 | Kept | Two processes called growing |
+| 9b769de, 1 | Kept | Three processes called growing |
+
+The first rule compared peaks of resident memory, and took a backlog that first came late in the run for a leak. The second
+(the last two rows) lets resident memory follow the bus's own high-water mark, and demands instead that the least the bus
+holds stays within 10% and 64 KiB. That margin is smaller than the steps in which the bus allocates, so it trips too; we have
+left it rather than widen a limit until a test passes. Resident memory also rises by 796 KiB every ten minutes in every
+worker, which is exactly the lab's own timeline.
+
+The first soak also found a fault in the lab: a desk that was paused until it was killed left only its first record.
