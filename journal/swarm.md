@@ -56,3 +56,9 @@ We broke the subscriber in twelve ways, one at a time, and ran up to 30,000 seed
 
 The workload format has no wildcards, rewinds, streams of several topics, clean closes or publishers of one name, so the
 swarm has none. The protocol's scenario tests cover those.
+
+## The long run
+
+At 3e90bdf, seeds 0 to 699,999 all passed: 1.8 billion deliveries and 8.2 million notices checked, in 16 minutes on six
+threads of a busy machine. Parity decoded a packet in 62,408 of them, a desk left its lanes in 6,593, and catch-up was
+shared in 2,066. `make swarm` runs a million.
