@@ -67,7 +67,7 @@ is charged to whichever process it interrupts.
 
 | Version, seed | Promises | Memory |
 |---|---|---|
-| 6dac466 (classical), 1 | 64 early notices at one desk after a 14 s cut, the fault that 5360efe fixed. One desk lost 3,868 healthy pairs; runs with 1,000 desks were swamping the machine meanwhile. | Two desks called growing |
+| 6dac466 (classical), 1 | 64 early notices at one desk after a 14 s cut, which matches the fault that 5360efe fixed. One desk lost 3,868 healthy pairs; runs with 1,000 desks were swamping the machine meanwhile. | Two desks called growing |
 | db41f6c, 2 | Kept | One desk called growing |
 | a44cc2e, 1 | Kept | Two processes called growing |
 | 9b769de, 1 | Kept | Three processes called growing |
