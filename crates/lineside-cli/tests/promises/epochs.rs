@@ -36,6 +36,8 @@ fn a_publisher_killed_and_restarted_with_its_clock_set_back_begins_a_new_epoch()
     expect_restart(&desk, &old, &old_epoch);
     desk.expect_messages(&new, numbers);
     finish(&mut new, &[&desk]);
+    // Killed, it would leave libfaketime's shared memory behind.
+    assert!(new.process.wait().unwrap().success());
 }
 
 #[test]
