@@ -28,7 +28,7 @@ descheduled caller from a descheduled holder of the lock. [docs/performance.md](
 **Choice.** The intake. It also moves the window's page faults, and the packing of packets, off the caller's thread.
 
 **Who wakes whom.** Waking a thread costs the waker several microseconds, so under load `publish` never does it: while messages
-keep coming, the background thread sleeps 100 µs at a time of its own accord. Only the first message after a lull sets a
+keep coming, the background thread sleeps 100 to 200 µs at a time of its own accord. Only the first message after a lull sets a
 timer. An application that flushes does its own sending, and the thread then leaves its messages alone for a millisecond.
 
 **What is left.** The intake's lock is still a lock. If the background thread is descheduled in the few dozen nanoseconds for
