@@ -111,7 +111,7 @@ typedef struct lineside_config lineside_config;
 typedef struct lineside_publisher lineside_publisher;
 
 /**
- * A subscriber. It has no thread: lineside_poll() does all its work.
+ * A subscriber. It receives only inside lineside_poll().
  */
 typedef struct lineside_subscriber lineside_subscriber;
 

@@ -13,7 +13,7 @@ use crate::counters::{self, Counter};
 use crate::event::Event;
 use crate::status::{Failure, Status, guard};
 
-/// A subscriber. It has no thread: lineside_poll() does all its work.
+/// A subscriber. It receives only inside lineside_poll().
 pub struct Subscriber(bus::Subscriber);
 
 /// Joins the bus. A NULL `config` stands for lineside_config_load(NULL, ...).

@@ -1,4 +1,4 @@
-//! A subscriber has no thread: the application's [`poll`](Subscriber::poll) does all its work.
+//! The application's [`poll`](Subscriber::poll) does all of a subscriber's work. Its one thread only joins groups.
 
 use std::cell::Cell;
 use std::io::ErrorKind;
@@ -178,11 +178,7 @@ impl Subscriber {
         let (mut changed, mut failure) = (false, None);
         for change in std::iter::from_fn(|| self.protocol.poll_membership()).chain(more) {
             changed = true;
-            let outcome = match change {
-                Membership::Join(group) => self.link.transport.join(group),
-                Membership::Leave(group) => self.link.transport.leave(group),
-            };
-            failure = failure.or(outcome.err());
+            failure = failure.or(self.link.transport.change_soon(change).err());
         }
         if changed {
             self.link.transport.settle();

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use lineside_proto::{self as proto, Epoch, Group, PublisherCounters, Seq, TopicId};
-use nix::sys::signal::{SigSet, SigmaskHow};
 
 use self::engine::Engine;
 use crate::counter_page::CounterPage;
@@ -47,7 +46,8 @@ impl Publisher {
         let page = CounterPage::new(&config.bus, Some(name), link.transport.local_address(), counters);
         let engine = Arc::new(Engine::new(link, protocol, now)?);
         let (theirs, name) = (Arc::clone(&engine), name.to_owned());
-        let thread = spawn_without_signals(move || theirs.serve(&name, &arrivals, page)).doing("start a thread")?;
+        let thread = crate::sys::spawn_without_signals("lineside-pub", move || theirs.serve(&name, &arrivals, page))
+            .doing("start a thread")?;
         Ok(Self { engine, window_bytes: config.window_bytes, thread: Some(thread) })
     }
 
@@ -126,12 +126,4 @@ impl Drop for Publisher {
             let _ = self.thread.take().map(JoinHandle::join);
         }
     }
-}
-
-/// The application's signals are for the application's threads.
-fn spawn_without_signals(run: impl FnOnce() + Send + 'static) -> std::io::Result<JoinHandle<()>> {
-    let usual = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
-    let thread = thread::Builder::new().name("lineside-pub".to_owned()).spawn(run);
-    usual.thread_set_mask()?;
-    thread
 }

@@ -42,10 +42,6 @@ impl Memberships {
         }
     }
 
-    pub(super) fn wanted(&self) -> impl Iterator<Item = Ipv4Addr> {
-        self.pools[0].groups.keys().copied()
-    }
-
     pub(super) fn held(&self) -> usize {
         self.pools.iter().map(|pool| pool.groups.values().flatten().count()).min().unwrap_or(0)
     }
@@ -67,13 +63,14 @@ impl Memberships {
         })
     }
 
-    /// Lets go of every group, so that [`retry`](Self::retry) joins them on another interface.
-    pub(super) fn move_to(&mut self, interface_index: u32) {
+    /// Lets go of every group, and joins them on another interface.
+    pub(super) fn move_to(&mut self, interface_index: u32) -> io::Result<()> {
         for pool in &mut self.pools {
             pool.interface.index = interface_index;
             pool.holders.clear();
             pool.groups.values_mut().for_each(|holder| *holder = None);
         }
+        self.retry()
     }
 
     fn in_every_pool(&mut self, change: impl FnMut(&mut Pool) -> io::Result<()>) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod filter;
 mod interface;
+mod joiner;
 mod memberships;
 mod multicast;
 mod overflow;
@@ -12,7 +13,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use lineside_proto::Counter;
-pub use lineside_proto::{Destination, Group, Purpose};
+pub use lineside_proto::{Destination, Group, Membership, Purpose};
 
 pub use self::interface::Interface;
 pub use self::multicast::Multicast;
@@ -48,6 +49,14 @@ pub trait Transport: Send + AsFd {
 
     /// Stops receiving a group.
     fn leave(&mut self, group: Group) -> io::Result<()>;
+
+    /// Joins or leaves while messages are flowing, when waiting for the kernel would hold them up.
+    fn change_soon(&mut self, change: Membership) -> io::Result<()> {
+        match change {
+            Membership::Join(group) => self.join(group),
+            Membership::Leave(group) => self.leave(group),
+        }
+    }
 
     /// Ends a run of joins and leaves. They need not take effect before this call.
     fn settle(&mut self) {}

@@ -10,6 +10,8 @@ use nix::sys::epoll::Epoll;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
 
+use super::Membership;
+use super::joiner::{Change, Joiner};
 use super::memberships::Memberships;
 use super::overflow::Overflow;
 use super::{BATCH, Datagram, Destination, Group, Interface, SocketCounters, Transport, filter};
@@ -38,7 +40,7 @@ pub struct Multicast {
     worth_reading: [bool; 2],
     /// Of the same two.
     overflow: [Overflow; 2],
-    memberships: Memberships,
+    memberships: Joiner,
     inbox: Inbox,
     outbox: Outbox,
     counters: SocketCounters,
@@ -71,7 +73,7 @@ impl Multicast {
             readable: sys::any_readable([from_groups.as_fd(), peers.as_fd()]).doing("watch the sockets")?,
             worth_reading: [true; 2],
             overflow: Default::default(),
-            memberships: Memberships::new(&from_groups, &interface, &config.sources),
+            memberships: Joiner::new(Memberships::new(&from_groups, &interface, &config.sources)),
             inbox: Inbox::new(config.max_datagram),
             outbox: Outbox::new(&to_groups),
             multicast_is_failing: false,
@@ -159,11 +161,18 @@ impl Transport for Multicast {
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {
-        self.memberships.join(self.addresses.address(group)).inspect_err(|_| self.counters.join_failures += 1)
+        self.memberships.change(Change::Join(self.addresses.address(group)))
     }
 
     fn leave(&mut self, group: Group) -> io::Result<()> {
-        self.memberships.leave(self.addresses.address(group))
+        self.memberships.change(Change::Leave(self.addresses.address(group)))
+    }
+
+    fn change_soon(&mut self, change: Membership) -> io::Result<()> {
+        self.memberships.change_soon(match change {
+            Membership::Join(group) => Change::Join(self.addresses.address(group)),
+            Membership::Leave(group) => Change::Leave(self.addresses.address(group)),
+        })
     }
 
     /// Compiling a filter is slow, so a run of joins shares one.
@@ -189,11 +198,11 @@ impl Transport for Multicast {
             let replacement = Interface { index, ..self.interface.clone() };
             if sys::send_multicast_through(&self.to_groups, &replacement).is_ok() {
                 tracing::info!("{} was replaced; joining its groups again", replacement.name);
-                self.memberships.move_to(index);
+                _ = self.memberships.change(Change::MoveTo(index));
                 self.interface = replacement;
             }
         }
-        self.counters.join_failures += u64::from(self.memberships.retry().is_err());
+        _ = self.memberships.change(Change::Retry);
         self.overflow.iter_mut().zip([&self.from_groups, &self.peers]).for_each(|(it, socket)| it.sample(socket));
     }
 
@@ -202,7 +211,8 @@ impl Transport for Multicast {
         SocketCounters {
             kernel_drops: buffers.map(|it| u64::from(it.drops)).sum(),
             overflow_drops: self.overflow.iter().map(|it| it.drops).sum(),
-            groups_joined: self.memberships.held() as u64,
+            groups_joined: self.memberships.held(),
+            join_failures: self.memberships.failures(),
             ..self.counters
         }
     }

@@ -101,6 +101,10 @@ impl Transport for Metered {
         self.transport.join(group)
     }
 
+    fn change_soon(&mut self, change: lineside::transport::Membership) -> io::Result<()> {
+        self.transport.change_soon(change)
+    }
+
     fn leave(&mut self, group: Group) -> io::Result<()> {
         self.transport.leave(group)
     }

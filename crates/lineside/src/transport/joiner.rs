@@ -1,0 +1,108 @@
+//! Joins and leaves groups without holding up delivery.
+//!
+//! The kernel changes memberships under a lock that all network configuration on the machine shares. While it is
+//! removing a container's interfaces, say, a join can take a second. So a subscriber hands its changes to a thread
+//! that does nothing else, and fetches whatever it misses meanwhile.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use super::memberships::Memberships;
+use crate::sys;
+
+/// With this many changes waiting, the caller waits too.
+const MAX_WAITING: usize = 4096;
+
+#[derive(Clone, Copy)]
+pub(super) enum Change {
+    Join(Ipv4Addr),
+    Leave(Ipv4Addr),
+    /// Ask again for the groups that were refused.
+    Retry,
+    /// The interface has been replaced by the one with this index.
+    MoveTo(u32),
+}
+
+pub(super) struct Joiner {
+    wanted: BTreeSet<Ipv4Addr>,
+    shared: Arc<Shared>,
+    /// The thread is started by the first change that may not wait, and ends when this is dropped.
+    queue: Option<SyncSender<Change>>,
+}
+
+struct Shared {
+    memberships: Mutex<Memberships>,
+    held: AtomicU64,
+    failures: AtomicU64,
+}
+
+impl Joiner {
+    pub(super) fn new(memberships: Memberships) -> Self {
+        let shared = Shared { memberships: Mutex::new(memberships), held: 0.into(), failures: 0.into() };
+        Self { wanted: BTreeSet::new(), shared: Arc::new(shared), queue: None }
+    }
+
+    pub(super) fn wanted(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.wanted.iter().copied()
+    }
+
+    pub(super) fn held(&self) -> u64 {
+        self.shared.held.load(Relaxed)
+    }
+
+    pub(super) fn failures(&self) -> u64 {
+        self.shared.failures.load(Relaxed)
+    }
+
+    /// Makes a change at once, unless there is a thread, behind whose changes it must take its turn.
+    pub(super) fn change(&mut self, change: Change) -> io::Result<()> {
+        match change {
+            Change::Join(group) => _ = self.wanted.insert(group),
+            Change::Leave(group) => _ = self.wanted.remove(&group),
+            Change::Retry if self.held() >= self.wanted.len() as u64 => return Ok(()),
+            Change::Retry | Change::MoveTo(_) => {}
+        }
+        match &self.queue {
+            Some(queue) => queue.send(change).map_err(|_| io::Error::other("the thread that joins groups has died")),
+            None => self.shared.apply(change),
+        }
+    }
+
+    /// Makes a change on the thread. If none can be started, it is made here.
+    pub(super) fn change_soon(&mut self, change: Change) -> io::Result<()> {
+        if self.queue.is_none() {
+            let ((queue, changes), shared) = (sync_channel(MAX_WAITING), Arc::clone(&self.shared));
+            let thread = sys::spawn_without_signals("lineside-join", move || {
+                let mut was_failing = false;
+                for change in changes {
+                    let failure = shared.apply(change).err();
+                    if let Some(error) = failure.as_ref().filter(|_| !was_failing) {
+                        tracing::warn!("cannot change multicast groups: {error}; check the interface and open files");
+                    }
+                    was_failing = failure.is_some();
+                }
+            });
+            self.queue = thread.is_ok().then_some(queue);
+        }
+        self.change(change)
+    }
+}
+
+impl Shared {
+    fn apply(&self, change: Change) -> io::Result<()> {
+        let mut memberships = self.memberships.lock().unwrap_or_else(PoisonError::into_inner);
+        let outcome = match change {
+            Change::Join(group) => memberships.join(group),
+            Change::Leave(group) => memberships.leave(group),
+            Change::Retry => memberships.retry(),
+            Change::MoveTo(index) => memberships.move_to(index),
+        };
+        self.held.store(memberships.held() as u64, Relaxed);
+        self.failures.fetch_add(u64::from(outcome.is_err() && !matches!(change, Change::Leave(_))), Relaxed);
+        outcome
+    }
+}
