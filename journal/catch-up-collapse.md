@@ -43,4 +43,7 @@ Changing both made no difference in three of the four cases, and 1% in the other
 - The publisher still takes no notice of loss. A path with less than about ten times the feed's rate collapses under
   150 desks, as the third column shows, though it now loses under a hundredth of what it did.
 - A fetch that times out does not slow a desk's pace. Only one that is answered in part does.
-- **The fix has not been run on many machines.** The machines could not be had a second time.
+- **On 200 machines the fix helped, and was not enough** (407b416, one run each, with one relay missing). Catch-up in
+  `peak` fell from 5.4 to 1.2 million packets, and the worst relay lost 66,000 packets instead of 2.8 million. But 13
+  healthy desks still lost 129,809 messages, against 720,977 at 29 before. The worst losses of packets were now on the way
+  into single desks' machines. `peak-clean` lost nothing where its relays were whole.

@@ -48,8 +48,23 @@ These follow from the figures above. Rivals were not built.
 - **Our own slips.** The records of 107 of 120 desks' machines, for three runs, were deleted before they were collected.
   One machine's were lost with it in each of the full-rate runs, by destroying it in a later run first. Two runs meant
   for the new protocol were made with the classical one, and now serve as its baseline.
-- **A second set of 200 machines could not be had,** and 200 had taken 8 minutes to start. So there was no run on more
-  than 200, and no run after the fix.
+- **There was no run on more than 200 machines.** Those took 8 minutes to start, and a second request for 200 was refused.
+  Of a third set, two never came up. One was a relay, and the fabric has no way round a missing relay, so both runs on
+  that set failed the checker at the desks behind it.
+
+## The baseline, on one machine
+
+`lineside-lab run workloads/NAME.toml --net fabric --rate-div 200 --desk-div 100` at the tag `baseline`, twice. The machine
+had 32 CPUs and a load average of 50 to 85 both times, so the latencies mostly measure its scheduler, as the fabric's own
+delay shows. Times are in ms.
+
+| Workload | Violations, healthy lost | p50, worst p99.9, freeze | Fabric's p99.9 | Again: violations, lost | p50, worst p99.9, freeze | Fabric's p99.9 |
+|---|---|---|---|---|---|---|
+| peak-clean | 0, 0 | 2.2, 3,959, 4,390 | 1,876 | 0, 0 | 1.0, 40, 57 | 29 |
+| peak | 0, 0 | 43.0, 4,381, 5,810 | 1,020 | 0, 0 | 4.8, 6,006, 6,905 | 2,343 |
+| shared-loss | 0, 0 | 218.5, 6,577, 7,364 | 2,081 | 0, 0 | 1.5, 57, 110 | 42 |
+| bad-day | 0, 0 | 1.3, 3,072, 7,007 | 492 | 0, 0 | 1.4, 3,820, 5,795 | 963 |
+| congested-port | 0, 0 | 1.2, 197, 335 | 148 | 686, 3603 | 556.2, infinite, infinite | 1,851 |
 
 ## The broker
 
