@@ -66,6 +66,9 @@ delay shows. Times are in ms.
 | bad-day | 0, 0 | 1.3, 3,072, 7,007 | 492 | 0, 0 | 1.4, 3,820, 5,795 | 963 |
 | congested-port | 0, 0 | 1.2, 197, 335 | 148 | 686, 3603 | 556.2, infinite, infinite | 1,851 |
 
+**The second `congested-port` run failed,** with 686 `late`. The fabric's own delay reached 2,343 ms in it, and it lost
+386,888 packets itself. We did not establish whether that explains them all, and did not run it again.
+
 ## The broker
 
 `bench/broker/client.c` against three nats-server 2.9.10, with the stock C client 3.4.1. The load was one that it carried
