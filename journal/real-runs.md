@@ -79,3 +79,13 @@ left it rather than widen a limit until a test passes. Resident memory also rise
 worker, which is exactly the lab's own timeline.
 
 The first soak also found a fault in the lab: a desk that was paused until it was killed left only its first record.
+
+## A join can block
+
+`every_promise_is_kept_under_every_fault` failed once, at ddd8bc9. A healthy desk was over a second late just after it
+changed its topics, and lost 23 messages of a publisher that crashed in that second. Another run was removing a thousand
+namespaces at the time. Joining a group takes a lock that all network configuration shares, and `poll` made its joins
+itself. With 700 interfaces being made and removed in another namespace, one join took 268 ms.
+
+Joins now happen on a thread of their own (`transport/joiner.rs`), and `poll` goes on fetching what the new groups would have
+brought. The test was left as it was. The cause is inferred from the timing: the failure itself was not reproduced.

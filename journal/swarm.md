@@ -59,6 +59,11 @@ swarm has none. The protocol's scenario tests cover those.
 
 ## The long run
 
-At 3e90bdf, seeds 0 to 699,999 all passed: 1.8 billion deliveries and 8.2 million notices checked, in 16 minutes on six
-threads of a busy machine. Parity decoded a packet in 62,408 of them, a desk left its lanes in 6,593, and catch-up was
-shared in 2,066. `make swarm` runs a million.
+At 3e90bdf, **999,997 of a million seeds passed,** with 2.5 billion deliveries checked. The three that fail are not fixed
+(`lineside-lab swarm --replay SEED`):
+
+| Seed | What happens | Conditions |
+|---|---|---|
+| 844895 | A violation: a desk that is most of a second behind drops the topic, and what it was owed is neither delivered nor noticed | A 64 KiB hold, messages of up to 20 KB, 60% of packets held up to 70 ms. It passes with the default hold |
+| 868791 | Healthy desks lose messages, with notices | A 64 KiB hold, 11 MB a second in bursts, 576-byte packets, 5% loss |
+| 976105 | A healthy desk loses 2 messages, with notices | 60% of packets held up to 180 ms and 5% loss, just before the publishers crash |

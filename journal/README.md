@@ -1,0 +1,16 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, and what we got wrong.
+
+**The protocol.** [Two layers](two-layers.md) · [the baseline](baseline.md) · [parity](parity.md) ·
+[the erasure code](erasure-codec.md) · [backoff](backoff.md) · [the topic map](topic-map.md) · [catch-up](catch-up.md) and
+[its collapse](catch-up-collapse.md) · [epochs](epochs-without-clocks.md) · [the join point](join-point.md) ·
+[hostile networks](hostile-networks.md)
+
+**The library.** [Sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) ·
+[source-specific multicast](source-specific-multicast.md) · [counters](counters-from-outside.md) ·
+[finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md)
+
+**The evidence.** [The checker](checker.md) · [the simulator](simulator.md) · [the swarm](swarm.md) ·
+[real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·
+[the audit](audit.md)
