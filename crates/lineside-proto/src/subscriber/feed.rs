@@ -231,7 +231,7 @@ impl Feed {
             }
         }
         if self.standing == Standing::Current && self.pulse.has_expired(now, &self.contact) {
-            self.streams.expire(desk);
+            self.streams.expire(self.contact.heard_at(), desk);
         }
         if self.pulse.is_silent() && !was_silent {
             self.streams.abandon_assemblies(desk);

@@ -15,7 +15,7 @@ use super::hold::{Arrival, Held};
 use super::inbox::Happening;
 use super::subscriptions::JoinPoint;
 use crate::wire::Record;
-use crate::{Cause, Position, StreamId};
+use crate::{Cause, Instant, Position, StreamId};
 
 /// Where a stream's messages and notices go.
 pub(super) struct Outlet<'a> {
@@ -174,8 +174,10 @@ impl Stream {
     }
 
     /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
-    pub fn expire(&mut self, outlet: &mut Outlet<'_>) {
-        if !self.held.is_empty() || self.known.seq > self.owed_from {
+    pub fn expire(&mut self, heard_at: Instant, outlet: &mut Outlet<'_>) {
+        // A subscription made since it was last heard is owed none of that.
+        let predates_silence = matches!(self.interest, Interest::Locating(join) if join.since <= heard_at);
+        if !self.held.is_empty() || (predates_silence && self.known.seq > self.owed_from) {
             self.start_unlocated(outlet);
         }
         self.settle_before(self.known.seq, Cause::Expired, outlet);
@@ -183,6 +185,7 @@ impl Stream {
 
     /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
     pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
+        let interest = self.interest;
         self.start_unlocated(outlet);
         if self.interest == Interest::Following {
             self.settle_before(self.known.seq, Cause::PublisherGone, outlet);
@@ -192,6 +195,8 @@ impl Stream {
                 self.report_loss(None, Cause::PublisherGone, outlet);
             }
         }
+        // If the epoch was only cut off, it can still say where the subscription began.
+        self.interest = interest;
     }
 
     pub fn drop_held(&mut self, desk: &mut Desk) {

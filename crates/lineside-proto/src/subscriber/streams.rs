@@ -7,7 +7,7 @@ use super::hold::Arrival;
 use super::stream::{Interest, Outlet, Stream};
 use super::subscriptions::JoinPoint;
 use crate::wire::{Catalog, Heartbeat, List, Record, Start};
-use crate::{Cause, Group, StreamId, TopicId};
+use crate::{Cause, Group, Instant, StreamId, TopicId};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -155,9 +155,9 @@ impl Streams {
     }
 
     /// The publisher has been silent for longer than its window, so all that it is known to have sent has expired.
-    pub fn expire(&mut self, desk: &mut Desk) {
+    pub fn expire(&mut self, heard_at: Instant, desk: &mut Desk) {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
-        self.streams.iter_mut().for_each(|stream| stream.expire(outlet));
+        self.streams.iter_mut().for_each(|stream| stream.expire(heard_at, outlet));
     }
 
     pub fn end(&mut self, desk: &mut Desk) {

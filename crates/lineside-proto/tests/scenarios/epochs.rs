@@ -251,6 +251,24 @@ fn an_epoch_that_comes_back_does_not_end_its_living_successor() {
 }
 
 #[test]
+fn an_epoch_that_comes_back_is_still_asked_where_a_subscription_began() {
+    let mut bus = Bus::new();
+    let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.publish(old, "b", 1);
+    bus.run(ms(250));
+    bus.net.cut(old);
+    bus.publish(old, "b", 2);
+    bus.run(ms(1000));
+    bus.subscribe(desk, "b", ms(0));
+    start_again(&mut bus);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.publish(old, "b", 1);
+    bus.run(ms(500));
+    assert_eq!(bus.account(desk, old, "b"), [GoneFrom(old, 2), Got(old, 4..=4)]);
+}
+
+#[test]
 fn a_clean_close_ends_every_stream_exactly() {
     let (mut bus, feed, desk) = three_delivered();
     bus.publish(feed, "a", 2);

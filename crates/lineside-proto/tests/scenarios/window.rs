@@ -113,6 +113,28 @@ fn a_gap_is_named_though_its_publisher_died_before_saying_where_the_stream_start
 }
 
 #[test]
+fn a_subscription_made_during_a_long_silence_gets_no_notice_of_what_came_before() {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
+    bus.publish(feed, "b", 1);
+    bus.run(ms(250));
+    // The name of a new topic is lost, so the desk cannot be sure that what follows is unwanted.
+    const CATALOG: u8 = 20;
+    bus.net.lose(|datagram| datagram.bytes[2] == CATALOG);
+    bus.publish(feed, "c", 1);
+    bus.publish(feed, "b", 2);
+    bus.run(ms(250));
+    bus.net.cut(feed);
+    bus.run(ms(11_000));
+    bus.subscribe(desk, "b", ms(0));
+    bus.run(ms(500));
+    bus.net.heal();
+    bus.publish(feed, "b", 1);
+    bus.run(ms(500));
+    assert_eq!(bus.account(desk, feed, "b"), [Got(feed, 4..=4)]);
+}
+
+#[test]
 fn part_of_a_message_is_never_delivered() {
     let (mut bus, feed, desk) = Bus::pair();
     let mut packets = 0..;
