@@ -6,10 +6,13 @@ without reading the protocol or that checker. Their source was opened only to ex
 
 All figures are from real processes on kernel multicast, on one 32-core machine that was busy with other work.
 
+**Where it stands.** On f81c78a no run shows a wrong message, a duplicate, a silent gap, an early expiry or mixed epochs.
+But 4 runs of 9 break one of two rules on speed, so **`make audit` often fails**. The rules have been left as they are.
+
 ## A run
 
 Ten feeds and 25 desks run for 65 s, in namespaces on four racks, with the real window of 10 s. The feeds publish
-about 24,000 messages a second, from empty to 1 MiB. Each desk loses 3%, and 1% more is lost at each feed. A seed deals
+about 22,000 messages a second, from empty to 1 MiB. Each desk loses 3%, and 1% more is lost at each feed. A seed deals
 out pauses, kills, clean restarts, cuts (both ways or one), interfaces going down, 40% loss and slow ports. Each lasts
 for a blink, for less than the window or for more. One rack loses its uplink, one feed crashes in a loop, one gets a twin,
 one has too little memory, and one desk's packets are repeated, reordered and played again later. Four of the processes
@@ -77,6 +80,7 @@ Each has a test that fails without its fix. A seed repeats the faults but not th
 | **A desk deaf for good.** On a congested port it stopped hearing anything, and still heard no publisher 16 s after the port was cured (seed 3062391032, with a key) | By inference: it missed the IGMP query that follows another process's leave, and the switch forgot it. Deleting the switch's entry by hand does the same. The test network's cuts let IGMP pass, so only a slow port could show this | Join again while no publisher is heard (a6bfd71) |
 | Open notices for a living publisher (seed 2, with a key) | An epoch taken for dead came back. Its welcome showed it alive before a heartbeat showed it a twin, so it "succeeded" its own successor | fefb236 |
 | A dead publisher's known gaps were named only when a successor came, 26 s later (the same run) | Their stream was still waiting to be told where it began | 58a4b04 |
+| Notices for messages from 14 s before a subscription (seed 2081229406, on 749e1cc) | It was made while its publisher was silent, and its start was guessed though the publisher came back. Half of this came from the fix above | f81c78a |
 
 The silent gap appeared once, on a machine that starved the clients for 86% of the time. Three attempts to provoke it by
 adding stalls to a whole run failed, and for a while we doubted the cause. `tests/held_up.rs` then reproduced it every time.
@@ -87,6 +91,25 @@ adding stalls to a whole run failed, and for a while we doubted the cause. `test
   stays deaf until the next general query.
 - Catch-up is slow on a starved machine. A desk that waited for a processor two thirds of the time took 3.5 s to clear a
   rewind of 2 s. At 86%, one with a hold of 1 MiB was 3 s behind 16 s after a cut, and lost that much, with notices, when the feeds closed.
+
+## The last runs
+
+| Commit | Runs | Passed | Broke |
+|---|---|---|---|
+| b74a518 to b465baf | 26 | 25 | `Undisturbed` 1, before that rule's last correction |
+| 749e1cc | 8 | 4 | `NoHistory` 3, since fixed; `Repaired` 1 |
+| f81c78a | 9 | 5 | `Repaired` 3, `Undisturbed` 2 (one run broke both) |
+
+The 26 flatter the bus. In most, starvation excused about half of the time or more. Four of the five runs that broke a rule on speed
+after them were excused 20% or less. Neither failure is fixed:
+
+- **`Repaired`: a desk is slow to recover from a congested port.** With seed 2215715794 and no key, the port was cured at 16.7 s, and the
+  desk delivered almost nothing for over a second. Another fault struck 2.2 s after the cure, and 13,001 messages that
+  it had had time to fetch expired, with notices. Seeds 281048 (with a key) and 89146 (without) have the same order of faults, and 287326
+  (without) broke the rule too. We suspect that `subscriber/pace.rs` climbs too slowly from its floor.
+- **`Undisturbed`: the first moments are slow.** Seed 287326, with no key and 3% starvation: desks with no fault waited up to 637 ms,
+  against a limit of 250. The examples printed are all from the run's second second. Seed 2081229406, with no key: 333 ms,
+  at a desk that had just started. The cause is not known.
 
 ## Where the audit was wrong
 
