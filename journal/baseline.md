@@ -10,11 +10,11 @@ Simulated, seed 101, every workload at its full length:
 
 | Workload | Violations | Healthy pairs lost, with notices | Most NAKs a second |
 |---|---|---|---|
-| `peak-clean` | Did not finish in 26 minutes on 8 cores | | |
+| `peak-clean` | 0 | 88% | 119,350 |
 | `peak` | 0 | 90% | 134,575 |
-| `shared-loss` | Did not finish in 26 minutes on 8 cores | | |
+| `shared-loss` | 0 | 88% | 169,432 |
 | `congested-port` | 0 | 90% | 124,853 |
-| `bad-day` | Did not finish in 26 minutes on 8 cores | | |
+| `bad-day` | Needs over 32 GiB | | |
 
 It does not need loss to fail. The hash brings a desk nearly twice what it wants, in small packets and their probes, which
 is more than its core can take. Sockets overflow, every desk falls behind, and all of them fetch by unicast at once. That

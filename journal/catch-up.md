@@ -54,6 +54,9 @@ the usual rate, and after a stop of 1.5 s the freeze was 5.7 ms.
 
 ## Left
 
+- **A rack away for 9 s of a 10 s window loses up to 0.2% of what it missed** (`rack-away.toml`, three seeds of three).
+- **Trouble that reaches every desk at once probably collapses at full size.** See the three workloads without a result in
+  `docs/performance.md`. Every desk leaving the lanes is a stable state, because shared catch-up then brings each far more than it wants.
 - **A mass start at peak is slow.** A subscription is owed everything from the call to `subscribe`, so each new desk fetches
   the tens of milliseconds before its lanes flow. When 240 start in one instant that becomes a crowd, and they are up to
   1.5 s late (`desks-come-and-go.toml`). Letting a subscription begin when its lanes do would avoid the fetch.
