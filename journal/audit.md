@@ -105,8 +105,9 @@ after them were excused 20% or less. Neither failure is fixed:
 
 - **`Repaired`: a desk is slow to recover from a congested port.** With seed 2215715794 and no key, the port was cured at 16.7 s, and the
   desk delivered almost nothing for over a second. Another fault struck 2.2 s after the cure, and 13,001 messages that
-  it had had time to fetch expired, with notices. Seeds 281048 (with a key) and 89146 (without) have the same order of faults, and 287326
-  (without) broke the rule too. We suspect that `subscriber/pace.rs` climbs too slowly from its floor.
+  it had had time to fetch expired, with notices. Seeds 281048 (with a key) and 89146 (without) have the same order of faults. Seed 287326
+  (without) broke the rule after a long pause instead, with a hold of 1 MiB.
+  We suspect that `subscriber/pace.rs` climbs too slowly from its floor.
 - **`Undisturbed`: the first moments are slow.** Seed 287326, with no key and 3% starvation: desks with no fault waited up to 637 ms,
   against a limit of 250. The examples printed are all from the run's second second. Seed 2081229406, with no key: 333 ms,
   at a desk that had just started. The cause is not known.
