@@ -12,6 +12,7 @@ mod network;
 mod process;
 pub mod swarm;
 mod time;
+mod timeline;
 mod world;
 mod zone;
 
@@ -24,6 +25,7 @@ use lineside_workload::{Nanos, Plan};
 
 pub use crate::costs::{Costs, Side, Traffic};
 pub use crate::process::Charges;
+pub use crate::timeline::Moment;
 use crate::world::World;
 
 /// The largest payload of a UDP datagram.
@@ -56,14 +58,14 @@ pub struct Outcome {
     pub costs: Costs,
 }
 
-/// Runs `plan`, now and then telling `progress` the simulated time.
+/// Runs `plan`, now and then telling `progress` how far it has come.
 ///
 /// # Errors
 /// If the bus cannot work with the plan's window, MTU or number of groups.
 pub fn simulate(
     plan: &Arc<Plan>,
     options: &Options,
-    progress: impl FnMut(Nanos),
+    progress: impl FnMut(Moment),
 ) -> Result<Outcome, lineside_proto::Error> {
     settings(plan, options).validate()?;
     let mut outcome = World::new(plan, options).run(progress);

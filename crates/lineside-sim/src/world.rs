@@ -14,7 +14,7 @@ use crate::layout::{FAR, Layout, NEAR};
 use crate::network::{CoreArrival, PacketStore, Route};
 use crate::process::Process;
 use crate::zone::Zone;
-use crate::{Options, Outcome};
+use crate::{Moment, Options, Outcome};
 
 /// How often progress is reported and, once the feeds have stopped, the desks are asked whether they have everything.
 const STRIDE: Nanos = 100 * MILLISECOND;
@@ -36,7 +36,7 @@ impl World {
         Self { plan: plan.clone(), layout, zones, store: PacketStore::default(), crew, reaching_core: Vec::new() }
     }
 
-    pub fn run(mut self, mut progress: impl FnMut(Nanos)) -> Outcome {
+    pub fn run(mut self, mut progress: impl FnMut(Moment)) -> Outcome {
         let Plan { warmup, duration, end, .. } = *self.plan;
         let timed_from = if warmup < duration { warmup } else { 0 };
         let mut now = START;
@@ -44,7 +44,7 @@ impl World {
             while now < stop && !(now >= duration && world.is_settled(now)) {
                 now = (now + STRIDE).min(stop);
                 world.run_until(now);
-                progress(now);
+                progress(Moment::of(now, world.hosts(), world.uplink_drops()));
             }
             now
         };
@@ -107,6 +107,10 @@ impl World {
         self.hosts().flat_map(|host| &host.processes)
     }
 
+    fn uplink_drops(&self) -> u64 {
+        self.zones.iter().flat_map(|zone| &zone.racks).map(|rack| rack.up.overflowed + rack.down.overflowed).sum()
+    }
+
     fn is_settled(&mut self, now: Nanos) -> bool {
         if self.processes().any(|process| process.has_more_to_do(self.plan.end)) {
             return false;
@@ -129,8 +133,8 @@ impl World {
         let mut flooded = BTreeSet::new();
         for rack in self.zones.iter().flat_map(|zone| &zone.racks) {
             flooded.extend(rack.groups.flooded());
-            costs.uplink_drops += rack.up.overflowed + rack.down.overflowed;
         }
+        costs.uplink_drops = self.uplink_drops();
         run.flooded_groups = Some(flooded.len() as u64);
         run.caveats = self.layout.caveats;
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use lineside_check::judge;
-use lineside_sim::{Charges, Options, Outcome};
+use lineside_sim::{Charges, Moment, Options, Outcome};
 use lineside_workload::{Plan, START, Workload, seconds};
 
 use crate::options::RunOptions;
@@ -46,6 +46,9 @@ struct Simulator {
     /// Let timers fire only at multiples of this, to see what late wake-ups do
     #[arg(long, default_value_t = 0, value_name = "US")]
     timer_tick_us: u32,
+    /// Print what everyone did in each tenth of a second, as the run goes
+    #[arg(long)]
+    timeline: bool,
 }
 
 pub fn main(Arguments { options, simulator }: Arguments) -> anyhow::Result<ExitCode> {
@@ -80,9 +83,15 @@ impl Simulator {
         let began = Instant::now();
         let held_bytes = self.held_kib.map(|kib| kib.saturating_mul(1024));
         let options = Options { threads, charges, held_bytes, timer_tick: i64::from(self.timer_tick_us) * 1000 };
+        let mut last: Option<Moment> = None;
         let mut outcome = lineside_sim::simulate(plan, &options, |now| {
-            bar.set_message(format!("{:.1} s of {} s", seconds(now), seconds(plan.duration)));
-            bar.set_position((now - START) as u64);
+            bar.set_message(format!("{:.1} s of {} s", seconds(now.at), seconds(plan.duration)));
+            bar.set_position((now.at - START) as u64);
+            if self.timeline {
+                let line = last.as_ref().map_or_else(Moment::heading, |last| now.since(last).to_string());
+                bar.suspend(|| println!("{line}"));
+            }
+            last = Some(now);
         })?;
         bar.finish_and_clear();
 

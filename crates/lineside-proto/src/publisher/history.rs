@@ -38,7 +38,9 @@ impl Buffers {
 /// What has been asked and done about a packet.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Demand {
-    pub first_asker: Option<SocketAddrV4>,
+    pub last_asker: Option<SocketAddrV4>,
+    /// Since it was last multicast.
+    pub askers: u16,
     pub multicast_at: Option<Instant>,
 }
 

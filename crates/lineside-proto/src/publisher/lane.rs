@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::airtime::Airtime;
 use super::audience::LaneAudience;
 use super::history::{Buffers, History};
 use super::protection::Protection;
@@ -29,6 +30,7 @@ const PROBE_GAPS: [Duration; 4] = [ms(1), ms(4), ms(8), ms(16)];
 pub(super) struct Lane {
     pub group: Group,
     pub history: History,
+    pub airtime: Airtime,
     audience: LaneAudience,
     protection: Protection,
     rows_sent: u16,
@@ -43,6 +45,7 @@ impl Lane {
         Self {
             group,
             history: History::default(),
+            airtime: Airtime::default(),
             audience: LaneAudience::default(),
             protection: Protection::default(),
             rows_sent: 0,
@@ -55,6 +58,10 @@ impl Lane {
 
     pub fn has_listeners(&self) -> bool {
         self.audience.listeners > 0
+    }
+
+    pub fn listeners(&self) -> u16 {
+        self.audience.listeners
     }
 
     pub fn add_listener(&mut self) {
@@ -95,6 +102,7 @@ impl Lane {
 
     pub fn send_data(&mut self, now: Instant, epoch: Epoch, buffer: &mut [u8]) -> Transmit {
         let begun_at = self.history.mark_next_sent();
+        self.airtime.count_data_packet();
         // Parity exposes a lost packet as well as a first probe would. So does the next packet of a clean, busy lane.
         let is_hurried = !self.protection.is_on() && (self.audience.loss() > CLEAN || self.is_quiet());
         self.next_probe = usize::from(!is_hurried);

@@ -146,11 +146,11 @@ impl Lanes {
     }
 
     pub fn deadline(&self) -> Instant {
-        if !self.ready.is_empty() || !self.repairs.is_idle() || (self.flushing && self.is_drained()) {
+        if !self.ready.is_empty() || (self.flushing && self.is_drained()) {
             return self.opens_at;
         }
         let packing_at = if self.is_drained() { Instant::NEVER } else { self.next_packing_at() };
-        packing_at.min(self.timers.earliest())
+        packing_at.min(self.timers.earliest()).min(self.repairs.deadline())
     }
 
     /// Live data goes first, with its parity and probes. Repairs take what time is left.
@@ -183,7 +183,7 @@ impl Lanes {
             return Some(transmit);
         }
         let Some(index) = self.ready.pop_front() else {
-            return self.repairs.poll_transmit(&self.lanes, self.epoch, buffer);
+            return self.repairs.poll_transmit(now, &mut self.lanes, self.epoch, buffer);
         };
         let lane = &mut self.lanes[index];
         lane.history.forget_old_packets(now, &mut self.buffers);

@@ -3,6 +3,7 @@
 //! A message goes into the `window`, and from there onto the `lanes` that the `map` names. The `beacon` times the
 //! heartbeats that describe both. Requests are answered by `lanes` (NAKs), `catch_up` (fetches) and `replies` (the rest).
 
+mod airtime;
 mod audience;
 mod beacon;
 mod catalog;

@@ -1,10 +1,12 @@
 //! Answers NAKs, within a budget, and tunes the backoff that keeps them few.
 //!
-//! A repair is multicast, so that it serves and silences everyone who lost the same packet. The exception is one
-//! desk that alone asks for a great deal: that is its own trouble, and is answered to it alone.
+//! A repair is multicast, so that it serves and silences everyone who lost the same packet. There are two exceptions,
+//! which are answered alone: a desk that asks for far more than the rest, and any desk once the lane is out of `airtime`.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
+
+use rustc_hash::FxHashSet;
 
 use super::audience::Allowance;
 use super::lane::Lane;
@@ -12,26 +14,35 @@ use crate::budget::Budget;
 use crate::wire::Nak;
 use crate::{Destination, Epoch, Instant, PublisherCounters, Purpose, Transmit};
 
-const MAX_WAITING: usize = 1024;
-const REPAIRS_PER_SECOND: u32 = 100_000;
+const MAX_WAITING: usize = 2048;
+const REPAIRS_PER_SECOND: u32 = 150_000;
 
 /// A NAK for more packets than this comes of an outage, not of chance.
 const WIDE_NAK: usize = 4;
 
-/// The backoff grows for each NAK that another desk had already sent and shrinks for each that was news, so it
+/// A packet has been missed by many, and not by chance, once this many and one listener in so many have asked for it.
+const MANY: u16 = 2;
+const ONE_IN: u16 = 32;
+
+/// The backoff grows for each NAK whose repair was already on its way and shrinks for each that was needed, so it
 /// settles where a lost packet draws about two. If desks lose different packets, that is no backoff at all.
 const SPREAD_STEP: f32 = 0.01;
 
-#[derive(Debug)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 struct Resend {
     lane: usize,
     number: u64,
-    to: Destination,
+    /// `None` if it is for the whole lane.
+    peer: Option<SocketAddrV4>,
 }
 
 #[derive(Debug)]
 pub(super) struct Repairs {
-    waiting: VecDeque<Resend>,
+    /// Each with the time it was asked for. Multicasts go first, since each may spare several of the others.
+    for_all: VecDeque<(Instant, Resend)>,
+    for_one: VecDeque<(Instant, Resend)>,
+    /// All that waits in either, to recognise a request that is repeated meanwhile.
+    promised: FxHashSet<Resend>,
     budget: Budget,
     /// How much of the longest backoff subscribers should use, from 0 to 1.
     spread: f32,
@@ -40,15 +51,15 @@ pub(super) struct Repairs {
 impl Repairs {
     pub fn new() -> Self {
         let budget = Budget::new(REPAIRS_PER_SECOND, 512);
-        Self { waiting: VecDeque::new(), budget, spread: 1.0 }
+        Self { for_all: VecDeque::new(), for_one: VecDeque::new(), promised: FxHashSet::default(), budget, spread: 1.0 }
     }
 
     pub fn spread_percent(&self) -> u16 {
         (self.spread * 100.0) as u16
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty()
+    pub fn deadline(&self) -> Instant {
+        if self.promised.is_empty() { Instant::NEVER } else { self.budget.ready_at() }
     }
 
     pub fn handle_nak(
@@ -59,36 +70,57 @@ impl Repairs {
         (index, lane): (usize, &mut Lane),
         counters: &mut PublisherCounters,
     ) {
-        let (is_wide, waiting_before) = (nak.missing.clone().nth(WIDE_NAK).is_some(), self.waiting.len());
+        let (is_wide, waiting_before) = (nak.missing.clone().nth(WIDE_NAK).is_some(), self.promised.len());
         let (mut is_first, mut is_known) = (!nak.is_repeat && allowance.may_vote, false);
+        let many = MANY + lane.listeners() / ONE_IN;
         for number in nak.missing.clone() {
             let Some(demand) = lane.history.demand(number) else { continue };
             is_known = true;
-            let is_shared = *demand.first_asker.get_or_insert(peer) != peer;
+            let [for_all, for_one] = [None, Some(peer)].map(|peer| Resend { lane: index, number, peer });
+            let is_on_its_way =
+                demand.multicast_at.is_some_and(|at| now - at <= nak.round_trip) || self.promised.contains(&for_all);
             if std::mem::take(&mut is_first) {
-                self.spread = (self.spread + if is_shared { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);
+                self.spread = (self.spread + if is_on_its_way { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);
             }
-            if demand.multicast_at.is_some_and(|at| now - at <= nak.round_trip) {
+            if is_on_its_way || self.promised.contains(&for_one) {
                 continue;
             }
-            if self.waiting.len() == MAX_WAITING || !allowance.repairs.try_spend(now) || !self.budget.try_spend(now) {
+            if self.promised.len() == MAX_WAITING || !allowance.repairs.try_spend(now) {
                 return counters.naks_refused += 1;
             }
-            let is_for_all = (is_shared && demand.multicast_at.is_none())
-                || ((is_shared || !is_wide) && allowance.multicasts.try_spend(now));
-            if is_for_all {
-                demand.multicast_at = Some(now);
-            }
-            let to = if is_for_all { Destination::Group(nak.group) } else { Destination::Peer(peer) };
-            self.waiting.push_back(Resend { lane: index, number, to });
+            demand.askers += u16::from(demand.last_asker.replace(peer) != Some(peer) && demand.askers < many);
+            let is_for_many = demand.askers >= many;
+            let is_for_all = (is_for_many || (!is_wide && allowance.multicasts.try_spend(now)))
+                && lane.airtime.try_spend(now, is_for_many);
+            let (queue, resend) = if is_for_all { (&mut self.for_all, for_all) } else { (&mut self.for_one, for_one) };
+            queue.push_back((now, resend));
+            self.promised.insert(resend);
         }
         counters.naks_refused += u64::from(!is_known);
-        counters.naks_redundant += u64::from(is_known && self.waiting.len() == waiting_before);
+        counters.naks_redundant += u64::from(is_known && self.promised.len() == waiting_before);
     }
 
-    pub fn poll_transmit(&mut self, lanes: &[Lane], epoch: Epoch, buffer: &mut [u8]) -> Option<Transmit> {
-        std::iter::from_fn(|| self.waiting.pop_front()).find_map(|Resend { lane, number, to }| {
-            Some(Transmit { to, len: lanes[lane].write_resend(number, epoch, buffer)?, purpose: Purpose::Repair })
-        })
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        lanes: &mut [Lane],
+        epoch: Epoch,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        while now >= self.deadline() {
+            let (asked_at, resend) = self.for_all.pop_front().or_else(|| self.for_one.pop_front())?;
+            self.promised.remove(&resend);
+            let lane = &mut lanes[resend.lane];
+            let Some(demand) = lane.history.demand(resend.number) else { continue };
+            match resend.peer {
+                None => (demand.multicast_at, demand.askers) = (Some(now), 0),
+                Some(_) if demand.multicast_at >= Some(asked_at) => continue,
+                Some(_) => {}
+            }
+            self.budget.spend(now);
+            let to = resend.peer.map_or(Destination::Group(lane.group), Destination::Peer);
+            return Some(Transmit { to, len: lane.write_resend(resend.number, epoch, buffer)?, purpose: Purpose::Repair });
+        }
+        None
     }
 }

@@ -250,6 +250,23 @@ impl Process {
         }
     }
 
+    pub fn who(&self) -> workload::Process {
+        self.history.who
+    }
+
+    /// Of the current life.
+    pub fn for_each_counter(&self, visit: impl FnMut(Counter)) {
+        match &self.application {
+            Some(Application::Feed(feed)) => feed.publisher.counters().entries().for_each(visit),
+            Some(Application::Desk(desk)) => desk.subscriber.counters().entries().for_each(visit),
+            None => {}
+        }
+    }
+
+    pub fn socket_overflows(&self) -> u64 {
+        self.sockets.overflowed
+    }
+
     pub fn cpu_s(&self) -> f64 {
         seconds(self.cpu.busy)
     }

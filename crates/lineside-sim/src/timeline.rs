@@ -1,0 +1,96 @@
+//! A run as it unfolds, one line at a time. Totals hide how trouble began, and a run that collapses never has any.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use lineside_workload::{Nanos, Process, seconds};
+
+use crate::host::Host;
+
+/// Counters shown in thousands a second, each with its heading.
+const DESK_RATES: [(&str, &str); 7] = [
+    ("messages_delivered", "delivered"),
+    ("records_duplicate", "twice"),
+    ("records_unheld", "unheld"),
+    ("messages_lost", "lost"),
+    ("naks_sent", "naks"),
+    ("fetches_sent", "fetches"),
+    ("fell_behind", "left"),
+];
+const PUBLISHER_RATES: [(&str, &str); 5] = [
+    ("data_sent", "data"),
+    ("parity_sent", "parity"),
+    ("repairs_sent", "repairs"),
+    ("catch_up_sent", "catch-up"),
+    ("catch_up_shared", "shared"),
+];
+
+/// Everything counted up to one simulated time.
+#[derive(Clone, Debug)]
+pub struct Moment {
+    /// The simulated time.
+    pub at: Nanos,
+    desks: Tally,
+    publishers: Tally,
+    /// Packets that found a queue or a socket full.
+    drops: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Tally {
+    /// Of the lives now running, so a crash takes its counts away.
+    counters: BTreeMap<&'static str, u64>,
+    cpu_s: Vec<f64>,
+}
+
+impl Moment {
+    pub(crate) fn of<'a>(at: Nanos, hosts: impl Iterator<Item = &'a Host>, uplink_drops: u64) -> Self {
+        let mut moment = Self { at, desks: Tally::default(), publishers: Tally::default(), drops: uplink_drops };
+        for host in hosts {
+            moment.drops += host.down.overflowed + host.up.overflowed;
+            for process in &host.processes {
+                let is_desk = matches!(process.who(), Process::Subscriber(_));
+                let tally = if is_desk { &mut moment.desks } else { &mut moment.publishers };
+                process.for_each_counter(|counter| *tally.counters.entry(counter.name).or_default() += counter.value);
+                tally.cpu_s.push(process.cpu_s());
+                moment.drops += process.socket_overflows();
+            }
+        }
+        moment
+    }
+
+    /// The heading for the lines of [`since`](Self::since).
+    pub fn heading() -> String {
+        let rates: String = DESK_RATES.iter().chain(&PUBLISHER_RATES).map(|(_, it)| format!("{it:>10}")).collect();
+        format!("     s{rates}     drops   backlog  desk cores  publisher cores (mean, most); counts in thousands")
+    }
+
+    /// One line of rates since an earlier moment.
+    pub fn since<'a>(&'a self, earlier: &'a Self) -> impl fmt::Display + 'a {
+        let elapsed = seconds(self.at - earlier.at);
+        let rate = move |now: u64, before: u64| now.saturating_sub(before) as f64 / elapsed / 1e3;
+        let sides = [
+            (&self.desks, &earlier.desks, &DESK_RATES[..]),
+            (&self.publishers, &earlier.publishers, &PUBLISHER_RATES[..]),
+        ];
+        fmt::from_fn(move |f| {
+            write!(f, "{:6.1}", seconds(self.at))?;
+            for (now, before, names) in sides {
+                names.iter().try_for_each(|(name, _)| write!(f, "{:10.1}", rate(now.get(name), before.get(name))))?;
+            }
+            let backlog = self.desks.get("backlog_messages") as f64 / 1e3;
+            write!(f, "{:10.1}{backlog:10.1}", rate(self.drops, earlier.drops))?;
+            sides.iter().try_for_each(|(now, before, _)| {
+                let cores = now.cpu_s.iter().zip(&before.cpu_s).map(|(now, before)| (now - before) / elapsed);
+                let mean = cores.clone().sum::<f64>() / now.cpu_s.len().max(1) as f64;
+                write!(f, "   {mean:.2} {:.2}", cores.fold(0.0, f64::max))
+            })
+        })
+    }
+}
+
+impl Tally {
+    fn get(&self, counter: &str) -> u64 {
+        self.counters.get(counter).copied().unwrap_or_default()
+    }
+}
