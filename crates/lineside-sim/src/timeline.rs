@@ -74,7 +74,7 @@ impl Moment {
             (&self.publishers, &earlier.publishers, &PUBLISHER_RATES[..]),
         ];
         fmt::from_fn(move |f| {
-            write!(f, "{:6.1}", seconds(self.at))?;
+            write!(f, "{:6.2}", seconds(self.at))?;
             for (now, before, names) in sides {
                 names.iter().try_for_each(|(name, _)| write!(f, "{:10.1}", rate(now.get(name), before.get(name))))?;
             }

@@ -27,8 +27,9 @@ const PACKETS_PER_SECOND: u32 = 220_000;
 /// A packet is shared if this many desks are waiting for it, or for a message shortly before it.
 const WORTH_SHARING: usize = 3;
 
-/// A want younger than this is a healthy desk's small hole, and goes before any backlog.
+/// A fetch for so few messages, all younger than this, is a healthy desk's small hole, and goes before any backlog.
 const URGENT: Duration = ms(100);
+const URGENT_MESSAGES: u64 = 256;
 
 /// One packet in this many goes to whoever has waited longest, so that no desk can starve another.
 const FAIR_TURN: u64 = 8;
@@ -102,7 +103,8 @@ impl CatchUp {
             per_second,
             pace: Budget::pacer(now, per_second),
             is_sharing,
-            is_urgent: oldest.is_some_and(|address| now - window.published_at(address) < URGENT),
+            is_urgent: oldest.is_some_and(|address| now - window.published_at(address) < URGENT)
+                && wants.messages(window) <= URGENT_MESSAGES,
             served_at: replaced.map_or(now, |fetch| fetch.served_at),
             wants,
             oldest,

@@ -283,7 +283,12 @@ impl Publisher {
             }
             Body::Fetch(fetch) if fetch.token == token => {
                 self.counters.fetches_received += 1;
-                self.catch_up.accept(now, from, &fetch, &self.window)
+                let had_to_share = self.catch_up.must_share(now);
+                let had_room = self.catch_up.accept(now, from, &fetch, &self.window);
+                if self.catch_up.must_share(now) && !had_to_share {
+                    self.beacon.hurry();
+                }
+                had_room
             }
             Body::Inquiry(inquiry) if inquiry.token == token => {
                 let figures = status::figures(now - self.born_at, &self.counters, &self.settings).into();

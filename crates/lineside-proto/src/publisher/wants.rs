@@ -28,6 +28,12 @@ impl Wants {
         self.0.iter().min_by_key(|(_, address)| *address).copied()
     }
 
+    /// About how many messages the holes amount to.
+    pub fn messages(&self, window: &Window) -> u64 {
+        let length = |want: &Want| want.until.seq.min(window.newest(want.stream) + 1).saturating_sub(want.from.seq);
+        self.0.iter().map(|(want, _)| length(want)).sum()
+    }
+
     /// Whether this stretch would come about when it is needed. Any further ahead, its receiver may not hold it.
     pub fn is_ready_for(&self, stretch: Want) -> bool {
         self.0.get(self.first_ending_after(stretch.stream, stretch.from)).is_some_and(|(want, _)| {

@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use super::desk::Desk;
+use super::lag::Lag;
 use crate::time::ms;
 use crate::{Group, Instant};
 
 /// The publisher is not told of a join until the switches have had this long to act on it.
 const JOIN_TIME: Duration = ms(20);
+
+/// A subscriber that is still on the lanes joins only for a backlog of this many packets.
+const WORTH_A_JOIN: f64 = 32.0;
 
 /// A longer gap in the shared packets is an outage, and says nothing about the right pace.
 const LONGEST_GAP: u64 = 256;
@@ -29,9 +33,12 @@ pub(super) struct Convoy {
 
 impl Convoy {
     /// Joins or leaves. `wanted_share` is the part of the publisher's messages that this subscriber wants.
-    pub fn review(&mut self, now: Instant, is_behind: bool, wanted_share: f64, desk: &mut Desk) {
+    pub fn review(&mut self, now: Instant, lag: &Lag, wanted_share: f64, desk: &mut Desk) {
         // The group carries whatever any member wants, which a narrow interest or a slow port cannot afford.
-        let is_worth_it = is_behind && (self.is_crowded || wanted_share > 0.3) && desk.pace.is_brisk();
+        let is_broad = wanted_share > 0.3;
+        let is_in_crowd = (self.is_crowded || self.joined.is_some()) && lag.backlog_packets() > WORTH_A_JOIN;
+        let has_need = if lag.is_behind() { self.is_crowded || is_broad } else { is_in_crowd && is_broad };
+        let is_worth_it = has_need && desk.pace.is_brisk();
         let group = self.offered.filter(|&group| is_worth_it && now >= self.shunned_until && desk.groups.exists(group));
         if let Some((left, _)) = self.joined.take_if(|(joined, _)| Some(*joined) != group) {
             desk.groups.release(left);
@@ -56,7 +63,7 @@ impl Convoy {
 
     pub fn hear(&mut self, now: Instant, number: u64, desk: &mut Desk) {
         if (1..=LONGEST_GAP).contains(&number.saturating_sub(self.seen)) {
-            desk.pace.observe(now, (number - self.seen) as u32, 1);
+            desk.pace.observe(now, now, (number - self.seen) as u32, 1);
         }
         (self.seen, self.unheard_since) = (self.seen.max(number), None);
     }

@@ -209,7 +209,7 @@ impl Feed {
         (self.ended_at, self.lag) = (now, Lag::default());
         self.streams.drop_held(desk);
         self.lanes.leave_all(desk);
-        self.convoy.review(now, false, 0.0, desk);
+        self.convoy.review(now, &self.lag, 0.0, desk);
     }
 
     /// Gives back what it holds of the desk's.
@@ -247,7 +247,7 @@ impl Feed {
             self.streams.drop_held(desk);
         }
         let wanted_share = self.lag.backlog.wanted_per_second / self.streams.total_per_second().max(1.0);
-        self.convoy.review(now, self.lag.is_behind(), wanted_share, desk);
+        self.convoy.review(now, &self.lag, wanted_share, desk);
         if self.lanes.leave_by(now, desk) || self.lanes.loss.has_news() || lag_changed {
             self.contact.report_soon(now);
         }
@@ -403,7 +403,9 @@ impl Feed {
         if now < self.fetcher.deadline() {
             return None;
         }
+        let counted = self.lag.backlog_packets();
         self.lag.backlog = self.streams.backlog();
+        desk.pace.backlog_packets = (desk.pace.backlog_packets + self.lag.backlog_packets() - counted).max(0.0);
         let packets_per_second = desk.pace.share(self.lag.backlog_packets()).min(self.lag.useful_packets_per_second());
         let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
         let room_packets = desk.hold.limit_bytes() as f64 / desk.packet_bytes;

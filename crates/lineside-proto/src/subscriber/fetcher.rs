@@ -23,6 +23,7 @@ const BATCH: Duration = ms(10);
 
 const MIN_CREDIT: f64 = 4.0;
 const MAX_CREDIT: f64 = 2048.0;
+const MOST_CAUTION: u8 = 6;
 
 /// What a fetch depends on, besides the streams.
 #[derive(Debug, Clone, Copy)]
@@ -42,7 +43,10 @@ pub(super) struct Terms {
 pub(super) struct Fetcher {
     request: Retry,
     id: u32,
+    asked_at: Instant,
     received: u32,
+    /// Rises when a fetch brings nothing. Its answer may only be in a long queue, so the next asks for half as much.
+    caution: u8,
     /// For each stream, how far it was known to go at `marked_at`.
     marks: Vec<Position>,
     marked_at: Instant,
@@ -54,8 +58,17 @@ pub(super) struct Fetcher {
 
 impl Fetcher {
     pub fn new() -> Self {
-        let (marks, marked_at, overdue) = (Vec::new(), Instant::default(), Vec::new());
-        Self { request: Retry::IDLE, id: 0, received: 0, marks, marked_at, overdue, spacing: Duration::ZERO }
+        Self {
+            request: Retry::IDLE,
+            id: 0,
+            asked_at: Instant::default(),
+            received: 0,
+            caution: 0,
+            marks: Vec::new(),
+            marked_at: Instant::default(),
+            overdue: Vec::new(),
+            spacing: Duration::ZERO,
+        }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -80,7 +93,8 @@ impl Fetcher {
 
     pub fn handle_fetched(&mut self, now: Instant, fetched: &Fetched, pace: &mut Pace) {
         if fetched.id == self.id && self.request.is_waiting() {
-            pace.observe(now, fetched.packets.into(), self.received);
+            pace.observe(now, self.asked_at, fetched.packets.into(), self.received);
+            self.caution /= 2;
             // A short answer means that the publisher had no more, and asking at once would only spin.
             self.request = Retry::at(if f64::from(fetched.packets) < MIN_CREDIT { now + ms(2) } else { now });
         }
@@ -103,9 +117,11 @@ impl Fetcher {
         }
 
         let batch = (BATCH + terms.round_trip * 4).as_secs_f64();
-        let credit = (terms.packets_per_second * batch).min(terms.room_packets).clamp(MIN_CREDIT, MAX_CREDIT);
+        self.caution = (self.caution + u8::from(self.request.is_waiting() && self.received == 0)).min(MOST_CAUTION);
+        let credit = (terms.packets_per_second * batch).min(terms.room_packets).min(MAX_CREDIT);
+        let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
-        (self.id, self.received) = (self.id.wrapping_add(1), 0);
+        (self.id, self.asked_at, self.received) = (self.id.wrapping_add(1), now, 0);
         self.spacing = terms.round_trip.min(LONGEST_PATIENCE / 2) + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
 

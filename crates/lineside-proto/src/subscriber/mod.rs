@@ -3,6 +3,7 @@
 //! There is a `feed` for each epoch heard. A feed's `lanes` mend lost packets, its `streams` put messages in order,
 //! and its `fetcher` asks for whatever is still missing. What comes out waits in the `inbox`.
 
+mod background;
 mod backoff;
 mod chart;
 mod contact;
@@ -239,7 +240,7 @@ impl Subscriber {
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
         self.desk.pace.backlog_packets = live().map(|feed| feed.lag.backlog_packets()).sum();
         if !live().any(|feed| feed.lag.is_slipping(now)) {
-            self.desk.pace.keeps_up_with(live().map(|feed| feed.lag.live_packets_per_second()).sum());
+            self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());
         }
         let counters = &mut self.desk.counters;
         counters.backlog_messages = live().map(|feed| feed.lag.backlog.messages).fold(0, u64::saturating_add);

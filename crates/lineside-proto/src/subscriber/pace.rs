@@ -1,42 +1,48 @@
 //! How fast the subscriber asks to be sent what it missed, over all publishers together.
 //!
-//! The bottleneck is its own port, socket or core, so it alone can find the limit: it speeds up until answers
-//! start to go missing. Loss that going slower does not cure is the network's background, and is allowed for.
+//! The bottleneck may be its own port or core, or an uplink that a hundred other desks are catching up through and
+//! that carries their live data too. So it starts gently, speeds up while answers arrive, and gives way at the first
+//! loss that the network's `background` does not explain.
 
 use std::time::Duration;
 
+use super::background::{Background, Sample};
 use crate::Instant;
 use crate::time::ms;
 
 /// All in packets a second.
 const SLOWEST: f64 = 200.0;
-const STARTING: f64 = 30_000.0;
+const STARTING: f64 = 16_000.0;
 const FASTEST: f64 = 350_000.0;
 
-/// Losing this share, over and above the background, is taken for congestion.
-const CONGESTED: f64 = 0.12;
+/// No shared link is filled by desks that ask for as little as this.
+const GENTLE: f64 = 4000.0;
 
-/// A network that loses more than half of everything is treated as congested, whoever is to blame.
-const LEAST_USUAL: f64 = 0.5;
+/// After congestion the pace falls to this part of what got through, and then gains a little more with each step.
+const RETREAT: f64 = 0.85;
+const LEAST_GAIN: f64 = 0.02;
+const MOST_GAIN: f64 = 0.4;
+const BOLDNESS: f64 = 1.35;
+
+/// Desks slower than this gain faster in proportion, so that those who share a link end up with equal parts.
+const PAR: f64 = 100_000.0;
 
 /// A small hole in one feed must not wait behind a long backlog in another.
 const SMALLEST_SHARE: f64 = 1.0 / 64.0;
 
-const STEP_INTERVAL: Duration = ms(20);
-const PACKETS_TO_JUDGE_BY: u32 = 24;
+const STEP_INTERVAL: Duration = ms(10);
+const PACKETS_TO_JUDGE_BY: f64 = 24.0;
 
 #[derive(Debug)]
 pub(super) struct Pace {
     packets_per_second: f64,
-    /// The packets that all feeds together are missing, as of the last review.
+    /// The packets that all feeds together are missing.
     pub backlog_packets: f64,
-    sent: u32,
-    received: u32,
+    gain: f64,
+    sample: Sample,
     stepped_at: Instant,
-    /// The share of packets that arrive when we are not the cause of any loss.
-    usually_arrives: f64,
-    /// If the last step slowed down, the share that should at least arrive now, if our speed was to blame.
-    hoped_for: Option<f64>,
+    slowed_at: Instant,
+    background: Background,
 }
 
 impl Pace {
@@ -44,11 +50,11 @@ impl Pace {
         Self {
             packets_per_second: STARTING,
             backlog_packets: 0.0,
-            sent: 0,
-            received: 0,
+            gain: MOST_GAIN,
+            sample: Sample::default(),
             stepped_at: now,
-            usually_arrives: 1.0,
-            hoped_for: None,
+            slowed_at: now,
+            background: Background::new(),
         }
     }
 
@@ -58,38 +64,41 @@ impl Pace {
         self.packets_per_second * ((backlog_packets + 1.0) / (self.backlog_packets + 1.0)).clamp(SMALLEST_SHARE, 1.0)
     }
 
-    /// The subscriber is keeping up with this many live packets a second, so its port can take at least as many.
-    pub fn keeps_up_with(&mut self, packets_per_second: f64) {
-        self.packets_per_second = self.packets_per_second.max(packets_per_second.min(FASTEST));
+    /// The subscriber is keeping up with this many live packets a second. If it has had nothing to fetch for a while,
+    /// what it learned is out of date, but its port can take at least as many.
+    pub fn keeps_up_with(&mut self, now: Instant, packets_per_second: f64) {
+        if now - self.stepped_at > STEP_INTERVAL * 20 {
+            self.packets_per_second = self.packets_per_second.max(packets_per_second).min(STARTING);
+            self.gain = MOST_GAIN;
+        }
     }
 
     /// Whether the port has shown no sign of being slow.
     pub fn is_brisk(&self) -> bool {
-        self.packets_per_second > STARTING / 2.0
+        self.packets_per_second > GENTLE
     }
 
-    /// Takes in how a fetch went.
-    pub fn observe(&mut self, now: Instant, sent: u32, received: u32) {
-        self.sent = self.sent.saturating_add(sent);
-        self.received = self.received.saturating_add(received.min(sent));
-        let elapsed = now - self.stepped_at;
-        if elapsed < STEP_INTERVAL || self.sent < PACKETS_TO_JUDGE_BY {
+    /// Takes in how many of the packets that were asked for at some time have arrived.
+    pub fn observe(&mut self, now: Instant, asked_at: Instant, sent: u32, received: u32) {
+        // What was asked for at an earlier pace has been answered for already.
+        if asked_at < self.slowed_at {
             return;
         }
-        let arrived = f64::from(self.received) / f64::from(self.sent);
-        let was_limiting = f64::from(self.sent) > 0.25 * self.packets_per_second * elapsed.as_secs_f64();
-        if arrived > self.usually_arrives || self.hoped_for.is_some_and(|hoped| arrived < hoped) {
-            self.usually_arrives = ((self.usually_arrives + arrived) / 2.0).max(LEAST_USUAL);
+        self.sample.add(sent, received);
+        let elapsed = now - self.stepped_at;
+        if elapsed < STEP_INTERVAL || self.sample.sent < PACKETS_TO_JUDGE_BY {
+            return;
         }
-        let factor = if arrived < self.usually_arrives * (1.0 - CONGESTED) {
-            (arrived / self.usually_arrives).max(0.5)
+        let sample = std::mem::take(&mut self.sample);
+        let was_limiting = sample.sent > 0.25 * self.packets_per_second * elapsed.as_secs_f64();
+        self.stepped_at = now;
+        if let Some(got_through) = self.background.judge(sample, self.packets_per_second <= GENTLE) {
+            self.packets_per_second *= (got_through * RETREAT).max(0.25);
+            (self.gain, self.slowed_at) = (LEAST_GAIN, now);
         } else if was_limiting || self.packets_per_second < STARTING {
-            1.25
-        } else {
-            1.0
-        };
-        self.hoped_for = (factor < 1.0).then(|| arrived / factor.sqrt());
-        self.packets_per_second = (self.packets_per_second * factor).clamp(SLOWEST, FASTEST);
-        (self.sent, self.received, self.stepped_at) = (0, 0, now);
+            self.packets_per_second *= 1.0 + (self.gain * (PAR / self.packets_per_second).sqrt()).min(MOST_GAIN);
+            self.gain = (self.gain * BOLDNESS).min(MOST_GAIN);
+        }
+        self.packets_per_second = self.packets_per_second.clamp(SLOWEST, FASTEST);
     }
 }
