@@ -21,7 +21,7 @@ local layouts = {
     Heartbeat = {
         "bus tag", "name text", "uptime time", "window time", "leaving_in ?time", "topics number",
         "message_bytes number", "typical_loss_ppm number", "spread_percent number", "catch_up_group ?number",
-        "is_crowded flag", "first_stream number", "stream_state *StreamState",
+        "must_share flag", "first_stream number", "stream_state *StreamState",
     },
     Report = { "loss_ppm number", "round_trip time", "backlog number", "groups number", "is_struggling flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },
@@ -36,7 +36,7 @@ local layouts = {
 
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "until Position" },
-    Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "want *Want" },
+    Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "lost_percent number", "want *Want" },
     Replay = { "number number", "record *record" },
     Fetched = { "id number", "packets number", "shared number" },
 

@@ -98,7 +98,7 @@ fn heartbeat() {
         typical_loss_ppm: 10_000,
         spread_percent: 50,
         catch_up_group: Some(Group(9)),
-        is_crowded: false,
+        must_share: false,
         first_stream: StreamId(2),
         streams: list(&[
             StreamState { newest: 300, repairable: 20, route: alone, next_route: Some(on_trunk) },
@@ -143,8 +143,13 @@ fn locate_and_located() {
 #[test]
 fn fetch_and_its_answers() {
     let wants = list(&[Want { stream: StreamId(2), from: Position { seq: 9, piece: 1 }, until: Position::END }]);
-    let fetch = Fetch { token: TOKEN, id: 6, credit: 40, pace: 10_000, shared_seen: Some(300), wants };
-    is_written_as(Body::Fetch(fetch), 32, "TOKEN  06  28  90 4e  01 ac 02   02  09 01  80 80 80 80 80 80 80 80 20 00");
+    let fetch =
+        Fetch { token: TOKEN, id: 6, credit: 40, pace: 10_000, shared_seen: Some(300), lost_percent: 12, wants };
+    is_written_as(
+        Body::Fetch(fetch),
+        32,
+        "TOKEN  06  28  90 4e  01 ac 02  0c   02  09 01  80 80 80 80 80 80 80 80 20 00",
+    );
     is_written_as(Body::Replay(Replay { number: 6, records: list(&[WHOLE]) }), 33, "06  WHOLE");
     is_written_as(Body::Fetched(Fetched { id: 6, packets: 40, shared: 3 }), 34, "06  28  03");
     is_written_as(Body::SharedReplay(Replay { number: 300, records: list(&[PIECE]) }), 35, "ac 02  PIECE");

@@ -71,7 +71,7 @@ impl CatchUp {
             ready_at: Instant::NEVER,
             turns: 0,
             convoy: Convoy::default(),
-            party: Party::default(),
+            party: Party::new(),
         }
     }
 
@@ -83,7 +83,7 @@ impl CatchUp {
     pub fn accept(&mut self, now: Instant, peer: SocketAddrV4, request: &wire::Fetch<'_>, window: &Window) -> bool {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
         let is_sharing = request.shared_seen.is_some();
-        self.party.count_fetches(now, self.fetches.len());
+        self.party.count_fetch(now, self.fetches.len(), request.lost_percent);
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }

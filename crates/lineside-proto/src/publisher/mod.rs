@@ -346,14 +346,16 @@ impl Publisher {
         }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
         self.lanes.adapt_to(self.map.messages_per_second(), |group| self.audience.of_lane(group));
-        let filled_in = (now - self.born_at).clamp(ms(1), self.settings.window.max(ms(1))).as_secs_f64();
-        let feed_packets_per_second = self.window.bytes() as f64 / self.settings.max_datagram as f64 / filled_in;
-        self.catch_up
-            .party
-            .survey(feed_packets_per_second, &self.audience, |listener| self.map.share_wanted_by(listener));
+        let packets_per_message = f64::from(self.mean_message_bytes() + 16) / self.settings.max_datagram as f64;
+        let packets_per_second = self.map.messages_per_second() * packets_per_message;
+        self.catch_up.party.survey(packets_per_second, &self.audience, |listener| self.map.share_wanted_by(listener));
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
         self.counters.lanes = self.lanes.count_heard() as u64;
+    }
+
+    fn mean_message_bytes(&self) -> u32 {
+        (self.counters.bytes_published / self.counters.messages_published.max(1)) as u32
     }
 
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
@@ -364,11 +366,11 @@ impl Publisher {
             window: self.settings.window,
             leaving_in: if let Life::Lingering { until } = self.life { Some(until - now) } else { None },
             topics: self.catalog.topic_count(),
-            message_bytes: (self.counters.bytes_published / self.counters.messages_published.max(1)) as u32,
+            message_bytes: self.mean_message_bytes(),
             typical_loss_ppm: self.audience.typical_loss_ppm(),
             spread_percent: self.lanes.repairs.spread_percent(),
             catch_up_group: self.map.catch_up_group(),
-            is_crowded: self.catch_up.must_share(now),
+            must_share: self.catch_up.must_share(now),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),
         };

@@ -2,7 +2,8 @@
 //!
 //! Many desks that fall behind together often share a bottleneck, and serving each as fast as it asks would swamp that
 //! for good. As one convoy they need only outrun the feed. So when trouble is widespread, such a party gets a multiple
-//! of the feed's rate and no more, which also keeps the budget short enough for the convoy to form.
+//! of the feed's rate and no more, which also keeps the budget short enough for the convoy to form. The multiple
+//! follows what the party as a whole says it loses, since no one member can tell how much the others are taking.
 
 use std::time::Duration;
 
@@ -24,10 +25,23 @@ const LEAST_SPEED_UP: f64 = 2.4;
 const SPEED_UP: f64 = 5.0;
 /// Each member also has losses of its own to be made good.
 const SPEED_UP_A_MEMBER: f64 = 0.03;
-const LEAST_PACKETS_PER_SECOND: u32 = 12_000;
+const LEAST_PACKETS_PER_SECOND: f64 = 12_000.0;
 
-#[derive(Debug, Default)]
+/// That is where it starts. It is then multiplied by something in this range, in steps.
+const BOOSTS: (f64, f64) = (0.45, 16.0);
+const STEP_INTERVAL: Duration = ms(10);
+const STEP_UP: f64 = 1.15;
+const STEP_DOWN: f64 = 0.7;
+
+/// The party is losing too much if its average member loses this share.
+const STRAINED: f64 = 0.08;
+
+#[derive(Debug)]
 pub(super) struct Party {
+    boost: f64,
+    stepped_at: Instant,
+    /// The fetches since then, and the sum of the shares that they said were lost.
+    reports: (usize, f64),
     crowded_until: Instant,
     feed_packets_per_second: f64,
     /// How many desks say that they are in trouble. A large party has more members than there is room for fetches.
@@ -38,6 +52,19 @@ pub(super) struct Party {
 }
 
 impl Party {
+    pub fn new() -> Self {
+        Self {
+            boost: 1.0,
+            stepped_at: Instant::default(),
+            reports: (0, 0.0),
+            crowded_until: Instant::default(),
+            feed_packets_per_second: 0.0,
+            struggling: 0,
+            audience: 0,
+            unicast_need: 0.0,
+        }
+    }
+
     /// `share_wanted` gives the part of the feed that a listener wants.
     pub fn survey(
         &mut self,
@@ -56,9 +83,22 @@ impl Party {
         self.is_crowded(now) || self.unicast_need * LEAST_SPEED_UP > f64::from(packets_per_second)
     }
 
-    pub fn count_fetches(&mut self, now: Instant, fetches: usize) {
-        if fetches >= CROWD {
+    /// Takes in a new fetch, which finds so many others waiting.
+    pub fn count_fetch(&mut self, now: Instant, waiting: usize, lost_percent: u16) {
+        if waiting >= CROWD {
             self.crowded_until = now + CROWDED_FOR;
+        }
+        if waiting < SMALLEST || !self.is_widespread(now) {
+            if now - self.stepped_at > CROWDED_FOR {
+                (self.boost, self.reports) = (1.0, (0, 0.0));
+            }
+            return;
+        }
+        self.reports = (self.reports.0 + 1, self.reports.1 + f64::from(lost_percent.min(100)) / 100.0);
+        if now - self.stepped_at >= STEP_INTERVAL && self.reports.0 >= waiting {
+            let (count, lost) = std::mem::take(&mut self.reports);
+            let step = if lost > STRAINED * count as f64 { STEP_DOWN.min(1.0 - lost / count as f64) } else { STEP_UP };
+            (self.boost, self.stepped_at) = ((self.boost * step).clamp(BOOSTS.0, BOOSTS.1), now);
         }
     }
 
@@ -68,10 +108,13 @@ impl Party {
 
     /// The packets a second for a party with so many fetches, if it must be held back at all.
     pub fn limit(&self, now: Instant, members: usize) -> Option<u32> {
-        // A rack's worth of desks says nothing about our own path: if serving them swamps it, more will soon struggle.
-        let is_widespread = self.is_crowded(now) || self.struggling >= CROWD.min(self.audience / 2);
         let speed_up = SPEED_UP + SPEED_UP_A_MEMBER * members.max(self.struggling) as f64;
-        let limit = ((self.feed_packets_per_second * speed_up) as u32).max(LEAST_PACKETS_PER_SECOND);
-        (members >= SMALLEST && is_widespread).then_some(limit)
+        let limit = (self.feed_packets_per_second * speed_up).max(LEAST_PACKETS_PER_SECOND) * self.boost;
+        (members >= SMALLEST && self.is_widespread(now)).then_some(limit as u32)
+    }
+
+    /// A rack's worth of desks says nothing about our own path: if serving them swamps it, more will soon struggle.
+    fn is_widespread(&self, now: Instant) -> bool {
+        self.is_crowded(now) || self.struggling >= CROWD.min(self.audience / 2)
     }
 }

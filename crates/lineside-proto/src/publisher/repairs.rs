@@ -15,7 +15,7 @@ use crate::wire::Nak;
 use crate::{Destination, Epoch, Instant, PublisherCounters, Purpose, Transmit};
 
 const MAX_WAITING: usize = 2048;
-const REPAIRS_PER_SECOND: u32 = 150_000;
+const REPAIRS_PER_SECOND: u32 = 100_000;
 
 /// A NAK for more packets than this comes of an outage, not of chance.
 const WIDE_NAK: usize = 4;
@@ -119,7 +119,11 @@ impl Repairs {
             }
             self.budget.spend(now);
             let to = resend.peer.map_or(Destination::Group(lane.group), Destination::Peer);
-            return Some(Transmit { to, len: lane.write_resend(resend.number, epoch, buffer)?, purpose: Purpose::Repair });
+            return Some(Transmit {
+                to,
+                len: lane.write_resend(resend.number, epoch, buffer)?,
+                purpose: Purpose::Repair,
+            });
         }
         None
     }

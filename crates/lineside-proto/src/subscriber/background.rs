@@ -24,8 +24,8 @@ impl Sample {
         self.lost += f64::from(sent.saturating_sub(received));
     }
 
-    fn loss(self) -> f64 {
-        self.lost / self.sent
+    pub fn loss(self) -> f64 {
+        self.lost / self.sent.max(1.0)
     }
 }
 

@@ -24,9 +24,11 @@ const SHUN_FOR: Duration = ms(3000);
 pub(super) struct Convoy {
     /// From the publisher's heartbeat.
     pub offered: Option<Group>,
-    pub is_crowded: bool,
+    pub must_share: bool,
     joined: Option<(Group, Instant)>,
     seen: u64,
+    /// Whether anything has been heard since the join. What was sent before that was not lost.
+    is_in_step: bool,
     unheard_since: Option<Instant>,
     shunned_until: Instant,
 }
@@ -36,8 +38,8 @@ impl Convoy {
     pub fn review(&mut self, now: Instant, lag: &Lag, wanted_share: f64, desk: &mut Desk) {
         // The group carries whatever any member wants, which a narrow interest or a slow port cannot afford.
         let is_broad = wanted_share > 0.3;
-        let is_in_crowd = (self.is_crowded || self.joined.is_some()) && lag.backlog_packets() > WORTH_A_JOIN;
-        let has_need = if lag.is_behind() { self.is_crowded || is_broad } else { is_in_crowd && is_broad };
+        let is_in_crowd = (self.must_share || self.joined.is_some()) && lag.backlog_packets() > WORTH_A_JOIN;
+        let has_need = if lag.is_behind() { self.must_share || is_broad } else { is_in_crowd && is_broad };
         let is_worth_it = has_need && desk.pace.is_brisk();
         let group = self.offered.filter(|&group| is_worth_it && now >= self.shunned_until && desk.groups.exists(group));
         if let Some((left, _)) = self.joined.take_if(|(joined, _)| Some(*joined) != group) {
@@ -45,7 +47,7 @@ impl Convoy {
         }
         if let (None, Some(group)) = (self.joined, group) {
             desk.groups.acquire(group);
-            (self.joined, self.unheard_since) = (Some((group, now)), None);
+            (self.joined, self.unheard_since, self.is_in_step) = (Some((group, now)), None, false);
         }
     }
 
@@ -61,10 +63,10 @@ impl Convoy {
         self.joined.filter(|(_, since)| now - *since >= JOIN_TIME).map(|_| self.seen)
     }
 
-    pub fn hear(&mut self, now: Instant, number: u64, desk: &mut Desk) {
-        if (1..=LONGEST_GAP).contains(&number.saturating_sub(self.seen)) {
-            desk.pace.observe(now, now, (number - self.seen) as u32, 1);
-        }
+    /// Returns how many packets were sent since the last one heard, if that says anything about the pace.
+    pub fn hear(&mut self, number: u64) -> Option<u32> {
+        let sent = number.saturating_sub(self.seen);
         (self.seen, self.unheard_since) = (self.seen.max(number), None);
+        (std::mem::replace(&mut self.is_in_step, true) && (1..=LONGEST_GAP).contains(&sent)).then_some(sent as u32)
     }
 }

@@ -150,7 +150,9 @@ impl Feed {
                 self.receive(now, replay.records, Arrival::Fetched, desk);
             }
             Body::SharedReplay(replay) => {
-                self.convoy.hear(now, replay.number, desk);
+                if let Some(sent) = self.convoy.hear(replay.number) {
+                    self.fetcher.handle_shared(now, sent, &mut desk.pace);
+                }
                 self.receive(now, replay.records, Arrival::Shared, desk);
             }
             Body::Fetched(fetched) => {
@@ -315,7 +317,7 @@ impl Feed {
             self.topics_declared = self.topics_declared.max(beat.topics);
             self.lanes.loss.typical_ppm = beat.typical_loss_ppm;
             self.lanes.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
-            (self.convoy.offered, self.convoy.is_crowded) = (beat.catch_up_group, beat.is_crowded);
+            (self.convoy.offered, self.convoy.must_share) = (beat.catch_up_group, beat.must_share);
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
             self.streams.learn_states(beat, desk);

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use super::background::Sample;
 use super::pace::Pace;
 use super::retry::Retry;
 use super::stream::{Interest, Stream};
@@ -20,6 +21,9 @@ const LONGEST_PATIENCE: Duration = ms(150);
 
 /// With a few round trips added, how much sending one fetch asks for.
 const BATCH: Duration = ms(10);
+
+/// An answer to an earlier fetch may have crossed with the next. If it is this much later still, it sat in a queue.
+const LATE: Duration = ms(2);
 
 const MIN_CREDIT: f64 = 4.0;
 const MAX_CREDIT: f64 = 2048.0;
@@ -47,6 +51,8 @@ pub(super) struct Fetcher {
     received: u32,
     /// Rises when a fetch brings nothing. Its answer may only be in a long queue, so the next asks for half as much.
     caution: u8,
+    /// Since the last fetch, for the publisher to judge its own path by. What comes late counts as lost.
+    answers: Sample,
     /// For each stream, how far it was known to go at `marked_at`.
     marks: Vec<Position>,
     marked_at: Instant,
@@ -54,6 +60,7 @@ pub(super) struct Fetcher {
     overdue: Vec<Position>,
     /// How long the publisher may reasonably take between packets of its answer.
     spacing: Duration,
+    round_trip: Duration,
 }
 
 impl Fetcher {
@@ -64,10 +71,12 @@ impl Fetcher {
             asked_at: Instant::default(),
             received: 0,
             caution: 0,
+            answers: Sample::default(),
             marks: Vec::new(),
             marked_at: Instant::default(),
             overdue: Vec::new(),
             spacing: Duration::ZERO,
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -88,12 +97,21 @@ impl Fetcher {
             self.received = self.received.saturating_add(1);
             self.request = Retry::IDLE;
             self.request.sent(now, self.spacing);
+        } else if now - self.asked_at > self.round_trip * 2 + LATE {
+            self.answers.add(1, 0);
         }
+    }
+
+    /// A packet has come on the catch-up group, the only one of so many.
+    pub fn handle_shared(&mut self, now: Instant, sent: u32, pace: &mut Pace) {
+        pace.observe(now, self.asked_at, sent, 1);
+        self.answers.add(sent, 1);
     }
 
     pub fn handle_fetched(&mut self, now: Instant, fetched: &Fetched, pace: &mut Pace) {
         if fetched.id == self.id && self.request.is_waiting() {
             pace.observe(now, self.asked_at, fetched.packets.into(), self.received);
+            self.answers.add(fetched.packets.into(), self.received);
             self.caution /= 2;
             // A short answer means that the publisher had no more, and asking at once would only spin.
             self.request = Retry::at(if f64::from(fetched.packets) < MIN_CREDIT { now + ms(2) } else { now });
@@ -122,11 +140,14 @@ impl Fetcher {
         let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.asked_at, self.received) = (self.id.wrapping_add(1), now, 0);
-        self.spacing = terms.round_trip.min(LONGEST_PATIENCE / 2) + Duration::from_secs_f64(1.0 / pace);
+        self.round_trip = terms.round_trip.min(LONGEST_PATIENCE / 2);
+        self.spacing = self.round_trip + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
 
         let (token, id, shared_seen) = (terms.token, self.id, terms.shared_seen);
-        let fetch = Fetch { token, id, credit: credit as u16, pace: pace as u32, shared_seen, wants: List::default() };
+        let (credit, pace) = (credit as u16, pace as u32);
+        let lost_percent = (std::mem::take(&mut self.answers).loss() * 100.0) as u16;
+        let fetch = Fetch { token, id, credit, pace, shared_seen, lost_percent, wants: List::default() };
         let mut writer = Body::Fetch(fetch).start(terms.epoch, buffer);
         _ = self.wants(streams, terms.is_off_lanes).all(|want| writer.try_put(&want));
         Some(writer.finish())

@@ -86,7 +86,9 @@ impl Pace {
         }
         self.sample.add(sent, received);
         let elapsed = now - self.stepped_at;
-        if elapsed < STEP_INTERVAL || self.sample.sent < PACKETS_TO_JUDGE_BY {
+        // A crowded publisher sends each desk little, and a slow pace must not last just for want of evidence.
+        let is_clean = self.sample.sent > 0.0 && self.sample.loss() == 0.0 && elapsed > STEP_INTERVAL * 4;
+        if elapsed < STEP_INTERVAL || (self.sample.sent < PACKETS_TO_JUDGE_BY && !is_clean) {
             return;
         }
         let sample = std::mem::take(&mut self.sample);

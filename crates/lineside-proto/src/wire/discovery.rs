@@ -32,7 +32,7 @@ layout! {
         /// Where subscribers that have fallen behind can catch up together.
         pub catch_up_group: Option<Group>,
         /// So much is being caught up on that all who are behind should do it together.
-        pub is_crowded: bool,
+        pub must_share: bool,
         /// The stream that the list begins with. A long list is spread over several heartbeats.
         pub first_stream: StreamId,
         /// Consecutive streams.
