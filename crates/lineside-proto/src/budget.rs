@@ -42,6 +42,11 @@ impl Budget {
         self.full_at = self.full_at.max(now) + self.interval;
     }
 
+    /// Gives back a token that was not needed after all.
+    pub fn refund(&mut self) {
+        self.full_at = self.full_at - self.interval;
+    }
+
     pub fn try_spend(&mut self, now: Instant) -> bool {
         let ready = self.ready_at() <= now;
         if ready {

@@ -146,11 +146,11 @@ impl Lanes {
     }
 
     pub fn deadline(&self) -> Instant {
-        if !self.ready.is_empty() || (self.flushing && self.is_drained()) {
+        if !self.ready.is_empty() || !self.repairs.is_idle() || (self.flushing && self.is_drained()) {
             return self.opens_at;
         }
         let packing_at = if self.is_drained() { Instant::NEVER } else { self.next_packing_at() };
-        packing_at.min(self.timers.earliest()).min(self.repairs.deadline())
+        packing_at.min(self.timers.earliest())
     }
 
     /// Live data goes first, with its parity and probes. Repairs take what time is left.

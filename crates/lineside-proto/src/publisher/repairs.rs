@@ -14,7 +14,7 @@ use crate::budget::Budget;
 use crate::wire::Nak;
 use crate::{Destination, Epoch, Instant, PublisherCounters, Purpose, Transmit};
 
-const MAX_WAITING: usize = 2048;
+const MAX_WAITING: usize = 1024;
 const REPAIRS_PER_SECOND: u32 = 100_000;
 
 /// A NAK for more packets than this comes of an outage, not of chance.
@@ -58,8 +58,8 @@ impl Repairs {
         (self.spread * 100.0) as u16
     }
 
-    pub fn deadline(&self) -> Instant {
-        if self.promised.is_empty() { Instant::NEVER } else { self.budget.ready_at() }
+    pub fn is_idle(&self) -> bool {
+        self.promised.is_empty()
     }
 
     pub fn handle_nak(
@@ -85,7 +85,7 @@ impl Repairs {
             if is_on_its_way || self.promised.contains(&for_one) {
                 continue;
             }
-            if self.promised.len() == MAX_WAITING || !allowance.repairs.try_spend(now) {
+            if self.promised.len() == MAX_WAITING || !allowance.repairs.try_spend(now) || !self.budget.try_spend(now) {
                 return counters.naks_refused += 1;
             }
             demand.askers += u16::from(demand.last_asker.replace(peer) != Some(peer) && demand.askers < many);
@@ -107,17 +107,19 @@ impl Repairs {
         epoch: Epoch,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        while now >= self.deadline() {
+        loop {
             let (asked_at, resend) = self.for_all.pop_front().or_else(|| self.for_one.pop_front())?;
             self.promised.remove(&resend);
             let lane = &mut lanes[resend.lane];
             let Some(demand) = lane.history.demand(resend.number) else { continue };
             match resend.peer {
                 None => (demand.multicast_at, demand.askers) = (Some(now), 0),
-                Some(_) if demand.multicast_at >= Some(asked_at) => continue,
+                Some(_) if demand.multicast_at >= Some(asked_at) => {
+                    self.budget.refund();
+                    continue;
+                }
                 Some(_) => {}
             }
-            self.budget.spend(now);
             let to = resend.peer.map_or(Destination::Group(lane.group), Destination::Peer);
             return Some(Transmit {
                 to,
@@ -125,6 +127,5 @@ impl Repairs {
                 purpose: Purpose::Repair,
             });
         }
-        None
     }
 }

@@ -394,6 +394,9 @@ impl Feed {
         if let Some(len) = self.lanes.poll_nak(now, epoch, token, desk, buffer) {
             return Some((len, Purpose::Nak));
         }
+        if self.lanes.have_given_up() {
+            self.fetcher.hasten(now, self.streams.all());
+        }
         if now >= self.lookup.due_at() {
             self.lookup.sent(now, round_trip);
             let lookup = Lookup { token, first_topic: self.directory().topic_count() };

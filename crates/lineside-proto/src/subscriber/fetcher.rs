@@ -56,6 +56,7 @@ pub(super) struct Fetcher {
     /// For each stream, how far it was known to go at `marked_at`.
     marks: Vec<Position>,
     marked_at: Instant,
+    hastened_at: Instant,
     /// The marks before those. Holes before them have had their chance.
     overdue: Vec<Position>,
     /// How long the publisher may reasonably take between packets of its answer.
@@ -74,6 +75,7 @@ impl Fetcher {
             answers: Sample::default(),
             marks: Vec::new(),
             marked_at: Instant::default(),
+            hastened_at: Instant::default(),
             overdue: Vec::new(),
             spacing: Duration::ZERO,
             round_trip: Duration::ZERO,
@@ -90,6 +92,23 @@ impl Fetcher {
         if self.request.due_at() == Instant::NEVER {
             self.request = Retry::at(now);
         }
+    }
+
+    /// A lane has given up, so there is no point in waiting for it. A desk on which they all keep doing so still waits.
+    pub fn hasten(&mut self, now: Instant, streams: &[Stream]) {
+        if now >= self.hastened_at + PATIENCE {
+            self.hastened_at = now;
+            self.mark(now, streams);
+            self.overdue.clone_from(&self.marks);
+            self.request.request_by(now);
+        }
+    }
+
+    fn mark(&mut self, now: Instant, streams: &[Stream]) {
+        std::mem::swap(&mut self.overdue, &mut self.marks);
+        self.marks.clear();
+        self.marks.extend(streams.iter().map(Stream::known));
+        self.marked_at = now;
     }
 
     pub fn handle_replay(&mut self, now: Instant, number: u64) {
@@ -122,10 +141,7 @@ impl Fetcher {
     pub fn poll(&mut self, now: Instant, streams: &[Stream], terms: Terms, buffer: &mut [u8]) -> Option<usize> {
         let patience = (PATIENCE + terms.round_trip * 4).min(LONGEST_PATIENCE);
         if now >= self.marked_at + patience {
-            std::mem::swap(&mut self.overdue, &mut self.marks);
-            self.marks.clear();
-            self.marks.extend(streams.iter().map(Stream::known));
-            self.marked_at = now;
+            self.mark(now, streams);
         }
         let is_overdue = |(stream, mark): (&Stream, &Position)| stream.has_hole() && stream.next() < *mark;
         if !terms.is_off_lanes && !streams.iter().zip(&self.overdue).any(is_overdue) {

@@ -40,6 +40,8 @@ pub(super) struct Lane {
     pub group: Group,
     joined_at: Instant,
     pub leaves_at: Instant,
+    /// It has left some packets to a fetch, since this was last cleared.
+    pub has_given_up: bool,
     listeners: u16,
     newest: Option<u64>,
     /// Ascending.
@@ -55,6 +57,7 @@ impl Lane {
             group,
             joined_at: now,
             leaves_at: Instant::NEVER,
+            has_given_up: false,
             listeners: 0,
             newest: None,
             missing: Vec::new(),
@@ -135,7 +138,7 @@ impl Lane {
         let is_due =
             |missing: &Missing, decoder: &Decoder| missing.nak_at <= now && !decoder.will_follow(missing.number);
         if self.missing.extract_if(.., |it| is_due(it, &self.decoder) && it.attempts >= MAX_ATTEMPTS).count() > 0 {
-            self.decoder = Decoder::default();
+            (self.decoder, self.has_given_up) = (Decoder::default(), true);
         }
         let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
         let attempts = due.map(|missing| missing.attempts).max().unwrap_or(0).min(MAX_ATTEMPTS);
@@ -149,7 +152,7 @@ impl Lane {
 
     pub fn give_up(&mut self) {
         self.missing.clear();
-        self.decoder = Decoder::default();
+        (self.decoder, self.has_given_up) = (Decoder::default(), true);
     }
 
     fn needed(&self) -> impl Iterator<Item = &Missing> {
@@ -192,6 +195,8 @@ impl Lane {
             // Packets from before the first one heard may be long gone, and are not worth insisting on.
             let attempts = if previous.is_some() { 0 } else { MAX_ATTEMPTS - 2 };
             self.missing.extend(gap.map(|number| Missing { number, nak_at, attempts }));
+        } else {
+            self.has_given_up = true;
         }
         previous.is_some()
     }

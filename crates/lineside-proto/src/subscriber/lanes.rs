@@ -94,6 +94,11 @@ impl Lanes {
         &mut self.lanes[index]
     }
 
+    /// Whether any lane has left packets to a fetch since the last call.
+    pub fn have_given_up(&mut self) -> bool {
+        self.lanes.iter_mut().fold(false, |any, lane| std::mem::take(&mut lane.has_given_up) | any)
+    }
+
     pub fn deadline(&self) -> Instant {
         self.lanes.iter().map(Lane::nak_at).min().unwrap_or(Instant::NEVER)
     }
