@@ -288,7 +288,11 @@ impl Feed {
             return;
         }
         self.pulse.records_seen_at = now;
+        let unheld_before = desk.counters.records_unheld;
         if self.streams.receive(records, arrival, desk) {
+            if arrival == Arrival::Live && desk.counters.records_unheld > unheld_before {
+                self.fetcher.handle_overflow(now);
+            }
             self.fetcher.wake(now);
             self.wake_at = self.wake_at.min(self.fetcher.deadline());
         }
@@ -320,6 +324,7 @@ impl Feed {
             (self.convoy.offered, self.convoy.must_share) = (beat.catch_up_group, beat.must_share);
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
+            self.lag.packets_per_byte = 1.0 / desk.packet_bytes;
             self.streams.learn_states(beat, desk);
         }
         self.follow_up(now, desk);
@@ -408,12 +413,12 @@ impl Feed {
         if now < self.fetcher.deadline() {
             return None;
         }
-        let counted = self.lag.backlog_packets();
+        let counted = self.lag.packets_to_fetch();
         self.lag.backlog = self.streams.backlog();
-        desk.pace.backlog_packets = (desk.pace.backlog_packets + self.lag.backlog_packets() - counted).max(0.0);
-        let packets_per_second = desk.pace.share(self.lag.backlog_packets()).min(self.lag.useful_packets_per_second());
+        desk.pace.backlog_packets = (desk.pace.backlog_packets + self.lag.packets_to_fetch() - counted).max(0.0);
+        let packets_per_second = desk.pace.share(self.lag.packets_to_fetch()).min(self.lag.useful_packets_per_second());
         let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
-        let room_packets = desk.hold.limit_bytes() as f64 / desk.packet_bytes;
+        let room_packets = desk.hold.bytes_for_a_fetch() as f64 / desk.packet_bytes;
         let terms = Terms { epoch, token, round_trip, packets_per_second, room_packets, is_off_lanes, shared_seen };
         let fetch = self.fetcher.poll(now, self.streams.all(), terms, buffer);
         self.is_fetching = fetch.is_some();

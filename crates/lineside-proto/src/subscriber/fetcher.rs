@@ -5,19 +5,18 @@
 use std::time::Duration;
 
 use super::background::Sample;
+use super::overdue::Overdue;
 use super::pace::Pace;
+use super::reordering::Reordering;
 use super::retry::Retry;
 use super::stream::{Interest, Stream};
 use crate::time::ms;
 use crate::wire::{Body, Fetch, Fetched, List, Tag, Want};
 use crate::{Epoch, Instant, Position, StreamId};
 
-/// With a few round trips added, how long lanes get to fill a hole.
-const PATIENCE: Duration = ms(10);
-
 /// A slow application or a full queue makes round trips look like seconds, even for a while after it has recovered.
-/// That must not put off a fetch, or the next try of one.
-const LONGEST_PATIENCE: Duration = ms(150);
+/// That must not put off the next try of a fetch.
+const LONGEST_ROUND_TRIP: Duration = ms(75);
 
 /// With a few round trips added, how much sending one fetch asks for.
 const BATCH: Duration = ms(10);
@@ -53,12 +52,8 @@ pub(super) struct Fetcher {
     caution: u8,
     /// Since the last fetch, for the publisher to judge its own path by. What comes late counts as lost.
     answers: Sample,
-    /// For each stream, how far it was known to go at `marked_at`.
-    marks: Vec<Position>,
-    marked_at: Instant,
-    hastened_at: Instant,
-    /// The marks before those. Holes before them have had their chance.
-    overdue: Vec<Position>,
+    reordering: Reordering,
+    overdue: Overdue,
     /// How long the publisher may reasonably take between packets of its answer.
     spacing: Duration,
     round_trip: Duration,
@@ -73,10 +68,8 @@ impl Fetcher {
             received: 0,
             caution: 0,
             answers: Sample::default(),
-            marks: Vec::new(),
-            marked_at: Instant::default(),
-            hastened_at: Instant::default(),
-            overdue: Vec::new(),
+            reordering: Reordering::default(),
+            overdue: Overdue::default(),
             spacing: Duration::ZERO,
             round_trip: Duration::ZERO,
         }
@@ -94,25 +87,23 @@ impl Fetcher {
         }
     }
 
-    /// A lane has given up, so there is no point in waiting for it. A desk on which they all keep doing so still waits.
+    /// A lane has given up, so there is no point in waiting for it.
     pub fn hasten(&mut self, now: Instant, streams: &[Stream]) {
-        if now >= self.hastened_at + PATIENCE {
-            self.hastened_at = now;
-            self.mark(now, streams);
-            self.overdue.clone_from(&self.marks);
+        if self.overdue.give_up_on_lanes(now, streams) {
             self.request.request_by(now);
         }
     }
 
-    fn mark(&mut self, now: Instant, streams: &[Stream]) {
-        std::mem::swap(&mut self.overdue, &mut self.marks);
-        self.marks.clear();
-        self.marks.extend(streams.iter().map(Stream::known));
-        self.marked_at = now;
+    /// Live records have been dropped for want of room, which makes them overdue.
+    pub fn handle_overflow(&mut self, now: Instant) {
+        self.request.request_by(now);
     }
 
     pub fn handle_replay(&mut self, now: Instant, number: u64) {
-        if number == u64::from(self.id) && self.request.is_waiting() {
+        if self.reordering.was_overtaken(number as u32) {
+            self.caution = 0;
+            self.request.stop_backing_off();
+        } else if number == u64::from(self.id) && self.request.is_waiting() {
             self.received = self.received.saturating_add(1);
             self.request = Retry::IDLE;
             self.request.sent(now, self.spacing);
@@ -128,9 +119,12 @@ impl Fetcher {
     }
 
     pub fn handle_fetched(&mut self, now: Instant, fetched: &Fetched, pace: &mut Pace) {
+        self.reordering.finish(fetched.id);
         if fetched.id == self.id && self.request.is_waiting() {
-            pace.observe(now, self.asked_at, fetched.packets.into(), self.received);
-            self.answers.add(fetched.packets.into(), self.received);
+            let sent = u32::from(fetched.packets);
+            let received = self.received + self.reordering.excuse(sent.saturating_sub(self.received));
+            pace.observe(now, self.asked_at, sent, received);
+            self.answers.add(sent, received);
             self.caution /= 2;
             // A short answer means that the publisher had no more, and asking at once would only spin.
             self.request = Retry::at(if f64::from(fetched.packets) < MIN_CREDIT { now + ms(2) } else { now });
@@ -139,14 +133,13 @@ impl Fetcher {
 
     /// Writes a fetch if one is needed, and returns its length. Call it at the deadline.
     pub fn poll(&mut self, now: Instant, streams: &[Stream], terms: Terms, buffer: &mut [u8]) -> Option<usize> {
-        let patience = (PATIENCE + terms.round_trip * 4).min(LONGEST_PATIENCE);
-        if now >= self.marked_at + patience {
-            self.mark(now, streams);
+        self.overdue.review(now, streams, terms.round_trip);
+        if self.request.is_waiting() {
+            self.overdue.lose_patience();
         }
-        let is_overdue = |(stream, mark): (&Stream, &Position)| stream.has_hole() && stream.next() < *mark;
-        if !terms.is_off_lanes && !streams.iter().zip(&self.overdue).any(is_overdue) {
+        if !terms.is_off_lanes && !self.overdue.any(streams) {
             let has_hole = streams.iter().any(Stream::has_hole);
-            self.request = if has_hole { Retry::at(self.marked_at + patience) } else { Retry::IDLE };
+            self.request = if has_hole { Retry::at(self.overdue.deadline()) } else { Retry::IDLE };
             return None;
         }
 
@@ -156,7 +149,7 @@ impl Fetcher {
         let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.asked_at, self.received) = (self.id.wrapping_add(1), now, 0);
-        self.round_trip = terms.round_trip.min(LONGEST_PATIENCE / 2);
+        self.round_trip = terms.round_trip.min(LONGEST_ROUND_TRIP);
         self.spacing = self.round_trip + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
 
@@ -171,13 +164,13 @@ impl Fetcher {
 
     /// Every stream's first hole, then every stream's second, and so on: when not all fit, the most pressing do.
     fn wants(&self, streams: &[Stream], to_the_present: bool) -> impl Iterator<Item = Want> {
-        let until = |index| if to_the_present { Some(Position::END) } else { self.overdue.get(index).copied() };
+        let until = |index| if to_the_present { Position::END } else { self.overdue.until(index, &streams[index]) };
         // With more streams than one request can name, each request starts somewhere else.
         let first = (self.id as usize).wrapping_mul(0x9e37_79b1) % streams.len().max(1);
         let mut turns: std::collections::VecDeque<_> = (first..streams.len())
             .chain(0..first)
             .filter(|&index| streams[index].interest() == Interest::Following)
-            .filter_map(|index| Some((StreamId(index as u32), streams[index].holes(until(index)?))))
+            .map(|index| (StreamId(index as u32), streams[index].holes(until(index))))
             .collect();
         std::iter::from_fn(move || {
             loop {

@@ -22,6 +22,10 @@ impl Held {
     pub fn as_record(&self, position: Position) -> Record<'_> {
         Record { topic: self.topic, position, pieces: self.pieces, bytes: &self.bytes }
     }
+
+    pub fn cost_bytes(&self) -> usize {
+        self.bytes.capacity() + OVERHEAD_BYTES
+    }
 }
 
 /// How a record came.
@@ -46,39 +50,38 @@ impl Hold {
         Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, spare: Vec::new() }
     }
 
-    pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes
+    /// As much as one answer can count on: a record takes more room held than on the wire, and other streams need some.
+    pub fn bytes_for_a_fetch(&self) -> usize {
+        self.limit_bytes / 5 * 2
     }
 
     pub fn bytes(&self) -> usize {
         self.held_bytes + self.assembling_bytes
     }
 
-    /// Copies a record, if there is room. Live records leave some for fetched ones, which are what drains the rest.
-    ///
-    /// A shared record is kept only if the `ahead` messages that come before it would fit too. Otherwise what is sent
-    /// for desks far in front fills the hold, the publisher counts on us for near ones that we drop, and nobody moves.
-    pub fn keep(&mut self, record: &Record<'_>, arrival: Arrival, ahead: u64) -> Option<Held> {
-        let limit = match arrival {
-            Arrival::Live => self.limit_bytes / 4 * 3,
-            Arrival::Shared => {
-                let message_bytes = usize::from(record.pieces) * (record.bytes.len().max(SMALL_BYTES) + OVERHEAD_BYTES);
-                self.limit_bytes.saturating_sub(message_bytes.saturating_mul(ahead.try_into().unwrap_or(usize::MAX)))
-            }
-            Arrival::Fetched => self.limit_bytes,
-        };
-        if self.held_bytes >= limit {
-            return None;
-        }
+    pub fn free_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.held_bytes)
+    }
+
+    /// Whether so many messages of this record's size would fit.
+    pub fn has_room_for(&self, messages: u64, like: &Record<'_>) -> bool {
+        let message_bytes = usize::from(like.pieces) * (like.bytes.len().max(SMALL_BYTES) + OVERHEAD_BYTES);
+        (message_bytes as u64).saturating_mul(messages) < self.free_bytes() as u64
+    }
+
+    /// Copies a record. Its `Shelf` has seen to it that there is room.
+    pub fn keep(&mut self, record: &Record<'_>) -> Held {
         let spare = if record.bytes.len() <= SMALL_BYTES { self.spare.pop() } else { None };
         let mut bytes = spare.unwrap_or_else(|| Vec::with_capacity(record.bytes.len().max(SMALL_BYTES)));
         bytes.extend_from_slice(record.bytes);
-        self.held_bytes += bytes.capacity() + OVERHEAD_BYTES;
-        Some(Held { topic: record.topic, pieces: record.pieces, bytes })
+        let held = Held { topic: record.topic, pieces: record.pieces, bytes };
+        self.held_bytes += held.cost_bytes();
+        held
     }
 
-    pub fn release(&mut self, Held { mut bytes, .. }: Held) {
-        self.held_bytes -= bytes.capacity() + OVERHEAD_BYTES;
+    pub fn release(&mut self, held: Held) {
+        self.held_bytes -= held.cost_bytes();
+        let mut bytes = held.bytes;
         if bytes.capacity() == SMALL_BYTES && self.spare.len() < MAX_SPARE {
             bytes.clear();
             self.spare.push(bytes);

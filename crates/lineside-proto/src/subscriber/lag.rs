@@ -20,6 +20,9 @@ const PERSISTENCE: Duration = ms(70);
 const RELAPSE: Duration = ms(2000);
 const LONGEST_STAY: Duration = ms(1000);
 
+/// A large message holds up its stream, so what is left of it is worth having this soon.
+const ASSEMBLY_SECONDS: f64 = 0.02;
+
 #[derive(Debug, Default)]
 pub(super) struct Lag {
     is_behind: bool,
@@ -29,6 +32,7 @@ pub(super) struct Lag {
     stay: Duration,
     pub backlog: Backlog,
     pub packets_per_message: f64,
+    pub packets_per_byte: f64,
 }
 
 impl Lag {
@@ -48,13 +52,19 @@ impl Lag {
         self.backlog.messages as f64 * self.packets_per_message
     }
 
+    /// A large message is no reason to leave the lanes, but it is one to fetch fast.
+    pub fn packets_to_fetch(&self) -> f64 {
+        self.backlog_packets() + self.unassembled_packets()
+    }
+
     pub fn live_packets_per_second(&self) -> f64 {
         self.backlog.wanted_per_second * self.packets_per_message
     }
 
     /// No faster than this is worth fetching: it would end a moment sooner, at the expense of everyone nearby.
     pub fn useful_packets_per_second(&self) -> f64 {
-        (5.0 * self.live_packets_per_second()).max(self.backlog_packets()).max(4000.0)
+        let for_large_messages = self.unassembled_packets() / ASSEMBLY_SECONDS;
+        (5.0 * self.live_packets_per_second()).max(self.backlog_packets()).max(4000.0).max(for_large_messages)
     }
 
     /// Says whether `is_behind` has changed.
@@ -72,5 +82,9 @@ impl Lag {
             }
         }
         changes
+    }
+
+    fn unassembled_packets(&self) -> f64 {
+        self.backlog.unassembled_bytes as f64 * self.packets_per_byte
     }
 }

@@ -23,10 +23,13 @@ mod lanes;
 mod locator;
 mod loss_meter;
 mod narrator;
+mod overdue;
 mod pace;
 mod pulse;
 mod recent;
+mod reordering;
 mod retry;
+mod shelf;
 mod stream;
 mod streams;
 mod subscriptions;
@@ -238,7 +241,7 @@ impl Subscriber {
 
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
-        self.desk.pace.backlog_packets = live().map(|feed| feed.lag.backlog_packets()).sum();
+        self.desk.pace.backlog_packets = live().map(|feed| feed.lag.packets_to_fetch()).sum();
         if !live().any(|feed| feed.lag.is_slipping(now)) {
             self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());
         }

@@ -60,7 +60,7 @@ impl Pace {
 
     /// One feed's part. Parts follow backlogs, so that all feeds draw away from their windows' edges together.
     pub fn share(&self, backlog_packets: f64) -> f64 {
-        // Backlogs count whole messages, so a feed that lacks only pieces has none, and must still get a part.
+        // A backlog is an estimate, and may be 0 for a feed that lacks something.
         self.packets_per_second * ((backlog_packets + 1.0) / (self.backlog_packets + 1.0)).clamp(SMALLEST_SHARE, 1.0)
     }
 

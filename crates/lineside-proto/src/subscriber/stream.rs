@@ -6,13 +6,13 @@
 #[cfg(test)]
 mod model;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::desk::Desk;
 use super::directory::Directory;
-use super::hold::{Arrival, Held};
+use super::hold::Arrival;
 use super::inbox::Happening;
+use super::shelf::Shelf;
 use super::subscriptions::JoinPoint;
 use crate::wire::Record;
 use crate::{Cause, Instant, Position, StreamId};
@@ -41,7 +41,7 @@ pub(super) struct Stream {
     next: Position,
     /// Everything before this is known to have been published.
     known: Position,
-    held: BTreeMap<Position, Held>,
+    held: Shelf,
     interest: Interest,
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
@@ -50,12 +50,24 @@ pub(super) struct Stream {
     assembly: Option<Vec<u8>>,
     /// The message at `next` is large, and waits for room. Asking for it meanwhile would crowd out those that have some.
     is_parked: bool,
+    /// Records before this have been dropped for want of room. No lane will bring them again.
+    dropped_until: Position,
 }
 
 impl Stream {
     pub fn new(id: StreamId) -> Self {
-        let (next, held) = (Position::start_of(1), BTreeMap::new());
-        Self { id, interest: Interest::None, next, known: next, owed_from: 1, held, assembly: None, is_parked: false }
+        let start = Position::start_of(1);
+        Self {
+            id,
+            interest: Interest::None,
+            next: start,
+            known: start,
+            owed_from: 1,
+            held: Shelf::default(),
+            assembly: None,
+            is_parked: false,
+            dropped_until: start,
+        }
     }
 
     pub fn interest(&self) -> Interest {
@@ -68,6 +80,10 @@ impl Stream {
 
     pub fn known(&self) -> Position {
         self.known
+    }
+
+    pub fn dropped_until(&self) -> Position {
+        self.dropped_until
     }
 
     /// Whether something is owed, has not been delivered, and is worth asking for.
@@ -83,14 +99,18 @@ impl Stream {
 
     /// About how many messages are owed and have not arrived.
     pub fn missing(&self) -> u64 {
-        let held = self.held.values().next().map_or(0, |first| self.held.len() / usize::from(first.pieces));
-        if self.has_hole() { (self.known.seq - self.next.seq).saturating_sub(held as u64) } else { 0 }
+        if self.has_hole() { (self.known.seq - self.next.seq).saturating_sub(self.held.messages()) } else { 0 }
+    }
+
+    /// About how much of the large message that it is stuck in has yet to be put together.
+    pub fn unassembled_bytes(&self) -> usize {
+        self.assembly.as_ref().filter(|_| self.has_hole()).map_or(0, |so_far| so_far.capacity() - so_far.len())
     }
 
     /// The stretches before `until` that have not arrived, in order.
     pub fn holes(&self, until: Position) -> impl Iterator<Item = Range<Position>> {
         let until = if self.is_parked { self.next } else { until };
-        let arrived = self.held.range(..until).map(|(&at, held)| at..at.after(held.pieces));
+        let arrived = self.held.positions(..until).map(|(at, pieces)| at..at.after(pieces));
         let between = arrived
             .chain([until..until])
             .scan(self.next, |from, arrived| Some(std::mem::replace(from, arrived.end)..arrived.start));
@@ -151,12 +171,16 @@ impl Stream {
             if !self.held.is_empty() {
                 self.deliver_held(outlet);
             }
-        } else if record.position < self.next || (!is_news && self.held.contains_key(&record.position)) {
+        } else if record.position < self.next || (!is_news && self.held.contains(record.position)) {
             outlet.desk.counters.records_duplicate += 1;
-        } else if let Some(held) = outlet.desk.hold.keep(record, arrival, record.position.seq - self.next.seq) {
-            self.held.insert(record.position, held);
-        } else {
+        } else if arrival == Arrival::Shared
+            && !outlet.desk.hold.has_room_for(record.position.seq - self.next.seq, record)
+        {
+            // It is for desks far in front, and would be pushed out before its turn.
             outlet.desk.counters.records_unheld += 1;
+        } else if let dropped @ 1.. = self.held.put(record, &mut outlet.desk.hold) {
+            outlet.desk.counters.records_unheld += dropped;
+            self.dropped_until = self.known;
         }
     }
 
@@ -164,7 +188,7 @@ impl Stream {
     pub fn settle_before(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
         while self.interest == Interest::Following && self.next.seq < seq {
             let after_next = Position::start_of(self.next.seq + 1);
-            let resume = self.held.range(after_next..).map(|(at, _)| at).find(|at| at.piece == 0);
+            let resume = self.held.positions(after_next..).map(|(at, _)| at).find(|at| at.piece == 0);
             let resume = resume.map_or(seq, |at| at.seq.min(seq));
             self.abandon_assembly(outlet.desk);
             self.report_loss(Some(resume - 1), cause, outlet);
@@ -200,7 +224,7 @@ impl Stream {
     }
 
     pub fn drop_held(&mut self, desk: &mut Desk) {
-        std::mem::take(&mut self.held).into_values().for_each(|held| desk.hold.release(held));
+        self.held.clear(&mut desk.hold);
     }
 
     /// Says whether it was parked.
@@ -218,13 +242,12 @@ impl Stream {
 
     /// Starts without the publisher's word, erring on the early side: better a notice too wide than a silent gap.
     fn start_unlocated(&mut self, outlet: &mut Outlet<'_>) {
-        let first_held = self.held.keys().next().map_or(u64::MAX, |at| at.seq);
+        let first_held = self.held.positions(..).next().map_or(u64::MAX, |(at, _)| at.seq);
         self.start_at(self.owed_from.min(first_held), outlet);
     }
 
     fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
-        while let Some(first) = self.held.first_entry().filter(|first| *first.key() <= self.next) {
-            let (position, held) = first.remove_entry();
+        while let Some((position, held)) = self.held.take_due(self.next) {
             if position == self.next {
                 self.deliver(&held.as_record(position), outlet);
             }

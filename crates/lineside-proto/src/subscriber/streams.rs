@@ -13,6 +13,8 @@ use crate::{Cause, Group, Instant, StreamId, TopicId};
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Backlog {
     pub messages: u64,
+    /// Of large messages that are begun. One of them can be worth thousands of the others.
+    pub unassembled_bytes: usize,
     /// How many of the publisher's messages it wants in a second.
     pub wanted_per_second: f64,
 }
@@ -74,6 +76,7 @@ impl Streams {
     pub fn backlog(&self) -> Backlog {
         self.wanted().fold(Backlog::default(), |sum, (id, stream)| Backlog {
             messages: sum.messages.saturating_add(stream.missing()),
+            unassembled_bytes: sum.unassembled_bytes + stream.unassembled_bytes(),
             wanted_per_second: sum.wanted_per_second + self.chart.messages_per_second(id),
         })
     }

@@ -7,6 +7,7 @@ mod crowds;
 mod delivery;
 mod discovery;
 mod epochs;
+mod fetching;
 mod floods;
 mod harness;
 mod isolation;

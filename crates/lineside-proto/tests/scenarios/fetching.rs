@@ -1,0 +1,96 @@
+//! The path that has to work must also be prompt when it is hard pressed: by a small hold, reordering, or a slow start.
+
+use std::time::Duration;
+
+use lineside_proto::{MAX_MESSAGE_BYTES, Purpose};
+use rand::Rng;
+
+use crate::harness::{Bus, Fate, Node, ms};
+
+/// What the audit allows a desk that has no trouble of its own.
+const CURRENT: Duration = ms(250);
+
+fn with_least_hold(topics: &[&str]) -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    bus.settings.held_bytes = 1 << 16;
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+    topics.iter().for_each(|topic| bus.declare(feed, topic, &[topic]));
+    bus.run(ms(250));
+    (bus, feed, desk)
+}
+
+/// As when the kernel or a switch is slow to act on a join. Heartbeats still come.
+fn silence_lanes(bus: &mut Bus) {
+    bus.net.lose(|datagram| datagram.is_multicast && datagram.purpose != Purpose::Control);
+}
+
+#[track_caller]
+fn assert_prompt(bus: &mut Bus, (feed, desk): (Node, Node), stream: &str, limit: Duration) {
+    bus.stop_publishing();
+    bus.run(ms(3000));
+    bus.assert_got_all(desk, feed, stream);
+    assert!(bus.worst_latency(desk) < limit, "{:?}", bus.worst_latency(desk));
+}
+
+#[test]
+fn a_full_hold_makes_room_for_nearer_records() {
+    let (mut bus, feed, desk) = with_least_hold(&["a"]);
+    let mut packets = 0..;
+    bus.net.lose(move |datagram| datagram.purpose == Purpose::Data && packets.next() < Some(300));
+    bus.net.lose(|datagram| matches!(datagram.purpose, Purpose::Repair | Purpose::Parity));
+    bus.net.lose_at_random(0.1);
+    let answers = bus.net.record(|datagram| datagram.purpose == Purpose::CatchUp);
+    (0..400).for_each(|_| _ = bus.try_publish(feed, "a", 1400).unwrap());
+    assert_prompt(&mut bus, (feed, desk), "a", ms(500));
+    assert!(answers.borrow().len() < 500, "{} packets were fetched", answers.borrow().len());
+}
+
+#[test]
+fn what_did_not_fit_is_fetched_before_the_next_burst() {
+    let (mut bus, feed, desk) = with_least_hold(&["a"]);
+    bus.net.lose_next(1, Purpose::Data);
+    (0..60).for_each(|_| _ = bus.try_publish(feed, "a", 1400).unwrap());
+    assert_prompt(&mut bus, (feed, desk), "a", ms(8));
+}
+
+#[test]
+fn a_path_that_reorders_is_not_taken_for_a_full_queue() {
+    let (mut bus, feed, desk) = Bus::pair();
+    silence_lanes(&mut bus);
+    bus.net
+        .filter(|_, rng| if rng.random_bool(0.8) { Fate::Late(ms(rng.random_range(0..200))) } else { Fate::Arrives });
+    bus.keep_publishing(feed, "a", 400, Duration::from_micros(500));
+    bus.run(ms(3000));
+    assert_prompt(&mut bus, (feed, desk), "a", ms(2500));
+}
+
+#[test]
+fn a_large_message_is_fetched_promptly_though_another_feed_has_a_backlog() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let unreachable = bus.start_publisher("other");
+    bus.keep_publishing(unreachable, "b", 200, ms(1));
+    bus.keep_publishing(feed, "a", 200, ms(1));
+    bus.run(ms(2000));
+    silence_lanes(&mut bus);
+    bus.net.lose(move |datagram| datagram.to == unreachable);
+    bus.run(ms(100));
+    bus.try_publish(feed, "a", MAX_MESSAGE_BYTES).unwrap();
+    bus.run(ms(1000));
+    assert_prompt(&mut bus, (feed, desk), "a", ms(150));
+}
+
+#[test]
+fn a_slow_first_round_trip_does_not_put_off_fetches() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(500));
+    let desk = bus.start_subscriber(">");
+    bus.net.filter(move |datagram, _| if datagram.from == desk { Fate::Late(ms(40)) } else { Fate::Arrives });
+    bus.run(ms(250));
+    bus.net.heal();
+    silence_lanes(&mut bus);
+    bus.keep_publishing(feed, "a", 200, ms(1));
+    bus.run(ms(1000));
+    assert_prompt(&mut bus, (feed, desk), "a", CURRENT);
+}
