@@ -82,7 +82,8 @@ impl Repairs {
             if std::mem::take(&mut is_first) {
                 self.spread = (self.spread + if is_on_its_way { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);
             }
-            if is_on_its_way || self.promised.contains(&for_one) {
+            let is_insurance = nak.is_repeat && nak.round_trip > Nak::DISTANT;
+            if (is_on_its_way && !is_insurance) || self.promised.contains(&for_one) {
                 continue;
             }
             if self.promised.len() == MAX_WAITING || !allowance.repairs.try_spend(now) || !self.budget.try_spend(now) {
@@ -90,7 +91,8 @@ impl Repairs {
             }
             demand.askers += u16::from(demand.last_asker.replace(peer) != Some(peer) && demand.askers < many);
             let is_for_many = demand.askers >= many;
-            let is_for_all = (is_for_many || (!is_wide && allowance.multicasts.try_spend(now)))
+            let is_for_all = !is_on_its_way
+                && (is_for_many || (!is_wide && allowance.multicasts.try_spend(now)))
                 && lane.airtime.try_spend(now, is_for_many);
             let (queue, resend) = if is_for_all { (&mut self.for_all, for_all) } else { (&mut self.for_one, for_one) };
             queue.push_back((now, resend));

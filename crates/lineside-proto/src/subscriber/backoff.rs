@@ -5,9 +5,15 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::time::{ms, us};
+use crate::wire::Nak;
 
 /// A distant desk hears too late for its waiting to silence anyone, so no backoff is longer than this.
 const LONGEST: Duration = ms(5);
+
+/// A distant desk sends its first few NAKs for a packet without waiting for answers: for a lost one to cost another
+/// round trip would double its freeze. Not where losses are shared, though, as others are asking too.
+const IMPATIENT_NAKS: u8 = 3;
+const SHARED: f64 = 0.9;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Backoff {
@@ -29,6 +35,9 @@ impl Backoff {
 
     /// How long to wait for the answer to a NAK. It grows, in case the publisher is slow because it is busy.
     pub fn patience(self, attempts: u8) -> Duration {
+        if self.round_trip > Nak::DISTANT && self.spread < SHARED && attempts + 1 < IMPATIENT_NAKS {
+            return Nak::DISTANT / 2;
+        }
         self.round_trip * 5 / 4 + us(100) * (1 << attempts)
     }
 }

@@ -84,3 +84,8 @@ layout! {
         pub missing: List<'a, u64>,
     }
 }
+
+impl Nak<'_> {
+    /// A sender with a longer round trip may repeat itself before an answer could have come, and is answered each time.
+    pub const DISTANT: Duration = Duration::from_millis(6);
+}
