@@ -45,6 +45,8 @@ pub(super) struct Stream {
     interest: Interest,
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
+    /// Messages from here on were published after we met the epoch, so no old recording has them.
+    fresh_from: Option<u64>,
     id: StreamId,
     /// The pieces before `next`, when that is inside a large message.
     assembly: Option<Vec<u8>>,
@@ -55,7 +57,8 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn new(id: StreamId) -> Self {
+    /// `is_newborn` if it is known to have been declared after we met the epoch.
+    pub fn new(id: StreamId, is_newborn: bool) -> Self {
         let start = Position::start_of(1);
         Self {
             id,
@@ -63,6 +66,7 @@ impl Stream {
             next: start,
             known: start,
             owed_from: 1,
+            fresh_from: is_newborn.then_some(1),
             held: Shelf::default(),
             assembly: None,
             is_parked: false,
@@ -154,7 +158,9 @@ impl Stream {
         }
     }
 
+    /// Takes in a heartbeat, which is no older than the epoch's answer to our nonce.
     pub fn learn_of(&mut self, newest: u64) {
+        self.fresh_from.get_or_insert(newest + 1);
         self.known = self.known.max(Position::start_of(newest + 1));
     }
 
@@ -199,10 +205,11 @@ impl Stream {
 
     /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
     pub fn expire(&mut self, heard_at: Instant, outlet: &mut Outlet<'_>) {
+        self.forget_what_may_be_recorded(outlet.desk);
         // A subscription made since it was last heard is owed none of that.
         let predates_silence = matches!(self.interest, Interest::Locating(join) if join.since <= heard_at);
         if !self.held.is_empty() || (predates_silence && self.known.seq > self.owed_from) {
-            self.start_unlocated(outlet);
+            self.start_at(self.owed_from, outlet);
         }
         self.settle_before(self.known.seq, Cause::Expired, outlet);
     }
@@ -210,7 +217,8 @@ impl Stream {
     /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
     pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
         let interest = self.interest;
-        self.start_unlocated(outlet);
+        self.forget_what_may_be_recorded(outlet.desk);
+        self.start_at(self.owed_from, outlet);
         if self.interest == Interest::Following {
             self.settle_before(self.known.seq, Cause::PublisherGone, outlet);
             self.abandon_assembly(outlet.desk);
@@ -240,10 +248,18 @@ impl Stream {
         }
     }
 
-    /// Starts without the publisher's word, erring on the early side: better a notice too wide than a silent gap.
-    fn start_unlocated(&mut self, outlet: &mut Outlet<'_>) {
-        let first_held = self.held.positions(..).next().map_or(u64::MAX, |(at, _)| at.seq);
-        self.start_at(self.owed_from.min(first_held), outlet);
+    /// For a stream that must start without the publisher's word. It errs early, since a notice too wide is better than
+    /// a silent gap. But what it delivers must be live, and only the publisher could have vouched for older records.
+    fn forget_what_may_be_recorded(&mut self, desk: &mut Desk) {
+        let Interest::Locating(_) = self.interest else { return };
+        let Some(fresh_from) = self.fresh_from else {
+            self.known = self.next;
+            return self.drop_held(desk);
+        };
+        let last_doubtful = Position { seq: fresh_from.max(self.owed_from) - 1, piece: u16::MAX };
+        while let Some((_, held)) = self.held.take_due(last_doubtful) {
+            desk.hold.release(held);
+        }
     }
 
     fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {

@@ -25,6 +25,8 @@ pub(super) struct Streams {
     pub directory: Directory,
     chart: Chart,
     streams: Vec<Stream>,
+    /// A heartbeat has shown that we had every name, so any stream that comes now is new.
+    has_had_all_names: bool,
     /// Set when routes or interests change, so that lanes are chosen again.
     pub needs_tuning: bool,
 }
@@ -36,6 +38,7 @@ impl Streams {
             directory: Directory::default(),
             chart: Chart::default(),
             streams: Vec::new(),
+            has_had_all_names: false,
             needs_tuning: false,
         }
     }
@@ -101,7 +104,7 @@ impl Streams {
             };
             desk.topic_room -= 1;
             if entry.stream.index() == self.streams.len() {
-                self.streams.push(Stream::new(entry.stream));
+                self.streams.push(Stream::new(entry.stream, self.has_had_all_names));
                 self.chart.add_stream();
             }
             if desk.subscriptions.join_point(entry.topic).is_some() {
@@ -121,6 +124,8 @@ impl Streams {
     pub fn learn_states(&mut self, beat: &Heartbeat<'_>, desk: &mut Desk) {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
         let knows_all_names = beat.topics <= self.directory.topic_count();
+        // Names come only after a welcome. Any heartbeat before that could be a recording.
+        self.has_had_all_names |= knows_all_names && !self.streams.is_empty();
         let listed = (0..).map(StreamId).zip(&mut self.streams).skip(beat.first_stream.index());
         for ((id, stream), state) in listed.zip(beat.streams.clone()) {
             self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());

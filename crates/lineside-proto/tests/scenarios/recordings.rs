@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lineside_proto::Purpose;
+use lineside_proto::wire::{Body, Packet};
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Node, ms};
@@ -101,4 +102,27 @@ fn a_recorded_close_does_not_end_the_next_epoch() {
     bus.publish(new, "a", 5);
     bus.run(ms(100));
     assert_eq!(bus.story(desk), [NewEpoch(new), Got(new, 1..=10)]);
+}
+
+#[test]
+fn a_recording_is_not_delivered_when_the_publisher_dies_before_saying_where_to_start() {
+    for is_restarted in [false, true] {
+        let (mut bus, feed, witness) = Bus::pair();
+        let tape = bus.net.record(move |datagram| datagram.to == witness && datagram.purpose == Purpose::Data);
+        bus.publish(feed, "a", 20);
+        bus.run(ms(60_000));
+        bus.net.heal();
+
+        let desk = bus.start_subscriber(">");
+        bus.net.lose(|datagram| matches!(Packet::parse(&datagram.bytes).unwrap().body, Body::Located(_)));
+        bus.run(ms(200));
+        play(&mut bus, &tape.borrow(), desk);
+        bus.publish(feed, "a", 5);
+        bus.run(ms(100));
+        bus.crash(feed);
+        _ = is_restarted.then(|| bus.start_publisher("feed"));
+        bus.run(ms(11_000));
+        let delivered: Vec<_> = bus.account(desk, feed, "a").into_iter().filter(|it| matches!(it, Got(..))).collect();
+        assert_eq!(delivered, [Got(feed, 21..=25)]);
+    }
 }
