@@ -7,6 +7,7 @@
 use lineside_proto::{self as proto, Instant, MAX_MESSAGE_BYTES, Seq, TopicId};
 
 use super::rhythm::Rhythm;
+use crate::sys;
 
 /// Beyond this, `publish` moves the waiting messages into the window itself.
 const MAX_WAITING_BYTES: usize = 4 << 20;
@@ -74,6 +75,9 @@ impl Intake {
         }
         self.tray.entries.push(Entry { published_at: now, topic, len: payload.len() as u32 });
         self.tray.payloads.extend_from_slice(payload);
+        // The other thread read this tray last. Taking its memory back on demand would be half the cost of a call.
+        sys::prepare_to_write(self.tray.payloads.spare_capacity_mut(), 512);
+        sys::prepare_to_write(self.tray.entries.spare_capacity_mut(), 128);
         self.newest_of_stream[stream] += 1;
         Some(Seq(self.newest_of_stream[stream]))
     }

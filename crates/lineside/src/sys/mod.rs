@@ -39,3 +39,18 @@ pub(crate) fn any_readable<const N: usize>(fds: [BorrowedFd<'_>; N]) -> io::Resu
     }
     Ok(epoll)
 }
+
+/// Asks the processor to start bringing the first `bytes` of some memory into its cache, for writing.
+#[inline]
+pub(crate) fn prepare_to_write<T>(memory: &[T], bytes: usize) {
+    if cfg!(target_arch = "x86_64") {
+        for offset in (0..bytes.min(size_of_val(memory))).step_by(64) {
+            let _line = memory.as_ptr().wrapping_byte_add(offset);
+            // SAFETY: a prefetch is only a hint, which changes nothing and cannot fault.
+            #[cfg(target_arch = "x86_64")]
+            unsafe {
+                std::arch::asm!("prefetchw [{}]", in(reg) _line, options(nostack, readonly, preserves_flags));
+            }
+        }
+    }
+}
