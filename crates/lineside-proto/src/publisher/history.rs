@@ -10,7 +10,9 @@ use crate::wire::{Record, Writer};
 
 /// A lane mends recent loss only. Anything older is for a fetch, which costs the other listeners nothing.
 const KEPT_FOR: Duration = ms(100);
-const KEPT_PACKETS: usize = 1024;
+
+/// The most that a lane keeps. Even at a million messages a second, it outlasts a desk's wait for its turn on a CPU.
+const KEPT_PACKETS: usize = 8192;
 
 /// Packet buffers that lanes take and give back, so that a steady publisher does not allocate.
 #[derive(Debug)]

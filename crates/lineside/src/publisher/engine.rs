@@ -43,6 +43,15 @@ impl Core {
         self.now
     }
 
+    /// Reads one batch, and says how many datagrams it had.
+    fn receive(&mut self, link: &mut Link) -> usize {
+        let outcome = link.receive(|now, from, bytes| {
+            let now = self.advance(now);
+            self.protocol.handle_datagram(now, from, bytes);
+        });
+        outcome.inspect_err(|error| tracing::warn!("cannot receive: {error}")).unwrap_or(0)
+    }
+
     fn store_tray(&mut self) {
         self.tray.empty(|published_at, topic, payload| {
             self.now = self.now.max(published_at);
@@ -112,7 +121,9 @@ impl Engine {
         core.protocol.flush();
         // Catch-up is the background thread's job: a lagging subscriber must not keep this call going.
         while let Some(Purpose::Data | Purpose::Parity) = send_batch(core, &mut link) {
+            // That thread cannot answer NAKs during a long flush, and on a busy core may not get a turn between two.
             core = lock(&self.core);
+            core.receive(&mut link);
         }
         let core = lock(&self.core);
         self.intake().rhythm.wake_by(core.protocol.next_deadline().max(core.now + ROUND), &self.alarm);
@@ -159,14 +170,7 @@ impl Engine {
         let mut link = self.link.lock();
         let mut core = lock(&self.core);
         self.collect(&mut core, |intake, since| since.is_none_or(|since| intake.rhythm.is_overdue(now, since)));
-        let mut received = 0;
-        if must_read {
-            let outcome = link.receive(|now, from, bytes| {
-                let now = core.advance(now);
-                core.protocol.handle_datagram(now, from, bytes);
-            });
-            received = outcome.inspect_err(|error| tracing::warn!("cannot receive: {error}")).unwrap_or(0);
-        }
+        let received = if must_read { core.receive(&mut link) } else { 0 };
         let was_full = send_batch(core, &mut link).is_some();
         link.tend(now);
         was_full || received >= BATCH
