@@ -46,12 +46,16 @@ impl Loads {
         loads
     }
 
+    pub fn cost_of(&self, lane: Group) -> f64 {
+        lane_cost(self.0.get(&lane).copied().unwrap_or_default())
+    }
+
     /// The cheapest lanes that carry all the wanted routes. A trunk that `is_joined` is favoured, to avoid flapping.
     pub fn cover(&self, wanted: impl Iterator<Item = Route>, is_joined: impl Fn(Group) -> bool) -> Cover {
         let mut wanted: Vec<_> = wanted.map(|route| (route.trunk, route.branch)).collect();
         wanted.sort_unstable();
         wanted.dedup();
-        let cost = |group: Group| lane_cost(self.0.get(&group).copied().unwrap_or_default());
+        let cost = |group| self.cost_of(group);
         let mut cover = Cover::default();
         for routes in wanted.chunk_by(|a, b| a.0 == b.0) {
             let branches = routes.iter().map(|&(_, branch)| branch);

@@ -48,10 +48,10 @@ pub(super) struct Profile {
 }
 
 /// A route for each stream, over these groups, of which there is at least one.
-pub(super) fn lay_out(streams: &[Profile], groups: &[Group]) -> Vec<Route> {
+pub(super) fn lay_out(streams: &[Profile], groups: &[Group], with_trunks: bool) -> Vec<Route> {
     let mut order: Vec<_> = (0..streams.len()).collect();
     order.sort_by(|&a, &b| streams[b].rate.total_cmp(&streams[a].rate));
-    let trunks = trunks(streams, &order, groups.len() / 4);
+    let trunks = trunks(streams, &order, if with_trunks { groups.len() / 4 } else { 0 });
     let mut trunk_of = vec![None; streams.len()];
     for (index, members) in trunks.iter().enumerate() {
         members.iter().for_each(|&stream| trunk_of[stream] = Some(index));
@@ -148,7 +148,7 @@ mod tests {
 
     #[test]
     fn each_region_gets_a_trunk_and_the_busiest_stream_travels_alone() {
-        let routes = lay_out(&two_regions(), &(1..=20).map(Group).collect::<Vec<_>>());
+        let routes = lay_out(&two_regions(), &(1..=20).map(Group).collect::<Vec<_>>(), true);
         assert!(routes[0].trunk.is_none() && routes[1..].iter().all(|route| route.branch != routes[0].branch));
         assert!(routes[38].trunk.is_some() && routes[39].trunk.is_some());
         assert!(routes[38].trunk == routes[20].trunk && routes[38].trunk != routes[39].trunk);
@@ -158,10 +158,10 @@ mod tests {
     fn any_number_of_groups_will_do_and_nothing_moves_without_cause() {
         for count in 1..60 {
             let (mut streams, groups) = (two_regions(), (1..=count).map(Group).collect::<Vec<_>>());
-            let routes = lay_out(&streams, &groups);
+            let routes = lay_out(&streams, &groups, true);
             assert!(routes.iter().flat_map(|route| route.lanes()).all(|group| groups.contains(&group)));
             streams.iter_mut().zip(&routes).for_each(|(stream, route)| stream.route = *route);
-            assert_eq!(lay_out(&streams, &groups), routes);
+            assert_eq!(lay_out(&streams, &groups, true), routes);
         }
     }
 }

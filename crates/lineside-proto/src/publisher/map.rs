@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+
 use super::audience::{Audience, Listener, MAX_LANES};
 use super::lanes::Lanes;
 use super::layout::{self, Followers, Profile};
@@ -33,6 +35,9 @@ const WORTH_A_LATE_MOVE: f64 = 0.98;
 
 /// In messages a second for the average listener. At low rates, what looks like a better map is only noise.
 const SMALLEST_GAIN: f64 = 50.0;
+
+/// Sending a lane costs its publisher and the first switch this many times what hearing it costs a desk.
+const SENDING_COST: f64 = 2.0;
 
 /// Reviews look at about this many pairs of a stream and a subscriber, so that they never hold up live data for long.
 const REVIEW_EFFORT: usize = 16_384;
@@ -153,24 +158,16 @@ impl Map {
                 Profile { rate: entry.rate.per_second(), followers, route: entry.route }
             })
             .collect();
-        let cost = |routes: &[Route]| -> f64 {
-            let loads = Loads::of(routes.iter().zip(&profiles).map(|(route, profile)| (*route, profile.rate)));
-            let listeners = sample.iter().step_by(sample.len().div_ceil(64).max(1));
-            let count = listeners.len().max(1) as f64;
-            listeners
-                .map(|(_, listener)| {
-                    let wanted = (0..).map(StreamId).zip(routes).filter(|(id, _)| listener.wants(*id));
-                    loads.cover(wanted.map(|(_, route)| *route), |_| false).cost / count
-                })
-                .sum()
-        };
+        let judges: Vec<_> = sample.iter().step_by(sample.len().div_ceil(64).max(1)).map(|it| it.1).collect();
+        let priced = |routes: Vec<Route>| (cost(&routes, &profiles, &judges, audience.size()), routes);
+        let (current_cost, current) = priced(self.streams.iter().map(|entry| entry.route).collect());
+        // A trunk is a second copy of its streams, which a few listeners may not gain enough from.
+        let [with, without] = [true, false].map(|trunks| priced(layout::lay_out(&profiles, &self.groups, trunks)));
+        let (proposed_cost, proposed) = if without.0 < with.0 { without } else { with };
 
-        let current: Vec<_> = self.streams.iter().map(|entry| entry.route).collect();
-        let proposed = layout::lay_out(&profiles, &self.groups);
         let is_trespassing = current.iter().flat_map(|route| route.lanes()).any(|group| !self.groups.contains(&group));
-        let moves = is_trespassing
-            || cost(&proposed) + SMALLEST_GAIN
-                < cost(&current) * if now - self.moved_at < SETTLING { WORTH_A_MOVE } else { WORTH_A_LATE_MOVE };
+        let worth = if now - self.moved_at < SETTLING { WORTH_A_MOVE } else { WORTH_A_LATE_MOVE };
+        let moves = is_trespassing || proposed_cost + SMALLEST_GAIN < current_cost * worth;
         if moves {
             for (entry, route) in self.streams.iter_mut().zip(proposed) {
                 entry.next_route = (route != entry.route).then_some(route);
@@ -178,4 +175,18 @@ impl Map {
         }
         moves
     }
+}
+
+/// What a map costs the average listener, as a sample of them judge it, with that listener's share of sending it.
+fn cost(routes: &[Route], profiles: &[Profile], judges: &[&Listener], audience_size: usize) -> f64 {
+    let loads = Loads::of(routes.iter().zip(profiles).map(|(route, profile)| (*route, profile.rate)));
+    let (mut listening, mut heard) = (0.0, FxHashSet::default());
+    for judge in judges {
+        let wanted = (0..).map(StreamId).zip(routes).filter(|(id, _)| judge.wants(*id));
+        let cover = loads.cover(wanted.map(|(_, route)| *route), |_| false);
+        listening += cover.cost;
+        heard.extend(cover.lanes);
+    }
+    let sending: f64 = heard.into_iter().map(|lane| loads.cost_of(lane) * SENDING_COST).sum();
+    listening / judges.len().max(1) as f64 + sending / audience_size.max(1) as f64
 }
