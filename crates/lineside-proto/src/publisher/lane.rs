@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::airtime::Airtime;
 use super::audience::LaneAudience;
+use super::effort::Effort;
 use super::history::{Buffers, History};
 use super::protection::Protection;
 use crate::time::{ms, us};
@@ -19,6 +20,12 @@ const QUIET_GAP: Duration = ms(3);
 /// Even there, messages published in one go should share a packet, and packets sent in one go a parity.
 const QUIET_LINGER: Duration = us(20);
 const QUIET_BLOCK_TIME: Duration = us(200);
+
+/// If a lane's bursts are closer than this, the next one exposes a loss about as soon as parity would mend it.
+const CLOSE_BURSTS: Duration = us(300);
+
+/// A lane with no known listener is sent for the sake of any that cannot be heard, and waits this long to fill a packet.
+const UNHEARD_LINGER: Duration = ms(10);
 
 /// Loss rarer than this cannot reach the 99.9th percentile, and is not worth a quick probe or more than two.
 const CLEAN: f64 = 0.0003;
@@ -36,6 +43,10 @@ pub(super) struct Lane {
     rows_sent: u16,
     last_message_at: Instant,
     mean_gap: Duration,
+    flushed_at: Instant,
+    mean_flush_gap: Duration,
+    /// The publisher's, when this lane's packets were last flushed.
+    effort: Effort,
     probe_at: Instant,
     next_probe: usize,
 }
@@ -51,6 +62,9 @@ impl Lane {
             rows_sent: 0,
             last_message_at: Instant::default(),
             mean_gap: QUIET_GAP,
+            flushed_at: Instant::default(),
+            mean_flush_gap: QUIET_GAP,
+            effort: Effort::default(),
             probe_at: Instant::NEVER,
             next_probe: 0,
         }
@@ -84,6 +98,25 @@ impl Lane {
         fits
     }
 
+    /// Whether a flush should take the packet being filled, or leave it for the next.
+    pub fn is_worth_flushing(&self, now: Instant, effort: Effort) -> bool {
+        let has_waited = |since| now - since >= self.linger() / 2;
+        self.history.filling_since().is_some_and(|since| effort != Effort::Hard || self.is_quiet() || has_waited(since))
+    }
+
+    /// The application has flushed, so it wants speed, and the lane's next packet may be long in coming. Parity that
+    /// leaves with the burst needs no wake-up of its own anywhere, as a probe, a NAK and a resend each would.
+    pub fn end_burst(&mut self, now: Instant, effort: Effort) {
+        if !self.history.has_unsent() {
+            return;
+        }
+        self.mean_flush_gap = (self.mean_flush_gap * 3 + (now - self.flushed_at).min(QUIET_GAP)) / 4;
+        (self.flushed_at, self.effort) = (now, effort);
+        if effort == Effort::Easy && self.audience.loss() > CLEAN && self.mean_flush_gap > CLOSE_BURSTS {
+            self.protection.protect_burst(now);
+        }
+    }
+
     #[inline]
     pub fn deadline(&self) -> Instant {
         let packet_at = self.history.filling_since().map(|since| since + self.linger());
@@ -103,15 +136,12 @@ impl Lane {
     pub fn send_data(&mut self, now: Instant, epoch: Epoch, buffer: &mut [u8]) -> Transmit {
         let begun_at = self.history.mark_next_sent();
         self.airtime.count_data_packet();
-        // Parity exposes a lost packet as well as a first probe would. So does the next packet of a clean, busy lane.
-        let is_hurried = !self.protection.is_on() && (self.audience.loss() > CLEAN || self.is_quiet());
-        self.next_probe = usize::from(!is_hurried);
-        self.probe_at = now + PROBE_GAPS[self.next_probe];
-
         let parity_by = begun_at + if self.is_quiet() { QUIET_BLOCK_TIME } else { self.protection.block_time() };
         let lane = self.header(self.history.newest());
         let records = self.history.get(lane.number).expect("packets are kept until they are sent");
         let patience = self.protection.add_packet(now, records.len(), parity_by);
+        self.next_probe = self.first_probe(patience.is_some());
+        self.probe_at = now + PROBE_GAPS[self.next_probe];
         let data = Body::Data(Data { lane, patience, records: List::new(records) });
         Transmit::multicast(self.group, data.start(epoch, buffer).finish(), Purpose::Data)
     }
@@ -145,6 +175,17 @@ impl Lane {
         Some(Body::Resend(data).start(epoch, buffer).finish())
     }
 
+    /// Parity exposes a lost packet as well as a first probe would. So does the next packet of a clean, busy lane.
+    fn first_probe(&self, has_parity: bool) -> usize {
+        match (self.protection.is_on(), has_parity) {
+            _ if !self.has_listeners() => PROBE_GAPS.len() - 1,
+            (true, _) => 1,
+            (false, true) => 2,
+            (false, false) if self.effort == Effort::Hard => 1,
+            (false, false) => usize::from(self.audience.loss() <= CLEAN && !self.is_quiet()),
+        }
+    }
+
     fn is_quiet(&self) -> bool {
         self.mean_gap >= QUIET_GAP
     }
@@ -152,6 +193,7 @@ impl Lane {
     #[inline]
     fn linger(&self) -> Duration {
         match (self.is_quiet(), self.protection.is_on()) {
+            _ if !self.has_listeners() => UNHEARD_LINGER,
             (true, _) => QUIET_LINGER,
             (false, true) => self.protection.block_time(),
             (false, false) => LINGER,

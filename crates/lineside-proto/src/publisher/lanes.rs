@@ -7,6 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::audience::{Allowance, LaneAudience};
+use super::effort::EffortMeter;
 use super::history::Buffers;
 use super::lane::Lane;
 use super::repairs::Repairs;
@@ -50,6 +51,7 @@ pub(super) struct Lanes {
     /// After a stop: the pace at which messages go onto lanes, and until when.
     throttle: Option<(Budget, Instant)>,
     flushing: bool,
+    meter: EffortMeter,
 }
 
 impl Lanes {
@@ -68,6 +70,7 @@ impl Lanes {
             opens_at: Instant::NEVER,
             throttle: None,
             flushing: false,
+            meter: EffortMeter::new(),
         }
     }
 
@@ -110,6 +113,11 @@ impl Lanes {
         self.flushing = true;
     }
 
+    /// The last flush, after which there is nothing to wait for.
+    pub fn flush_all(&mut self) {
+        (self.flushing, self.meter) = (true, EffortMeter::new());
+    }
+
     /// Whether every message published so far is on a lane.
     pub fn is_drained(&self) -> bool {
         self.unpacked.is_empty()
@@ -119,6 +127,7 @@ impl Lanes {
     pub fn add_listener(&mut self, group: Group) {
         if let Some(&index) = self.by_group.get(&group) {
             self.lanes[index].add_listener();
+            self.timers.set(index, self.lanes[index].deadline());
         }
     }
 
@@ -153,8 +162,18 @@ impl Lanes {
         packing_at.min(self.timers.earliest())
     }
 
-    /// Live data goes first, with its parity and probes. Repairs take what time is left.
     pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        window: &Window,
+        counters: &mut PublisherCounters,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        self.most_urgent(now, window, counters, buffer).inspect(|_| self.meter.count_packet(now))
+    }
+
+    /// Live data goes first, with its parity and probes. Repairs take what time is left.
+    fn most_urgent(
         &mut self,
         now: Instant,
         window: &Window,
@@ -166,8 +185,7 @@ impl Lanes {
         }
         self.pack(now, window);
         if self.flushing && self.is_drained() {
-            self.flushing = false;
-            (0..self.lanes.len()).for_each(|index| self.finish_packet(index));
+            self.end_bursts(now);
         }
         while let Some(index) = self.timers.due(now) {
             if self.lanes[index].must_finish_packet(now) {
@@ -194,6 +212,17 @@ impl Lanes {
 
     pub fn forget_old_packets(&mut self, now: Instant) {
         self.lanes.iter_mut().for_each(|lane| lane.history.forget_old_packets(now, &mut self.buffers));
+    }
+
+    fn end_bursts(&mut self, now: Instant) {
+        self.flushing = false;
+        let effort = self.meter.effort(now);
+        for index in 0..self.lanes.len() {
+            if self.lanes[index].is_worth_flushing(now, effort) {
+                self.finish_packet(index);
+            }
+            self.lanes[index].end_burst(now, effort);
+        }
     }
 
     fn lane_for(&mut self, group: Group) -> usize {

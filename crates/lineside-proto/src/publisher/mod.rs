@@ -10,6 +10,7 @@ mod catalog;
 mod catch_up;
 mod convoy;
 mod doorman;
+mod effort;
 mod history;
 mod lane;
 mod lanes;
@@ -158,7 +159,8 @@ impl Publisher {
         Ok(Seq(seq))
     }
 
-    /// Stops what has been published so far from waiting for a fuller packet.
+    /// Stops what has been published so far from waiting for a fuller packet. If the publisher is sending very many
+    /// packets already, it only shortens the wait.
     pub fn flush(&mut self) {
         self.lanes.flush();
     }
@@ -167,7 +169,7 @@ impl Publisher {
     pub fn close(&mut self, _now: Instant) {
         if self.life == Life::Open {
             self.life = Life::Draining;
-            self.lanes.flush();
+            self.lanes.flush_all();
             self.beacon.hurry();
         }
     }

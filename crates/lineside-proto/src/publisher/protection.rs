@@ -3,6 +3,8 @@
 //! A lane that many desks hear over lossy links is *protected*. Its packets are sent in blocks, and each block is
 //! followed by parity no later than the block time after its first message was published. That one deadline bounds the
 //! latency of a lost message on a lane of any rate: at 1% loss a busy lane pays one packet in ten, a quiet one double.
+//!
+//! A lane with few listeners is not protected, but a burst on it can be: its parity then follows at once.
 
 use std::time::Duration;
 
@@ -43,7 +45,8 @@ struct Block {
 
 #[derive(Debug, Default)]
 pub(super) struct Protection {
-    /// The most packets in a block, or 0 if the lane is unprotected.
+    is_on: bool,
+    /// The most packets in a block.
     block_limit: u16,
     block_time: Duration,
     packet_limit: Option<usize>,
@@ -57,13 +60,13 @@ pub(super) struct Protection {
 
 impl Protection {
     pub fn is_on(&self) -> bool {
-        self.block_limit > 0
+        self.is_on
     }
 
     /// `lane_rate` is the messages a second on the publisher's average lane, which other publishers' are taken to match.
     pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64) {
         let is_on = audience.weighted_losers > if self.is_on() { LOSERS_TO_STOP } else { LOSERS_TO_START };
-        self.block_limit = if is_on { (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16 } else { 0 };
+        (self.is_on, self.block_limit) = (is_on, (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16);
         let arrivals = lane_rate * BLOCK_TIME.as_secs_f64();
         let open_blocks = f64::from(audience.typical_groups) * arrivals / (1.0 + arrivals);
         let stretch = (open_blocks / AFFORDABLE_BLOCKS).clamp(1.0, LONGEST_STRETCH);
@@ -99,9 +102,16 @@ impl Protection {
         self.block.is_some_and(|block| now >= block.parity_at && block.packets < SHORT_BLOCK.min(self.block_limit))
     }
 
+    /// Makes a block of the packets that wait to be sent, unless the listeners have more packets than they can afford.
+    pub fn protect_burst(&mut self, now: Instant) {
+        if !self.is_on && self.block_time == BLOCK_TIME {
+            self.block.get_or_insert(Block { packets: 0, parity_at: now });
+        }
+    }
+
     /// Counts a packet that is being sent, and that needs its parity by `latest`. Returns the patience to ask for.
     pub fn add_packet(&mut self, now: Instant, bytes: usize, latest: Instant) -> Option<Duration> {
-        if !self.is_on() {
+        if !self.is_on && self.block.is_none() {
             return None;
         }
         let block = self.block.get_or_insert(Block { packets: 0, parity_at: latest });
@@ -126,6 +136,6 @@ impl Protection {
     }
 
     fn overlaps(&self) -> bool {
-        self.mean_block_bytes > OVERLAP_BYTES
+        self.is_on && self.mean_block_bytes > OVERLAP_BYTES
     }
 }

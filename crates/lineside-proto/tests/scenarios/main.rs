@@ -6,6 +6,7 @@ mod chaos;
 mod crowds;
 mod delivery;
 mod discovery;
+mod economy;
 mod epochs;
 mod fetching;
 mod floods;

@@ -1,0 +1,60 @@
+//! What a publisher spends packets on, and when it saves them.
+
+use std::time::Duration;
+
+use lineside_proto::PublisherCounters;
+
+use crate::harness::{Bus, Node, ms};
+
+/// Publishes one message on each of so many topics and flushes, twice a millisecond. Returns what was sent meanwhile.
+fn flush_regularly(bus: &mut Bus, feed: Node, topics: usize, bytes: usize, times: usize) -> [u64; 2] {
+    let sent = |counters: &PublisherCounters| [counters.data_sent, counters.parity_sent];
+    let before = sent(bus.publisher(feed).0.counters());
+    for _ in 0..times {
+        (0..topics).for_each(|topic| _ = bus.try_publish(feed, &format!("t.{topic}"), bytes).unwrap());
+        bus.publisher(feed).0.flush();
+        bus.run(Duration::from_micros(500));
+    }
+    let after = sent(bus.publisher(feed).0.counters());
+    [after[0] - before[0], after[1] - before[1]]
+}
+
+/// A publisher with a desk for each of its topics, at 1% loss, that has been flushing for a second.
+fn a_desk_for_each(topics: usize) -> (Bus, Node, Vec<Node>) {
+    let mut bus = Bus::new();
+    let desks = (0..topics).map(|topic| bus.start_subscriber(&format!("t.{topic}"))).collect();
+    let feed = bus.start_publisher("feed");
+    bus.net.lose_at_random(0.01);
+    flush_regularly(&mut bus, feed, topics, 100, 2000);
+    (bus, feed, desks)
+}
+
+#[test]
+fn a_flushed_burst_takes_its_parity_with_it_while_there_is_loss() {
+    let (mut bus, feed, desks) = a_desk_for_each(2);
+    assert_eq!(flush_regularly(&mut bus, feed, 2, 100, 1000), [2000, 2000]);
+    assert!(bus.subscriber(desks[0]).0.counters().packets_decoded > 5);
+    bus.net.heal();
+    flush_regularly(&mut bus, feed, 2, 100, 20_000);
+    assert_eq!(flush_regularly(&mut bus, feed, 2, 100, 1000), [2000, 0]);
+    bus.assert_got_all(desks[0], feed, "t.0");
+}
+
+#[test]
+fn a_hard_pressed_publisher_merges_flushed_packets() {
+    let (mut bus, feed, desks) = a_desk_for_each(50);
+    let [data, parity] = flush_regularly(&mut bus, feed, 50, 100, 200);
+    assert!(data < 6500 && parity == 0, "{data} packets and {parity} parity for 10,000 messages");
+    bus.run(ms(500));
+    desks.iter().enumerate().for_each(|(topic, &desk)| bus.assert_got_all(desk, feed, &format!("t.{topic}")));
+}
+
+#[test]
+fn a_lane_that_nobody_hears_fills_its_packets() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "t", 100, ms(1));
+    bus.run(ms(2000));
+    let counters = bus.publisher(feed).0.counters();
+    assert!((100..250).contains(&(counters.data_sent + counters.probes_sent)), "{counters:?}");
+}
