@@ -1,4 +1,4 @@
-//! A lane's packets: the one being filled, those waiting their turn, and the latest few sent, for repairs.
+//! A lane's packets: those waiting their turn, and the latest few sent, for repairs.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::time::ms;
-use crate::wire::{Record, Writer};
 
 /// A lane mends recent loss only. Anything older is for a fetch, which costs the other listeners nothing.
 const KEPT_FOR: Duration = ms(100);
@@ -17,7 +16,7 @@ const KEPT_PACKETS: usize = 8192;
 /// Packet buffers that lanes take and give back, so that a steady publisher does not allocate.
 #[derive(Debug)]
 pub(super) struct Buffers {
-    room: usize,
+    pub room: usize,
     spare: Vec<Vec<u8>>,
 }
 
@@ -56,7 +55,6 @@ struct Packed {
 
 #[derive(Debug, Default)]
 pub(super) struct History {
-    filling: Option<Packed>,
     finished: VecDeque<Packed>,
     forgotten: u64,
     sent: u64,
@@ -73,30 +71,11 @@ impl History {
         self.sent - self.forgotten < self.finished.len() as u64
     }
 
-    /// When the packet being filled got its first record.
-    #[inline]
-    pub fn filling_since(&self) -> Option<Instant> {
-        self.filling.as_ref().map(|packet| packet.begun_at)
-    }
-
-    #[inline]
-    pub fn try_push(&mut self, now: Instant, record: &Record<'_>, limit: usize, buffers: &mut Buffers) -> bool {
-        let fresh = || Packed { buffer: buffers.take(), len: 0, begun_at: now, demand: Demand::default() };
-        let packet = self.filling.get_or_insert_with(fresh);
-        if packet.len > 0 && packet.len + record.bytes.len() > limit {
-            return false;
-        }
-        let mut writer = Writer::new(&mut packet.buffer[packet.len..]);
-        let fits = writer.try_put(record);
-        packet.len += writer.finish();
-        fits
-    }
-
-    /// Finishes the packet being filled, and says whether there was one.
-    pub fn finish_packet(&mut self) -> bool {
-        let finished = self.filling.is_some();
-        self.finished.extend(self.filling.take());
-        finished
+    /// Adds a packet, whose first record came at `begun_at`, to those that wait.
+    pub fn push(&mut self, begun_at: Instant, records: &[u8], buffers: &mut Buffers) {
+        let mut buffer = buffers.take();
+        buffer[..records.len()].copy_from_slice(records);
+        self.finished.push_back(Packed { buffer, len: records.len(), begun_at, demand: Demand::default() });
     }
 
     /// Counts the oldest waiting packet as sent, and returns when it was begun.

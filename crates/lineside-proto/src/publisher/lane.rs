@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::airtime::Airtime;
 use super::audience::LaneAudience;
+use super::draft::Draft;
 use super::effort::Effort;
 use super::history::{Buffers, History};
 use super::protection::Protection;
@@ -36,6 +37,7 @@ const PROBE_GAPS: [Duration; 4] = [ms(1), ms(4), ms(8), ms(16)];
 #[derive(Debug)]
 pub(super) struct Lane {
     pub group: Group,
+    draft: Draft,
     pub history: History,
     pub airtime: Airtime,
     audience: LaneAudience,
@@ -55,6 +57,7 @@ impl Lane {
     pub fn new(group: Group) -> Self {
         Self {
             group,
+            draft: Draft::default(),
             history: History::default(),
             airtime: Airtime::default(),
             audience: LaneAudience::default(),
@@ -87,10 +90,10 @@ impl Lane {
         self.protection.adapt_to(audience, lane_rate);
     }
 
-    /// Adds a record to the packet being filled, unless that has no room for it.
+    /// Adds a record to the draft, unless that has no room for it.
     #[inline]
-    pub fn try_push(&mut self, now: Instant, record: &Record<'_>, buffers: &mut Buffers) -> bool {
-        let fits = self.history.try_push(now, record, self.protection.packet_limit(), buffers);
+    pub fn try_push(&mut self, now: Instant, record: &Record<'_>, room: usize) -> bool {
+        let fits = self.draft.try_push(now, record, room * self.protection.packets_in_draft());
         if fits {
             self.mean_gap = (self.mean_gap * 3 + (now - self.last_message_at).min(QUIET_GAP * 3)) / 4;
             self.last_message_at = now;
@@ -101,7 +104,7 @@ impl Lane {
     /// Whether a flush should take the packet being filled, or leave it for the next.
     pub fn is_worth_flushing(&self, now: Instant, effort: Effort) -> bool {
         let has_waited = |since| now - since >= self.linger() / 2;
-        self.history.filling_since().is_some_and(|since| effort != Effort::Hard || self.is_quiet() || has_waited(since))
+        self.draft.begun_at().is_some_and(|since| effort != Effort::Hard || self.is_quiet() || has_waited(since))
     }
 
     /// The application has flushed, so it wants speed, and the lane's next packet may be long in coming. Parity that
@@ -117,9 +120,20 @@ impl Lane {
         }
     }
 
+    /// Cuts the draft into packets, and returns how many.
+    pub fn finish_draft(&mut self, buffers: &mut Buffers) -> usize {
+        let Some(begun_at) = self.draft.begun_at() else { return 0 };
+        let mut packets = 0;
+        self.draft.cut(buffers.room, self.protection.tariff(), |records| {
+            self.history.push(begun_at, records, buffers);
+            packets += 1;
+        });
+        packets
+    }
+
     #[inline]
     pub fn deadline(&self) -> Instant {
-        let packet_at = self.history.filling_since().map(|since| since + self.linger());
+        let packet_at = self.draft.begun_at().map(|since| since + self.linger());
         // Packets that are waiting their turn go first, and can still join the block.
         if self.history.has_unsent() && !self.protection.is_block_full() {
             return packet_at.unwrap_or(Instant::NEVER);
@@ -127,10 +141,10 @@ impl Lane {
         packet_at.into_iter().chain(self.protection.parity_at()).min().unwrap_or(self.probe_at)
     }
 
-    /// Whether what is due is the packet being filled, rather than parity or a probe.
-    pub fn must_finish_packet(&self, now: Instant) -> bool {
+    /// Whether what is due is the draft, rather than parity or a probe.
+    pub fn must_finish_draft(&self, now: Instant) -> bool {
         let is_due = |since| now >= since + self.linger() || self.protection.wants_last_packet(now);
-        self.history.filling_since().is_some_and(is_due)
+        self.draft.begun_at().is_some_and(is_due)
     }
 
     pub fn send_data(&mut self, now: Instant, epoch: Epoch, buffer: &mut [u8]) -> Transmit {

@@ -188,8 +188,8 @@ impl Lanes {
             self.end_bursts(now);
         }
         while let Some(index) = self.timers.due(now) {
-            if self.lanes[index].must_finish_packet(now) {
-                self.finish_packet(index);
+            if self.lanes[index].must_finish_draft(now) {
+                self.finish_draft(index);
                 continue;
             }
             let lane = &mut self.lanes[index];
@@ -219,7 +219,7 @@ impl Lanes {
         let effort = self.meter.effort(now);
         for index in 0..self.lanes.len() {
             if self.lanes[index].is_worth_flushing(now, effort) {
-                self.finish_packet(index);
+                self.finish_draft(index);
             }
             self.lanes[index].end_burst(now, effort);
         }
@@ -264,15 +264,16 @@ impl Lanes {
     }
 
     fn push(&mut self, now: Instant, index: usize, record: &Record<'_>) {
-        while !self.lanes[index].try_push(now, record, &mut self.buffers) {
-            self.finish_packet(index);
+        while !self.lanes[index].try_push(now, record, self.buffers.room) {
+            self.finish_draft(index);
         }
         self.timers.set(index, self.lanes[index].deadline());
     }
 
-    fn finish_packet(&mut self, index: usize) {
-        if self.lanes[index].history.finish_packet() {
-            self.ready.push_back(index);
+    fn finish_draft(&mut self, index: usize) {
+        let packets = self.lanes[index].finish_draft(&mut self.buffers);
+        if packets > 0 {
+            self.ready.extend(std::iter::repeat_n(index, packets));
             self.timers.set(index, self.lanes[index].deadline());
         }
     }

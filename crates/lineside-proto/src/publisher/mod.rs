@@ -10,6 +10,7 @@ mod catalog;
 mod catch_up;
 mod convoy;
 mod doorman;
+mod draft;
 mod effort;
 mod history;
 mod lane;

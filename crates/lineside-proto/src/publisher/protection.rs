@@ -9,17 +9,19 @@
 use std::time::Duration;
 
 use super::audience::LaneAudience;
+use super::draft::Tariff;
 use crate::Instant;
 use crate::time::us;
 
 /// From the publication of a block's first message to its parity. This sets the 99.9th percentile under loss, and is
-/// as short as it can be while a desk at peak receives under twice what it wants (`journal/parity.md`).
-const BLOCK_TIME: Duration = us(1200);
+/// as short as it can be while a desk at peak receives under twice what it wants, on half a core
+/// (`journal/parity.md`).
+const BLOCK_TIME: Duration = us(1000);
 
 /// Each block costs its listeners two packets or more. Desks with more than this many open at once would run out of
 /// core, so their blocks are longer in proportion, up to a limit.
-const AFFORDABLE_BLOCKS: f64 = 95.0;
-const LONGEST_STRETCH: f64 = 2.2;
+const AFFORDABLE_BLOCKS: f64 = 80.0;
+const LONGEST_STRETCH: f64 = 2.6;
 
 /// Parity starts when this many listeners lose the average packet, and stops a little below that.
 const LOSERS_TO_START: f64 = 0.25;
@@ -29,17 +31,19 @@ const LOSERS_TO_STOP: f64 = 0.15;
 const LOSSY_BLOCKS: f64 = 0.09;
 
 /// What one more packet costs a listener, in bytes of equal worth.
-const PACKET_PRICE: f64 = 600.0;
+const PACKET_PRICE: f64 = 280.0;
 
 /// A block of fewer packets than this takes a part-filled one with it, which would otherwise need a parity of its own.
 const SHORT_BLOCK: u16 = 4;
 
-/// Blocks with more bytes than this have full packets, so mixing in the block before does not lengthen the parity.
-const OVERLAP_BYTES: f64 = 1500.0;
+/// Blocks with more bytes than this have full packets anyway. They need no careful cutting, and mixing in the block
+/// before does not lengthen their parity.
+const LONG_BLOCK_BYTES: f64 = 4000.0;
 
 #[derive(Debug, Clone, Copy)]
 struct Block {
     packets: u16,
+    longest_bytes: usize,
     parity_at: Instant,
 }
 
@@ -49,7 +53,7 @@ pub(super) struct Protection {
     /// The most packets in a block.
     block_limit: u16,
     block_time: Duration,
-    packet_limit: Option<usize>,
+    packet_price: usize,
     /// The packets sent since the last parity.
     block: Option<Block>,
     previous: Option<Block>,
@@ -71,10 +75,7 @@ impl Protection {
         let open_blocks = f64::from(audience.typical_groups) * arrivals / (1.0 + arrivals);
         let stretch = (open_blocks / AFFORDABLE_BLOCKS).clamp(1.0, LONGEST_STRETCH);
         self.block_time = BLOCK_TIME.mul_f64(stretch);
-        // Parity is as long as a block's longest packet. Smaller packets shorten it but are more numerous, and the sum
-        // of the two costs is least at this size. Packets fall short of their limit by about half a message.
-        let best = (self.mean_block_bytes * PACKET_PRICE * stretch * stretch).sqrt().max(480.0) as usize + 120;
-        self.packet_limit = (is_on && self.mean_block_bytes > 0.0).then_some(best);
+        self.packet_price = (PACKET_PRICE * stretch * stretch) as usize;
     }
 
     #[inline]
@@ -82,9 +83,15 @@ impl Protection {
         self.block_time
     }
 
+    /// A lane whose blocks are short holds each back whole, to cut it well. Any other sends a packet when it is full.
     #[inline]
-    pub fn packet_limit(&self) -> usize {
-        self.packet_limit.unwrap_or(usize::MAX)
+    pub fn packets_in_draft(&self) -> usize {
+        if self.has_short_blocks() { SHORT_BLOCK.min(self.block_limit).into() } else { 1 }
+    }
+
+    pub fn tariff(&self) -> Option<Tariff> {
+        let least_parity_bytes = self.block.map_or(0, |block| block.longest_bytes);
+        self.has_short_blocks().then_some(Tariff { packet_bytes: self.packet_price, least_parity_bytes })
     }
 
     #[inline]
@@ -105,7 +112,7 @@ impl Protection {
     /// Makes a block of the packets that wait to be sent, unless the listeners have more packets than they can afford.
     pub fn protect_burst(&mut self, now: Instant) {
         if !self.is_on && self.block_time == BLOCK_TIME {
-            self.block.get_or_insert(Block { packets: 0, parity_at: now });
+            self.block.get_or_insert(Block { packets: 0, longest_bytes: 0, parity_at: now });
         }
     }
 
@@ -114,8 +121,8 @@ impl Protection {
         if !self.is_on && self.block.is_none() {
             return None;
         }
-        let block = self.block.get_or_insert(Block { packets: 0, parity_at: latest });
-        block.packets += 1;
+        let block = self.block.get_or_insert(Block { packets: 0, longest_bytes: 0, parity_at: latest });
+        (block.packets, block.longest_bytes) = (block.packets + 1, block.longest_bytes.max(bytes));
         if block.packets >= self.block_limit {
             block.parity_at = now;
         }
@@ -128,14 +135,18 @@ impl Protection {
 
     /// Ends the block, if there is one, and returns how many of the latest packets its parity should mix.
     pub fn end_block(&mut self, now: Instant) -> Option<u16> {
-        let packets = self.block.take()?.packets;
-        let previous = self.previous.replace(Block { packets, parity_at: now });
+        let block @ Block { packets, .. } = self.block.take()?;
+        let previous = self.previous.replace(Block { parity_at: now, ..block });
         self.parity_interval = previous.map_or(self.block_time, |previous| now - previous.parity_at);
         self.mean_block_bytes += (std::mem::take(&mut self.block_bytes) as f64 - self.mean_block_bytes) / 16.0;
         Some(packets + previous.filter(|_| self.overlaps()).map_or(0, |previous| previous.packets))
     }
 
+    fn has_short_blocks(&self) -> bool {
+        self.is_on() && !self.overlaps()
+    }
+
     fn overlaps(&self) -> bool {
-        self.is_on && self.mean_block_bytes > OVERLAP_BYTES
+        self.is_on && self.mean_block_bytes > LONG_BLOCK_BYTES
     }
 }
