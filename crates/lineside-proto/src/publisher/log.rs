@@ -5,6 +5,11 @@ use std::collections::VecDeque;
 use crate::{Instant, TopicId};
 
 pub(super) const CHUNK_BYTES: usize = 256 << 10;
+
+/// A small log grows by a part of its size, so that a quiet publisher's memory follows its messages closely.
+const SMALL_CHUNK_BYTES: usize = 16 << 10;
+const SMALL_LOG_BYTES: usize = 32 * CHUNK_BYTES;
+
 pub(super) const ENTRY_HEADER_BYTES: usize = 16;
 
 /// Freed chunks kept for reuse, so that a steady publisher neither allocates nor faults pages in.
@@ -60,11 +65,13 @@ impl Log {
     /// How much `bytes` would grow if a payload of this length were appended.
     pub fn growth_for(&self, len: usize) -> usize {
         let needed = ENTRY_HEADER_BYTES + len;
+        let is_small = self.allocated_bytes < SMALL_LOG_BYTES && self.spare.is_empty();
+        let usual = if is_small { SMALL_CHUNK_BYTES } else { CHUNK_BYTES };
         match self.chunks.back() {
             Some(last) if last.bytes.capacity() - last.bytes.len() >= needed => 0,
             // Large messages get a chunk of their own size, or they would leave up to half of each chunk empty.
-            _ if needed > CHUNK_BYTES / 8 => needed,
-            _ => CHUNK_BYTES,
+            _ if needed > usual / 8 => needed,
+            _ => usual,
         }
     }
 

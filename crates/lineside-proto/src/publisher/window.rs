@@ -202,6 +202,17 @@ mod tests {
     }
 
     #[test]
+    fn a_quiet_window_takes_little_more_than_its_messages() {
+        let mut window = Window::new(&Settings::default());
+        window.add_stream();
+        for n in 1..=3000 {
+            window.append(at(n * 10), STREAM, TopicId(0), &[0; 100]).unwrap();
+            window.expire(at(n * 10));
+            assert!(window.bytes() < 170_000, "{} bytes after {n}", window.bytes());
+        }
+    }
+
+    #[test]
     fn a_subscription_starts_when_it_began_and_never_later() {
         let window = busy_window();
         let start = |since, rewind| window.start_for(at(30_000), STREAM, at(since), ms(rewind));

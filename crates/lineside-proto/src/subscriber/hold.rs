@@ -88,6 +88,11 @@ impl Hold {
         }
     }
 
+    /// Lets a few spare buffers go, so that those of a backlog are not kept for good.
+    pub fn review(&mut self) {
+        self.spare.truncate(self.spare.len() - self.spare.len() / 64);
+    }
+
     pub fn can_assemble(&self) -> bool {
         self.assembling_bytes < self.limit_bytes / 2
     }

@@ -10,6 +10,9 @@ use crate::{Cause, Event, Loss, Message, Seq, StreamId, TopicId};
 /// A buffer that a burst has stretched beyond this is given back.
 const KEPT_BYTES: usize = 1 << 20;
 
+/// A smaller one is given back gradually, down to this.
+const LEAST_BYTES: usize = 8 << 10;
+
 #[derive(Debug, Clone)]
 pub(super) enum Happening {
     Message { topic: TopicId, seq: u64, payload: Range<usize> },
@@ -27,6 +30,8 @@ pub(super) struct Inbox {
     entries: Vec<(usize, Happening)>,
     taken: usize,
     payloads: Vec<u8>,
+    /// The most that has waited at once, fading with each review.
+    needed_bytes: usize,
 }
 
 impl Inbox {
@@ -53,12 +58,24 @@ impl Inbox {
         self.taken = self.taken.saturating_add(count);
         if self.taken >= self.entries.len() {
             self.taken = 0;
+            self.needed_bytes = self.needed_bytes.max(self.payloads.len() + size_of_val(&self.entries[..]));
             self.entries.clear();
             self.payloads.clear();
             if self.bytes() > KEPT_BYTES {
                 self.entries.shrink_to(KEPT_BYTES / 256);
                 self.payloads.shrink_to(KEPT_BYTES / 2);
             }
+        }
+    }
+
+    /// Gives back room that has not been needed for a second or so. Otherwise memory would only ever rise, with each new
+    /// record for a burst.
+    pub fn review(&mut self) {
+        self.needed_bytes -= self.needed_bytes / 32;
+        let enough = self.needed_bytes.max(LEAST_BYTES);
+        if self.bytes() > 4 * enough {
+            self.entries.shrink_to(enough / size_of::<(usize, Happening)>());
+            self.payloads.shrink_to(enough);
         }
     }
 

@@ -236,6 +236,8 @@ impl Subscriber {
         let listened = (now - self.reviewed_at).min(LONGEST_LISTEN);
         self.reviewed_at = now;
         self.forget_feeds(now);
+        self.desk.inbox.review();
+        self.desk.hold.review();
         self.each_feed(|feed, desk| feed.review(now, listened, desk));
         self.settle_names(now);
 

@@ -124,6 +124,19 @@ fn a_subscriber_that_reads_in_fits_uses_bounded_memory() {
 }
 
 #[test]
+fn a_subscriber_gives_back_the_memory_that_a_burst_took() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 200, ms(2));
+    bus.run(ms(1000));
+    let calm = bus.subscriber(desk).0.memory_bytes();
+    bus.try_publish(feed, "a", 400_000).unwrap();
+    bus.run(ms(200));
+    assert!(bus.subscriber(desk).0.memory_bytes() > calm + 300_000);
+    bus.run(ms(5000));
+    assert!(bus.subscriber(desk).0.memory_bytes() < calm + 40_000);
+}
+
+#[test]
 fn publishers_that_die_in_mid_message_do_not_starve_the_living() {
     let mut bus = Bus::new();
     bus.settings.held_bytes = 1 << 20;
