@@ -17,6 +17,9 @@ use crate::{Destination, Epoch, Instant, PublisherCounters, Purpose, Transmit};
 const MAX_WAITING: usize = 1024;
 const REPAIRS_PER_SECOND: u32 = 100_000;
 
+/// Answers to one desk stop when this much of the budget's burst is gone. The rest is kept for those that serve many.
+const SHARE_FOR_ONE: f64 = 0.5;
+
 /// A NAK for more packets than this comes of an outage, not of chance.
 const WIDE_NAK: usize = 4;
 
@@ -72,6 +75,7 @@ impl Repairs {
     ) {
         let (is_wide, waiting_before) = (nak.missing.clone().nth(WIDE_NAK).is_some(), self.promised.len());
         let (mut is_first, mut is_known) = (!nak.is_repeat && allowance.may_vote, false);
+        let mut is_refused = false;
         let many = MANY + lane.listeners() / ONE_IN;
         for number in nak.missing.clone() {
             let Some(demand) = lane.history.demand(number) else { continue };
@@ -86,7 +90,7 @@ impl Repairs {
             if (is_on_its_way && !is_insurance) || self.promised.contains(&for_one) {
                 continue;
             }
-            if self.promised.len() == MAX_WAITING || !allowance.repairs.try_spend(now) || !self.budget.try_spend(now) {
+            if self.promised.len() == MAX_WAITING || self.budget.ready_at() > now || !allowance.repairs.try_spend(now) {
                 return counters.naks_refused += 1;
             }
             demand.askers += u16::from(demand.last_asker.replace(peer) != Some(peer) && demand.askers < many);
@@ -94,12 +98,17 @@ impl Repairs {
             let is_for_all = !is_on_its_way
                 && (is_for_many || (!is_wide && allowance.multicasts.try_spend(now)))
                 && lane.airtime.try_spend(now, is_for_many);
+            if !is_for_all && self.budget.used(now) > SHARE_FOR_ONE {
+                is_refused = true;
+                continue;
+            }
+            self.budget.spend(now);
             let (queue, resend) = if is_for_all { (&mut self.for_all, for_all) } else { (&mut self.for_one, for_one) };
             queue.push_back((now, resend));
             self.promised.insert(resend);
         }
-        counters.naks_refused += u64::from(!is_known);
-        counters.naks_redundant += u64::from(is_known && self.promised.len() == waiting_before);
+        counters.naks_refused += u64::from(is_refused || !is_known);
+        counters.naks_redundant += u64::from(is_known && !is_refused && self.promised.len() == waiting_before);
     }
 
     pub fn poll_transmit(
