@@ -156,7 +156,6 @@ impl Lane {
         let patience = self.protection.add_packet(now, records.len(), parity_by);
         self.next_probe = self.first_probe(patience.is_some());
         self.probe_at = now + PROBE_GAPS[self.next_probe];
-        let patience = patience.or(super::on_demand::TRIAL.map(|_| us(1)));
         let data = Body::Data(Data { lane, patience, records: List::new(records) });
         Transmit::multicast(self.group, data.start(epoch, buffer).finish(), Purpose::Data)
     }
@@ -182,24 +181,6 @@ impl Lane {
         self.probe_at = gaps.get(self.next_probe).map_or(Instant::NEVER, |&gap| now + gap);
         let probe = Body::Probe(self.header(self.history.newest()));
         Transmit::multicast(self.group, probe.start(epoch, buffer).finish(), Purpose::Probe)
-    }
-
-    /// Writes a mix of these packets, if they are all still kept.
-    pub fn write_mix(
-        &mut self,
-        mixed: std::ops::RangeInclusive<u64>,
-        epoch: Epoch,
-        buffer: &mut [u8],
-    ) -> Option<usize> {
-        self.rows_sent = (self.rows_sent + 1) % 128;
-        let packets: Vec<_> = mixed.clone().map(|number| self.history.get(number)).collect::<Option<_>>()?;
-        let (lane, row) = (self.header(*mixed.end()), self.rows_sent);
-        let parity = Parity { lane, span: packets.len() as u16, row, symbol: Rest(&[]) };
-        let header_len = Body::Parity(parity).start(epoch, buffer).finish();
-        let symbol = &mut buffer[header_len..][..packets.iter().map(|bytes| bytes.len()).max()?];
-        symbol.fill(0);
-        mixed.zip(packets).for_each(|(at, bytes)| lineside_field::mul_add(symbol, bytes, Parity::coefficient(row, at)));
-        Some(header_len + symbol.len())
     }
 
     /// Writes a packet again if it is still kept, and returns its length.

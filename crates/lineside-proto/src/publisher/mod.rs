@@ -18,7 +18,6 @@ mod lanes;
 mod layout;
 mod log;
 mod map;
-mod on_demand;
 mod party;
 mod protection;
 mod repairs;

@@ -69,8 +69,7 @@ impl Protection {
 
     /// `lane_rate` is the messages a second on the publisher's average lane, which other publishers' are taken to match.
     pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64) {
-        let is_on = super::on_demand::TRIAL.is_none()
-            && audience.weighted_losers > if self.is_on() { LOSERS_TO_STOP } else { LOSERS_TO_START };
+        let is_on = audience.weighted_losers > if self.is_on() { LOSERS_TO_STOP } else { LOSERS_TO_START };
         (self.is_on, self.block_limit) = (is_on, (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16);
         let arrivals = lane_rate * BLOCK_TIME.as_secs_f64();
         let open_blocks = f64::from(audience.typical_groups) * arrivals / (1.0 + arrivals);

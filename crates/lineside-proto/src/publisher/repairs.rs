@@ -10,7 +10,6 @@ use rustc_hash::FxHashSet;
 
 use super::audience::Allowance;
 use super::lane::Lane;
-use super::on_demand::TRIAL;
 use crate::budget::Budget;
 use crate::wire::Nak;
 use crate::{Destination, Epoch, Instant, PublisherCounters, Purpose, Transmit};
@@ -96,10 +95,9 @@ impl Repairs {
             }
             demand.askers += u16::from(demand.last_asker.replace(peer) != Some(peer) && demand.askers < many);
             let is_for_many = demand.askers >= many;
-            let is_for_all = TRIAL.is_some()
-                || !is_on_its_way
-                    && (is_for_many || (!is_wide && allowance.multicasts.try_spend(now)))
-                    && lane.airtime.try_spend(now, is_for_many);
+            let is_for_all = !is_on_its_way
+                && (is_for_many || (!is_wide && allowance.multicasts.try_spend(now)))
+                && lane.airtime.try_spend(now, is_for_many);
             if !is_for_all && self.budget.used(now) > SHARE_FOR_ONE {
                 is_refused = true;
                 continue;
@@ -124,16 +122,6 @@ impl Repairs {
             let (asked_at, resend) = self.for_all.pop_front().or_else(|| self.for_one.pop_front())?;
             self.promised.remove(&resend);
             let lane = &mut lanes[resend.lane];
-            if let Some(mixed) = TRIAL.and_then(|trial| trial.mixed(resend.number, lane.history.newest())) {
-                // One mix answers all who have asked for any of its packets.
-                if lane.history.demand(resend.number).is_some_and(|demand| demand.multicast_at >= Some(asked_at)) {
-                    continue;
-                }
-                if let Some(len) = lane.write_mix(mixed.clone(), epoch, buffer) {
-                    mixed.for_each(|at| lane.history.demand(at).into_iter().for_each(|it| it.multicast_at = Some(now)));
-                    return Some(Transmit::multicast(lane.group, len, Purpose::Repair));
-                }
-            }
             let Some(demand) = lane.history.demand(resend.number) else { continue };
             match resend.peer {
                 None => (demand.multicast_at, demand.askers) = (Some(now), 0),

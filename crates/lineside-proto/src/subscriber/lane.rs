@@ -190,9 +190,7 @@ impl Lane {
         let width = gap.end - gap.start;
         desk.counters.packets_missed = desk.counters.packets_missed.saturating_add(width);
         if width <= (MAX_MISSING - self.missing.len()) as u64 {
-            let patience = patience
-                .filter(|it| width <= PARITY_REACH && *it != us(1))
-                .map(|it| it.min(LONGEST_PATIENCE) + PARITY_SLACK);
+            let patience = patience.filter(|_| width <= PARITY_REACH).map(|it| it.min(LONGEST_PATIENCE) + PARITY_SLACK);
             let nak_at = now + patience.unwrap_or_default() + backoff.draw(self.listeners, &mut desk.rng);
             // Packets from before the first one heard may be long gone, and are not worth insisting on.
             let attempts = if previous.is_some() { 0 } else { MAX_ATTEMPTS - 2 };
