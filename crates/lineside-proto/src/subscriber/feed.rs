@@ -418,7 +418,7 @@ impl Feed {
         desk.pace.backlog_packets = (desk.pace.backlog_packets + self.lag.packets_to_fetch() - counted).max(0.0);
         let packets_per_second = desk.pace.share(self.lag.packets_to_fetch()).min(self.lag.useful_packets_per_second());
         let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
-        let room_packets = desk.hold.bytes_for_a_fetch() as f64 / desk.packet_bytes;
+        let room_packets = desk.hold.limit_bytes() as f64 / desk.packet_bytes;
         let terms = Terms { epoch, token, round_trip, packets_per_second, room_packets, is_off_lanes, shared_seen };
         let fetch = self.fetcher.poll(now, self.streams.all(), terms, buffer);
         self.is_fetching = fetch.is_some();

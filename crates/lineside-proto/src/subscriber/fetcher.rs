@@ -26,6 +26,7 @@ const LATE: Duration = ms(2);
 
 const MIN_CREDIT: f64 = 4.0;
 const MAX_CREDIT: f64 = 2048.0;
+const SURE_ROOM: f64 = 0.25;
 const MOST_CAUTION: u8 = 6;
 
 /// What a fetch depends on, besides the streams.
@@ -40,6 +41,15 @@ pub(super) struct Terms {
     /// No lane will bring anything, so everything up to the present is wanted.
     pub is_off_lanes: bool,
     pub shared_seen: Option<u64>,
+}
+
+impl Terms {
+    /// A record takes more room held than on the wire, and other streams need some, so only a part of the room is sure.
+    /// The rest is worth a gamble if another fetch would cost a long round trip.
+    fn worth_the_risk(&self) -> f64 {
+        let round_trip_packets = self.packets_per_second * self.round_trip.as_secs_f64();
+        (self.room_packets * SURE_ROOM + round_trip_packets).min(self.room_packets)
+    }
 }
 
 #[derive(Debug)]
@@ -145,7 +155,7 @@ impl Fetcher {
 
         let batch = (BATCH + terms.round_trip * 4).as_secs_f64();
         self.caution = (self.caution + u8::from(self.request.is_waiting() && self.received == 0)).min(MOST_CAUTION);
-        let credit = (terms.packets_per_second * batch).min(terms.room_packets).min(MAX_CREDIT);
+        let credit = (terms.packets_per_second * batch).min(terms.worth_the_risk()).min(MAX_CREDIT);
         let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.asked_at, self.received) = (self.id.wrapping_add(1), now, 0);

@@ -50,9 +50,8 @@ impl Hold {
         Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, spare: Vec::new() }
     }
 
-    /// As much as one answer can count on: a record takes more room held than on the wire, and other streams need some.
-    pub fn bytes_for_a_fetch(&self) -> usize {
-        self.limit_bytes / 5 * 2
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
     }
 
     pub fn bytes(&self) -> usize {
