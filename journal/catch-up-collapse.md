@@ -14,7 +14,7 @@ path the budget is never short. Every desk is served alone, the path fills, and 
 
 ## On one machine
 
-`crates/lineside-sim/tests/bottleneck.rs`: one publisher of 15,000 msg/s, 160 desks with 1% loss, 150 of them cut off for
+`crates/lineside-sim/tests/crowds.rs`: one publisher of 15,000 msg/s, 160 desks with 1% loss, 150 of them cut off for
 0.7 s. All figures below are simulated, with 7 s of feed and a window of 3 s, and 4.9 million healthy pairs. Each cell is
 the healthy pairs lost, then the freeze, then the time to catch up. The last two columns are other workloads on
 10 Gbit/s, and give only the time to catch up.

@@ -78,6 +78,7 @@ counters! {
             naks_redundant: "NAKs whose repair was already on its way.",
             naks_refused: "NAKs over the repair budget, or for packets no longer kept.",
             fetches_received: "Requests for missing messages.",
+            reruns: "Times that the lanes went back, because nearly every subscriber had missed the same messages.",
             dropped_too_frequent: "Requests from an address that has had its share of the publisher's time.",
             dropped_bad_token: "Requests from an address that has not shown it can receive.",
         }

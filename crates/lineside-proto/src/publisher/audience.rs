@@ -24,6 +24,9 @@ const MAX_INTEREST_BYTES: usize = 368;
 /// Reports come each second, so this forgives two lost ones.
 const FORGET_AFTER: Duration = ms(3500);
 
+/// A fetch that goes unanswered is repeated at least twice in this time.
+const STILL_FETCHING: Duration = ms(300);
+
 /// The last few to fall silent are shown to operators, for as long as it may take one to come and look.
 const MAX_ABSENT: usize = 16;
 const ABSENT_FOR: Duration = ms(600_000);
@@ -59,6 +62,8 @@ pub(super) struct Listener {
     naks: u64,
     nak_rate: Rate,
     heard_at: Instant,
+    /// When it last fetched, and when the oldest message that it then wanted was published.
+    fetched: Option<(Instant, Instant)>,
     lanes: Vec<Group>,
     interests: Vec<u8>,
     allowance: Allowance,
@@ -70,6 +75,11 @@ impl Listener {
         ListenerState { address, quiet_for: now - self.heard_at, report: self.report, naks_per_second }
     }
 
+    /// How far behind it is, if it is fetching.
+    pub fn lag(&self, now: Instant) -> Option<Duration> {
+        self.fetched.filter(|(at, _)| now - *at < STILL_FETCHING).map(|(_, published_at)| now - published_at)
+    }
+
     pub fn wants(&self, stream: StreamId) -> bool {
         self.interests.get(stream.index() / 8).is_some_and(|byte| byte >> (stream.0 % 8) & 1 == 1)
     }
@@ -78,7 +88,7 @@ impl Listener {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct LaneAudience {
     pub listeners: u16,
-    /// How many of them lose any one packet, on average. Desks in trouble are left out: parity would not save them.
+    /// How many of them lose any one packet, on average. A few desks in trouble are left out: parity would not save them.
     pub losers: f64,
     /// The same, counting distant ones several times over, since a NAK costs them so much longer.
     pub weighted_losers: f64,
@@ -128,6 +138,7 @@ impl Audience {
             naks: 0,
             nak_rate: Rate::default(),
             heard_at: now,
+            fetched: None,
             lanes: Vec::new(),
             interests: Vec::new(),
             allowance: Allowance::new(),
@@ -138,6 +149,12 @@ impl Audience {
         listener.lanes.extend(hello.lanes.clone().take(MAX_LANES));
         listener.interests.clear();
         listener.interests.extend(hello.interests.iter().take(MAX_INTEREST_BYTES));
+    }
+
+    pub fn note_fetch(&mut self, now: Instant, peer: SocketAddrV4, oldest_published_at: Option<Instant>) {
+        if let Some(listener) = self.listeners.get_mut(&peer) {
+            listener.fetched = oldest_published_at.map(|published_at| (now, published_at));
+        }
     }
 
     /// Counts a NAK against its sender.
@@ -187,9 +204,11 @@ impl Audience {
         self.typical_loss_ppm = median(self.listeners.values().map(|listener| listener.report.loss_ppm));
         let typical_groups = median(self.listeners.values().map(|listener| listener.report.groups));
         let cap = LOSS_CAP_PPM.max(self.typical_loss_ppm.saturating_mul(3));
+        let is_trouble_typical = median(self.listeners.values().map(|listener| listener.report.is_struggling));
         self.lanes.clear();
         for Listener { report, lanes, .. } in self.listeners.values() {
-            let loss = if report.is_struggling { 0.0 } else { f64::from(report.loss_ppm.min(cap)) / 1e6 };
+            let is_left_out = report.is_struggling && !is_trouble_typical;
+            let loss = if is_left_out { 0.0 } else { f64::from(report.loss_ppm.min(cap)) / 1e6 };
             let distance = (report.round_trip.as_secs_f64() * 1000.0).clamp(1.0, 8.0);
             for &group in lanes {
                 let lane = self.lanes.entry(group).or_insert(LaneAudience { typical_groups, ..Default::default() });

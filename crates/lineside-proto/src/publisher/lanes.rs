@@ -14,6 +14,7 @@ use super::repairs::Repairs;
 use super::window::Window;
 use crate::budget::Budget;
 use crate::cover::RATE_TO_EXPECT;
+use crate::time::ms;
 use crate::timers::Timers;
 use crate::wire::{self, Nak, Record, Route};
 use crate::{Epoch, Group, Instant, Position, PublisherCounters, Settings, StreamId, Transmit};
@@ -24,6 +25,11 @@ const MAX_READY: usize = 256;
 /// After a stop, the backlog goes at this many times the usual rate, and at no fewer messages a second than this.
 const RECOVERY_SPEED: f64 = 2.5;
 const SLOWEST_RECOVERY: f64 = 100_000.0;
+
+/// A rerun waits this long for subscribers to come back to the lanes. Every publisher may be doing the same, so it
+/// goes only as fast as it takes to be current after about as long again as the outage lasted.
+const RERUN_NOTICE: Duration = ms(80);
+const RERUN_SPEED: f64 = 1.9;
 
 #[derive(Debug, Clone, Copy)]
 struct Cursor {
@@ -48,8 +54,9 @@ pub(super) struct Lanes {
     ready: VecDeque<usize>,
     pub repairs: Repairs,
     opens_at: Instant,
-    /// After a stop: the pace at which messages go onto lanes, and until when.
+    /// After a stop, or in a rerun: the pace at which messages go onto lanes, and until when.
     throttle: Option<(Budget, Instant)>,
+    is_rerun: bool,
     flushing: bool,
     meter: EffortMeter,
 }
@@ -69,6 +76,7 @@ impl Lanes {
             repairs: Repairs::new(),
             opens_at: Instant::NEVER,
             throttle: None,
+            is_rerun: false,
             flushing: false,
             meter: EffortMeter::new(),
         }
@@ -83,6 +91,26 @@ impl Lanes {
     pub fn recover_from_stop(&mut self, now: Instant, stopped_for: Duration, usual_per_second: f64) {
         let per_second = (usual_per_second * RECOVERY_SPEED).max(SLOWEST_RECOVERY);
         self.throttle = Some((Budget::pacer(now, per_second as u32), now + stopped_for));
+    }
+
+    /// Goes back, to send once more everything that was published since then, and new messages after that.
+    pub fn rerun(&mut self, now: Instant, since: Instant, window: &Window) {
+        let mut again = Vec::new();
+        for (stream, cursor) in (0..).map(StreamId).zip(&mut self.cursors) {
+            let first = window.first_stored_since(stream, since).min(cursor.next.seq);
+            again.extend((first..cursor.next.seq).map(|seq| (window.address(stream, seq), stream)));
+            cursor.next = Position::start_of(first);
+        }
+        again.sort();
+        let per_second = (again.len() as f64 / (now - since).as_secs_f64() * RERUN_SPEED).max(1000.0);
+        again.into_iter().rev().for_each(|(_, stream)| self.unpacked.push_front(stream));
+        let starts_at = now + RERUN_NOTICE;
+        self.throttle = Some((Budget::pacer(starts_at, per_second as u32), starts_at + (starts_at - since) * 2));
+        self.is_rerun = true;
+    }
+
+    pub fn is_rerun(&self) -> bool {
+        self.is_rerun
     }
 
     pub fn count_heard(&self) -> usize {
@@ -237,7 +265,9 @@ impl Lanes {
     }
 
     fn pack(&mut self, now: Instant, window: &Window) {
-        self.throttle.take_if(|(_, until)| now >= *until);
+        let has_caught_up = self.is_rerun && self.is_drained();
+        self.is_rerun &= !has_caught_up;
+        self.throttle.take_if(|(_, until)| now >= *until || has_caught_up);
         while now >= self.next_packing_at()
             && self.ready.len() < MAX_READY
             && let Some(&stream) = self.unpacked.front()

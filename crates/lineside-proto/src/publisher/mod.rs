@@ -22,6 +22,7 @@ mod party;
 mod protection;
 mod repairs;
 mod replies;
+mod rerun;
 mod status;
 mod territory;
 mod wants;
@@ -41,6 +42,7 @@ use self::doorman::Doorman;
 use self::lanes::Lanes;
 use self::map::Map;
 use self::replies::{Replies, Reply};
+use self::rerun::Rerun;
 use self::status::Bulletin;
 use self::window::Window;
 use crate::time::ms;
@@ -76,6 +78,7 @@ pub struct Publisher {
     doorman: Doorman,
     replies: Replies,
     catch_up: CatchUp,
+    rerun: Rerun,
     has_twin: bool,
     counters: PublisherCounters,
 }
@@ -114,6 +117,7 @@ impl Publisher {
             doorman: Doorman::new(),
             replies: Replies::new(),
             catch_up: CatchUp::new(epoch),
+            rerun: Rerun::default(),
             has_twin: false,
             counters: PublisherCounters::default(),
             settings,
@@ -286,6 +290,7 @@ impl Publisher {
             }
             Body::Fetch(fetch) if fetch.token == token => {
                 self.counters.fetches_received += 1;
+                self.audience.note_fetch(now, from, wants::oldest_published_at(fetch.wants.clone(), &self.window));
                 let had_to_share = self.catch_up.must_share(now);
                 let had_room = self.catch_up.accept(now, from, &fetch, &self.window);
                 if self.catch_up.must_share(now) && !had_to_share {
@@ -352,6 +357,13 @@ impl Publisher {
         let packets_per_message = f64::from(self.mean_message_bytes() + 16) / self.settings.max_datagram as f64;
         let packets_per_second = self.map.messages_per_second() * packets_per_message;
         self.catch_up.party.survey(packets_per_second, &self.audience, |listener| self.map.share_wanted_by(listener));
+        let share_wanted = |listener: &_| self.map.share_wanted_by(listener);
+        let since = self.rerun.consider(now, self.lanes.is_rerun(), &self.audience, share_wanted);
+        if let Some(since) = since.filter(|_| self.life == Life::Open) {
+            self.lanes.rerun(now, since, &self.window);
+            self.counters.reruns += 1;
+            self.beacon.hurry();
+        }
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
         self.counters.lanes = self.lanes.count_heard() as u64;
@@ -374,6 +386,7 @@ impl Publisher {
             spread_percent: self.lanes.repairs.spread_percent(),
             catch_up_group: self.map.catch_up_group(),
             must_share: self.catch_up.must_share(now),
+            is_rerun: self.lanes.is_rerun(),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),
         };

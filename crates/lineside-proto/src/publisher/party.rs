@@ -28,7 +28,7 @@ const SPEED_UP_A_MEMBER: f64 = 0.03;
 const LEAST_PACKETS_PER_SECOND: f64 = 12_000.0;
 
 /// That is where it starts. It is then multiplied by something in this range, in steps.
-const BOOSTS: (f64, f64) = (0.45, 16.0);
+const BOOSTS: (f64, f64) = (0.1, 16.0);
 const STEP_INTERVAL: Duration = ms(10);
 const STEP_UP: f64 = 1.15;
 const STEP_DOWN: f64 = 0.7;
@@ -109,7 +109,8 @@ impl Party {
     /// The packets a second for a party with so many fetches, if it must be held back at all.
     pub fn limit(&self, now: Instant, members: usize) -> Option<u32> {
         let speed_up = SPEED_UP + SPEED_UP_A_MEMBER * members.max(self.struggling) as f64;
-        let limit = (self.feed_packets_per_second * speed_up).max(LEAST_PACKETS_PER_SECOND) * self.boost;
+        let usual = self.feed_packets_per_second * speed_up;
+        let limit = (usual.max(LEAST_PACKETS_PER_SECOND) * self.boost).max(usual * LEAST_SPEED_UP / SPEED_UP);
         (members >= SMALLEST && self.is_widespread(now)).then_some(limit as u32)
     }
 

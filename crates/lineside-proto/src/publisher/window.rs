@@ -137,7 +137,7 @@ impl Window {
         self.free_before(now - (self.length + GRACE));
     }
 
-    fn first_stored_since(&self, stream: StreamId, time: Instant) -> u64 {
+    pub fn first_stored_since(&self, stream: StreamId, time: Instant) -> u64 {
         let index = &self.streams[stream.index()];
         index.first + index.addresses.partition_point(|&address| self.published_at(address) < time) as u64
     }

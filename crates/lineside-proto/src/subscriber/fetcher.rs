@@ -153,6 +153,12 @@ impl Fetcher {
             return None;
         }
 
+        // One that pulls and is current lets a batch gather, or a crowd of them would keep a publisher busy saying no.
+        if now < self.asked_at + BATCH && !self.request.is_waiting() && !streams.iter().any(Stream::has_hole) {
+            self.request = Retry::at(self.asked_at + BATCH);
+            return None;
+        }
+
         let batch = (BATCH + terms.round_trip * 4).as_secs_f64();
         self.caution = (self.caution + u8::from(self.request.is_waiting() && self.received == 0)).min(MOST_CAUTION);
         let credit = (terms.packets_per_second * batch).min(terms.worth_the_risk()).min(MAX_CREDIT);

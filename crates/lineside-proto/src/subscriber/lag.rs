@@ -23,8 +23,18 @@ const LONGEST_STAY: Duration = ms(1000);
 /// A large message holds up its stream, so what is left of it is worth having this soon.
 const ASSEMBLY_SECONDS: f64 = 0.02;
 
+/// What a subscriber does while the publisher's lanes are resending the past.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Rerun {
+    /// It missed that too, and goes back to the lanes.
+    Follows,
+    /// It was current, and pulls until the lanes are too.
+    Leads,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Lag {
+    rerun: Option<Rerun>,
     is_behind: bool,
     changed_at: Option<Instant>,
     severe_since: Option<Instant>,
@@ -38,6 +48,16 @@ pub(super) struct Lag {
 impl Lag {
     pub fn is_behind(&self) -> bool {
         self.is_behind
+    }
+
+    /// Takes in what a heartbeat says, and returns whether to wait for the lanes.
+    pub fn hear_of_rerun(&mut self, is_rerun: bool) -> bool {
+        let is_late = self.backlog_packets() > self.live_packets_per_second() * BEHIND_SECONDS / 2.0;
+        if is_rerun && is_late && self.rerun.is_none() {
+            self.stay = Duration::ZERO;
+        }
+        self.rerun = is_rerun.then(|| self.rerun.unwrap_or(if is_late { Rerun::Follows } else { Rerun::Leads }));
+        self.rerun == Some(Rerun::Follows)
     }
 
     pub fn was_behind_lately(&self, now: Instant) -> bool {
@@ -74,7 +94,11 @@ impl Lag {
         self.severe_since = (severity > 1.0).then(|| self.severe_since.unwrap_or(now));
         let has_lasted = self.severe_since.is_some_and(|since| now - since >= PERSISTENCE);
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
-        let changes = if self.is_behind { severity < 0.125 && since_change >= self.stay } else { has_lasted };
+        let changes = match (self.rerun, self.is_behind) {
+            (Some(Rerun::Leads), is_behind) => !is_behind,
+            (_, true) => severity < 0.125 && since_change >= self.stay,
+            (_, false) => has_lasted,
+        };
         if changes {
             (self.is_behind, self.changed_at) = (!self.is_behind, Some(now));
             if self.is_behind {

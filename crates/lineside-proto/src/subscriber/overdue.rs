@@ -66,7 +66,7 @@ impl Overdue {
     fn mark(&mut self, now: Instant, streams: &[Stream]) {
         std::mem::swap(&mut self.earlier, &mut self.latest);
         self.latest.clear();
-        self.latest.extend(streams.iter().map(Stream::known));
+        self.latest.extend(streams.iter().map(Stream::due));
         self.marked_at = now;
     }
 }

@@ -54,6 +54,8 @@ pub(super) struct Stream {
     is_parked: bool,
     /// Records before this have been dropped for want of room. No lane will bring them again.
     dropped_until: Position,
+    /// What comes after this is not worth asking for, because a rerun on the lanes is going to bring it.
+    pub horizon: Position,
 }
 
 impl Stream {
@@ -71,6 +73,7 @@ impl Stream {
             assembly: None,
             is_parked: false,
             dropped_until: start,
+            horizon: Position::END,
         }
     }
 
@@ -82,8 +85,9 @@ impl Stream {
         self.next
     }
 
-    pub fn known(&self) -> Position {
-        self.known
+    /// Everything before this should have arrived.
+    pub fn due(&self) -> Position {
+        self.known.min(self.horizon)
     }
 
     pub fn dropped_until(&self) -> Position {
@@ -93,7 +97,7 @@ impl Stream {
     /// Whether something is owed, has not been delivered, and is worth asking for.
     #[inline]
     pub fn has_hole(&self) -> bool {
-        self.next < self.known && self.interest == Interest::Following && !self.is_parked
+        self.next < self.known && self.next < self.horizon && self.interest == Interest::Following && !self.is_parked
     }
 
     /// Whether everything known to be owed has been delivered or reported lost.
@@ -103,7 +107,7 @@ impl Stream {
 
     /// About how many messages are owed and have not arrived.
     pub fn missing(&self) -> u64 {
-        if self.has_hole() { (self.known.seq - self.next.seq).saturating_sub(self.held.messages()) } else { 0 }
+        if self.has_hole() { (self.due().seq - self.next.seq).saturating_sub(self.held.messages()) } else { 0 }
     }
 
     /// About how much of the large message that it is stuck in has yet to be put together.

@@ -7,7 +7,7 @@ use super::hold::Arrival;
 use super::stream::{Interest, Outlet, Stream};
 use super::subscriptions::JoinPoint;
 use crate::wire::{Catalog, Heartbeat, List, Record, Start};
-use crate::{Cause, Group, Instant, StreamId, TopicId};
+use crate::{Cause, Group, Instant, Position, StreamId, TopicId};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -121,7 +121,7 @@ impl Streams {
     }
 
     /// Takes in a heartbeat's list, and gives up on whatever has left the window.
-    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, desk: &mut Desk) {
+    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, awaits_rerun: bool, desk: &mut Desk) {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
         let knows_all_names = beat.topics <= self.directory.topic_count();
         // Names come only after a welcome. Any heartbeat before that could be a recording.
@@ -130,6 +130,7 @@ impl Streams {
         for ((id, stream), state) in listed.zip(beat.streams.clone()) {
             self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());
             stream.learn_of(state.newest);
+            stream.horizon = if awaits_rerun { Position::start_of(state.newest + 1) } else { Position::END };
             if knows_all_names {
                 stream.pass_over(state.newest);
             }

@@ -33,6 +33,8 @@ layout! {
         pub catch_up_group: Option<Group>,
         /// So much is being caught up on that all who are behind should do it together.
         pub must_share: bool,
+        /// The lanes have gone back to resend the past, and `newest` says how far they have come.
+        pub is_rerun: bool,
         /// The stream that the list begins with. A long list is spread over several heartbeats.
         pub first_stream: StreamId,
         /// Consecutive streams.

@@ -1,0 +1,88 @@
+//! Many desks in trouble at once, where what helps each of them would swamp what they share.
+
+use std::sync::Arc;
+
+use lineside_check::{Report, judge};
+use lineside_sim::{Options, simulate};
+use lineside_workload::{Plan, Scale, Workload};
+
+/// Runs a workload in which nothing may be lost.
+fn run(text: &str) -> Report {
+    let plan = Arc::new(Plan::new(&Workload::parse(text).unwrap(), Scale::default()));
+    let report = judge(&plan, &simulate(&plan, &Options::default(), |_| {}).unwrap().run);
+    assert!(report.passed() && report.owed_lost == 0, "{report}");
+    report
+}
+
+/// The publisher's link has room for its feed fifteen times over, but not once for each of 150 desks. Served one by
+/// one they filled that link for good, and took with them the ten desks that had never been cut off.
+#[test]
+fn a_crowd_behind_one_bottleneck_catches_up_and_harms_nobody() {
+    let text = r#"
+        duration_s = 6
+        window_s = 3
+        network = { host_gbit = 0.5, buffer_kib = 16384, delay_us = 400, jitter_us = 400 }
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 15000, zipf = 0.8 }]
+        desks = [
+            { name = "near", count = 100, racks = [1, 3], topics = 36 },
+            { name = "far", count = 50, racks = [4, 5], topics = 12 },
+            { name = "other", count = 10, racks = [6, 6], topics = 24 },
+        ]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [1, 5], dir = "both", loss = 1, at_s = 2, for_s = 0.7 },
+        ]
+    "#;
+    let report = run(text);
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 250.0), "{report}");
+}
+
+/// Among 200 desks somebody misses nearly every packet. With every repair multicast, each desk got 1.94 times its feed.
+#[test]
+fn outages_at_other_desks_do_not_double_what_a_desk_receives() {
+    let text = r#"
+        duration_s = 1
+        warmup_s = 0.3
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 20000 }]
+        desks = [{ name = "dispatch", count = 200, racks = [1, 5], topics = 8 }]
+        fault = [{ kind = "link", on = "desks", loss = 0.01, burst_ms = 2 }]
+    "#;
+    let report = run(text);
+    assert!(report.desk_wire_ratio.is_some_and(|ratio| ratio < 1.5), "{report}");
+}
+
+/// Each desk found that slowing down did not cure its loss, took that for the network's own, and kept the uplink full.
+#[test]
+fn a_rack_that_changes_all_its_topics_at_once_does_not_jam_its_uplink() {
+    let text = r#"
+        duration_s = 2
+        warmup_s = 0.3
+        network = { uplink_gbit = 2.5, buffer_kib = 64, join_ms = 40 }
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 64, rate = 200000 }]
+        desks = [{ name = "supervisor", count = 60, racks = [1, 1], topics = 16 }]
+        fault = [{ kind = "resubscribe", on = "desks", topics = 16, move = 4, at_s = 0.5 }]
+    "#;
+    let report = run(text);
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 400.0), "{report}");
+}
+
+/// The publishers' links are too slow for fetches to gain ground. Two desks never lost touch, and must not notice much.
+#[test]
+fn when_nearly_everyone_missed_the_same_second_the_lanes_rerun_it() {
+    let text = r#"
+        duration_s = 5
+        window_s = 2
+        network = { host_gbit = 0.1 }
+        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 32, rate = 10000 }]
+        desks = [
+            { name = "dispatch", count = 120, racks = [1, 3], topics = 16, interest = "uniform" },
+            { name = "beside", count = 2, racks = [0, 0], topics = 4, interest = "uniform" },
+        ]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [0, 0], dir = "both", loss = 1, at_s = 0.5, for_s = 1 },
+        ]
+    "#;
+    let report = run(text);
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 50.0), "{report}");
+}
