@@ -6,7 +6,8 @@ use std::sync::Arc;
 use lineside_check::judge;
 
 use crate::options::RunOptions;
-use crate::real::progress;
+use crate::real::pinning::Pinning;
+use crate::real::{View, progress};
 use crate::{fabric, multicast};
 
 #[derive(clap::Args)]
@@ -20,6 +21,9 @@ pub struct Arguments {
     /// in its environment, and each host's address and name in $HOSTS
     #[arg(long, value_name = "COMMAND")]
     operator: Option<String>,
+    /// Give each desk a CPU that publishers and switches keep off
+    #[arg(long, conflicts_with = "machines")]
+    pin_desks: bool,
     #[command(flatten)]
     many: fabric::machines::Options,
 }
@@ -32,7 +36,7 @@ enum Net {
     Fabric,
 }
 
-pub fn main(Arguments { options, net, operator, many }: Arguments) -> anyhow::Result<ExitCode> {
+pub fn main(Arguments { options, net, operator, pin_desks, many }: Arguments) -> anyhow::Result<ExitCode> {
     let plan = Arc::new(options.plan()?);
     anyhow::ensure!(operator.is_none() || matches!(net, Net::Multicast), "--operator needs --net multicast");
     if many.machines.is_some() {
@@ -45,9 +49,14 @@ pub fn main(Arguments { options, net, operator, many }: Arguments) -> anyhow::Re
     }
     eprintln!("starting {} publishers and {} desks", plan.publishers.len(), plan.subscribers.len());
     let mut line = progress::Line::new(&plan);
+    let pinning = if pin_desks { Pinning::reserve(&plan)? } else { Pinning::default() };
+    let mut watch = |view: &View| {
+        pinning.apply(view);
+        line.show(view);
+    };
     let run = match net {
-        Net::Multicast => multicast::run(&plan, operator.as_deref(), &mut |view| line.show(view))?,
-        Net::Fabric => fabric::run(&plan, &mut |view| line.show(view))?,
+        Net::Multicast => multicast::run(&plan, operator.as_deref(), &mut watch)?,
+        Net::Fabric => fabric::run(&plan, &mut watch)?,
     };
     drop(line);
     options.conclude(&judge(&plan, &run))
