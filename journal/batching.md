@@ -41,7 +41,15 @@ quiet machine, at 400,000, it made no difference that we could measure (2.50 s w
 
 When every desk has fallen behind and left the lanes, 73% of an overloaded publisher's packets went to nobody, while the desks starved for catch-up. Skipping such lanes is one
 line. In single runs of a full desk it cut all publishers' data packets from 6.6 million to 0.65 million. But a desk that can hear and cannot speak then gets nothing, and a scenario test
-rightly failed, so it was not kept. Skipping a stream only when its known followers have all left their lanes would be safe, and is the next thing to try against overload.
+rightly failed, so it was not kept. Such lanes are still sent, but since 4ca7bca their packets may take 10 ms to fill, and their probes are late.
+
+## A core for each desk
+
+The desk benchmark ran the desk among 80 threads of publishers and the CPUs that play the switches, wherever the kernel put it. With twice the load, a profile showed
+28% of the desk's time going to the switches' interrupts, and all four runs fell behind (0.74 to 1.28 cores). The workload format gives a desk
+a core of its own, and `--pin-desks` now does. Four runs then took 0.54 to 0.71 of a core, and one fell behind for a second. That is a change in the measurement
+and not in the bus, so [both are reported](../docs/performance.md#speed-on-real-sockets-and-against-other-systems). Of what is left, about a fifth is our
+code, a tenth is the lab's checker, and the rest is the kernel.
 
 ## A better mapping for the peers
 

@@ -27,6 +27,10 @@ descheduled caller from a descheduled holder of the lock. [docs/performance.md](
 
 **Choice.** The intake. It also moves the window's page faults, and the packing of packets, off the caller's thread.
 
+**The tray's cache lines.** On a quiet AMD machine the median call was still 220 ns, but only 90 if the application flushed. The difference is that the
+background thread had read the tray last, so each call waited to take its memory back. Asking the processor for the next few lines at the end
+of each call (c17b341) made it 80 ns.
+
 **Who wakes whom.** Waking a thread costs the waker several microseconds, so under load `publish` never does it: while messages
 keep coming, the background thread sleeps 100 to 200 µs at a time of its own accord. Only the first message after a lull sets a
 timer. An application that flushes does its own sending, and the thread then leaves its messages alone for a millisecond.

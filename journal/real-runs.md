@@ -63,6 +63,25 @@ So the baseline's simulated results flatter a congested port, and heartbeats sho
 desk also used 0.12 of a core against 0.044: at this rate most packets wake a sleeping process, and the kernel's switching
 is charged to whichever process it interrupts.
 
+## Many desks and little traffic
+
+At `--rate-div 200 --desk-div 20`, three runs of 9b769de had a worse tail than the baseline's (64 to 136 ms against 13). That load
+is not light: it is 94 processes woken for nearly every packet, three quarters of them probes, and takes over eight cores. Run in turn on
+ten cores of a shared Xeon, at 4ca7bca and at the `baseline` tag:
+
+| | Worst desk's p99.9, ms | Freeze, ms |
+|---|---|---|
+| 4ca7bca | 4.1, 15.2, 13.6, 14.0; on eight cores 16.1 | 119, 163, 196, 317; 240 |
+| `baseline` | 8.6, 51.4, 35.3, 48.2; on eight cores 15.0 | 101, 133, 120, 111; 144 |
+
+Two runs just before those, of nearly the same code, gave 19 and 29 ms, and the timeline of the second shows what an episode is. Desks waited for a CPU
+up to 70% of the time. Their round trips grew, so they repeated hellos and reported four times as often, which doubled the control traffic, and
+publishers took them for distant and began parity. It took ten seconds to fade. Control is under a tenth of the packets that arrive, so we take it for a symptom of
+a full machine more than a cause. That does not prove that the three earlier runs had the same cause.
+
+The freeze is still worse than the baseline's. The slowest moments are the first, when a new publisher is taken to be busy, finds that it is not, and
+desks send six to ten times their usual NAKs.
+
 ## The soak
 
 | Version, seed | Promises | Memory |
