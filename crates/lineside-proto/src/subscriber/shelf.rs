@@ -18,6 +18,7 @@ const GREED: usize = 31;
 pub(super) struct Shelf {
     records: BTreeMap<Position, Held>,
     bytes: usize,
+    first_pieces: u64,
 }
 
 impl Shelf {
@@ -32,7 +33,7 @@ impl Shelf {
 
     /// About how many messages the records add up to.
     pub fn messages(&self) -> u64 {
-        self.records.values().next().map_or(0, |first| self.records.len() as u64 / u64::from(first.pieces))
+        self.first_pieces
     }
 
     /// Where each record within a range begins, and how many pieces its message has.
@@ -48,23 +49,29 @@ impl Shelf {
             let Some(farthest) = self.records.last_entry().filter(|last| *last.key() > record.position) else {
                 return dropped;
             };
-            self.bytes -= farthest.get().cost_bytes();
-            hold.release(farthest.remove());
+            let farthest = farthest.remove_entry();
+            hold.release(self.strike_off(farthest).1);
         }
         let held = hold.keep(record);
         self.bytes += held.cost_bytes();
+        self.first_pieces += u64::from(record.position.piece == 0);
         self.records.insert(record.position, held);
         dropped
     }
 
     /// The first record, unless it comes after `next`. It must be released to the hold.
     pub fn take_due(&mut self, next: Position) -> Option<(Position, Held)> {
-        let (position, held) = self.records.first_entry().filter(|first| *first.key() <= next)?.remove_entry();
-        self.bytes -= held.cost_bytes();
-        Some((position, held))
+        let first = self.records.first_entry().filter(|first| *first.key() <= next)?.remove_entry();
+        Some(self.strike_off(first))
     }
 
     pub fn clear(&mut self, hold: &mut Hold) {
         std::mem::take(self).records.into_values().for_each(|held| hold.release(held));
+    }
+
+    fn strike_off(&mut self, (position, held): (Position, Held)) -> (Position, Held) {
+        self.bytes -= held.cost_bytes();
+        self.first_pieces -= u64::from(position.piece == 0);
+        (position, held)
     }
 }

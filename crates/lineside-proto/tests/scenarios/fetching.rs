@@ -94,3 +94,18 @@ fn a_slow_first_round_trip_does_not_put_off_fetches() {
     bus.run(ms(1000));
     assert_prompt(&mut bus, (feed, desk), "a", CURRENT);
 }
+
+#[test]
+fn messages_that_wait_behind_a_large_one_are_not_taken_for_missing_and_dropped() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 200, Duration::from_micros(300));
+    bus.run(ms(1000));
+    let mut packets = 0..;
+    bus.net.lose(move |datagram| datagram.purpose == Purpose::Data && packets.next() == Some(10));
+    bus.net.lose(|datagram| matches!(datagram.purpose, Purpose::Repair | Purpose::Parity | Purpose::CatchUp));
+    bus.try_publish(feed, "a", MAX_MESSAGE_BYTES).unwrap();
+    bus.run(ms(340));
+    bus.net.heal();
+    assert_prompt(&mut bus, (feed, desk), "a", ms(450));
+    assert_eq!(bus.subscriber(desk).0.counters().fell_behind, 0);
+}
