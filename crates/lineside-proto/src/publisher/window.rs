@@ -74,7 +74,9 @@ impl Window {
 
     /// Stores a message and returns its number.
     pub fn append(&mut self, now: Instant, stream: StreamId, topic: TopicId, payload: &[u8]) -> Result<u64, Error> {
-        let fits = |window: &Self| window.bytes() + window.log.growth_for(payload.len()) <= window.cap_bytes;
+        let fits = |window: &Self| {
+            window.bytes() + window.log.growth_for(payload.len()) + size_of::<Address>() <= window.cap_bytes
+        };
         if !fits(self) {
             self.free_before(now - self.length);
             if !fits(self) {
@@ -235,6 +237,16 @@ mod tests {
                 }
             }
             assert!(window.bytes() > 4 << 20, "{sizes:?}");
+        }
+    }
+
+    #[test]
+    fn the_cap_is_never_passed_by_so_much_as_a_byte() {
+        for window_bytes in (1 << 20..).step_by(997).take(40) {
+            let mut window = Window::new(&Settings { window_bytes, ..Settings::default() });
+            window.add_stream();
+            while window.append(at(0), STREAM, TopicId(0), &[0; 8]).is_ok() {}
+            assert!(window.bytes() <= window_bytes, "{} in {window_bytes}", window.bytes());
         }
     }
 
