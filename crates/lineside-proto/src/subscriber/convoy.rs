@@ -13,6 +13,9 @@ const JOIN_TIME: Duration = ms(20);
 /// A subscriber that is still on the lanes joins only for a backlog of this many packets.
 const WORTH_A_JOIN: f64 = 32.0;
 
+/// The whole rates of the feeds in whose convoys a desk can be at once. Convoys go two or three times as fast as that.
+const AFFORDABLE_PACKETS_PER_SECOND: f64 = 130_000.0;
+
 /// A longer gap in the shared packets is an outage, and says nothing about the right pace.
 const LONGEST_GAP: u64 = 256;
 
@@ -39,7 +42,11 @@ impl Convoy {
         // The group carries whatever any member wants, which a narrow interest or a slow port cannot afford.
         let is_broad = wanted_share > 0.3;
         let is_in_crowd = (self.must_share || self.joined.is_some()) && lag.backlog_packets() > WORTH_A_JOIN;
-        let has_need = if lag.is_behind() { self.must_share || is_broad } else { is_in_crowd && is_broad };
+        let has_need = if lag.is_behind() {
+            (self.must_share && wanted_share >= desk.least_convoy_share) || is_broad
+        } else {
+            is_in_crowd && is_broad
+        };
         let is_worth_it = has_need && desk.pace.is_brisk();
         let group = self.offered.filter(|&group| is_worth_it && now >= self.shunned_until && desk.groups.exists(group));
         if let Some((left, _)) = self.joined.take_if(|(joined, _)| Some(*joined) != group) {
@@ -68,5 +75,37 @@ impl Convoy {
         let sent = number.saturating_sub(self.seen);
         (self.seen, self.unheard_since) = (self.seen.max(number), None);
         (std::mem::replace(&mut self.is_in_step, true) && (1..=LONGEST_GAP).contains(&sent)).then_some(sent as u32)
+    }
+}
+
+/// Given each backward feed's wanted share and whole packet rate, the least share that is worth a place in a convoy.
+///
+/// In all of them at once a desk would get the whole bus, and gain on none. So it joins those that bring the least
+/// waste, and the others as these finish.
+pub(super) fn least_share(feeds: impl Iterator<Item = (f64, f64)>) -> f64 {
+    let mut feeds: Vec<_> = feeds.collect();
+    feeds.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let mut room = AFFORDABLE_PACKETS_PER_SECOND;
+    let last = feeds.windows(2).find(|pair| {
+        room -= pair[0].1;
+        pair[1].1 > room
+    });
+    // Shares waver between one review and the next.
+    last.map_or(0.0, |pair| pair[0].0 * 0.95)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn convoys_are_joined_least_waste_first_while_a_core_can_take_them() {
+        let joined = |feeds: &[(f64, f64)]| {
+            let least = least_share(feeds.iter().copied());
+            feeds.iter().map(|(share, _)| *share >= least).collect::<Vec<_>>()
+        };
+        assert_eq!(joined(&[(0.01, 50e3), (0.7, 50e3), (0.1, 50e3)]), [false, true, true]);
+        assert_eq!(joined(&[(0.01, 5e3), (0.7, 5e3), (0.1, 5e3)]), [true; 3]);
+        assert_eq!(joined(&[(0.01, 500e3)]), [true]);
     }
 }

@@ -18,6 +18,8 @@ pub(super) struct Desk {
     pub ring: Ring,
     pub groups: Groups,
     pub pace: Pace,
+    /// A catch-up group is affordable if the subscriber wants at least this share of its publisher's messages.
+    pub least_convoy_share: f64,
     /// How many more topic names may be remembered, over all publishers.
     pub topic_room: usize,
     /// How many bytes of messages a packet holds, if publishers have our settings.

@@ -248,8 +248,7 @@ impl Feed {
             self.lanes.leave_all(desk);
             self.streams.drop_held(desk);
         }
-        let wanted_share = self.lag.backlog.wanted_per_second / self.streams.total_per_second().max(1.0);
-        self.convoy.review(now, &self.lag, wanted_share, desk);
+        self.convoy.review(now, &self.lag, self.wanted_share(), desk);
         if self.lanes.leave_by(now, desk) || self.lanes.loss.has_news() || lag_changed {
             self.contact.report_soon(now);
         }
@@ -369,6 +368,16 @@ impl Feed {
         if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
             self.fetcher.wake(now);
         }
+    }
+
+    fn wanted_share(&self) -> f64 {
+        self.lag.backlog.wanted_per_second / self.streams.total_per_second().max(1.0)
+    }
+
+    /// If it is far behind: the share of the publisher's messages that it wants, and their packets a second in all.
+    pub fn convoy_worth(&self) -> Option<(f64, f64)> {
+        let all = || self.streams.total_per_second() * self.lag.packets_per_message;
+        self.lag.is_far().then(|| (self.wanted_share(), all()))
     }
 
     /// Whether its topics may have moved on without us.

@@ -64,6 +64,10 @@ impl Lag {
         self.is_behind || self.changed_at.is_some_and(|at| now - at < RELAPSE)
     }
 
+    pub fn is_far(&self) -> bool {
+        self.is_behind || self.severe_since.is_some()
+    }
+
     pub fn is_slipping(&self, now: Instant) -> bool {
         self.severe_since.is_some() || self.was_behind_lately(now)
     }

@@ -103,6 +103,7 @@ impl Subscriber {
                 ring: Ring::default(),
                 groups: Groups::new(settings.groups),
                 pace: Pace::new(now),
+                least_convoy_share: 0.0,
                 topic_room: MAX_KNOWN_TOPICS,
                 packet_bytes: wire::payload_room(settings.max_datagram) as f64,
                 rng: ChaCha12Rng::from_seed(seed),
@@ -244,6 +245,7 @@ impl Subscriber {
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
         self.desk.pace.backlog_packets = live().map(|feed| feed.lag.packets_to_fetch()).sum();
+        self.desk.least_convoy_share = convoy::least_share(live().filter_map(Feed::convoy_worth));
         if !live().any(|feed| feed.lag.is_slipping(now)) {
             self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());
         }
