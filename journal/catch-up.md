@@ -54,11 +54,8 @@ the usual rate, and after a stop of 1.5 s the freeze was 5.7 ms.
 
 ## Left
 
-- **A rack away for 9 s of a 10 s window loses up to 0.2% of what it missed** (`rack-away.toml`, three seeds of three).
-- **Trouble that reaches every desk at once probably collapses at full size.** See the three workloads without a result in
-  `docs/performance.md`. Every desk leaving the lanes is a stable state, because shared catch-up then brings each far more than it wants.
-- **A mass start at peak is slow.** A subscription is owed everything from the call to `subscribe`, so each new desk fetches
-  the tens of milliseconds before its lanes flow. When 240 start in one instant that becomes a crowd, and they are up to
-  1.5 s late (`desks-come-and-go.toml`). Letting a subscription begin when its lanes do would avoid the fetch.
+A rack away for 9 s, a mass start, and trouble that reaches every desk at once all failed with this design as it first stood. See
+[the pace](pace.md) and [the rerun](rerun.md).
+
 - **Overload does not heal while it lasts.** Messages must come in order and a notice must wait for the window, so a desk or a
   publisher without the CPU to beat the live rate slides to the window's edge and stays there.

@@ -23,9 +23,22 @@ Differences of 0.03 ms in the worst of 1,000 desks over two timed seconds are no
 
 **Coded answers to NAKs lost.** We expected one symbol to serve several desks. But after parity, so few NAKs are left that
 two rarely come within one round trip, and a desk that holds an equation needs only one of its two packets resent anyway.
-Under 1% of the bytes did not pay for a second kind of suppression. Coded repair *only* on demand, with no parity ahead,
-was not built, in either a block or a sliding form: it keeps the NAK, the round trip and the blindness to a lost last
-packet, which are what set the tail.
+Under 1% of the bytes did not pay for a second kind of suppression.
+
+**Repair only on demand lost too,** in every form. These rows are from 006e45b (3 s, the same seed), and 0db8afb removed them.
+
+| Repair, all multicast | `LINESIDE_TRIAL` | Worst p99.9 | Wire, desks | Wire, publishers | Most NAKs a second | Desk's cores |
+|---|---|---|---|---|---|---|
+| Plain resends | `plain` | 2.96 ms | 2.54 | 3.19 | 41,600 | 0.101 |
+| A symbol of the packet's block of 8 | `block=8` | 2.44 | 2.09 | 2.75 | 30,800 | 0.083 |
+| ... of 16 | `block=16` | 2.48 | 2.08 | 2.75 | 30,100 | 0.083 |
+| A symbol of the latest 4 packets | `sliding=4` | 2.42 | 2.16 | 2.82 | 31,600 | 0.086 |
+| ... 8 | `sliding=8` | 2.33 | 2.07 | 2.74 | 29,200 | 0.082 |
+| ... 16 | `sliding=16` | 2.42 | 2.09 | 2.78 | 30,200 | 0.082 |
+| **Parity ahead** (0db8afb) | | 1.18 | 2.03 | 2.75 | 1,480 | 0.098 |
+
+Coding saves nearly all the bytes that plain resends waste, and is a sixth lighter on a desk's core than parity ahead. But it keeps the
+NAK, the round trip and the blindness to a lost last packet, which are what set the tail.
 
 ## The frontier
 
@@ -35,12 +48,34 @@ One number, the time from a block's first message to its parity, sets the p99.9:
 |---|---|---|---|---|
 | 0.6 ms | 0.74 ms | 2.20 | 2.98 | 0.56 |
 | 0.9 ms | 1.05 | 2.09 | 2.84 | 0.49 |
-| **1.2 ms** | 1.37 | 2.03 | 2.75 | 0.44 |
+| 1.2 ms | 1.37 | 2.03 | 2.75 | 0.44 |
 | 1.6 ms | 1.85 | 1.97 | 2.67 | 0.41 |
 | 2.4 ms | 2.59 | 1.91 | 2.57 | 0.37 |
 
-Latency outranks bytes, so we took the shortest time that keeps the full peak under 2.0: it gives 1.97 to 1.99 there. A site
-with bandwidth and cores to spare could nearly halve its tail by changing `BLOCK_TIME`.
+Latency outranks bytes, so we took the shortest time that kept the full peak under 2.0, which was 1.2 ms.
+
+### Cutting a block evenly
+
+Three quarters of a desk's lanes have blocks of one to five messages. They were cut as they came, at a size fixed by the lane's average, and
+the parity was as long as the longest piece. Nothing is gained by sending a block's first packet early but a better median, which ranks last.
+So a short block now waits whole for its deadline, and is cut where packets and parity together cost least (`publisher/draft.rs`).
+
+A model with the real run's lanes said that at equal packets this saves 0.02 of the wire ratio. It gave 0.01 more for reordering messages to
+balance the packets, and 0.01 more again for splitting them, so neither was built. The slice (seed 11, 2.6 or 3 s) agreed:
+
+| Cutting | Block time | A packet's price, bytes | Worst p99.9 | Wire, desks | Desk's cores, times five |
+|---|---|---|---|---|---|
+| As they come | 1.2 ms | 600 | 1.38 ms | 2.03 | 0.45 |
+| Evenly | 1.2 | 400 | 1.48 | 2.03 | 0.43 |
+| Evenly | **1.0** | **280** | 1.18 | 2.03 | 0.49 |
+| Evenly | 0.95 | 200 | 1.11 | 2.02 | 0.53 |
+| Evenly | 0.95 | 300 | 1.15 | 2.05 | 0.49 |
+| Evenly | 0.9 | 400 | 1.05 | 2.09 | 0.47 |
+
+The worst desk of so short a run is noisy by 0.1 ms or more. At full size the p99.9 went from 1.34 to 1.17 ms, the wire ratio stayed at 1.97 to 1.98,
+and a desk went from 0.43 of a core to 0.47 (4da98f8, seeds 202 to 204, 7 s). So part of the gain is the cut, and part is the spare core spent.
+Both limits now bind: twice the payload, and half a core. Other thresholds for trunks and for the length of a block moved neither.
+A site with bandwidth and cores to spare could nearly halve its tail by changing `BLOCK_TIME`.
 
 ## What we got wrong
 
