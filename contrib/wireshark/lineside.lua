@@ -36,7 +36,7 @@ local layouts = {
 
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "until Position" },
-    Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "lost_percent number", "want *Want" },
+    Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "reach number", "lost_percent number", "want *Want" },
     Replay = { "number number", "record *record" },
     Fetched = { "id number", "packets number", "shared number" },
 

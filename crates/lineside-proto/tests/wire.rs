@@ -144,12 +144,20 @@ fn locate_and_located() {
 #[test]
 fn fetch_and_its_answers() {
     let wants = list(&[Want { stream: StreamId(2), from: Position { seq: 9, piece: 1 }, until: Position::END }]);
-    let fetch =
-        Fetch { token: TOKEN, id: 6, credit: 40, pace: 10_000, shared_seen: Some(300), lost_percent: 12, wants };
+    let fetch = Fetch {
+        token: TOKEN,
+        id: 6,
+        credit: 40,
+        pace: 10_000,
+        shared_seen: Some(300),
+        reach: 5,
+        lost_percent: 12,
+        wants,
+    };
     is_written_as(
         Body::Fetch(fetch),
         32,
-        "TOKEN  06  28  90 4e  01 ac 02  0c   02  09 01  80 80 80 80 80 80 80 80 20 00",
+        "TOKEN  06  28  90 4e  01 ac 02  05  0c   02  09 01  80 80 80 80 80 80 80 80 20 00",
     );
     is_written_as(Body::Replay(Replay { number: 6, records: list(&[WHOLE]) }), 33, "06  WHOLE");
     is_written_as(Body::Fetched(Fetched { id: 6, packets: 40, shared: 3 }), 34, "06  28  03");

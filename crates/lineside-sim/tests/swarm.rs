@@ -26,6 +26,7 @@ found! {
     bursts_that_overflow_a_small_hold_are_fetched_in_time,
     reordered_answers_do_not_slow_a_fetch,
     a_distant_desk_with_a_small_hold_fetches_fast_enough,
+    a_convoy_does_not_count_on_what_a_desk_cannot_hold,
     data_after_a_long_cut_is_not_expired,
     a_convoy_with_full_holds_still_moves,
     a_recovered_port_is_not_judged_by_its_old_queue,

@@ -87,7 +87,7 @@ impl CatchUp {
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }
-        let mut wants = Wants::new(request.wants.clone(), window);
+        let mut wants = Wants::new(request.wants.clone(), request.reach, window);
         for sent in request.shared_seen.into_iter().flat_map(|seen| self.convoy.in_flight_after(now, seen)) {
             _ = wants.is_ready_for(sent) && wants.remove(sent, window);
         }

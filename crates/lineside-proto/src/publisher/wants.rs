@@ -8,35 +8,38 @@ use crate::{Instant, Position, StreamId};
 /// A fetch may name this many holes. The rest are asked for again.
 const MAX_WANTS: usize = 256;
 
-/// How many messages early a shared packet may come and still be counted on.
-const REACH: u64 = 256;
+/// However much its receiver could hold, a shared packet that comes more messages early than this is not counted on.
+const LONGEST_REACH: u16 = 256;
 
 /// Holes that the window can fill, ordered by stream and position, each with the address of its first message.
 #[derive(Debug)]
-pub(super) struct Wants(Vec<(Want, Address)>);
+pub(super) struct Wants {
+    holes: Vec<(Want, Address)>,
+    reach: u64,
+}
 
 impl Wants {
-    pub fn new(wants: impl Iterator<Item = Want>, window: &Window) -> Self {
-        let mut wants: Vec<_> = placed(wants, window).collect();
-        wants.sort_unstable_by_key(|(want, _)| (want.stream, want.from));
-        Self(wants)
+    pub fn new(wants: impl Iterator<Item = Want>, reach: u16, window: &Window) -> Self {
+        let mut holes: Vec<_> = placed(wants, window).collect();
+        holes.sort_unstable_by_key(|(want, _)| (want.stream, want.from));
+        Self { holes, reach: reach.min(LONGEST_REACH).into() }
     }
 
     /// The hole that is nearest to leaving the window.
     pub fn oldest(&self) -> Option<(Want, Address)> {
-        self.0.iter().min_by_key(|(_, address)| *address).copied()
+        self.holes.iter().min_by_key(|(_, address)| *address).copied()
     }
 
     /// About how many messages the holes amount to.
     pub fn messages(&self, window: &Window) -> u64 {
         let length = |want: &Want| want.until.seq.min(window.newest(want.stream) + 1).saturating_sub(want.from.seq);
-        self.0.iter().map(|(want, _)| length(want)).sum()
+        self.holes.iter().map(|(want, _)| length(want)).sum()
     }
 
     /// Whether this stretch would come about when it is needed. Any further ahead, its receiver may not hold it.
     pub fn is_ready_for(&self, stretch: Want) -> bool {
-        self.0.get(self.first_ending_after(stretch.stream, stretch.from)).is_some_and(|(want, _)| {
-            want.stream == stretch.stream && want.from < stretch.until && stretch.from.seq <= want.from.seq + REACH
+        self.holes.get(self.first_ending_after(stretch.stream, stretch.from)).is_some_and(|(want, _)| {
+            want.stream == stretch.stream && want.from < stretch.until && stretch.from.seq <= want.from.seq + self.reach
         })
     }
 
@@ -44,26 +47,26 @@ impl Wants {
     pub fn remove(&mut self, sent: Want, window: &Window) -> bool {
         let start = self.first_ending_after(sent.stream, sent.from);
         let overlaps = |(want, _): &&(Want, Address)| want.stream == sent.stream && want.from < sent.until;
-        let count = self.0[start..].iter().take_while(overlaps).count();
+        let count = self.holes[start..].iter().take_while(overlaps).count();
         if count > 0 {
-            let before = Want { until: sent.from, ..self.0[start].0 };
-            let after = Want { from: sent.until, ..self.0[start + count - 1].0 };
-            self.0.splice(start..start + count, [before, after].into_iter().filter_map(|want| place(want, window)));
+            let before = Want { until: sent.from, ..self.holes[start].0 };
+            let after = Want { from: sent.until, ..self.holes[start + count - 1].0 };
+            self.holes.splice(start..start + count, [before, after].into_iter().filter_map(|want| place(want, window)));
         }
         count > 0
     }
 
     /// Forgets a hole that `oldest` returned, or as much of it as the window has lost since.
     pub fn skip(&mut self, stuck: Want, window: &Window) {
-        let Some(index) = self.0.iter().position(|(want, _)| *want == stuck) else { return };
+        let Some(index) = self.holes.iter().position(|(want, _)| *want == stuck) else { return };
         match place(stuck, window).filter(|(want, _)| *want != stuck) {
-            Some(moved) => self.0[index] = moved,
-            None => _ = self.0.remove(index),
+            Some(moved) => self.holes[index] = moved,
+            None => _ = self.holes.remove(index),
         }
     }
 
     fn first_ending_after(&self, stream: StreamId, position: Position) -> usize {
-        self.0.partition_point(|(want, _)| (want.stream, want.until) <= (stream, position))
+        self.holes.partition_point(|(want, _)| (want.stream, want.until) <= (stream, position))
     }
 }
 

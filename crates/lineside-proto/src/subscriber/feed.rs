@@ -11,7 +11,6 @@ use super::convoy::Convoy;
 use super::desk::Desk;
 use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
-use super::hold::Arrival;
 use super::hunger::Hunger;
 use super::lag::Lag;
 use super::lanes::Lanes;
@@ -133,7 +132,7 @@ impl Feed {
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
             _ if self.is_over() => desk.counters.dropped_unknown_epoch += 1,
             Body::Data(data) | Body::Resend(data) => {
-                self.receive(now, data.records.clone(), Arrival::Live, desk);
+                self.receive_live(now, data.records.clone(), desk);
                 let lane = self.lanes.hear_data(now, &data, desk);
                 self.follow_lane(now, lane, desk);
             }
@@ -147,13 +146,13 @@ impl Feed {
             }
             Body::Replay(replay) => {
                 self.fetcher.handle_replay(now, replay.number);
-                self.receive(now, replay.records, Arrival::Fetched, desk);
+                self.receive(now, replay.records, desk);
             }
             Body::SharedReplay(replay) => {
                 if let Some(sent) = self.convoy.hear(replay.number) {
                     self.fetcher.handle_shared(now, sent, &mut desk.pace);
                 }
-                self.receive(now, replay.records, Arrival::Shared, desk);
+                self.receive(now, replay.records, desk);
             }
             Body::Fetched(fetched) => {
                 self.convoy.expect(now, fetched.shared);
@@ -281,17 +280,23 @@ impl Feed {
     }
 
     #[inline]
-    fn receive(&mut self, now: Instant, records: List<'_, Record<'_>>, arrival: Arrival, desk: &mut Desk) {
+    fn receive_live(&mut self, now: Instant, records: List<'_, Record<'_>>, desk: &mut Desk) {
         // Live packets keep coming for a while after their group is left, and would only fill the hold.
-        if arrival == Arrival::Live && self.lag.is_behind() {
+        if self.lag.is_behind() {
             return;
         }
-        self.pulse.records_seen_at = now;
         let unheld_before = desk.counters.records_unheld;
-        if self.streams.receive(records, arrival, desk) {
-            if arrival == Arrival::Live && desk.counters.records_unheld > unheld_before {
-                self.fetcher.handle_overflow(now);
-            }
+        self.receive(now, records, desk);
+        if desk.counters.records_unheld > unheld_before {
+            self.fetcher.handle_overflow(now);
+            self.wake_at = self.wake_at.min(self.fetcher.deadline());
+        }
+    }
+
+    #[inline]
+    fn receive(&mut self, now: Instant, records: List<'_, Record<'_>>, desk: &mut Desk) {
+        self.pulse.records_seen_at = now;
+        if self.streams.receive(records, desk) {
             self.fetcher.wake(now);
             self.wake_at = self.wake_at.min(self.fetcher.deadline());
         }
@@ -303,7 +308,7 @@ impl Feed {
         let Some(lane) = lane else { return };
         while let Some(recovered) = self.lanes.lane(lane).take_recovered(desk) {
             match Reader(&recovered).get() {
-                Ok(records) => self.receive(now, records, Arrival::Live, desk),
+                Ok(records) => self.receive_live(now, records, desk),
                 Err(reason) => desk.counters.count_malformed(reason),
             }
         }
@@ -429,7 +434,16 @@ impl Feed {
         let packets_per_second = desk.pace.share(self.lag.packets_to_fetch()).min(self.lag.useful_packets_per_second());
         let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
         let room_packets = desk.hold.limit_bytes() as f64 / desk.packet_bytes;
-        let terms = Terms { epoch, token, round_trip, packets_per_second, room_packets, is_off_lanes, shared_seen };
+        let terms = Terms {
+            epoch,
+            token,
+            round_trip,
+            packets_per_second,
+            room_packets,
+            packets_per_message: self.lag.packets_per_message,
+            is_off_lanes,
+            shared_seen,
+        };
         let fetch = self.fetcher.poll(now, self.streams.all(), terms, buffer);
         self.is_fetching = fetch.is_some();
         Some((fetch?, Purpose::Fetch))

@@ -38,6 +38,7 @@ pub(super) struct Terms {
     pub packets_per_second: f64,
     /// How many packets could be held. After one is lost, any more than this would be thrown away.
     pub room_packets: f64,
+    pub packets_per_message: f64,
     /// No lane will bring anything, so everything up to the present is wanted.
     pub is_off_lanes: bool,
     pub shared_seen: Option<u64>,
@@ -172,7 +173,8 @@ impl Fetcher {
         let (token, id, shared_seen) = (terms.token, self.id, terms.shared_seen);
         let (credit, pace) = (credit as u16, pace as u32);
         let lost_percent = (std::mem::take(&mut self.answers).loss() * 100.0) as u16;
-        let fetch = Fetch { token, id, credit, pace, shared_seen, lost_percent, wants: List::default() };
+        let reach = (terms.room_packets * SURE_ROOM / terms.packets_per_message).max(1.0) as u16;
+        let fetch = Fetch { token, id, credit, pace, shared_seen, reach, lost_percent, wants: List::default() };
         let mut writer = Body::Fetch(fetch).start(terms.epoch, buffer);
         _ = self.wants(streams, terms.is_off_lanes).all(|want| writer.try_put(&want));
         Some(writer.finish())

@@ -28,15 +28,6 @@ impl Held {
     }
 }
 
-/// How a record came.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Arrival {
-    Live,
-    /// On the catch-up group, perhaps for someone far ahead of us.
-    Shared,
-    Fetched,
-}
-
 #[derive(Debug)]
 pub(super) struct Hold {
     limit_bytes: usize,
@@ -60,12 +51,6 @@ impl Hold {
 
     pub fn free_bytes(&self) -> usize {
         self.limit_bytes.saturating_sub(self.held_bytes)
-    }
-
-    /// Whether so many messages of this record's size would fit.
-    pub fn has_room_for(&self, messages: u64, like: &Record<'_>) -> bool {
-        let message_bytes = usize::from(like.pieces) * (like.bytes.len().max(SMALL_BYTES) + OVERHEAD_BYTES);
-        (message_bytes as u64).saturating_mul(messages) < self.free_bytes() as u64
     }
 
     /// Copies a record. Its `Shelf` has seen to it that there is room.

@@ -10,7 +10,6 @@ use std::ops::Range;
 
 use super::desk::Desk;
 use super::directory::Directory;
-use super::hold::Arrival;
 use super::inbox::Happening;
 use super::shelf::Shelf;
 use super::subscriptions::JoinPoint;
@@ -169,7 +168,7 @@ impl Stream {
     }
 
     #[inline]
-    pub fn receive(&mut self, record: &Record<'_>, arrival: Arrival, outlet: &mut Outlet<'_>) {
+    pub fn receive(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
         if self.interest == Interest::None {
             outlet.desk.counters.records_unwanted += 1;
             return;
@@ -183,11 +182,6 @@ impl Stream {
             }
         } else if record.position < self.next || (!is_news && self.held.contains(record.position)) {
             outlet.desk.counters.records_duplicate += 1;
-        } else if arrival == Arrival::Shared
-            && !outlet.desk.hold.has_room_for(record.position.seq - self.next.seq, record)
-        {
-            // It is for desks far in front, and would be pushed out before its turn.
-            outlet.desk.counters.records_unheld += 1;
         } else if let dropped @ 1.. = self.held.put(record, &mut outlet.desk.hold) {
             outlet.desk.counters.records_unheld += dropped;
             self.dropped_until = self.known;

@@ -3,7 +3,6 @@
 use super::chart::Chart;
 use super::desk::Desk;
 use super::directory::Directory;
-use super::hold::Arrival;
 use super::stream::{Interest, Outlet, Stream};
 use super::subscriptions::JoinPoint;
 use crate::wire::{Catalog, Heartbeat, List, Record, Start};
@@ -148,7 +147,7 @@ impl Streams {
 
     /// Says whether any of the records' streams is left with a hole.
     #[inline]
-    pub fn receive(&mut self, records: List<'_, Record<'_>>, arrival: Arrival, desk: &mut Desk) -> bool {
+    pub fn receive(&mut self, records: List<'_, Record<'_>>, desk: &mut Desk) -> bool {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
         let mut has_hole = false;
         for record in records {
@@ -156,7 +155,7 @@ impl Streams {
             // A topic too new to have a name here is dropped: if it is wanted, it will show as a hole.
             if let Some(stream) = self.directory.stream_of(record.topic) {
                 let stream = &mut self.streams[stream.index()];
-                stream.receive(&record, arrival, outlet);
+                stream.receive(&record, outlet);
                 has_hole |= stream.has_hole();
             }
         }

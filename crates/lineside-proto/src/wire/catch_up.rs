@@ -17,6 +17,8 @@ layout! {
         pub pace: u32,
         /// Present if the sender is on the catch-up group: the number of the last packet it heard there.
         pub shared_seen: Option<u64>,
+        /// How many messages early a shared packet may come, and still be held.
+        pub reach: u16,
         /// How much of what was sent for its last fetch was lost, or came only after it had asked again.
         pub lost_percent: u16,
         /// What is missing.

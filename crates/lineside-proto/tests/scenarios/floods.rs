@@ -89,8 +89,16 @@ impl Siege {
     }
 
     fn fetch_everything(&self, token: Tag, pace: u32) -> Vec<u8> {
-        let fetch =
-            Fetch { token, id: 1, credit: u16::MAX, pace, shared_seen: None, lost_percent: 0, wants: List::default() };
+        let fetch = Fetch {
+            token,
+            id: 1,
+            credit: u16::MAX,
+            pace,
+            shared_seen: None,
+            reach: 1,
+            lost_percent: 0,
+            wants: List::default(),
+        };
         let want = Want { stream: StreamId(0), from: Position::start_of(1), until: Position::END };
         self.encode(Body::Fetch(fetch), [want])
     }
