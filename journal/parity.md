@@ -109,4 +109,6 @@ An idle bus of 40 publishers sends a desk 880 packets a second, all heartbeats a
 - Parity is sent whether desks lose the same packets or different ones. For shared loss, NAKs alone would use a quarter
   fewer bytes and take 2.5 ms instead of 1.4.
 - Parity does nothing for outages that last milliseconds. Those take a probe and a NAK.
-- With under about 25 listeners at 1% loss a lane has no parity, and the p99.9 is about 2.1 ms.
+- With under four listeners a lane has no parity, and its p99.9 is about 2 ms. That limit was 25, where parity begins to cost less than
+  resends. But latency outranks bytes: with a tenth of the peak's desks, lowering it took the p99.9 from 2.10 to 1.17 ms, the wire ratio
+  from 1.66 to 1.97 and a desk from 0.37 of a core to 0.48. It applies only if the *median* desk is lossy, so a few cannot tax the rest.

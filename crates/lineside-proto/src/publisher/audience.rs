@@ -94,6 +94,8 @@ pub(super) struct LaneAudience {
     pub weighted_losers: f64,
     /// How many groups the publisher's typical subscriber is in, ours and others'.
     pub typical_groups: u16,
+    /// The share of packets that it loses.
+    pub typical_loss: f64,
 }
 
 impl LaneAudience {
@@ -205,13 +207,15 @@ impl Audience {
         let typical_groups = median(self.listeners.values().map(|listener| listener.report.groups));
         let cap = LOSS_CAP_PPM.max(self.typical_loss_ppm.saturating_mul(3));
         let is_trouble_typical = median(self.listeners.values().map(|listener| listener.report.is_struggling));
+        let typical_loss = f64::from(self.typical_loss_ppm) / 1e6;
+        let unheard = LaneAudience { typical_groups, typical_loss, ..Default::default() };
         self.lanes.clear();
         for Listener { report, lanes, .. } in self.listeners.values() {
             let is_left_out = report.is_struggling && !is_trouble_typical;
             let loss = if is_left_out { 0.0 } else { f64::from(report.loss_ppm.min(cap)) / 1e6 };
             let distance = (report.round_trip.as_secs_f64() * 1000.0).clamp(1.0, 8.0);
             for &group in lanes {
-                let lane = self.lanes.entry(group).or_insert(LaneAudience { typical_groups, ..Default::default() });
+                let lane = self.lanes.entry(group).or_insert(unheard);
                 (lane.listeners, lane.losers) = (lane.listeners.saturating_add(1), lane.losers + loss);
                 lane.weighted_losers += loss * distance;
             }

@@ -87,7 +87,9 @@ impl Lane {
 
     pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64) {
         self.audience = audience;
-        self.protection.adapt_to(audience, lane_rate);
+        let is_flushed =
+            self.flushed_at > Instant::default() && self.last_message_at - self.flushed_at < QUIET_GAP * 10;
+        self.protection.adapt_to(audience, lane_rate, is_flushed);
     }
 
     /// Adds a record to the draft, unless that has no room for it.

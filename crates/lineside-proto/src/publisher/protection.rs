@@ -23,9 +23,15 @@ const BLOCK_TIME: Duration = us(1000);
 const AFFORDABLE_BLOCKS: f64 = 80.0;
 const LONGEST_STRETCH: f64 = 2.6;
 
-/// Parity starts when this many listeners lose the average packet, and stops a little below that.
+/// Parity starts when this many listeners lose the average packet, for then it costs less than resends.
 const LOSERS_TO_START: f64 = 0.25;
-const LOSERS_TO_STOP: f64 = 0.15;
+
+/// With fewer it costs more, but halves the tail if the typical desk loses this much. Flushed bursts bring their own.
+const LOSS_TO_START: f64 = 0.005;
+const FEWEST_LISTENERS: u16 = 4;
+
+/// It stops at this part of what started it.
+const TO_STOP: f64 = 0.6;
 
 /// Blocks are cut so that a listener loses a packet from about this share of them, and so two from very few.
 const LOSSY_BLOCKS: f64 = 0.09;
@@ -68,8 +74,10 @@ impl Protection {
     }
 
     /// `lane_rate` is the messages a second on the publisher's average lane, which other publishers' are taken to match.
-    pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64) {
-        let is_on = audience.weighted_losers > if self.is_on() { LOSERS_TO_STOP } else { LOSERS_TO_START };
+    pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64, is_flushed: bool) {
+        let margin = if self.is_on { TO_STOP } else { 1.0 };
+        let is_lossy_for_all = audience.typical_loss > LOSS_TO_START * margin && audience.listeners >= FEWEST_LISTENERS;
+        let is_on = audience.weighted_losers > LOSERS_TO_START * margin || (is_lossy_for_all && !is_flushed);
         (self.is_on, self.block_limit) = (is_on, (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16);
         let arrivals = lane_rate * BLOCK_TIME.as_secs_f64();
         let open_blocks = f64::from(audience.typical_groups) * arrivals / (1.0 + arrivals);
