@@ -30,7 +30,7 @@ fn least_in(bucket: usize) -> Nanos {
 pub(crate) struct Histogram<const WIDTH: usize = 1> {
     first: usize,
     counts: Vec<u64>,
-    greatest: Nanos,
+    pub(crate) greatest: Nanos,
     pub(crate) lost: u64,
 }
 

@@ -86,6 +86,11 @@ impl SubscriberRecord {
     pub fn allow_for_clock_error(&mut self, error: Nanos) {
         self.clock_error = self.clock_error.max(error);
     }
+
+    /// The greatest latency of a healthy pair that was delivered.
+    pub fn slowest_healthy(&self) -> Nanos {
+        self.timing.timed.iter().chain(&self.timing.warming).map(|latencies| latencies.greatest).max().unwrap_or(0)
+    }
 }
 
 /// One subscription to one topic.

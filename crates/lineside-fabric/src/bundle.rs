@@ -111,6 +111,7 @@ struct BundleHeader {
 
 const PACKETS: u8 = 0xF1;
 const GROUPS: u8 = 0xF2;
+const GREETING: u8 = 0xF3;
 const FROM_PORT: u16 = u16::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,6 +135,8 @@ pub(crate) enum Bundle<'a> {
     Packets(Packets<'a>),
     /// Every group that the sender wants. It replaces the last list, so losing one does no lasting harm.
     Groups(FixedBitSet),
+    /// The sender is alive.
+    Greeting,
 }
 
 pub(crate) fn parse(datagram: &[u8]) -> Option<(Sender, Bundle<'_>)> {
@@ -145,6 +148,7 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<(Sender, Bundle<'_>)> {
     let bundle = match header.kind {
         PACKETS => Bundle::Packets(Packets { before: header.packets_before.get(), rest: body }),
         GROUPS => Bundle::Groups(<[U16]>::ref_from_bytes(body).ok()?.iter().map(|group| group.get().into()).collect()),
+        GREETING => Bundle::Greeting,
         _ => return None,
     };
     Some((sender, bundle))
@@ -154,6 +158,10 @@ pub(crate) fn list_groups(sender: Sender, groups: &FixedBitSet) -> Vec<u8> {
     let mut datagram = sender.header(GROUPS, 0).as_bytes().to_vec();
     datagram.extend(groups.ones().flat_map(|group| (group as u16).to_le_bytes()));
     datagram
+}
+
+pub(crate) fn greeting(sender: Sender) -> Vec<u8> {
+    sender.header(GREETING, 0).as_bytes().to_vec()
 }
 
 #[derive(Clone)]

@@ -125,6 +125,16 @@ impl Layout {
         self.switches.iter().map(|place| place.address)
     }
 
+    /// The trunks between a desks' switch and all the publishers', each as the switches at its two ends.
+    pub fn trunks_to(&self, desks: usize) -> Vec<[usize; 2]> {
+        let publishers = (0..self.switches.len()).filter(|&switch| self.role_of(switch) == Role::Publishers);
+        let legs = |from| match self.next_hop(from, desks) {
+            hop if hop == desks => vec![[from, desks]],
+            relay => vec![[from, relay], [relay, desks]],
+        };
+        publishers.flat_map(legs).collect()
+    }
+
     /// Where switch `at` sends a packet for one host on switch `to`.
     pub(crate) fn next_hop(&self, at: usize, to: usize) -> usize {
         let (here, there) = (&self.switches[at], &self.switches[to]);

@@ -32,5 +32,5 @@ mod trunks;
 pub use clock::{ClockError, SharedClock};
 pub use layout::{Layout, Role};
 pub use port::Port;
-pub use statistics::Statistics;
+pub use statistics::{Stall, Statistics};
 pub use switch::{RunningSwitch, Switch};

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lineside_check::HostTraffic;
+use lineside_workload::{MILLISECOND, Nanos};
 use serde::{Deserialize, Serialize};
 
 /// Totals for a whole run, of one switch or of several.
@@ -35,6 +36,28 @@ pub struct Statistics {
     pub flooded_groups: BTreeSet<usize>,
     /// For each data packet lost before anybody had it, the NAKs for it that reached its publisher.
     pub naks_per_shared_loss: Vec<u32>,
+    /// When a trunk into the switch, or the switch itself, stood still.
+    pub stalls: Vec<Stall>,
+}
+
+/// A time in which nothing came over a trunk, though switches speak to each other every 25 ms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    /// When it began, in run time.
+    pub from: Nanos,
+    /// How long it lasted.
+    pub length: Nanos,
+    /// The switch at the far end. `None` if this one's own thread did not run.
+    pub trunk: Option<usize>,
+}
+
+impl Stall {
+    /// Shorter ones are not kept.
+    pub const SHORTEST: Nanos = 100 * MILLISECOND;
+
+    pub(crate) fn between(from: Nanos, until: Nanos, trunk: Option<usize>) -> Option<Self> {
+        (until - from >= Self::SHORTEST).then_some(Self { from, length: until - from, trunk })
+    }
 }
 
 impl Statistics {
@@ -55,6 +78,7 @@ impl Statistics {
         self.traffic.extend_from_slice(&other.traffic);
         self.flooded_groups.extend(&other.flooded_groups);
         self.naks_per_shared_loss.extend(&other.naks_per_shared_loss);
+        self.stalls.extend(&other.stalls);
     }
 
     /// The delay that this fraction of the copies stayed within.

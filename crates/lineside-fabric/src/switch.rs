@@ -16,7 +16,7 @@ use nix::time::ClockId;
 use crate::bundle::{self, Bundle, Endpoint, Sender, wrapping_micros};
 use crate::racks::Racks;
 use crate::trunks::Trunks;
-use crate::{Layout, Role, Statistics, clock, socket};
+use crate::{Layout, Role, Stall, Statistics, clock, socket};
 
 /// A datagram costs about this much to send and to wake its receiver, whatever its size. Waiting as long for each
 /// before sending more lets bundles fill under load, and costs a quiet switch nothing.
@@ -109,8 +109,11 @@ impl Work {
 
     fn run(mut self, stop: &AtomicBool) -> Statistics {
         let mut buffer = vec![0; 1 << 16];
+        let mut last_round = self.now();
         while !stop.load(Ordering::Relaxed) {
             let began = self.now();
+            self.racks.statistics.stalls.extend(Stall::between(last_round, began, None));
+            last_round = began;
             self.apply_joins(began);
             self.racks.release(began);
             let is_drained = self.read(began, &mut buffer);
@@ -148,10 +151,10 @@ impl Work {
         let Some((sender, bundle)) = bundle::parse(datagram) else { return };
         let racks = &mut self.racks;
         if let Sender::Switch(switch) = sender {
-            racks.trunks.heard_from(now, switch);
+            racks.statistics.stalls.extend(racks.trunks.heard_from(now, switch));
         }
         match (sender, bundle, Endpoint::from_address(from)) {
-            (Sender::Port, _, None) => {}
+            (Sender::Port, _, None) | (_, Bundle::Greeting, _) => {}
             (Sender::Port, Bundle::Packets(packets), Some(port)) => {
                 racks.handle_sent(now, wrapping_micros(self.origin), port, packets);
             }

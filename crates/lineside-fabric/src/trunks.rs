@@ -8,7 +8,7 @@ use fixedbitset::FixedBitSet;
 use lineside_workload::{MILLISECOND, Nanos};
 
 use crate::bundle::{self, Inbox, Outbox, Packet, Packets, Recipient, Sender};
-use crate::{Layout, Statistics};
+use crate::{Layout, Stall, Statistics};
 
 /// A trunk is down, as a dead cable's port would be, once its far end has been silent for this long and through this
 /// much of our traffic. Where machines are joined by tunnels, a backlog for a dead one holds up traffic to the living.
@@ -72,10 +72,12 @@ impl Trunks {
         }
     }
 
-    pub(crate) fn heard_from(&mut self, now: Nanos, switch: usize) {
-        if let Some(trunk) = self.trunks.get_mut(switch) {
-            (trunk.heard_at, trunk.bytes_since_heard) = (now, 0);
-        }
+    /// Returns the stall that this ends, if any.
+    pub(crate) fn heard_from(&mut self, now: Nanos, switch: usize) -> Option<Stall> {
+        let trunk = self.trunks.get_mut(switch)?;
+        trunk.bytes_since_heard = 0;
+        let before = std::mem::replace(&mut trunk.heard_at, now);
+        (before > Nanos::MIN).then(|| Stall::between(before, now, Some(switch)))?
     }
 
     pub(crate) fn count_missing(&mut self, switch: usize, packets: &Packets<'_>, missing: &mut u64) {
@@ -98,11 +100,15 @@ impl Trunks {
         groups
     }
 
-    /// Tells those that feed us what we want.
+    /// Tells those that feed us what we want, and those that we feed that we are alive.
     pub(crate) fn ask_for(&self, socket: &UdpSocket, groups: &FixedBitSet) {
         let list = bundle::list_groups(Sender::Switch(self.here), groups);
         for &switch in &self.feeders {
             let _repeated_soon = socket.send_to(&list, self.trunks[switch].address);
+        }
+        let greeting = bundle::greeting(Sender::Switch(self.here));
+        for &switch in &self.fed {
+            let _repeated_soon = socket.send_to(&greeting, self.trunks[switch].address);
         }
     }
 
@@ -150,8 +156,9 @@ mod tests {
         };
 
         assert_eq!(bundles_sent_of_20(&mut trunks, 0), 11);
-        trunks.heard_from(SECOND, 1);
+        assert_eq!(trunks.heard_from(SECOND, 1), None);
         assert_eq!(bundles_sent_of_20(&mut trunks, SECOND), 20);
         assert_eq!(bundles_sent_of_20(&mut trunks, 2 * SECOND), 0);
+        assert_eq!(trunks.heard_from(3 * SECOND, 1), Some(Stall { from: SECOND, length: 2 * SECOND, trunk: Some(1) }));
     }
 }

@@ -10,6 +10,8 @@ use lineside_workload::{FOREVER, Plan, START, Workload, seconds};
 use serde_json::json;
 
 use super::share::Share;
+use super::spread::Spread;
+use super::stalls::note_stalls;
 
 pub fn merge(folders: &[PathBuf], fault_log: Option<&Path>) -> anyhow::Result<(Plan, Run)> {
     let mut shares = Vec::new();
@@ -39,6 +41,7 @@ pub fn merge(folders: &[PathBuf], fault_log: Option<&Path>) -> anyhow::Result<(P
     note_absences(&mut run, &shares);
     note_clocks(&mut run, &mut shares);
     note_machines(&mut run, &plan, &shares);
+    note_stalls(&mut run, &plan, &layout, &shares);
     if let Some(path) = fault_log {
         let text = std::fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))?;
         for (number, line) in (1..).zip(text.lines()) {
@@ -143,25 +146,4 @@ fn note_fault(run: &mut Run, plan: &Plan, timekeeper: &Share, line: &str) -> any
 
 fn having(shares: &[Share], role: Role) -> impl Iterator<Item = &Share> {
     shares.iter().filter(move |share| share.terms.roles[share.index] == role)
-}
-
-struct Spread {
-    median: f64,
-    most: f64,
-}
-
-impl Spread {
-    fn of(figures: impl Iterator<Item = f64>) -> Self {
-        let mut figures: Vec<_> = figures.collect();
-        figures.sort_by(f64::total_cmp);
-        let at = |index: usize| figures.get(index).copied().unwrap_or(0.0);
-        Self { median: at(figures.len() / 2), most: at(figures.len().saturating_sub(1)) }
-    }
-}
-
-impl std::fmt::Display for Spread {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let places = formatter.precision().unwrap_or(0);
-        write!(formatter, "{:.places$}/{:.places$}", self.median, self.most)
-    }
 }

@@ -4,6 +4,8 @@ mod load;
 pub mod machines;
 pub mod merge;
 mod share;
+mod spread;
+mod stalls;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
