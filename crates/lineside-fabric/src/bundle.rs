@@ -1,11 +1,11 @@
-//! What the fabric's own datagrams look like: many of the bus's packets in one, or a list of groups.
+//! What the fabric's own datagrams look like: many of the bus's packets in one, a list of groups, or a greeting.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use fixedbitset::FixedBitSet;
 use lineside_workload::Nanos;
-use zerocopy::little_endian::{U16, U32};
+use zerocopy::little_endian::{I64, U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// A bundle fits one packet of a network with an MTU of 60,000. On others the kernel fragments it.
@@ -112,6 +112,7 @@ struct BundleHeader {
 const PACKETS: u8 = 0xF1;
 const GROUPS: u8 = 0xF2;
 const GREETING: u8 = 0xF3;
+const DETOUR: u8 = 0xF4;
 const FROM_PORT: u16 = u16::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,8 +136,19 @@ pub(crate) enum Bundle<'a> {
     Packets(Packets<'a>),
     /// Every group that the sender wants. It replaces the last list, so losing one does no lasting harm.
     Groups(FixedBitSet),
-    /// The sender is alive.
-    Greeting,
+    Greeting(Greeting),
+    /// Another datagram, to be passed on as it is to this switch.
+    Detour(usize, &'a [u8]),
+}
+
+/// What a switch keeps telling each neighbour.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Greeting {
+    /// In run time.
+    pub(crate) sent_at: Nanos,
+    pub(crate) hears_you: bool,
+    /// The switches with which its trunks work both ways.
+    pub(crate) reaches: Vec<usize>,
 }
 
 pub(crate) fn parse(datagram: &[u8]) -> Option<(Sender, Bundle<'_>)> {
@@ -148,7 +160,13 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<(Sender, Bundle<'_>)> {
     let bundle = match header.kind {
         PACKETS => Bundle::Packets(Packets { before: header.packets_before.get(), rest: body }),
         GROUPS => Bundle::Groups(<[U16]>::ref_from_bytes(body).ok()?.iter().map(|group| group.get().into()).collect()),
-        GREETING => Bundle::Greeting,
+        GREETING => {
+            let (sent_at, body) = I64::read_from_prefix(body).ok()?;
+            let (&hears_you, reaches) = body.split_first()?;
+            let reaches = <[U16]>::ref_from_bytes(reaches).ok()?.iter().map(|switch| switch.get().into()).collect();
+            Bundle::Greeting(Greeting { sent_at: sent_at.get(), hears_you: hears_you != 0, reaches })
+        }
+        DETOUR => U16::read_from_prefix(body).map(|(to, datagram)| Bundle::Detour(to.get().into(), datagram)).ok()?,
         _ => return None,
     };
     Some((sender, bundle))
@@ -160,8 +178,16 @@ pub(crate) fn list_groups(sender: Sender, groups: &FixedBitSet) -> Vec<u8> {
     datagram
 }
 
-pub(crate) fn greeting(sender: Sender) -> Vec<u8> {
-    sender.header(GREETING, 0).as_bytes().to_vec()
+pub(crate) fn greet(sender: Sender, greeting: &Greeting) -> Vec<u8> {
+    let mut datagram = sender.header(GREETING, 0).as_bytes().to_vec();
+    datagram.extend(greeting.sent_at.to_le_bytes());
+    datagram.push(greeting.hears_you.into());
+    datagram.extend(greeting.reaches.iter().flat_map(|&switch| (switch as u16).to_le_bytes()));
+    datagram
+}
+
+pub(crate) fn detour(sender: Sender, to: usize, datagram: &[u8]) -> Vec<u8> {
+    [sender.header(DETOUR, 0).as_bytes(), &(to as u16).to_le_bytes(), datagram].concat()
 }
 
 #[derive(Clone)]
@@ -199,7 +225,7 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     /// A bundle that is further behind than this is from a sender that has started again.
-    const LATEST: i32 = -10_000;
+    const LATEST: i32 = -1_000_000;
 
     /// Adds the packets skipped before these to `missing`, or takes these off it if they are only late.
     pub(crate) fn count_missing(&mut self, packets: &Packets<'_>, missing: &mut u64) {
@@ -262,6 +288,10 @@ impl Outbox {
         self.bytes.extend_from_slice(header.as_bytes());
         self.bytes.extend_from_slice(payload);
         self.packets_so_far = self.packets_so_far.wrapping_add(1);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.starts.is_empty()
     }
 
     /// Hands each bundle to `send`, and is then empty.

@@ -4,7 +4,7 @@
 //! are divided into *blocks* of neighbours, which want much the same groups, and publishers' machines into *stripes*.
 //! One relay carries one stripe's traffic to one block, and the answers back. More blocks lighten the relays' output;
 //! more stripes lighten their input and output both, at no cost to the publishers. All that one process sends to another
-//! takes the same path, and so stays in order.
+//! takes the same path, and so stays in order unless a trunk stalls.
 
 use std::net::SocketAddrV4;
 use std::str::FromStr;
@@ -144,6 +144,16 @@ impl Layout {
             Role::Publishers => self.relays[there.block][here.stripe],
             Role::Desks => self.relays[here.block][there.stripe],
         }
+    }
+
+    /// The switches that `at` has trunks to. A relay also has spare ones to the relays beside it in the grid.
+    pub(crate) fn neighbours_of(&self, at: usize) -> impl Iterator<Item = usize> {
+        let is_spare = move |other: usize| {
+            let (here, there) = (&self.switches[at], &self.switches[other]);
+            let distance = here.block.abs_diff(there.block) + here.stripe.abs_diff(there.stripe);
+            here.role == Role::Relay && there.role == Role::Relay && distance == 1
+        };
+        (0..self.switches.len()).filter(move |&other| self.feeds(at, other) || self.feeds(other, at) || is_spare(other))
     }
 
     /// Whether switch `at` copies multicast to switch `to`, which must then tell it what it wants.

@@ -25,6 +25,8 @@ pub struct Statistics {
     pub trunk_bytes_out: u64,
     /// Datagrams that those bytes went in.
     pub trunk_bundles_out: u64,
+    /// Those of them that went round a stalled trunk.
+    pub bundles_detoured: u64,
     /// Processor time of the switch's thread.
     pub cpu_s: f64,
     /// How many copies took so many microseconds from one port to the other's socket. Those that a fault delayed are
@@ -40,7 +42,7 @@ pub struct Statistics {
     pub stalls: Vec<Stall>,
 }
 
-/// A time in which nothing came over a trunk, though switches speak to each other every 25 ms.
+/// A time for which nothing that was sent over a trunk arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stall {
     /// When it began, in run time.
@@ -71,6 +73,7 @@ impl Statistics {
         self.trunk_bytes_in += other.trunk_bytes_in;
         self.trunk_bytes_out += other.trunk_bytes_out;
         self.trunk_bundles_out += other.trunk_bundles_out;
+        self.bundles_detoured += other.bundles_detoured;
         self.cpu_s += other.cpu_s;
         for (&delay_us, &copies) in &other.delays_us {
             *self.delays_us.entry(delay_us).or_default() += copies;

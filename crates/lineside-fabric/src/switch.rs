@@ -14,6 +14,7 @@ use lineside_workload::{MILLISECOND, Nanos, Plan, nanos};
 use nix::time::ClockId;
 
 use crate::bundle::{self, Bundle, Endpoint, Sender, wrapping_micros};
+use crate::paths::GREETING_INTERVAL;
 use crate::racks::Racks;
 use crate::trunks::Trunks;
 use crate::{Layout, Role, Stall, Statistics, clock, socket};
@@ -26,7 +27,7 @@ const LONGEST_REST: Nanos = MILLISECOND;
 /// A switch that has read this much sends before it reads more.
 const MOST_BYTES_A_ROUND: usize = 1 << 20;
 
-/// Our list of groups is repeated this often, which shows that we are alive.
+/// Our list of groups is repeated this often.
 const LIST_INTERVAL: Nanos = 25 * MILLISECOND;
 /// A changed list is sent no more often than this.
 const CHANGED_LIST_INTERVAL: Nanos = 2 * MILLISECOND;
@@ -49,15 +50,17 @@ impl Switch {
 
     /// Starts work as switch `here` of `layout`. Run time is zero when the monotonic clock reads `origin`.
     pub fn start(self, plan: &Plan, layout: &Arc<Layout>, here: usize, origin: Nanos) -> io::Result<RunningSwitch> {
+        let now = clock::monotonic() - origin;
         let work = Work {
             socket: self.socket,
             is_relay: layout.role_of(here) == Role::Relay,
             origin,
-            racks: Racks::new(plan, here, layout.hosts_at(here), Trunks::new(layout.clone(), here)),
+            racks: Racks::new(plan, here, layout.hosts_at(here), Trunks::new(layout.clone(), here, now)),
             join_delay: nanos(plan.network.join_ms / 1e3),
             joins: VecDeque::new(),
             listed: FixedBitSet::new(),
             listed_at: Nanos::MIN,
+            greeted_at: Nanos::MIN,
             delays_us: Histogram::new_with_max(u32::MAX.into(), 2).expect("the bounds are valid"),
         };
         let stop = Arc::new(AtomicBool::new(false));
@@ -99,6 +102,7 @@ struct Work {
     /// What we last told other switches that we want.
     listed: FixedBitSet,
     listed_at: Nanos,
+    greeted_at: Nanos,
     delays_us: Histogram<u64>,
 }
 
@@ -117,13 +121,13 @@ impl Work {
             self.apply_joins(began);
             self.racks.release(began);
             let is_drained = self.read(began, &mut buffer);
-            let next_list = self.list_groups(began);
+            let next_word = self.list_groups(began).min(self.greet(began));
             let bundles = self.post(began);
             if is_drained {
                 let rest = (bundles as Nanos * REST_PER_BUNDLE).min(LONGEST_REST);
                 thread::sleep(self.time_until(began + rest));
                 let deadlines = [self.joins.front().map(|&(at, ..)| at), self.racks.next_arrival()];
-                let wake_at = deadlines.into_iter().flatten().fold(next_list, Nanos::min);
+                let wake_at = deadlines.into_iter().flatten().fold(next_word, Nanos::min);
                 socket::wait_readable(&self.socket, self.time_until(wake_at));
             }
         }
@@ -151,10 +155,16 @@ impl Work {
         let Some((sender, bundle)) = bundle::parse(datagram) else { return };
         let racks = &mut self.racks;
         if let Sender::Switch(switch) = sender {
-            racks.statistics.stalls.extend(racks.trunks.heard_from(now, switch));
+            racks.trunks.heard_from(now, switch);
         }
         match (sender, bundle, Endpoint::from_address(from)) {
-            (Sender::Port, _, None) | (_, Bundle::Greeting, _) => {}
+            (Sender::Port, _, None) | (Sender::Port, Bundle::Greeting(_) | Bundle::Detour(..), _) => {}
+            (Sender::Switch(switch), Bundle::Greeting(greeting), _) => {
+                racks.statistics.stalls.extend(racks.trunks.paths.greeted(now, switch, greeting));
+            }
+            (Sender::Switch(_), Bundle::Detour(to, datagram), _) => {
+                let _the_receiver_counts_it = racks.trunks.pass_on(&self.socket, to, datagram);
+            }
             (Sender::Port, Bundle::Packets(packets), Some(port)) => {
                 racks.handle_sent(now, wrapping_micros(self.origin), port, packets);
             }
@@ -190,10 +200,19 @@ impl Work {
         *changed = false;
         let groups = if self.is_relay { self.racks.trunks.groups() } else { self.racks.groups() };
         if !groups.ones().eq(self.listed.ones()) || self.listed_at + LIST_INTERVAL <= now {
-            self.racks.trunks.ask_for(&self.socket, &groups);
+            self.racks.trunks.ask_for(now, &self.socket, &groups);
             (self.listed, self.listed_at) = (groups, now);
         }
         self.listed_at + LIST_INTERVAL
+    }
+
+    /// Greets our neighbours, if that is due, and says when it next will be.
+    fn greet(&mut self, now: Nanos) -> Nanos {
+        if self.greeted_at + GREETING_INTERVAL <= now {
+            self.racks.trunks.greet(now, &self.socket);
+            self.greeted_at = now;
+        }
+        self.greeted_at + GREETING_INTERVAL
     }
 
     /// Sends everything that is queued, and returns in how many bundles.

@@ -8,7 +8,8 @@ use fixedbitset::FixedBitSet;
 use lineside_workload::{MILLISECOND, Nanos};
 
 use crate::bundle::{self, Inbox, Outbox, Packet, Packets, Recipient, Sender};
-use crate::{Layout, Stall, Statistics};
+use crate::paths::Paths;
+use crate::{Layout, Statistics};
 
 /// A trunk is down, as a dead cable's port would be, once its far end has been silent for this long and through this
 /// much of our traffic. Where machines are joined by tunnels, a backlog for a dead one holds up traffic to the living.
@@ -25,6 +26,7 @@ pub(crate) struct Trunks {
     feeders: Vec<usize>,
     /// What some switch that we feed wants may have changed.
     pub(crate) groups_changed: bool,
+    pub(crate) paths: Paths,
 }
 
 struct Trunk {
@@ -37,7 +39,7 @@ struct Trunk {
 }
 
 impl Trunks {
-    pub(crate) fn new(layout: Arc<Layout>, here: usize) -> Self {
+    pub(crate) fn new(layout: Arc<Layout>, here: usize, now: Nanos) -> Self {
         let trunk = |address| Trunk {
             address,
             heard_at: Nanos::MIN,
@@ -49,7 +51,7 @@ impl Trunks {
         let trunks: Vec<_> = layout.addresses().map(trunk).collect();
         let fed = (0..trunks.len()).filter(|&other| layout.feeds(here, other)).collect();
         let feeders = (0..trunks.len()).filter(|&other| layout.feeds(other, here)).collect();
-        Self { layout, here, trunks, fed, feeders, groups_changed: false }
+        Self { paths: Paths::new(&layout, here, now), layout, here, trunks, fed, feeders, groups_changed: false }
     }
 
     /// Queues a copy for each switch that is on the way to someone who wants the packet.
@@ -72,12 +74,10 @@ impl Trunks {
         }
     }
 
-    /// Returns the stall that this ends, if any.
-    pub(crate) fn heard_from(&mut self, now: Nanos, switch: usize) -> Option<Stall> {
-        let trunk = self.trunks.get_mut(switch)?;
-        trunk.bytes_since_heard = 0;
-        let before = std::mem::replace(&mut trunk.heard_at, now);
-        (before > Nanos::MIN).then(|| Stall::between(before, now, Some(switch)))?
+    pub(crate) fn heard_from(&mut self, now: Nanos, switch: usize) {
+        if let Some(trunk) = self.trunks.get_mut(switch) {
+            (trunk.heard_at, trunk.bytes_since_heard) = (now, 0);
+        }
     }
 
     pub(crate) fn count_missing(&mut self, switch: usize, packets: &Packets<'_>, missing: &mut u64) {
@@ -100,27 +100,45 @@ impl Trunks {
         groups
     }
 
-    /// Tells those that feed us what we want, and those that we feed that we are alive.
-    pub(crate) fn ask_for(&self, socket: &UdpSocket, groups: &FixedBitSet) {
+    /// Tells those that feed us what we want.
+    pub(crate) fn ask_for(&self, now: Nanos, socket: &UdpSocket, groups: &FixedBitSet) {
         let list = bundle::list_groups(Sender::Switch(self.here), groups);
         for &switch in &self.feeders {
-            let _repeated_soon = socket.send_to(&list, self.trunks[switch].address);
+            let _repeated_soon = match self.paths.detour_to(now, switch) {
+                Some(relay) => self.pass_on(socket, relay, &bundle::detour(Sender::Switch(self.here), switch, &list)),
+                None => self.pass_on(socket, switch, &list),
+            };
         }
-        let greeting = bundle::greeting(Sender::Switch(self.here));
-        for &switch in &self.fed {
-            let _repeated_soon = socket.send_to(&greeting, self.trunks[switch].address);
+    }
+
+    pub(crate) fn greet(&self, now: Nanos, socket: &UdpSocket) {
+        for (switch, greeting) in self.paths.greetings(now) {
+            let _repeated_soon = self.pass_on(socket, switch, &bundle::greet(Sender::Switch(self.here), &greeting));
         }
+    }
+
+    /// Sends a datagram straight to a switch.
+    pub(crate) fn pass_on(&self, socket: &UdpSocket, switch: usize, datagram: &[u8]) -> io::Result<usize> {
+        socket.send_to(datagram, self.trunks.get(switch).ok_or(io::ErrorKind::InvalidInput)?.address)
     }
 
     /// Sends what is queued, and returns in how many bundles.
     pub(crate) fn post(&mut self, now: Nanos, socket: &UdpSocket, statistics: &mut Statistics) -> u64 {
         let mut bundles = 0;
-        for trunk in &mut self.trunks {
+        for switch in 0..self.trunks.len() {
+            if self.trunks[switch].outbox.is_empty() {
+                continue;
+            }
+            let detour = self.paths.detour_to(now, switch).map(|relay| self.trunks[relay].address);
+            let trunk = &mut self.trunks[switch];
             // The receiver counts what could not be sent, with all else that does not reach it.
             let is_down = trunk.bytes_since_heard > UNANSWERED_BYTES && trunk.heard_at + SILENCE < now;
-            let posted = trunk.outbox.post(|bundle| {
-                if is_down { Err(io::ErrorKind::NetworkDown.into()) } else { socket.send_to(bundle, trunk.address) }
+            let posted = trunk.outbox.post(|bundle| match detour {
+                Some(relay) => socket.send_to(&bundle::detour(Sender::Switch(self.here), switch, bundle), relay),
+                None if is_down => Err(io::ErrorKind::NetworkDown.into()),
+                None => socket.send_to(bundle, trunk.address),
             });
+            statistics.bundles_detoured += detour.map_or(0, |_| posted.bundles);
             trunk.bytes_since_heard += posted.bytes;
             bundles += posted.bundles;
             statistics.trunk_bytes_out += posted.bytes;
@@ -144,7 +162,7 @@ mod tests {
         let plan = Plan::new(&Workload::parse(text).unwrap(), Scale::default());
         let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let addresses = sockets.each_ref().map(|socket| crate::socket::address_of(socket).unwrap());
-        let mut trunks = Trunks::new(Arc::new(Layout::together(&plan, &addresses)), 0);
+        let mut trunks = Trunks::new(Arc::new(Layout::together(&plan, &addresses)), 0, 0);
         let [from, to] = [0, 1].map(|host| Endpoint::from_address(SocketAddrV4::new(host_address(host), 1)).unwrap());
         let label = Label { from, to: Recipient::Process(to), reach: Reach::Everywhere, serial: 0, sent_us: None };
         let bundles_sent_of_20 = |trunks: &mut Trunks, now| {
@@ -156,9 +174,8 @@ mod tests {
         };
 
         assert_eq!(bundles_sent_of_20(&mut trunks, 0), 11);
-        assert_eq!(trunks.heard_from(SECOND, 1), None);
+        trunks.heard_from(SECOND, 1);
         assert_eq!(bundles_sent_of_20(&mut trunks, SECOND), 20);
         assert_eq!(bundles_sent_of_20(&mut trunks, 2 * SECOND), 0);
-        assert_eq!(trunks.heard_from(3 * SECOND, 1), Some(Stall { from: SECOND, length: 2 * SECOND, trunk: Some(1) }));
     }
 }

@@ -101,6 +101,7 @@ fn account_for(run: &mut Run, plan: &Plan, statistics: Statistics) {
         "delay_p50_ms": p50, "delay_p99_ms": p99, "delay_p999_ms": p999, "delay_max_ms": most,
         "cpu_s": cpu_s, "bus_cpu_s": bus_cpu_s,
         "trunk_bytes": statistics.trunk_bytes_out, "trunk_bundles": statistics.trunk_bundles_out,
+        "bundles_detoured": statistics.bundles_detoured,
     });
     run.extra.insert("fabric".to_owned(), figures);
     run.flooded_groups = Some(statistics.flooded_groups.len() as u64);
