@@ -61,7 +61,7 @@ impl SharedClock {
             while answers.strong_count() > 0 {
                 if let Ok((_, asker)) = socket.recv_from(question.as_mut_bytes()) {
                     let _they_ask_again =
-                        socket.send_to([question[0], I64::new(monotonic() - origin)].as_bytes(), asker);
+                        socket.send_to([question[0], I64::new(monotonic() - origin), origin.into()].as_bytes(), asker);
                 }
             }
         })?;
@@ -73,8 +73,9 @@ impl SharedClock {
     pub fn follow(keeper: SocketAddrV4) -> io::Result<Self> {
         let here = if keeper.ip().is_loopback() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         Self::with_thread(SocketAddrV4::new(here, 0), move |socket, answers| {
+            let mut run = None;
             loop {
-                let round: Vec<_> = (0..QUESTIONS_A_ROUND).map_while(|_| ask(&socket, keeper)).collect();
+                let round: Vec<_> = (0..QUESTIONS_A_ROUND).map_while(|_| ask(&socket, keeper, &mut run)).collect();
                 let Some(answers) = answers.upgrade() else { return };
                 let mut kept = answers.lock().unwrap();
                 kept.extend(round);
@@ -123,15 +124,17 @@ impl SharedClock {
     }
 }
 
-fn ask(socket: &UdpSocket, keeper: SocketAddrV4) -> Option<Estimate> {
+/// The keeper's own origin names the run. It may have gone on to the next while we are still finishing this one.
+fn ask(socket: &UdpSocket, keeper: SocketAddrV4, run: &mut Option<I64>) -> Option<Estimate> {
     let asked_at = monotonic();
     socket.send_to(I64::new(asked_at).as_bytes(), keeper).ok()?;
-    let mut answer = [I64::ZERO; 2];
+    let mut answer = [I64::ZERO; 3];
     while answer[0] != asked_at {
         socket.recv(answer.as_mut_bytes()).ok()?;
     }
     let error = (monotonic() - asked_at) / 2;
-    Some(Estimate { origin: asked_at + error - answer[1].get(), error })
+    let estimate = Estimate { origin: asked_at + error - answer[1].get(), error };
+    (*run.get_or_insert(answer[2]) == answer[2]).then_some(estimate)
 }
 
 #[cfg(test)]
@@ -146,5 +149,14 @@ mod tests {
         let [truth, estimate] =
             [&mut keeper, &mut follower].map(|clock| clock.fix(Nanos::MIN, Duration::from_secs(60)).unwrap());
         assert!((estimate - truth).abs() <= follower.error().at_start + 1);
+    }
+
+    #[test]
+    fn the_next_run_s_keeper_is_not_believed() {
+        let address = crate::socket::address_of(&UdpSocket::bind("127.0.0.78:0").unwrap()).unwrap();
+        let _keeper = SharedClock::keep(address, Duration::ZERO).unwrap();
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        assert!(ask(&socket, address, &mut None).is_some());
+        assert!(ask(&socket, address, &mut Some(I64::ZERO)).is_none());
     }
 }

@@ -73,3 +73,48 @@ impl Paths {
         after.iter().chain(before).find(will_do).map(|relay| relay.switch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lineside_workload::{Plan, Scale, Workload};
+
+    use super::*;
+
+    const DESKS: usize = 3;
+
+    /// The switches greet each other through these milliseconds, over all trunks but the stalled ones.
+    fn converse(switches: &mut [Paths], times: std::ops::Range<Nanos>, stalled: &[[usize; 2]]) -> Vec<Stall> {
+        let mut stalls = Vec::new();
+        for now in times.map(|ms| ms * MILLISECOND).step_by(10) {
+            for from in 0..switches.len() {
+                let greetings: Vec<_> = switches[from].greetings(now).collect();
+                for (to, greeting) in greetings.into_iter().filter(|&(to, _)| !stalled.contains(&[from, to])) {
+                    stalls.extend(switches[to].greeted(now, from, greeting));
+                }
+            }
+        }
+        stalls
+    }
+
+    #[test]
+    fn a_stalled_trunk_is_gone_round_and_a_dead_machine_is_not() {
+        let text = "duration_s = 1\nfeed = [{ name = 'f', publishers = 1, racks = [0, 0], topics = 8, rate = 8 }]\n\
+                    desks = [{ name = 'd', count = 1, racks = [1, 1], topics = 8 }]";
+        let plan = Plan::new(&Workload::parse(text).unwrap(), Scale::default());
+        let roles = [Role::Relay, Role::Relay, Role::Publishers, Role::Desks];
+        let layout = Layout::across(&plan, &roles.map(|role| ("127.0.0.1:1".parse().unwrap(), role)), 2).unwrap();
+        let switches = &mut [0, 1, 2, DESKS].map(|here| Paths::new(&layout, here, 0));
+
+        assert_eq!(converse(switches, 0..100, &[]), []);
+        assert_eq!(switches[0].detour_to(100 * MILLISECOND, DESKS), None);
+        converse(switches, 100..300, &[[0, DESKS]]);
+        assert_eq!(switches[0].detour_to(300 * MILLISECOND, DESKS), Some(1));
+
+        let stall = Stall { from: 90 * MILLISECOND, length: 210 * MILLISECOND, trunk: Some(0) };
+        assert_eq!(converse(switches, 300..400, &[]), [stall]);
+        assert_eq!(switches[0].detour_to(400 * MILLISECOND, DESKS), None);
+
+        converse(switches, 400..600, &[[DESKS, 0], [DESKS, 1]]);
+        assert_eq!(switches[0].detour_to(600 * MILLISECOND, DESKS), None);
+    }
+}
