@@ -86,3 +86,38 @@ fn when_nearly_everyone_missed_the_same_second_the_lanes_rerun_it() {
     let report = run(text);
     assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 50.0), "{report}");
 }
+
+/// Seven publishers share an uplink with room for their lanes nearly twice, but not for the feeds once a desk. None
+/// has a crowd behind it, so each served its desks one by one, and together they filled the uplink for good.
+#[test]
+fn publishers_that_share_a_narrow_uplink_get_over_a_short_cut() {
+    let text = r#"
+        duration_s = 5
+        window_s = 3
+        network = { uplink_gbit = 0.85, buffer_kib = 1024, delay_us = 400, jitter_us = 400 }
+        feed = [{ name = "position", publishers = 7, racks = [0, 0], topics = 336, rate = 55000, zipf = 0.8 }]
+        desks = [{ name = "dispatch", count = 108, racks = [1, 27], topics = 52, interest = "regional" }]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [0, 0], dir = "up", loss = 1, at_s = 1, for_s = 0.5 },
+        ]
+    "#;
+    let report = run(text);
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 250.0), "{report}");
+}
+
+/// Their losses look like a jam at the publisher, and a publisher that believed so held back the paused desk too.
+#[test]
+fn slow_ports_do_not_hold_back_a_desk_that_was_paused() {
+    let text = r#"
+        duration_s = 5
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 30000, zipf = 0.8 }]
+        desks = [{ name = "dispatch", count = 50, racks = [1, 3], topics = 24, interest = "regional" }]
+        fault = [
+            { kind = "link", on = "dispatch", pick = [0, 14], dir = "down", gbit = 0.025, at_s = 0.5, for_s = 4 },
+            { kind = "pause", on = "dispatch", pick = [40, 40], at_s = 0.5, for_s = 2 },
+        ]
+    "#;
+    let report = run(text);
+    assert!(report.faults[1].catch_up_s.is_some_and(|seconds| seconds < 1.0), "{report}");
+}

@@ -83,7 +83,7 @@ impl CatchUp {
     pub fn accept(&mut self, now: Instant, peer: SocketAddrV4, request: &wire::Fetch<'_>, window: &Window) -> bool {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
         let is_sharing = request.shared_seen.is_some();
-        self.party.count_fetch(now, self.fetches.len(), request.lost_percent);
+        self.party.count_fetch(now, peer, self.fetches.len(), request.lost_percent);
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }

@@ -13,6 +13,7 @@ mod doorman;
 mod draft;
 mod effort;
 mod history;
+mod jam;
 mod lane;
 mod lanes;
 mod layout;

@@ -5,16 +5,18 @@
 //! of the feed's rate and no more, which also keeps the budget short enough for the convoy to form. The multiple
 //! follows what the party as a whole says it loses, since no one member can tell how much the others are taking.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::audience::{Audience, Listener};
+use super::jam::Jam;
 use crate::Instant;
 use crate::time::ms;
 
 /// Fewer desks than this are served as fast as they ask.
 const SMALLEST: usize = 8;
 
-/// This many fetches at once are a crowd.
+/// This many fetches at once are a crowd. In a `jam`, the smallest party is.
 const CROWD: usize = 64;
 const CROWDED_FOR: Duration = ms(500);
 
@@ -36,9 +38,15 @@ const STEP_DOWN: f64 = 0.7;
 /// The party is losing too much if its average member loses this share.
 const STRAINED: f64 = 0.08;
 
+/// A deep queue fills long before it loses anything, so a limit that has been found once is approached slowly.
+const WARY_STEP_UP: f64 = 1.03;
+const WARY_FOR: Duration = ms(2000);
+
 #[derive(Debug)]
 pub(super) struct Party {
     boost: f64,
+    wary_until: Instant,
+    jam: Jam,
     stepped_at: Instant,
     /// The fetches since then, and the sum of the shares that they said were lost.
     reports: (usize, f64),
@@ -55,6 +63,8 @@ impl Party {
     pub fn new() -> Self {
         Self {
             boost: 1.0,
+            wary_until: Instant::default(),
+            jam: Jam::default(),
             stepped_at: Instant::default(),
             reports: (0, 0.0),
             crowded_until: Instant::default(),
@@ -84,8 +94,10 @@ impl Party {
     }
 
     /// Takes in a new fetch, which finds so many others waiting.
-    pub fn count_fetch(&mut self, now: Instant, waiting: usize, lost_percent: u16) {
-        if waiting >= CROWD {
+    pub fn count_fetch(&mut self, now: Instant, peer: SocketAddrV4, waiting: usize, lost_percent: u16) {
+        let lost = f64::from(lost_percent.min(100)) / 100.0;
+        self.jam.count_fetch(now, peer, lost, self.many(), STRAINED);
+        if waiting >= if self.jam.lasts(now) { SMALLEST } else { CROWD } {
             self.crowded_until = now + CROWDED_FOR;
         }
         if waiting < SMALLEST || !self.is_widespread(now) {
@@ -94,10 +106,17 @@ impl Party {
             }
             return;
         }
-        self.reports = (self.reports.0 + 1, self.reports.1 + f64::from(lost_percent.min(100)) / 100.0);
+        self.reports = (self.reports.0 + 1, self.reports.1 + lost);
         if now - self.stepped_at >= STEP_INTERVAL && self.reports.0 >= waiting {
             let (count, lost) = std::mem::take(&mut self.reports);
-            let step = if lost > STRAINED * count as f64 { STEP_DOWN.min(1.0 - lost / count as f64) } else { STEP_UP };
+            let step = if lost > STRAINED * count as f64 {
+                self.wary_until = now + WARY_FOR;
+                STEP_DOWN.min(1.0 - lost / count as f64)
+            } else if now < self.wary_until {
+                WARY_STEP_UP
+            } else {
+                STEP_UP
+            };
             (self.boost, self.stepped_at) = ((self.boost * step).clamp(BOOSTS.0, BOOSTS.1), now);
         }
     }
@@ -116,6 +135,10 @@ impl Party {
 
     /// A rack's worth of desks says nothing about our own path: if serving them swamps it, more will soon struggle.
     fn is_widespread(&self, now: Instant) -> bool {
-        self.is_crowded(now) || self.struggling >= CROWD.min(self.audience / 2)
+        self.is_crowded(now) || self.struggling >= self.many()
+    }
+
+    fn many(&self) -> usize {
+        CROWD.min(self.audience / 2)
     }
 }

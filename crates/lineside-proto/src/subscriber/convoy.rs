@@ -47,7 +47,8 @@ impl Convoy {
         } else {
             is_in_crowd && is_broad
         };
-        let is_worth_it = has_need && desk.pace.is_brisk();
+        // When the jam is everyone's, it slows every pace, and those who left for that would only add to it.
+        let is_worth_it = has_need && (self.must_share || desk.pace.is_brisk());
         let group = self.offered.filter(|&group| is_worth_it && now >= self.shunned_until && desk.groups.exists(group));
         if let Some((left, _)) = self.joined.take_if(|(joined, _)| Some(*joined) != group) {
             desk.groups.release(left);
