@@ -15,7 +15,7 @@ use crate::deafness::Deafness;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
-use crate::transport::{Group, Multicast, Transport};
+use crate::transport::{Multicast, Transport};
 use crate::{Config, Result, SocketCounters, sys};
 
 /// Receives one ordered sequence of messages and notices.
@@ -165,8 +165,8 @@ impl Subscriber {
         }
         // Joins go first, since a request may be answered on the group just joined.
         self.update_memberships([]);
-        if self.deafness.calls_for_rejoin(now, self.protocol.counters().publishers > 0) {
-            self.update_memberships([Membership::Leave(Group::CONTROL), Membership::Join(Group::CONTROL)]);
+        while let Some(change) = self.deafness.poll(now, self.protocol.counters().publishers > 0) {
+            self.update_memberships([change]);
         }
         self.link.send();
         self.link.tend(now);

@@ -142,3 +142,29 @@ fn an_oversized_message_and_a_full_window_are_errors() {
         assert!(matches!(outcomes[8], Err(Error::Protocol(ProtocolError::WindowFull { .. }))));
     });
 }
+
+#[test]
+fn two_subscribers_on_a_host_that_the_switch_has_forgotten_make_it_remember() {
+    let network = Network::with_hosts(2).unwrap();
+    let publisher = network.host(0).run(|| Publisher::open(&config(), "feed")).unwrap();
+    let topic = publisher.declare("signal").unwrap();
+    let mut subscribers = [(); 2].map(|()| network.host(1).run(|| Subscriber::open(&config()).unwrap()));
+    subscribers.iter_mut().for_each(|subscriber| _ = subscriber.subscribe("signal").unwrap());
+    let mut all_hear = |payload: &[u8]| {
+        publisher.publish(topic, payload).unwrap();
+        let (started, mut heard) = (Instant::now(), 0);
+        while heard < subscribers.len() {
+            assert!(started.elapsed() < PATIENCE / 2, "only {heard} heard");
+            for subscriber in &mut subscribers {
+                heard += subscriber.poll(Duration::from_millis(5)).unwrap().filter_map(message_of).count();
+            }
+        }
+    };
+    all_hear(b"before");
+    // The kernel repeats a join's report within a second.
+    thread::sleep(Duration::from_secs(2));
+    all_hear(b"still");
+    let forget = r#"bridge mdb show | awk '$4 ~ /^host/ && $6 ~ /^239/ { print "mdb del", $1, $2, $3, $4, $5, $6 }' | bridge -batch -"#;
+    network.switches().shell(forget).unwrap();
+    all_hear(b"after");
+}
