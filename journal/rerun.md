@@ -34,6 +34,9 @@ Simulated at full size, after a cut of 0.6 s, one run each:
 Two mistakes showed in the timeline. Desks that wanted nothing of a publisher counted as current and pulled, sending 2 million empty
 fetches a second. And since desks in trouble do not count towards parity, a rerun had none.
 
+The audit's reading found three more. A current desk with quiet topics and one lost packet counted as behind, and would have frozen for the
+whole rerun. Closing waited for the rerun to end, which is waiting for subscribers. And a short stop of the process lifted the throttle.
+
 ## When half are behind
 
 Then the lanes must stay live. With 480 desks cut off for 0.6 s, all were told to share, all joined 39 convoys, their sockets overflowed,

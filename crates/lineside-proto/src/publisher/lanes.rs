@@ -89,6 +89,9 @@ impl Lanes {
     /// The process has been stopped, so its application has a backlog. Sent at full speed, that would swamp desks and
     /// hold up what they get from every other publisher.
     pub fn recover_from_stop(&mut self, now: Instant, stopped_for: Duration, usual_per_second: f64) {
+        if let (true, Some((_, until))) = (self.is_rerun, &mut self.throttle) {
+            return *until = *until + stopped_for * 2;
+        }
         let per_second = (usual_per_second * RECOVERY_SPEED).max(SLOWEST_RECOVERY);
         self.throttle = Some((Budget::pacer(now, per_second as u32), now + stopped_for));
     }
@@ -107,6 +110,17 @@ impl Lanes {
         let starts_at = now + RERUN_NOTICE;
         self.throttle = Some((Budget::pacer(starts_at, per_second as u32), starts_at + (starts_at - since) * 2));
         self.is_rerun = true;
+    }
+
+    /// Skips what is left of a rerun, if there is one. Subscribers can still fetch it.
+    pub fn abandon_rerun(&mut self, window: &Window) {
+        if std::mem::take(&mut self.is_rerun) {
+            for (stream, cursor) in (0..).map(StreamId).zip(&mut self.cursors) {
+                cursor.next = Position::start_of(window.newest(stream) + 1);
+            }
+            self.unpacked.clear();
+            self.throttle = None;
+        }
     }
 
     pub fn is_rerun(&self) -> bool {

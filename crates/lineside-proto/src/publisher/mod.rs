@@ -175,6 +175,8 @@ impl Publisher {
     pub fn close(&mut self, _now: Instant) {
         if self.life == Life::Open {
             self.life = Life::Draining;
+            // To finish it would be to wait for subscribers.
+            self.lanes.abandon_rerun(&self.window);
             self.lanes.flush_all();
             self.beacon.hurry();
         }

@@ -52,11 +52,11 @@ impl Lag {
 
     /// Takes in what a heartbeat says, and returns whether to wait for the lanes.
     pub fn hear_of_rerun(&mut self, is_rerun: bool) -> bool {
-        let is_late = self.backlog_packets() > self.live_packets_per_second() * BEHIND_SECONDS / 2.0;
-        if is_rerun && is_late && self.rerun.is_none() {
+        if is_rerun && self.rerun.is_none() {
             self.stay = Duration::ZERO;
         }
-        self.rerun = is_rerun.then(|| self.rerun.unwrap_or(if is_late { Rerun::Follows } else { Rerun::Leads }));
+        let part = if self.is_behind { Rerun::Follows } else { Rerun::Leads };
+        self.rerun = is_rerun.then(|| self.rerun.unwrap_or(part));
         self.rerun == Some(Rerun::Follows)
     }
 
