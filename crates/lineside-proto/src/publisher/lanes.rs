@@ -90,7 +90,8 @@ impl Lanes {
     /// hold up what they get from every other publisher.
     pub fn recover_from_stop(&mut self, now: Instant, stopped_for: Duration, usual_per_second: f64) {
         if let (true, Some((_, until))) = (self.is_rerun, &mut self.throttle) {
-            return *until = *until + stopped_for * 2;
+            *until += stopped_for * 2;
+            return;
         }
         let per_second = (usual_per_second * RECOVERY_SPEED).max(SLOWEST_RECOVERY);
         self.throttle = Some((Budget::pacer(now, per_second as u32), now + stopped_for));
