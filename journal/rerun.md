@@ -35,7 +35,9 @@ Two mistakes showed in the timeline. Desks that wanted nothing of a publisher co
 fetches a second. And since desks in trouble do not count towards parity, a rerun had none.
 
 The audit's reading found three more. A current desk with quiet topics and one lost packet counted as behind, and would have frozen for the
-whole rerun. Closing waited for the rerun to end, which is waiting for subscribers. And a short stop of the process lifted the throttle.
+whole rerun. Closing waited for the rerun to end, which is waiting for subscribers. And a short stop of the process lifted the throttle. That throttle
+was also a fixed number of messages a second, which a feed that grew busier could outrun, so a rerun now replays the
+messages' own times, speeded up (`publisher/playhead.rs`).
 
 ## When half are behind
 

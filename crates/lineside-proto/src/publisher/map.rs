@@ -119,7 +119,7 @@ impl Map {
         lanes: &mut Lanes,
     ) -> bool {
         for (id, entry) in (0..).map(StreamId).zip(&mut self.streams) {
-            entry.rate.observe(uptime, lanes.newest(id));
+            entry.rate.observe(uptime, lanes.playhead.newest(id));
         }
         let is_first = !self.is_ready();
         let has_news = self.moves_at.is_none() && now >= self.review_at && self.review(now, topics, audience);

@@ -20,6 +20,7 @@ mod layout;
 mod log;
 mod map;
 mod party;
+mod playhead;
 mod protection;
 mod repairs;
 mod replies;
@@ -176,7 +177,7 @@ impl Publisher {
         if self.life == Life::Open {
             self.life = Life::Draining;
             // To finish it would be to wait for subscribers.
-            self.lanes.abandon_rerun(&self.window);
+            self.lanes.playhead.abandon_rerun(&self.window);
             self.lanes.flush_all();
             self.beacon.hurry();
         }
@@ -343,9 +344,9 @@ impl Publisher {
     fn tidy(&mut self, now: Instant) {
         let overdue = now - self.beacon.deadline();
         if overdue > STOPPED {
-            self.lanes.recover_from_stop(now, overdue, self.map.messages_per_second());
+            self.lanes.playhead.recover_from_stop(now, overdue, self.map.messages_per_second());
         }
-        if self.life == Life::Draining && self.lanes.is_drained() {
+        if self.life == Life::Draining && self.lanes.playhead.is_drained() {
             self.life = Life::Lingering { until: now + self.settings.close_linger };
             self.beacon.hurry();
         }
@@ -361,9 +362,9 @@ impl Publisher {
         let packets_per_second = self.map.messages_per_second() * packets_per_message;
         self.catch_up.party.survey(packets_per_second, &self.audience, |listener| self.map.share_wanted_by(listener));
         let share_wanted = |listener: &_| self.map.share_wanted_by(listener);
-        let since = self.rerun.consider(now, self.lanes.is_rerun(), &self.audience, share_wanted);
+        let since = self.rerun.consider(now, self.lanes.playhead.is_rerun(), &self.audience, share_wanted);
         if let Some(since) = since.filter(|_| self.life == Life::Open) {
-            self.lanes.rerun(now, since, &self.window);
+            self.lanes.playhead.rerun(now, since, &self.window);
             self.counters.reruns += 1;
             self.beacon.hurry();
         }
@@ -389,14 +390,14 @@ impl Publisher {
             spread_percent: self.lanes.repairs.spread_percent(),
             catch_up_group: self.map.catch_up_group(),
             must_share: self.catch_up.must_share(now),
-            is_rerun: self.lanes.is_rerun(),
+            is_rerun: self.lanes.playhead.is_rerun(),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),
         };
         let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
         while self.beacon.next_stream < self.window.stream_count() {
             let stream = StreamId(self.beacon.next_stream as u32);
-            let newest = self.lanes.newest(stream);
+            let newest = self.lanes.playhead.newest(stream);
             let repairable = (newest + 1).saturating_sub(self.window.oldest_repairable(now, stream));
             let (route, next_route) = self.map.routes(stream);
             if !writer.try_put(&StreamState { newest, repairable, route, next_route }) {
