@@ -1,6 +1,7 @@
 //! What an attacker costs honest desks, on kernel multicast between namespaces, with a bus key and 1% loss.
 //!
 //! `cargo bench -p lineside --bench siege [-- ROUNDS]`, as root. Attacks take turns, so that noise falls on all alike.
+//! One stall of the machine decides a whole round's p99.9, so that of the round's median quarter second is shown too.
 
 use std::net::{SocketAddrV4, UdpSocket};
 use std::thread;
@@ -21,6 +22,8 @@ const ATTACKS_PER_SECOND: u32 = 100_000;
 const JUNK_SENDERS: u32 = 2;
 const WARM_UP: Duration = Duration::from_secs(1);
 const LENGTH: Duration = Duration::from_secs(4);
+const SLICE: Duration = Duration::from_millis(250);
+const SLICES: usize = ((LENGTH.as_millis() - WARM_UP.as_millis()) / SLICE.as_millis()) as usize;
 const COUNTED: u64 = (LENGTH.as_secs() - WARM_UP.as_secs()) * MESSAGES_PER_SECOND as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,7 +44,7 @@ fn main() {
     let network = Network::with_hosts(DESKS + 2).unwrap();
     (1..=DESKS).for_each(|desk| network.set_loss(Link::Host(desk), Direction::Down, 0.01).unwrap());
 
-    println!("attack  attacks/s  repairs/s  undelivered  worst desk: p50 µs  p99.9 µs");
+    println!("attack  attacks/s  repairs/s  undelivered  worst desk: p50 µs  p99.9 µs  in its median slice");
     for attack in [Attack::None, Attack::Junk, Attack::Naks].repeat(rounds) {
         let (start, network, config, keys) = (Instant::now(), &network, &config, &keys);
         thread::scope(|scope| {
@@ -50,12 +53,13 @@ fn main() {
             let attacker = scope.spawn(move || network.host(DESKS + 1).run(|| besiege(attack, config, keys, start)));
             let publisher = network.host(0).run(|| publish(config, start));
             let repairs = publisher.counters().repairs_sent;
-            let latencies: Vec<_> = desks.into_iter().map(|desk| desk.join().unwrap()).collect();
+            let (latencies, typical): (Vec<_>, Vec<_>) = desks.into_iter().map(|desk| desk.join().unwrap()).unzip();
             let worst = |share| latencies.iter().map(|desk| desk.value_at_quantile(share)).max().unwrap();
             let undelivered: u64 = latencies.iter().map(|desk| COUNTED - desk.len()).sum();
             let [attacks, repairs] = [attacker.join().unwrap(), repairs].map(|count| count / LENGTH.as_secs());
             let name = format!("{attack:?}");
-            println!("{name:6} {attacks:10} {repairs:10} {undelivered:12} {:19} {:9}", worst(0.5), worst(0.999));
+            let (p50, p999, typical) = (worst(0.5), worst(0.999), typical.into_iter().max().unwrap());
+            println!("{name:6} {attacks:10} {repairs:10} {undelivered:12} {p50:19} {p999:9} {typical:20}");
         });
     }
 }
@@ -77,7 +81,9 @@ fn publish(config: &Config, start: Instant) -> Publisher {
     publisher
 }
 
-fn listen(config: &Config, start: Instant) -> Histogram<u64> {
+/// Returns all the latencies, and the p99.9 of the median slice.
+fn listen(config: &Config, start: Instant) -> (Histogram<u64>, u64) {
+    let mut slices = vec![Histogram::<u64>::new(3).unwrap(); SLICES];
     let (mut subscriber, mut latencies) = (Subscriber::open(config).unwrap(), Histogram::new(3).unwrap());
     subscriber.subscribe(">").unwrap();
     while latencies.len() < COUNTED && start.elapsed() < LENGTH + config.window {
@@ -88,10 +94,12 @@ fn listen(config: &Config, start: Instant) -> Histogram<u64> {
             let due = u128::from_le_bytes(*message.payload.first_chunk().unwrap());
             if due >= WARM_UP.as_micros() {
                 latencies.record((now - due) as u64).unwrap();
+                slices[((due - WARM_UP.as_micros()) / SLICE.as_micros()) as usize].record((now - due) as u64).unwrap();
             }
         }
     }
-    latencies
+    let mut tails: Vec<_> = slices.iter().map(|slice| slice.value_at_quantile(0.999)).collect();
+    (latencies, *tails.select_nth_unstable(SLICES / 2).1)
 }
 
 /// Returns how many hostile datagrams were sent.
