@@ -8,7 +8,7 @@ use std::{fs, io};
 use anyhow::Result;
 use clap::Parser;
 use lineside_audit::judge::{Verdict, judge};
-use lineside_audit::record::{self, Run};
+use lineside_audit::record::{self, Run, Scene};
 use lineside_audit::{clients, stage};
 use rand::TryRngCore;
 
@@ -17,7 +17,7 @@ const RUN_FILE: &str = "run.json";
 /// Checks the bus's promises from outside, on real processes that fail under load
 #[derive(Parser)]
 enum Command {
-    /// Run without a key and then with one, a minute each. The records of a run that fails are kept
+    /// Run each scene without a key and then with one, about a minute each. The records of a run that does not pass are kept
     Run {
         /// Decides the subscriptions, messages and faults. By default, a fresh one
         #[arg(long)]
@@ -25,6 +25,9 @@ enum Command {
         /// Make only the run with a key, or only the one without
         #[arg(long)]
         keyed: Option<bool>,
+        /// Make only the runs of this scene
+        #[arg(long)]
+        scene: Option<Scene>,
     },
     /// Judge the records that a run kept
     Judge { folder: PathBuf },
@@ -36,7 +39,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let status = match Command::parse() {
-        Command::Run { seed, keyed } => audit(seed, keyed),
+        Command::Run { seed, keyed, scene } => audit(seed, keyed, scene),
         Command::Judge { folder } => judge_folder(&folder).map(|verdict| report(&verdict)),
         Command::Show { record } => show(&record).map(|()| 0),
         Command::Client { orders } => play(&orders).map(|()| 0),
@@ -47,17 +50,19 @@ fn main() -> ExitCode {
     }))
 }
 
-fn audit(seed: Option<u64>, keyed: Option<bool>) -> Result<u8> {
+fn audit(seed: Option<u64>, keyed: Option<bool>, scene: Option<Scene>) -> Result<u8> {
     lineside_testnet::become_root_in_user_namespace()?;
     let seed = seed.map_or_else(|| rand::rngs::OsRng.try_next_u32().map(u64::from), Ok)?;
     let mut statuses = Vec::new();
-    for is_keyed in keyed.map_or(vec![false, true], |is_keyed| vec![is_keyed]) {
-        println!("lineside-audit run --seed {seed} --keyed {is_keyed}");
+    let scenes = scene.map_or(vec![Scene::Medley, Scene::Crowd], |scene| vec![scene]);
+    let runs = scenes.into_iter().flat_map(|scene| [(scene, false), (scene, true)]);
+    for (scene, is_keyed) in runs.filter(|&(_, is_keyed)| keyed.is_none_or(|keyed| keyed == is_keyed)) {
+        println!("lineside-audit run --seed {seed} --keyed {is_keyed} --scene {}", format!("{scene:?}").to_lowercase());
         let folder = tempfile::Builder::new().prefix("lineside-audit-").tempdir()?;
-        let run = stage::perform(seed.wrapping_mul(2) + u64::from(is_keyed), is_keyed, folder.path())?;
+        let run = stage::perform(scene, seed.wrapping_mul(2) + u64::from(is_keyed), is_keyed, folder.path())?;
         fs::write(folder.path().join(RUN_FILE), serde_json::to_vec(&run)?)?;
         let status = report(&judge_folder(folder.path())?);
-        if status == 1 {
+        if status != 0 {
             println!("The records are in {}\n", folder.keep().display());
         }
         statuses.push(status);

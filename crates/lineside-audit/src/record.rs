@@ -168,9 +168,24 @@ pub fn parse(mut bytes: &[u8]) -> postcard::Result<Vec<Line<'_>>> {
     }
 }
 
+/// Who takes part in a run, and what befalls them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Scene {
+    /// A few dozen clients, each with troubles of its own.
+    #[default]
+    Medley,
+    /// Many desks that all miss the same messages, so that publishers rerun their lanes.
+    Crowd,
+    /// The same, on a link too narrow even for that. It is run only when asked for.
+    Jam,
+}
+
 /// What the stage did in one run.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Run {
+    /// Decides what it must have put the bus through.
+    #[serde(default)]
+    pub scene: Scene,
     /// Whether the bus had a key.
     pub is_keyed: bool,
     /// Every process that was started.
@@ -198,6 +213,9 @@ pub struct Life {
     pub ending: Micros,
     /// It was gone by then.
     pub ended: Micros,
+    /// Or else it was asked to close.
+    #[serde(default)]
+    pub was_killed: bool,
     /// Why, if it ended other than as it was told to.
     pub failure: Option<String>,
 }

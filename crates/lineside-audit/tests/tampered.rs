@@ -58,6 +58,7 @@ fn life(record: &str, is_feed: bool, ending: Micros, ended: Micros) -> Life {
         memory_cap: 32 << 20,
         ending,
         ended,
+        was_killed: ending == CRASH,
         failure: None,
     }
 }
@@ -88,7 +89,7 @@ impl Records {
         desk.extend((11..=150).map(|seq| line(time_of(seq) + MS, message(OLD, seq))));
         desk.extend((181..=450).map(|seq| line(time_of(seq).max(CUT.1) + MS, message(OLD, seq))));
         desk.extend((1..=40).map(|seq| line(RESTART + time_of(seq) + MS, message(NEW, seq))));
-        Self { run: Run { is_keyed: true, lives, faults, legible_datagrams: 0 }, old: feed(OLD, 0, 450), new, desk }
+        Self { run: Run { is_keyed: true, lives, faults, ..Run::default() }, old: feed(OLD, 0, 450), new, desk }
     }
 
     fn event(&mut self, fact: Fact<'_>) -> &mut Line<'static> {

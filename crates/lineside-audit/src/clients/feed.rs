@@ -1,7 +1,7 @@
 //! A publisher with busy, rare, late and joint topics, whose busiest ones keep changing.
 
 use anyhow::Result;
-use lineside::{Config, Error, MAX_MESSAGE_BYTES, ProtocolError, Publisher, TopicId};
+use lineside::{Config, Error, ProtocolError, Publisher, TopicId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use xxhash_rust::xxh3::xxh3_64;
@@ -88,7 +88,7 @@ fn declare(client: &Client, publisher: &Publisher, stream: &str, names: &[String
 
 fn publish(client: &mut Client, publisher: &Publisher, feed: &Feed, topic: &Topic) -> Result<()> {
     let bytes = match client.random.random_range(0..200_000) {
-        0 => MAX_MESSAGE_BYTES,
+        0 => feed.largest_bytes,
         1..200 => client.random.random_range(1_300..10_000),
         200..400 => client.random.random_range(0..3),
         _ => client.random.random_range(80..=400),

@@ -40,6 +40,7 @@ pub(crate) enum Role {
 pub(crate) struct Feed {
     pub name: String,
     pub messages_per_s: i64,
+    pub largest_bytes: usize,
     /// A stranger's are not, since it may have no key to hide them with.
     pub has_watermarks: bool,
 }

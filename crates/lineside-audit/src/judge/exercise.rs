@@ -1,13 +1,19 @@
 //! Evidence that a run put the bus through what it was meant to. One that did not proves too little.
 
 use super::verdict::Verdict;
-use crate::record::{Fact, Life, Line, News, SECOND};
+use crate::record::{Fact, Harm, Life, Line, Micros, News, Run, SECOND, Scene};
 
 /// The bus's own counters, which are trusted for this and for nothing else but the size of its memory.
 const FEED_COUNTERS: [&str; 5] = ["parity_sent", "repairs_sent", "catch_up_sent", "catch_up_shared", "window_full"];
 const DESK_COUNTERS: [&str; 3] = ["packets_decoded", "fell_behind", "records_unheld"];
 
-pub(super) fn count(life: &Life, lines: &[Line<'_>], verdict: &mut Verdict) {
+/// Nothing says when a rerun ends. But one that makes up for 3 s, at under twice the feed's rate, lasts longer than this.
+const SHORTEST_RERUN: Micros = 2 * SECOND;
+
+pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Verdict) {
+    if run.scene != Scene::Medley {
+        return;
+    }
     for &name in if life.is_feed { &FEED_COUNTERS[..] } else { &DESK_COUNTERS[..] } {
         verdict.count(name, samples(lines, name).last().map_or(0, |(_, value)| value));
     }
@@ -24,6 +30,37 @@ pub(super) fn count(life: &Life, lines: &[Line<'_>], verdict: &mut Verdict) {
     count("notices of expiry", |fact| matches!(fact, Fact::Loss { is_expired: true, .. }));
     count("open notices", |fact| matches!(fact, Fact::Loss { last: None, .. }));
     count("name conflicts", |fact| matches!(fact, Fact::Told(News::NameConflict, _)));
+}
+
+/// When each of a feed's reruns was first seen.
+pub(super) fn reruns<'a>(lines: &'a [Line<'_>]) -> impl Iterator<Item = Micros> + 'a {
+    let mut seen = 0;
+    samples(lines, "reruns").filter_map(move |(at, count)| (count > std::mem::replace(&mut seen, count)).then_some(at))
+}
+
+/// `reruns` has the feed and the beginning of each.
+pub(super) fn count_harm_in_reruns(run: &Run, reruns: &[(&Life, Micros)], verdict: &mut Verdict) {
+    if run.scene == Scene::Medley {
+        return;
+    }
+    let pauses = |life: &Life| -> Vec<_> {
+        let faults = run.faults.iter().filter(|fault| fault.harm == Harm::Pause && fault.nodes.contains(&life.node));
+        faults.map(|fault| fault.at_least.0).collect()
+    };
+    verdict.count("reruns", reruns.len() as u64);
+    for life in &run.lives {
+        let is_in_rerun = |at: &Micros| {
+            let mut relevant = reruns.iter().filter(|(feed, _)| !life.is_feed || feed.record == life.record);
+            relevant.any(|&(feed, began)| (began..=feed.ending.min(began + SHORTEST_RERUN)).contains(at))
+        };
+        let [paused, killed, closed] = match life.is_feed {
+            true => ["feeds paused in a rerun", "feeds killed in a rerun", "feeds closed in a rerun"],
+            false => ["desks paused in a rerun", "desks killed in a rerun", "desks closed in a rerun"],
+        };
+        verdict.count(paused, pauses(life).into_iter().filter(is_in_rerun).count() as u64);
+        verdict.count(killed, (life.was_killed && is_in_rerun(&life.ending)).into());
+        verdict.count(closed, (!life.was_killed && is_in_rerun(&life.ending)).into());
+    }
 }
 
 pub(super) fn samples<'a>(lines: &'a [Line<'_>], wanted: &'a str) -> impl Iterator<Item = (i64, u64)> + 'a {

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::record::{MS, Micros};
+use crate::record::{MS, Micros, Scene};
 
 const EXAMPLES_KEPT: usize = 5;
+
+/// They bind a crowd too, but it has no twins, no full window and no fault that outlasts one.
+const NOT_PROVOKED_BY_CROWD: [Rule; 4] = [Rule::Twins, Rule::RefusedOnlyWhenFull, Rule::FullWindow, Rule::NoStall];
 
 macro_rules! rules {
     ($($rule:ident: $promise:literal, $text:literal;)*) => {
@@ -52,6 +55,7 @@ rules! {
 /// What the records showed.
 #[derive(Default)]
 pub struct Verdict {
+    scene: Scene,
     tallies: [Tally; Rule::ALL.len()],
     /// Sums that show what the run really put the bus through.
     exercised: BTreeMap<&'static str, u64>,
@@ -78,8 +82,13 @@ impl Verdict {
     /// The rules that were never put to the test, and the parts of the bus that never ran.
     pub fn untested(&self) -> Vec<String> {
         let rules = Rule::ALL.iter().filter(|&&rule| self.tallies[rule as usize].checked == 0);
+        let rules = rules.filter(|rule| self.scene == Scene::Medley || !NOT_PROVOKED_BY_CROWD.contains(rule));
         let parts = self.exercised.iter().filter(|(_, count)| **count == 0);
         rules.map(|rule| format!("{rule:?}")).chain(parts.map(|(name, _)| name.to_string())).collect()
+    }
+
+    pub(super) fn new(scene: Scene) -> Self {
+        Self { scene, ..Self::default() }
     }
 
     pub(super) fn check(&mut self, rule: Rule, is_kept: bool, breach: impl FnOnce() -> String) -> bool {

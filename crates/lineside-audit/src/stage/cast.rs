@@ -1,27 +1,26 @@
 //! Who takes part and what befalls them, drawn from a seed.
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use lineside_testnet::Rate;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::clients::{Desk, FAMILIES, Feed, Role};
-use crate::record::{Harm, MS, Micros, SECOND, WINDOW};
+use crate::clients::Role;
+use crate::record::{Harm, Micros, SECOND};
 
-/// No fault lasts beyond this.
-pub(super) const FAULTS_END: Micros = 56 * SECOND;
-/// Its desks lose their uplink together, and so catch up together.
-pub(super) const REMOTE_RACK: usize = 3;
-const FEED_RACK: usize = 0;
-const FEEDS: usize = 7;
+pub(super) const FEED_RACK: usize = 0;
 
 pub(super) struct Cast {
     pub nodes: Vec<Node>,
     /// The rack of each host.
     pub racks: Vec<usize>,
+    /// The rack whose uplink has mishaps, and perhaps a limit on what leaves by it.
+    pub troubled_rack: usize,
     pub uplink_mishaps: Vec<Mishap>,
+    pub uplink_rate: Option<Rate>,
     /// The host of a desk whose packets are repeated, reordered and played again later.
     pub tapped_host: usize,
-    random: ChaCha8Rng,
+    pub feeds_end: Micros,
+    pub random: ChaCha8Rng,
 }
 
 pub(super) struct Node {
@@ -51,104 +50,30 @@ pub(super) struct Mishap {
     pub lasts: Micros,
 }
 
-#[derive(Clone, Copy)]
-enum Length {
-    /// About as long as the protocol's timeouts, or no time at all.
-    Blink,
-    WithinWindow,
-    BeyondWindow,
-}
-
-type Deck = Vec<(Harm, Length)>;
-
 impl Cast {
-    pub fn draw(seed: u64) -> Self {
-        let random = ChaCha8Rng::seed_from_u64(seed);
-        let mut cast =
-            Self { nodes: Vec::new(), racks: Vec::new(), uplink_mishaps: Vec::new(), tapped_host: 0, random };
-        cast.add_feeds();
-        cast.add_desks();
-        for (standing, name) in [(Standing::WrongKey, "stranger"), (Standing::NoKey, "passer-by")] {
-            let impostor = Feed { name: "f0".into(), messages_per_s: 200, has_watermarks: false };
-            cast.add(format!("{name}-feed"), FEED_RACK, Role::Feed(impostor)).standing = standing;
-            let desk = Desk { patterns: vec!["f1.>".into()], rewind: 0, passing_patterns: Vec::new() };
-            cast.add(format!("{name}-desk"), 1, Role::Desk(desk)).standing = standing;
+    pub fn new(seed: u64, troubled_rack: usize, feeds_end: Micros) -> Self {
+        Self {
+            nodes: Vec::new(),
+            racks: Vec::new(),
+            troubled_rack,
+            uplink_mishaps: Vec::new(),
+            uplink_rate: None,
+            tapped_host: 0,
+            feeds_end,
+            random: ChaCha8Rng::seed_from_u64(seed),
         }
-        cast
     }
 
-    fn add_feeds(&mut self) {
-        use Harm::*;
-        self.add("steady-feed".into(), FEED_RACK, feed(0, 10_000));
-        // Too little for its rate, so that some of its messages are refused.
-        self.add("cramped-feed".into(), FEED_RACK, feed(1, 3_000)).memory_cap = Some(6 << 20);
-        let harms = [Pause, Cut, Deaf, Mute, Kill, Close, Unplugged, Lossy];
-        let mut deck = Vec::new();
-        for number in 2..5 {
-            let mishaps = self.deal(&mut deck, &harms, 3 * SECOND);
-            self.add(format!("troubled-feed-{number}"), FEED_RACK, feed(number, 3_000)).mishaps = mishaps;
-        }
-        let mut crashes = [(Kill, Length::Blink), (Kill, Length::Blink), (Close, Length::Blink)].repeat(30);
-        let mishaps = self.deal(&mut crashes, &[], 2 * SECOND);
-        self.add("crashing-feed".into(), FEED_RACK, feed(5, 2_000)).mishaps = mishaps;
-
-        // Its twin starts at any time, perhaps while it is away.
-        let mishaps = self.deal(&mut Vec::new(), &[Pause, Cut, Mute], 8 * SECOND);
-        self.add("elder-twin".into(), FEED_RACK, feed(6, 1_000)).mishaps = mishaps;
-        let starts_at = self.random.random_range(5 * SECOND..40 * SECOND);
-        self.add("younger-twin".into(), FEED_RACK, feed(6, 1_000)).starts_at = starts_at;
+    pub fn desks_end(&self) -> Micros {
+        self.feeds_end + 3 * SECOND
     }
 
-    fn add_desks(&mut self) {
-        use Harm::*;
-        for number in 0..6 {
-            self.add_desk(format!("steady-desk-{number}"), 1, number >= 4);
-        }
-        let steady_host = self.racks.len() - 1;
-        let mishaps = self.deal(&mut Vec::new(), &[Pause, Kill], 4 * SECOND);
-        let host_mate = self.add_desk("host-mate".into(), 1, false);
-        (host_mate.host, host_mate.mishaps) = (steady_host, mishaps);
-        self.racks.pop();
-        self.tapped_host = self.add_desk("tapped-desk".into(), 1, false).host;
-
-        let harms = [Pause, Cut, Deaf, Mute, Kill, Unplugged, Lossy, Congested];
-        let mut deck = Vec::new();
-        for number in 0..9 {
-            let mishaps = self.deal(&mut deck, &harms, 6 * SECOND);
-            let desk = self.add_desk(format!("troubled-desk-{number}"), 1 + number % 2, number % 3 == 0);
-            (desk.mishaps, desk.memory_cap) = (mishaps, (number % 4 == 1).then_some(1 << 20));
-        }
-        for number in 0..6 {
-            self.add_desk(format!("remote-desk-{number}"), REMOTE_RACK, false);
-        }
-        self.uplink_mishaps = self.deal(&mut Vec::new(), &[Cut, Deaf], 6 * SECOND);
+    /// Whether the troubled uplink is between this host and the feeds.
+    pub fn is_beyond_uplink(&self, host: usize) -> bool {
+        (self.racks[host] == self.troubled_rack) != (FEED_RACK == self.troubled_rack)
     }
 
-    /// Every desk wants two families, so that some lanes have an audience large enough for parity.
-    fn add_desk(&mut self, name: String, rack: usize, is_fickle: bool) -> &mut Node {
-        let mut patterns = vec!["*.a.*".into(), "*.rare.>".into()];
-        patterns.extend(self.patterns(3));
-        let passing_patterns = self.patterns(if is_fickle { 6 } else { 0 });
-        let rewind = if self.random.random() { 0 } else { 2 * SECOND };
-        self.add(name, rack, Role::Desk(Desk { patterns, rewind, passing_patterns }))
-    }
-
-    fn patterns(&mut self, count: usize) -> Vec<String> {
-        let random = &mut self.random;
-        let draw = |_| {
-            let (feed, number) = (random.random_range(0..FEEDS), random.random_range(0..8));
-            let family = FAMILIES.choose(random).expect("there are families");
-            match random.random_range(0..4) {
-                0 => format!("f{feed}.>"),
-                1 => format!("f{feed}.{family}.*"),
-                2 => format!("*.*.{number}"),
-                _ => format!("*.{family}.{number}"),
-            }
-        };
-        (0..count).map(draw).collect()
-    }
-
-    fn add(&mut self, name: String, rack: usize, role: Role) -> &mut Node {
+    pub fn add(&mut self, name: String, rack: usize, role: Role) -> &mut Node {
         self.nodes.push(Node {
             name,
             host: self.racks.len(),
@@ -162,34 +87,4 @@ impl Cast {
         self.racks.push(rack);
         self.nodes.last_mut().expect("one was just added")
     }
-
-    /// One node's mishaps. An empty deck is refilled with each harm at each length, so none comes twice until all have.
-    fn deal(&mut self, deck: &mut Deck, harms: &[Harm], longest_rest: Micros) -> Vec<Mishap> {
-        let mut mishaps = Vec::new();
-        let mut at = 2 * SECOND;
-        loop {
-            if deck.is_empty() {
-                let lengths = [Length::Blink, Length::WithinWindow, Length::BeyondWindow];
-                deck.extend(harms.iter().flat_map(|&harm| lengths.map(|length| (harm, length))));
-            }
-            deck.shuffle(&mut self.random);
-            let Some(&(harm, length)) = deck.last() else { return mishaps };
-            at += self.random.random_range(50 * MS..longest_rest);
-            let lasts = self.random.random_range(match length {
-                Length::Blink => -200 * MS..700 * MS,
-                Length::WithinWindow => SECOND..WINDOW - 2 * SECOND,
-                Length::BeyondWindow => WINDOW..WINDOW + 3 * SECOND,
-            });
-            if at + lasts > FAULTS_END {
-                return mishaps;
-            }
-            deck.pop();
-            mishaps.push(Mishap { harm, at, lasts: lasts.max(0) });
-            at += lasts.max(0);
-        }
-    }
-}
-
-fn feed(number: usize, messages_per_s: i64) -> Role {
-    Role::Feed(Feed { name: format!("f{number}"), messages_per_s, has_watermarks: true })
 }

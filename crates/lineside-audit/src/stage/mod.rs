@@ -1,8 +1,10 @@
 //! Runs the clients on a private network and makes them fail. A thread for each node sees it through its mishaps.
 
 mod cast;
+mod crowd;
 mod keys;
 mod meddler;
+mod medley;
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -17,20 +19,22 @@ use parking_lot::Mutex;
 
 use crate::clients::witness::Witness;
 use crate::clients::{Orders, Role};
-use crate::record::{Clock, Fault, Harm, Life, MS, Micros, Run, SECOND, duration};
-use cast::{Cast, FAULTS_END, Mishap, Node, REMOTE_RACK, Standing};
+use crate::record::{Clock, Fault, Harm, Life, MS, Micros, Run, SECOND, Scene, duration};
+use cast::{Cast, Mishap, Node, Standing};
 use keys::Keys;
 
-const FEEDS_END: Micros = FAULTS_END + 6 * SECOND;
-const DESKS_END: Micros = FEEDS_END + 3 * SECOND;
 const TIME_TO_EXIT: Micros = 10 * SECOND;
 const SLOW_PORT: Rate = Rate { bits_per_s: 5_000_000, buffer_bytes: 32 << 10 };
 const HEAVY_LOSS: f64 = 0.4;
 const SIGKILL: i32 = signal_hook::consts::SIGKILL;
 
-/// One run of a little over a minute, whose records go in `folder`. This program must be the audit's own.
-pub fn perform(seed: u64, is_keyed: bool, folder: &Path) -> Result<Run> {
-    let cast = Cast::draw(seed);
+/// One run of about a minute, whose records go in `folder`. This program must be the audit's own.
+pub fn perform(scene: Scene, seed: u64, is_keyed: bool, folder: &Path) -> Result<Run> {
+    let cast = match scene {
+        Scene::Medley => Cast::medley(seed),
+        Scene::Crowd => Cast::crowd(seed, crowd::NARROW),
+        Scene::Jam => Cast::crowd(seed, crowd::TOO_NARROW),
+    };
     let hosts = cast.racks.iter().map(|&rack| HostPlan { rack, leaf: false }).collect();
     let network = Network::build(&Plan { hosts, ..Plan::default() })?;
     let tap = network.tap(cast.tapped_host)?;
@@ -38,8 +42,11 @@ pub fn perform(seed: u64, is_keyed: bool, folder: &Path) -> Result<Run> {
     let keys = is_keyed.then(|| Keys::generate(folder)).transpose()?;
     let losses: Vec<_> = (0..cast.racks.len()).flat_map(|host| usual_losses(&cast, Link::Host(host))).collect();
     network.set_losses(&losses)?;
+    if cast.uplink_rate.is_some() {
+        network.set_rate(Link::Rack(cast.troubled_rack), Direction::Up, cast.uplink_rate)?;
+    }
 
-    let run = Mutex::new(Run { is_keyed, ..Run::default() });
+    let run = Mutex::new(Run { scene, is_keyed, ..Run::default() });
     let stage = &Stage { cast, network, keys, folder, clock: Clock::start(), run };
     thread::scope(|scope| {
         let mut threads: Vec<_> = stage.cast.nodes.iter().map(|node| scope.spawn(|| stage.play(node))).collect();
@@ -94,15 +101,16 @@ impl Stage<'_> {
                 harm => self.inflict(nodes, mishap, |on| self.set_link(Link::Host(node.host), harm, on))?,
             }
         }
-        self.clock.sleep_until(if matches!(node.role, Role::Feed(_)) { FEEDS_END } else { DESKS_END });
+        let is_feed = matches!(node.role, Role::Feed(_));
+        self.clock.sleep_until(if is_feed { self.cast.feeds_end } else { self.cast.desks_end() });
         self.end(node, number, process, Harm::Close)
     }
 
     fn trouble_uplink(&self) -> Result<()> {
         for &mishap in &self.cast.uplink_mishaps {
             self.clock.sleep_until(mishap.at);
-            let nodes = self.names_on(|host| self.cast.racks[host] == REMOTE_RACK);
-            self.inflict(nodes, mishap, |on| self.set_link(Link::Rack(REMOTE_RACK), mishap.harm, on))?;
+            let nodes = self.names_on(|host| self.cast.is_beyond_uplink(host));
+            self.inflict(nodes, mishap, |on| self.set_link(Link::Rack(self.cast.troubled_rack), mishap.harm, on))?;
         }
         Ok(())
     }
@@ -110,7 +118,7 @@ impl Stage<'_> {
     /// The tapped desk's packets pass through this process, so it is starved whenever we are.
     fn watch_tap(&self) -> Result<()> {
         let mut witness = Witness::new(self.clock)?;
-        while self.clock.now() < DESKS_END {
+        while self.clock.now() < self.cast.desks_end() {
             if let Some(span) = witness.watch() {
                 let nodes = self.names_on(|host| host == self.cast.tapped_host);
                 self.run.lock().faults.push(Fault { nodes, harm: Harm::Starved, at_most: span, at_least: span });
@@ -198,6 +206,7 @@ impl Stage<'_> {
             memory_cap: node.memory_cap.unwrap_or(if is_feed { defaults.window_bytes } else { defaults.held_bytes }),
             ending,
             ended: self.clock.now(),
+            was_killed: how == Harm::Kill,
             failure: (!status.success() && status.signal() != Some(expected_signal)).then(|| status.to_string()),
         });
         Ok(())

@@ -1,0 +1,76 @@
+//! A crowd of light desks that all miss the same seconds, behind a link too narrow to serve them one by one.
+//!
+//! That is when a publisher reruns its lanes. While it does, feeds and desks are killed, paused and closed, and the few
+//! desks on the feeds' side of the link, which missed nothing, must not notice.
+
+use lineside_testnet::Rate;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::cast::{Cast, FEED_RACK, Mishap};
+use crate::clients::{Desk, FAMILIES, Feed, Role};
+use crate::record::{Harm, MS, Micros, SECOND, WINDOW};
+
+/// A rerun takes 64 who are behind.
+const CROWD: usize = 72;
+const MESSAGES_PER_S: i64 = 300;
+/// With their parity and headers the feeds take up to 10 Mbit/s. Neither link has room for that once for each desk.
+pub(super) const NARROW: Rate = Rate { bits_per_s: 40_000_000, buffer_bytes: 64 << 10 };
+pub(super) const TOO_NARROW: Rate = Rate { bits_per_s: 16_000_000, ..NARROW };
+/// Crosses the link in a small part of the time allowed.
+const LARGEST_BYTES: usize = 32 << 10;
+
+/// Far enough apart for a publisher to be willing to rerun again.
+const CUTS: [Micros; 3] = [3 * SECOND, 15 * SECOND, 27 * SECOND];
+const CUT_LASTS: Micros = 3 * SECOND;
+
+impl Cast {
+    pub fn crowd(seed: u64, uplink: Rate) -> Self {
+        use Harm::*;
+        // It ends when the crowd has had time to be held to the limits of desks with no trouble.
+        let mut cast = Self::new(seed, FEED_RACK, CUTS[2] + CUT_LASTS + WINDOW + 2 * SECOND);
+        cast.uplink_rate = Some(uplink);
+        cast.uplink_mishaps = CUTS.map(|at| Mishap { harm: Cut, at, lasts: CUT_LASTS }).into();
+
+        let mut harms = [Some(Kill), Some(Close), Some(Pause)].repeat(2);
+        harms.extend([None; 3]);
+        harms.shuffle(&mut cast.random);
+        for (number, harms) in harms.chunks(CUTS.len()).enumerate() {
+            let name = format!("f{number}");
+            let feed =
+                Feed { name, messages_per_s: MESSAGES_PER_S, largest_bytes: LARGEST_BYTES, has_watermarks: true };
+            cast.add_with_harms(format!("feed-{number}"), FEED_RACK, Role::Feed(feed), harms);
+        }
+
+        for number in 0..CROWD {
+            let family = FAMILIES.choose(&mut cast.random).expect("there are families");
+            let mut desk = desk(&[&format!("*.{family}.*"), "*.rare.>"]);
+            desk.passing_patterns.extend((number % 8 == 0).then(|| format!("*.*.{}", number / 8 % 8)));
+            let harm = [Kill, Close, Pause, Pause, Cut, Lossy].get(number).copied();
+            cast.add_with_harms(format!("crowd-{number}"), 1 + number % 2, Role::Desk(desk), &[harm; 3]);
+        }
+        cast.tapped_host = cast.racks.len() - 1;
+
+        // One whose topics are quiet is behind by a long time as soon as it lacks one message.
+        let beside = [("broad", "*.joint.*", None), ("paused", "*.c.0", Some(Pause)), ("killed", "*.c.1", Some(Kill))];
+        let quiet = [("quiet-0", "*.a.1", None), ("quiet-1", "*.b.2", None), ("quiet-2", "*.b.5", None)];
+        for (name, pattern, harm) in beside.into_iter().chain(quiet) {
+            cast.add_with_harms(format!("beside-{name}"), FEED_RACK, Role::Desk(desk(&[pattern])), &[harm; 3]);
+        }
+        cast
+    }
+
+    /// Each harm strikes in the rerun that follows one of the cuts.
+    fn add_with_harms(&mut self, name: String, rack: usize, role: Role, harms: &[Option<Harm>]) {
+        let mut strike = |(cut, harm): (Micros, &Option<Harm>)| {
+            let at = cut + CUT_LASTS + self.random.random_range(1_200 * MS..2 * SECOND);
+            Some(Mishap { harm: (*harm)?, at, lasts: self.random.random_range(-200 * MS..SECOND).max(0) })
+        };
+        let mishaps = CUTS.into_iter().zip(harms).filter_map(&mut strike).collect();
+        self.add(name, rack, role).mishaps = mishaps;
+    }
+}
+
+fn desk(patterns: &[&str]) -> Desk {
+    Desk { patterns: patterns.iter().map(|&pattern| pattern.into()).collect(), rewind: 0, passing_patterns: Vec::new() }
+}
