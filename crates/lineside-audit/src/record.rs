@@ -112,6 +112,8 @@ pub enum Fact<'a> {
         value: u64,
     },
     Finished,
+    /// A feed's `has_twin` has become true.
+    HasTwin,
 }
 
 /// One life of a publisher.

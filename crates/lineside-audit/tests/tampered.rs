@@ -2,8 +2,8 @@
 
 use std::convert::Infallible;
 
-use lineside_audit::judge::{Rule, judge};
-use lineside_audit::record::{Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Source};
+use lineside_audit::judge::{Rule, Verdict, judge};
+use lineside_audit::record::{Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Scene, Source};
 
 const OLD: Source = Source { publisher: "signals", epoch: 11 };
 const NEW: Source = Source { publisher: "signals", epoch: 22 };
@@ -104,7 +104,11 @@ impl Records {
         self.desk.push(line(at, fact));
     }
 
-    fn broken(mut self) -> Vec<Rule> {
+    fn broken(self) -> Vec<Rule> {
+        self.verdict().broken()
+    }
+
+    fn verdict(mut self) -> Verdict {
         self.desk.sort_by_key(|line| line.at);
         let record_of = |life: &Life| {
             Ok::<_, Infallible>(match life.record.as_str() {
@@ -114,7 +118,7 @@ impl Records {
             })
         };
         let Ok(verdict) = judge(&self.run, record_of);
-        verdict.broken()
+        verdict
     }
 }
 
@@ -181,6 +185,7 @@ const TAMPERINGS: &[Tampering] = &[
     (Rule::Ended, "a close goes untold", |r| r.remove(Fact::Told(News::Closed, NEW))),
     (Rule::Ended, "a crash passes for a close", |r| r.event(loss(451, None)).fact = Fact::Told(News::Closed, OLD)),
     (Rule::Twins, "a restart passes for a conflict", |r| r.add(47 * SECOND, Fact::Told(News::NameConflict, NEW))),
+    (Rule::Twins, "a feed takes its last life for a twin", |r| r.new.push(line(47 * SECOND, Fact::HasTwin))),
     (Rule::Private, "a stranger is believed", |r| r.run.lives[1].is_stranger = true),
     (Rule::Private, "a message is legible", |r| r.run.legible_datagrams = 1),
 ];
@@ -209,6 +214,17 @@ fn every_rule_is_tampered_with() {
     for rule in Rule::ALL {
         assert!(TAMPERINGS.iter().any(|(tampered, ..)| tampered == rule), "nothing shows that {rule:?} can fail");
     }
+}
+
+#[test]
+fn a_crowd_proves_nothing_about_a_crash_that_missed_the_rerun() {
+    let is_proven = |rerun_at| {
+        let mut records = Records::honest();
+        records.run.scene = Scene::Crowd;
+        records.old.push(line(rerun_at, Fact::Counter { name: "reruns", value: 1 }));
+        !records.verdict().untested().contains(&"feeds killed in a rerun".into())
+    };
+    assert_eq!([is_proven(CRASH - SECOND), is_proven(CRASH - 9 * SECOND)], [true, false]);
 }
 
 #[test]

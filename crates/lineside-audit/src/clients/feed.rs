@@ -45,6 +45,7 @@ pub(super) fn run(client: &mut Client, config: &Config, feed: &Feed) -> Result<(
     let mut rare = Vec::new();
     let mut published_until = client.clock.now();
     let mut late_topic_due = published_until;
+    let mut has_twin = false;
     while client.is_running() {
         let now = client.clock.now();
         if now >= late_topic_due {
@@ -66,6 +67,10 @@ pub(super) fn run(client: &mut Client, config: &Config, feed: &Feed) -> Result<(
         }
         if client.random.random_ratio(1, 20) {
             publisher.flush();
+        }
+        if !has_twin && publisher.has_twin() {
+            has_twin = true;
+            client.note(Fact::HasTwin);
         }
         client.note_counters_if_due(|| publisher.counters().entries());
         client.clock.sleep_until(now + TICK);

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::hardship::Hardship;
-use super::spans::NEVER;
+use super::spans::{NEVER, Spans};
+use super::tidings::TIME_TO_NOTICE;
 use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Fact, Life, Line, MS, Micros, Run, SECOND, Source, WINDOW};
 
@@ -23,6 +24,8 @@ pub(super) struct Epoch<'a> {
     pub closing: Option<Micros>,
     /// When another live process first had its name.
     pub twin_since: Micros,
+    /// When its own process learned of that.
+    knew_of_twin: Option<Micros>,
     pub streams: BTreeMap<&'a str, Stream<'a>>,
 }
 
@@ -50,8 +53,16 @@ impl<'a> Epoch<'a> {
             _ => None,
         })?;
         let hardship = Hardship::of(run, life, lines, opened);
-        let mut epoch =
-            Self { life, source, hardship, opened, closing: None, twin_since: NEVER, streams: BTreeMap::new() };
+        let mut epoch = Self {
+            life,
+            source,
+            hardship,
+            opened,
+            closing: None,
+            twin_since: NEVER,
+            knew_of_twin: None,
+            streams: BTreeMap::new(),
+        };
         epoch.read_messages(lines, verdict);
         epoch.check_memory(lines, verdict);
         Some(epoch)
@@ -66,6 +77,22 @@ impl<'a> Epoch<'a> {
         self.life.is_stranger == other.life.is_stranger
             && self.source.publisher == other.source.publisher
             && self.source.epoch != other.source.epoch
+    }
+
+    /// A publisher learns of a twin that it can hear, and of no other.
+    pub fn check_has_twin<'b>(&self, all: impl Iterator<Item = &'b Self>, verdict: &mut Verdict)
+    where
+        'a: 'b,
+    {
+        let who = &self.life.record;
+        if let Some(at) = self.knew_of_twin {
+            verdict.check(Rule::Twins, self.twin_since <= at, || format!("{who}: has_twin at {}", seconds(at)));
+        }
+        for twin in all.filter(|other| other.is_twin_of(self)) {
+            let hindered: Spans = self.hardship.hindered.iter().chain(twin.hardship.hindered.iter()).collect();
+            let took = hindered.outside(0, self.knew_of_twin.unwrap_or(NEVER));
+            verdict.check(Rule::Twins, took <= TIME_TO_NOTICE, || format!("{who}: no has_twin for {}", seconds(took)));
+        }
     }
 
     fn read_messages(&mut self, lines: &[Line<'a>], verdict: &mut Verdict) {
@@ -99,6 +126,7 @@ impl<'a> Epoch<'a> {
                         });
                     }
                 }
+                Fact::HasTwin => self.knew_of_twin = Some(at),
                 Fact::Closing => self.closing = Some(at),
                 Fact::Finished => {
                     let took = self.hardship.stopped.outside(self.closing.unwrap_or(at), at);

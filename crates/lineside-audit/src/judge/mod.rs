@@ -49,6 +49,7 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
         }
     }
     introduce_twins(&mut epochs);
+    epochs.values().for_each(|epoch| epoch.check_has_twin(epochs.values(), &mut verdict));
     exercise::count_harm_in_reruns(run, &reruns, &mut verdict);
 
     for life in run.lives.iter().filter(|life| !life.is_feed) {

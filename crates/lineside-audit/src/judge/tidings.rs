@@ -9,8 +9,8 @@ use crate::record::{MS, Micros, SECOND};
 const SILENT_WITHIN: Micros = 500 * MS;
 /// Four heartbeats. With less trouble than this in the second before, `Silent` is a false alarm.
 const CAUSE_FOR_SILENCE: Micros = 200 * MS;
-/// Clear time in which a desk must notice that a publisher is back, or has a twin.
-const TIME_TO_NOTICE: Micros = SECOND;
+/// Clear time in which a client must notice that a publisher is back, or has a twin.
+pub(super) const TIME_TO_NOTICE: Micros = SECOND;
 /// A desk that was held up may still be reading old heartbeats for this long.
 const TIME_TO_DRAIN: Micros = SECOND;
 /// Clear time, out of a linger of 500 ms, in which a close cannot be missed.

@@ -48,7 +48,7 @@ rules! {
     Announced: "5", "every life is a new epoch, announced once and before its messages";
     Unmixed: "5", "nothing of an epoch follows its successor or its close";
     Ended: "5", "a crash ends in open notices, and a close in Closed";
-    Twins: "5", "NameConflict is told of two live epochs of one name, and of no others";
+    Twins: "5", "NameConflict and has_twin tell of two live epochs of one name, and of no others";
     Private: "key", "nothing passes to or from a stranger, and a key hides every message";
 }
 
