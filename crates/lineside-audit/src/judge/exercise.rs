@@ -7,7 +7,7 @@ use crate::record::{Fact, Harm, Life, Line, Micros, News, Run, SECOND, Scene};
 const FEED_COUNTERS: [&str; 5] = ["parity_sent", "repairs_sent", "catch_up_sent", "catch_up_shared", "window_full"];
 const DESK_COUNTERS: [&str; 3] = ["packets_decoded", "fell_behind", "records_unheld"];
 
-/// Nothing says when a rerun ends. But one that makes up for 3 s, at under twice the feed's rate, lasts longer than this.
+/// Nothing says when a rerun ends. But the crowd's make up for 3 s at under twice the feed's rate, so outlast this.
 const SHORTEST_RERUN: Micros = 2 * SECOND;
 
 pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Verdict) {

@@ -13,10 +13,6 @@ use crate::record::{Harm, MS, Micros, SECOND, WINDOW};
 
 /// A rerun takes 64 who are behind.
 const CROWD: usize = 72;
-const MESSAGES_PER_S: i64 = 300;
-/// With their parity and headers the feeds take up to 10 Mbit/s. Neither link has room for that once for each desk.
-pub(super) const NARROW: Rate = Rate { bits_per_s: 40_000_000, buffer_bytes: 64 << 10 };
-pub(super) const TOO_NARROW: Rate = Rate { bits_per_s: 16_000_000, ..NARROW };
 /// Crosses the link in a small part of the time allowed.
 const LARGEST_BYTES: usize = 32 << 10;
 
@@ -24,12 +20,23 @@ const LARGEST_BYTES: usize = 32 << 10;
 const CUTS: [Micros; 3] = [3 * SECOND, 15 * SECOND, 27 * SECOND];
 const CUT_LASTS: Micros = 3 * SECOND;
 
+/// The feeds' way out, which never has room for them once for each desk.
+pub(super) struct Strait {
+    messages_per_s: i64,
+    bits_per_s: u64,
+}
+
+/// About four times what the feeds take, with their parity and headers.
+pub(super) const NARROW: Strait = Strait { messages_per_s: 550, bits_per_s: 64_000_000 };
+/// Under twice, so that even a rerun overflows it.
+pub(super) const TOO_NARROW: Strait = Strait { messages_per_s: 300, bits_per_s: 16_000_000 };
+
 impl Cast {
-    pub fn crowd(seed: u64, uplink: Rate) -> Self {
+    pub fn crowd(seed: u64, Strait { messages_per_s, bits_per_s }: Strait) -> Self {
         use Harm::*;
         // It ends when the crowd has had time to be held to the limits of desks with no trouble.
         let mut cast = Self::new(seed, FEED_RACK, CUTS[2] + CUT_LASTS + WINDOW + 2 * SECOND);
-        cast.uplink_rate = Some(uplink);
+        cast.uplink_rate = Some(Rate { bits_per_s, buffer_bytes: 64 << 10 });
         cast.uplink_mishaps = CUTS.map(|at| Mishap { harm: Cut, at, lasts: CUT_LASTS }).into();
 
         let mut harms = [Some(Kill), Some(Close), Some(Pause)].repeat(2);
@@ -37,8 +44,7 @@ impl Cast {
         harms.shuffle(&mut cast.random);
         for (number, harms) in harms.chunks(CUTS.len()).enumerate() {
             let name = format!("f{number}");
-            let feed =
-                Feed { name, messages_per_s: MESSAGES_PER_S, largest_bytes: LARGEST_BYTES, has_watermarks: true };
+            let feed = Feed { name, messages_per_s, largest_bytes: LARGEST_BYTES, has_watermarks: true };
             cast.add_with_harms(format!("feed-{number}"), FEED_RACK, Role::Feed(feed), harms);
         }
 
@@ -46,6 +52,7 @@ impl Cast {
             let family = FAMILIES.choose(&mut cast.random).expect("there are families");
             let mut desk = desk(&[&format!("*.{family}.*"), "*.rare.>"]);
             desk.passing_patterns.extend((number % 8 == 0).then(|| format!("*.*.{}", number / 8 % 8)));
+            desk.rewind = if number % 2 == 0 { 2 * SECOND } else { 0 };
             let harm = [Kill, Close, Pause, Pause, Cut, Lossy].get(number).copied();
             cast.add_with_harms(format!("crowd-{number}"), 1 + number % 2, Role::Desk(desk), &[harm; 3]);
         }

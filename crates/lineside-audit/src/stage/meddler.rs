@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use lineside_testnet::{Packet, Tap};
 use rand::seq::IndexedRandom;
@@ -11,6 +12,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::clients::WATERMARK;
 
 const KEPT_PACKETS: usize = 20_000;
+/// A packet held for longer is lost. On a quiet cable it could otherwise arrive in the middle of a cut.
+const LONGEST_DELAY: Duration = Duration::from_millis(40);
 
 /// Returns a count of the datagrams in which a message could be read.
 pub(super) fn meddle(tap: &Tap, seed: u64) -> Arc<AtomicU64> {
@@ -18,7 +21,7 @@ pub(super) fn meddle(tap: &Tap, seed: u64) -> Arc<AtomicU64> {
     let count = Arc::clone(&legible);
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut kept: Vec<Packet> = Vec::new();
-    let mut held_back: Vec<Packet> = Vec::new();
+    let mut held_back: Vec<(Instant, Packet)> = Vec::new();
     tap.set_filter(move |packet| {
         count.fetch_add(packet.contains(WATERMARK).into(), Ordering::Relaxed);
         if kept.len() < KEPT_PACKETS && random.random_ratio(1, 20) {
@@ -26,10 +29,13 @@ pub(super) fn meddle(tap: &Tap, seed: u64) -> Arc<AtomicU64> {
         }
         let mut passed = Vec::new();
         match random.random_range(0..100) {
-            0..3 => held_back.push(packet),
+            0..3 => held_back.push((Instant::now(), packet)),
             3..6 => passed.extend([packet.clone(), packet]),
             6..9 => passed.extend([packet].into_iter().chain(kept.choose(&mut random).cloned())),
-            9..20 => passed.extend([packet].into_iter().chain(held_back.drain(..))),
+            9..20 => {
+                let recent = held_back.drain(..).filter(|(since, _)| since.elapsed() <= LONGEST_DELAY);
+                passed.extend([packet].into_iter().chain(recent.map(|(_, packet)| packet)));
+            }
             _ => passed.push(packet),
         }
         passed
