@@ -110,7 +110,7 @@ after them were excused 20% or less. Neither failure is fixed:
   We suspect that `subscriber/pace.rs` climbs too slowly from its floor.
 - **`Undisturbed`: the first moments are slow.** Seed 287326, with no key and 3% starvation: desks with no fault waited up to 637 ms,
   against a limit of 250. The examples printed are all from the run's second second. Seed 2081229406, with no key: 333 ms,
-  at a desk that had just started. The cause is not known.
+  at a desk that had just started. [Three likely causes](hard-pressed.md#the-slow-start) have since been fixed.
 
 ## Where the audit was wrong
 

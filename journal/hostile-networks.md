@@ -27,15 +27,15 @@ One replay window for each sender would not do: a desk hears a sparse part of a 
 push a quiet one's out of the window. So each group counts for itself. The sender's address is in its key, because otherwise a host
 with no key could relay a handshake and make itself the address that a desk sends its NAKs to.
 
-**Cost at a full desk** (kernel multicast, 423,000 messages and 83,000 packets a second, 1% loss; load average 64 to 91):
-`lineside-lab run workloads/one-full-desk.toml`, with and without `LINESIDE_KEY_FILE`, alternately, at ef4e5f4.
+**Cost at a full desk** (kernel multicast, 423,000 messages and 83,000 packets a second, 1% loss):
+`lineside-lab run workloads/one-full-desk.toml`, with and without `LINESIDE_KEY_FILE`, alternately. The target is 0.1 core.
 
-| | The desk's cores, five runs | Median |
-|---|---|---|
-| No key | 0.284, 0.277, 0.276, 0.250, 0.273 | 0.276 |
-| Key | 0.296, 0.463, 0.300, 0.272, 0.323 | 0.300 |
+| | The desk's cores, without a key | With one | Medians differ by |
+|---|---|---|---|
+| ef4e5f4, load average 64 to 91 | 0.284, 0.277, 0.276, 0.250, 0.273 | 0.296, 0.463, 0.300, 0.272, 0.323 | 0.024 |
+| 49fc443, six cores of a shared machine | 0.251, 0.252, 0.256 | 0.311, 0.304, 0.287 | **0.052** |
 
-That is 0.024 core, against a target of 0.1. In the run at 0.463 the desk fell 1.4 s behind and was catching up.
+In the run at 0.463 the desk fell 1.4 s behind and was catching up.
 Six tries with all of `peak.toml` (cut to 8 s, four desks) said nothing about the key, since that machine could not carry it: five lost messages, with
 notices, two of them without a key. One, with a key, **failed** with 70 late notices, while a desk was waiting for a CPU 69% of the time.
 
@@ -49,25 +49,34 @@ notices, two of them without a key. One, with a key, **failed** with 70 late not
 | NAKs without end | Each moved everyone's backoff, so one desk decided it | One vote in as many milliseconds as there are other desks |
 | NAKs that claim a round trip of zero | One desk could spend the whole multicast repair budget | A budget for each desk, and its lone repairs go to it alone |
 | A fetch at one packet a second | Kept its place for 18 hours, and 1,024 of them shut everyone out | A fetch is paced to end within a second |
+| Play old data to a new desk, and keep from it the answer that says where it starts | Delivered as live, a minute old, once the publisher died | Only what a fresh heartbeat shows to be new is delivered (15c3630) |
 
-The first needs no key and breaks a promise. We had assumed that the handshake settled replay, but it settles only the *first* contact.
+The first and the last need no key and break a promise. We had assumed that the handshake settled replay, but it proves only that
+the *epoch* is alive, and only at the *first* contact. Both were found by reading; no fuzzer or audit had seen either.
 
 ## Floods on real sockets
 
-`cargo bench -p lineside --bench siege -- 7` at 91ba4f3: a key, 100,000 messages a second, three honest desks with 1% loss. The load
-average was about 70, and the bench ran at raised priority. Medians and ranges of seven rounds, at the worst desk:
+`cargo bench -p lineside --bench siege -- 7`: a key, 100,000 messages a second, three honest desks with 1% loss, and 100,000 junk
+datagrams or NAKs a second. The target for a keyed desk's NAKs is a p99.9 within 1.25 times. Each figure is the worst desk's p99.9 in
+ms, as the median of a run's seven rounds (11 in the second). **No round left a message undelivered.**
 
-| 100,000 a second of | Undelivered | Repairs a second | p50, ms | p99.9, ms |
+| Commit, machine | No attack | NAKs | Ratio | Junk |
 |---|---|---|---|---|
-| Nothing | 0 | 720 | 0.41 | 4.3 (2.9 to 9.9) |
-| Junk, at the publisher and every desk | 0 | 678 | 0.58 | 5.4 (1.5 to 23) |
-| NAKs, from a desk with the key | 0 | 10,670 | 0.43 | 5.8 (3.1 to 36) |
+| 91ba4f3, load average 70, raised priority | 4.3 | 5.8 | 1.34 | 5.4 |
+| 15c3630, six cores of a shared machine | 1.95 | 1.13 | 0.58 | 2.96 |
+| 0494e38, the same, with a fuzzer on one; three runs | 1.26, 2.32, 3.55 | 1.89, 1.36, 3.80 | 1.50, 0.59, 1.07 | 2.52, 2.91, 2.72 |
+| 49fc443, no fuzzer, raised priority; three runs | 2.06, 3.82, 1.69 | 1.63, 1.84, 1.70 | **0.79, 0.48, 1.01** | 2.42, 2.63, 2.37 |
+| The same runs, by each round's median quarter second | 1.50, 1.60, 1.62 | 1.49, 1.49, 1.50 | **0.99, 0.93, 0.93** | 2.07, 2.41, 2.08 |
 
-The target for the NAK flood is a p99.9 within 1.25 times. **These medians give 1.34, so it is not shown to be met.** The noise is larger
-than the difference, and it needs a quiet machine. Under a fake clock, where work takes no time, it is met (`scenarios/floods.rs`).
-If it proves real, the first thing to cut is the 10,000 repairs a second that the mad desk still gets.
+A flood does not make a bus twice as fast. A round's p99.9 is 300 messages, so one stall of 3 ms anywhere decides it, and rounds with no attack
+ranged from 1.0 to 20 ms. Under NAKs two reached 45 and 69 ms at 0494e38, and one 17 ms at 15c3630, which we cannot explain. So the
+bench now also shows each round's median quarter second, which repeats to within a tenth and shows junk's real cost. By either
+measure the target is met at 49fc443. The mad desk gets under 4,000 repairs a second, and p50 rises by about 6%.
 
-At ordinary priority on the same overloaded machine it was far worse. p99.9 was 15 to 690 ms with no attack, and under either flood
+At 49fc443 these four desks get parity, and hardly need NAKs of their own. Before that they did, and the quietest rounds were
+1.06 ms with no attack and 1.04 under NAKs.
+
+At ordinary priority on the overloaded machine it was far worse. p99.9 was 15 to 690 ms with no attack, and under either flood
 desks fell up to 2.9 s behind in four rounds of seven. A flood does cost CPU, and hurts when there is none to spare.
 
 ## Fuzzing

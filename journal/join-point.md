@@ -41,6 +41,10 @@ Each was shown by a failing test in `crates/lineside-proto/tests/scenarios/subsc
 The last fix had a bug of its own, which the swarm found once in 8,000 seeds: data that came just before the heartbeat
 ending a long cut was expired at once. Any record now puts off that expiry.
 
+It had a worse one too. What was held was then delivered whatever its age, so a recording played to a desk that was waiting for
+its start came out as live data if the publisher died. Now only records newer than the first heartbeat to list the stream
+are delivered, and the notice names the rest.
+
 The mirror of the frozen publisher is a workstation that sleeps. Its subscriptions would seem younger than they are, and
 nothing on the wire can tell it so. The library therefore reads `CLOCK_BOOTTIME`, which counts sleep. That has not been
 tried on a real suspend.

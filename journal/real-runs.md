@@ -90,12 +90,20 @@ desks send six to ten times their usual NAKs.
 | db41f6c, 2 | Kept | One desk called growing |
 | a44cc2e, 1 | Kept | Two processes called growing |
 | 9b769de, 1 | Kept | Three processes called growing |
+| 5d5d16d, 1 | Kept | The same: one publisher and two desks |
+| 8e73cc7, 1 | Kept | Flat |
 
 The first rule compared peaks of resident memory, and took a backlog that first came late in the run for a leak. The second
-(the last two rows) lets resident memory follow the bus's own high-water mark, and demands instead that the least the bus
-holds stays within 10% and 64 KiB. That margin is smaller than the steps in which the bus allocates, so it trips too; we have
-left it rather than widen a limit until a test passes. Resident memory also rises by 796 KiB every ten minutes in every
-worker, which is exactly the lab's own timeline.
+(from a44cc2e) lets resident memory follow the bus's own high-water mark, and demands instead that the least the bus
+holds stays within 10% and 64 KiB. We left that rule alone, and found two causes, neither a leak without bound:
+
+- **A desk's inbox only ever grew,** with each new record for a burst, up to 1 MiB. It now gives back what it has not needed for a second
+  or so, and so do the hold's spare buffers. Between faults, desks held 1,099 to 1,730 KiB before and 1,039 to 1,048 after.
+- **A publisher's window grew in steps of 256 KiB,** a quarter of all that it held, so a feed 7% busier looked 25% larger. A window
+  of under 8 MiB now grows by 16 KiB. The audit then caught a full window 2 bytes over its cap, an old slip that large steps had hidden.
+
+The soak's hot topics move between publishers, so with another seed a window could rightly grow by more than the rule allows.
+Resident memory also rises by 796 KiB every ten minutes in every worker, which is exactly the lab's own timeline.
 
 The first soak also found a fault in the lab: a desk that was paused until it was killed left only its first record.
 

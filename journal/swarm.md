@@ -22,7 +22,7 @@ from each seed, simulates it, and has the checker judge it. All figures here are
 |---|---|---|
 | A loss notice 28 ms after publication, in 3 of the first 1,500 seeds | After a cut longer than the window, data came back before the first heartbeat. The publisher still counted as silent, so all that it was known to have sent counted as expired | Records are news too |
 | A healthy, distant desk lost large messages at 5% loss | It fetched far more than it could hold, so after each lost piece the rest of the answer was wasted | Ask for no more than fits (8771d2b) |
-| 47 subscribers back from short cuts took 2.8 s to catch up, and lost 268 messages | A livelock in shared catch-up. Packets for desks in front filled the holds of those behind. They then dropped near packets, which the publisher had struck from their wants, and gained about a message a fetch | Hold a shared record only if all before it would fit too. Over four seeds, catching up took 1.1 to 1.6 s instead of 1.7 to 3.2 s, and nothing was lost |
+| 47 subscribers back from short cuts took 2.8 s to catch up, and lost 268 messages | A livelock in shared catch-up. Packets for desks in front filled the holds of those behind. They then dropped near packets, which the publisher had struck from their wants, and gained about a message a fetch | Hold a shared record only if all before it would fit too (since [replaced](hard-pressed.md)). Over four seeds, catching up took 1.1 to 1.6 s instead of 1.7 to 3.2 s, and nothing was lost |
 | A slow application lost messages 1 s after it had recovered | Polling slowly made the round trip look like 271 ms, and a fetch waits four round trips, twice | The least of three samples, and a cap on that wait. Over 100 seeds the worst recovery was 1.50 s without the cap and 0.58 s with it |
 | A desk lost 31 messages after its slow port had recovered: seed 461,219, the one failure in a long run that we stopped to fix it | The port's full queue had left the round trip at 359 ms, so each lost fetch was retried after 0.8 s | The same cap on retries. Over 61 seeds of that workload the worst recovery went from 3.1 to 2.1 s |
 
@@ -32,8 +32,9 @@ charging them: 77 messages were still lost. A trace of one desk's fetches showed
 Three failures we put down to the swarm's own demands. With 64 KiB to hold, healthy desks lost messages, with notices:
 two at 2 to 4 MB/s over round trips of 8 to 20 ms, and one at 7 MB/s with 60% of packets held up to 5 ms. The hold was
 too small for the delay. Such a seed must now keep the promises with 64 KiB, and lose nothing with room for four round
-trips; `Settings::held_bytes` states that need. The bus does not degrade gracefully there. In the third, 86% of the
-records that reached a desk were dropped for want of room, while with 128 KiB no message took over 6 ms.
+trips; `Settings::held_bytes` states that need. In the third, 86% of the
+records that reached a desk were dropped for want of room, while with 128 KiB no message took over 6 ms. Much of that waste was
+[the bus's fault after all](hard-pressed.md).
 
 ## Can it fail?
 
