@@ -88,7 +88,8 @@ impl<'a> Epoch<'a> {
         if let Some(at) = self.knew_of_twin {
             verdict.check(Rule::Twins, self.twin_since <= at, || format!("{who}: has_twin at {}", seconds(at)));
         }
-        for twin in all.filter(|other| other.is_twin_of(self)) {
+        // The strangers may have different keys, and so be strangers to each other.
+        for twin in all.filter(|other| other.is_twin_of(self) && !self.life.is_stranger) {
             let hindered: Spans = self.hardship.hindered.iter().chain(twin.hardship.hindered.iter()).collect();
             let took = hindered.outside(0, self.knew_of_twin.unwrap_or(NEVER));
             verdict.check(Rule::Twins, took <= TIME_TO_NOTICE, || format!("{who}: no has_twin for {}", seconds(took)));

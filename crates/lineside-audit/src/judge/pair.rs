@@ -64,7 +64,7 @@ impl<'a> Pair<'a, '_> {
                     let oldest = holds.min_by_key(|hold| hold.asked);
                     let wanted = if fate == Fate::Delivered { interest.hold_at(message.topic, at) } else { oldest };
                     verdict.check(Rule::Wanted, wanted.is_some(), case);
-                    self.check_start(oldest, message, fate, verdict, case);
+                    self.check_start(oldest, message, (at, fate), verdict, case);
                 }
                 let holds = interest.holds(message.topic);
                 if let Some(&hold) = holds.iter().rfind(|hold| self.is_owed(hold, message)) {
@@ -92,12 +92,14 @@ impl<'a> Pair<'a, '_> {
         &self,
         hold: Option<Hold>,
         message: &Published<'_>,
-        fate: Fate,
+        (at, fate): (Micros, Fate),
         verdict: &mut Verdict,
         case: impl Fn() -> String,
     ) {
         let (Some(hold), Some(accepted)) = (hold, message.accepted) else { return };
-        let knew_where_to_start = self.clear(hold.asked, hold.asked + WINDOW) >= TIME_TO_MEET;
+        // One that was taken for dead may come back, but too late to have said.
+        let given_up = if matches!(fate, Fate::Gone | Fate::MaybeLost) { at } else { NEVER };
+        let knew_where_to_start = self.clear(hold.asked, given_up.min(hold.asked + WINDOW)) >= TIME_TO_MEET;
         if accepted < hold.asked && (fate == Fate::Delivered || knew_where_to_start) {
             // The start errs early by the network's delay, which a fault or a wait for a processor adds to.
             let stopped = |of: &Hardship| of.stopped.within(hold.asked - TIME_TO_MEET, hold.asked + TIME_TO_MEET);
