@@ -201,7 +201,7 @@ impl Feed {
     /// Settles every stream for good.
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         if self.standing == Standing::Current {
-            self.streams.end(desk);
+            self.streams.end(&self.contact, desk);
             if self.pulse.is_leaving() {
                 self.narrator.tell_of_close(&mut desk.inbox);
             }
@@ -232,7 +232,7 @@ impl Feed {
             }
         }
         if self.standing == Standing::Current && self.pulse.has_expired(now, &self.contact) {
-            self.streams.expire(self.contact.heard_at(), desk);
+            self.streams.expire(&self.contact, desk);
         }
         if self.pulse.is_silent() && !was_silent {
             self.streams.abandon_assemblies(desk);
@@ -330,7 +330,7 @@ impl Feed {
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
             self.lag.packets_per_byte = 1.0 / desk.packet_bytes;
             let awaits_rerun = self.lag.hear_of_rerun(beat.is_rerun && self.streams.wanted().next().is_some());
-            self.streams.learn_states(beat, awaits_rerun, desk);
+            self.streams.learn_states(beat, awaits_rerun, &self.contact, desk);
         }
         self.follow_up(now, desk);
     }

@@ -132,11 +132,9 @@ impl Stream {
         }
     }
 
-    /// Every message up to `newest` is of a topic whose name we know, so if none of those is wanted, none is owed.
+    /// Every message up to `newest` is of a topic whose name we know, and none was wanted when it was published.
     pub fn pass_over(&mut self, newest: u64) {
-        if self.interest == Interest::None {
-            self.owed_from = self.owed_from.max(newest + 1);
-        }
+        self.owed_from = self.owed_from.max(newest + 1);
     }
 
     /// A wanted topic has been added. However old its subscription, it has no message among those passed over.

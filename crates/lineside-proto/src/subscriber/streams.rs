@@ -1,12 +1,16 @@
 //! All the streams of one epoch, taken together.
 
+use std::time::Duration;
+
 use super::chart::Chart;
+use super::contact::Contact;
 use super::desk::Desk;
 use super::directory::Directory;
 use super::stream::{Interest, Outlet, Stream};
 use super::subscriptions::JoinPoint;
+use crate::settings::HEARTBEAT_INTERVAL;
 use crate::wire::{Catalog, Heartbeat, List, Record, Start};
-use crate::{Cause, Group, Instant, Position, StreamId, TopicId};
+use crate::{Cause, Group, Position, StreamId, TopicId};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -120,7 +124,7 @@ impl Streams {
     }
 
     /// Takes in a heartbeat's list, and gives up on whatever has left the window.
-    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, awaits_rerun: bool, desk: &mut Desk) {
+    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, awaits_rerun: bool, contact: &Contact, desk: &mut Desk) {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
         let knows_all_names = beat.topics <= self.directory.topic_count();
         // Names come only after a welcome. Any heartbeat before that could be a recording.
@@ -130,7 +134,7 @@ impl Streams {
             self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());
             stream.learn_of(state.newest);
             stream.horizon = if awaits_rerun { Position::start_of(state.newest + 1) } else { Position::END };
-            if knows_all_names {
+            if knows_all_names && is_owed_nothing_by(stream, beat.uptime, contact) {
                 stream.pass_over(state.newest);
             }
             stream.settle_before((state.newest + 1).saturating_sub(state.repairable), Cause::Expired, outlet);
@@ -163,12 +167,14 @@ impl Streams {
     }
 
     /// The publisher has been silent for longer than its window, so all that it is known to have sent has expired.
-    pub fn expire(&mut self, heard_at: Instant, desk: &mut Desk) {
+    pub fn expire(&mut self, contact: &Contact, desk: &mut Desk) {
+        self.drop_history(contact, desk);
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
-        self.streams.iter_mut().for_each(|stream| stream.expire(heard_at, outlet));
+        self.streams.iter_mut().for_each(|stream| stream.expire(contact.heard_at(), outlet));
     }
 
-    pub fn end(&mut self, desk: &mut Desk) {
+    pub fn end(&mut self, contact: &Contact, desk: &mut Desk) {
+        self.drop_history(contact, desk);
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
         for (id, stream) in (0..).map(StreamId).zip(&mut self.streams) {
             stream.end(self.chart.is_final(id), outlet);
@@ -194,6 +200,12 @@ impl Streams {
         desk.topic_room += self.directory.topic_count() as usize;
     }
 
+    /// Records can wait in a socket for any time. If their publisher was gone before a subscription, they are not for it.
+    fn drop_history(&mut self, contact: &Contact, desk: &mut Desk) {
+        let gone_by = contact.uptime() + HEARTBEAT_INTERVAL * 2;
+        self.streams.iter_mut().filter(|it| is_owed_nothing_by(it, gone_by, contact)).for_each(|it| it.drop_held(desk));
+    }
+
     fn reconsider_topic(&mut self, topic: TopicId, desk: &mut Desk) {
         let join = desk.subscriptions.join_point(self.directory.names(topic).0);
         let id = self.directory.set_wanted(topic, join.is_some());
@@ -204,5 +216,14 @@ impl Streams {
             None => {}
         }
         self.needs_tuning = true;
+    }
+}
+
+/// Whether it is certain that no subscription wants what the stream had published by this uptime.
+fn is_owed_nothing_by(stream: &Stream, uptime: Duration, contact: &Contact) -> bool {
+    match stream.interest() {
+        Interest::None => true,
+        Interest::Locating(join) => uptime < contact.uptime_at(join.since).saturating_sub(join.rewind),
+        Interest::Following => false,
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lineside_proto::Purpose;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Fate, ms};
+use crate::harness::{Bus, Datagram, Fate, ms};
 
 const NOW: Duration = Duration::ZERO;
 
@@ -265,4 +265,31 @@ fn messages_that_arrived_are_delivered_though_their_publisher_died_before_saying
     bus.crash(feed);
     bus.run(ms(11_000));
     bus.assert_got_all(desk, feed, "new");
+}
+
+#[test]
+fn what_waited_in_the_socket_from_before_a_subscription_is_not_delivered_when_its_publisher_has_gone() {
+    for ending in [Bus::close, Bus::crash] {
+        let mut bus = Bus::new();
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+        bus.declare(feed, "a", &["a"]);
+        bus.declare(feed, "b", &["b"]);
+        let _puts_b_on_the_wire = bus.start_subscriber("b");
+        let tape = bus.net.record(move |datagram| datagram.from == feed && datagram.purpose == Purpose::Data);
+        bus.run(ms(500));
+        bus.pause(desk);
+        bus.keep_publishing(feed, "b", 100, ms(5));
+        bus.run(ms(125));
+        ending(&mut bus, feed);
+        bus.run(ms(1000));
+        // As if the two topics shared a lane.
+        tape.take().into_iter().for_each(|datagram| bus.net.inject(ms(0), Datagram { to: desk, ..datagram }));
+        bus.run(ms(11_000));
+        bus.subscribe(desk, "b", NOW);
+        bus.resume(desk);
+        bus.start_publisher("feed");
+        bus.run(ms(1000));
+        let account = bus.account(desk, feed, "b");
+        assert!(!account.iter().any(|told| matches!(told, Got(..))), "{account:?}");
+    }
 }
