@@ -112,3 +112,4 @@ An idle bus of 40 publishers sends a desk 880 packets a second, all heartbeats a
 - With under four listeners a lane has no parity, and its p99.9 is about 2 ms. That limit was 25, where parity begins to cost less than
   resends. But latency outranks bytes: with a tenth of the peak's desks, lowering it took the p99.9 from 2.10 to 1.17 ms, the wire ratio
   from 1.66 to 1.97 and a desk from 0.37 of a core to 0.48. It applies only if the *median* desk is lossy, so a few cannot tax the rest.
+  Nor does it apply to very busy lanes, where a NAK is quicker: on real sockets, four desks at 100,000 msg/s went from 1.06 to 1.57 ms with it.

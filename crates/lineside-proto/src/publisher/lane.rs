@@ -8,6 +8,7 @@ use super::draft::Draft;
 use super::effort::Effort;
 use super::history::{Buffers, History};
 use super::protection::Protection;
+use crate::rate::Rate;
 use crate::time::{ms, us};
 use crate::wire::{Body, Data, LaneHeader, List, Parity, Record, Rest};
 use crate::{Epoch, Group, Instant, Purpose, Transmit};
@@ -28,6 +29,9 @@ const CLOSE_BURSTS: Duration = us(300);
 /// A lane with no known listener is sent for the sake of any that cannot be heard, and waits this long to fill a packet.
 const UNHEARD_LINGER: Duration = ms(10);
 
+/// On a lane this busy the next packet exposes a loss at once, and a NAK is no slower than parity.
+const BUSY_PACKETS_PER_SECOND: f64 = 5000.0;
+
 /// Loss rarer than this cannot reach the 99.9th percentile, and is not worth a quick probe or more than two.
 const CLEAN: f64 = 0.0003;
 
@@ -45,6 +49,7 @@ pub(super) struct Lane {
     rows_sent: u16,
     last_message_at: Instant,
     mean_gap: Duration,
+    packet_rate: Rate,
     flushed_at: Instant,
     mean_flush_gap: Duration,
     /// The publisher's, when this lane's packets were last flushed.
@@ -65,6 +70,7 @@ impl Lane {
             rows_sent: 0,
             last_message_at: Instant::default(),
             mean_gap: QUIET_GAP,
+            packet_rate: Rate::default(),
             flushed_at: Instant::default(),
             mean_flush_gap: QUIET_GAP,
             effort: Effort::default(),
@@ -85,11 +91,13 @@ impl Lane {
         self.audience.listeners = self.audience.listeners.max(1);
     }
 
-    pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64) {
+    pub fn adapt_to(&mut self, uptime: Duration, audience: LaneAudience, lane_rate: f64) {
         self.audience = audience;
         let is_flushed =
             self.flushed_at > Instant::default() && self.last_message_at - self.flushed_at < QUIET_GAP * 10;
-        self.protection.adapt_to(audience, lane_rate, is_flushed);
+        self.packet_rate.observe(uptime, self.history.newest());
+        let mends_quickly = is_flushed || self.packet_rate.per_second() > BUSY_PACKETS_PER_SECOND;
+        self.protection.adapt_to(audience, lane_rate, mends_quickly);
     }
 
     /// Adds a record to the draft, unless that has no room for it.

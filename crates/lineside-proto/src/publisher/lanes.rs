@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -106,12 +107,12 @@ impl Lanes {
         }
     }
 
-    pub fn adapt_to(&mut self, messages_per_second: f64, audience_of: impl Fn(Group) -> LaneAudience) {
+    pub fn adapt_to(&mut self, uptime: Duration, messages_per_second: f64, audience_of: impl Fn(Group) -> LaneAudience) {
         let expected =
             if messages_per_second > 0.0 { messages_per_second } else { RATE_TO_EXPECT * self.paths.len() as f64 };
         let lane_rate = expected / self.count_heard().max(1) as f64;
         for (index, lane) in self.lanes.iter_mut().enumerate() {
-            lane.adapt_to(audience_of(lane.group), lane_rate);
+            lane.adapt_to(uptime, audience_of(lane.group), lane_rate);
             self.timers.set(index, lane.deadline());
         }
     }

@@ -357,7 +357,7 @@ impl Publisher {
             self.beacon.hurry();
         }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
-        self.lanes.adapt_to(self.map.messages_per_second(), |group| self.audience.of_lane(group));
+        self.lanes.adapt_to(now - self.born_at, self.map.messages_per_second(), |group| self.audience.of_lane(group));
         let packets_per_message = f64::from(self.mean_message_bytes() + 16) / self.settings.max_datagram as f64;
         let packets_per_second = self.map.messages_per_second() * packets_per_message;
         self.catch_up.party.survey(packets_per_second, &self.audience, |listener| self.map.share_wanted_by(listener));

@@ -26,7 +26,7 @@ const LONGEST_STRETCH: f64 = 2.6;
 /// Parity starts when this many listeners lose the average packet, for then it costs less than resends.
 const LOSERS_TO_START: f64 = 0.25;
 
-/// With fewer it costs more, but halves the tail if the typical desk loses this much. Flushed bursts bring their own.
+/// With fewer it costs more, but halves the tail if the typical desk loses this much.
 const LOSS_TO_START: f64 = 0.005;
 const FEWEST_LISTENERS: u16 = 4;
 
@@ -74,10 +74,11 @@ impl Protection {
     }
 
     /// `lane_rate` is the messages a second on the publisher's average lane, which other publishers' are taken to match.
-    pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64, is_flushed: bool) {
+    /// A lane `mends_quickly` without protection if it is very busy, or if its flushed bursts bring their own parity.
+    pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64, mends_quickly: bool) {
         let margin = if self.is_on { TO_STOP } else { 1.0 };
         let is_lossy_for_all = audience.typical_loss > LOSS_TO_START * margin && audience.listeners >= FEWEST_LISTENERS;
-        let is_on = audience.weighted_losers > LOSERS_TO_START * margin || (is_lossy_for_all && !is_flushed);
+        let is_on = audience.weighted_losers > LOSERS_TO_START * margin || (is_lossy_for_all && !mends_quickly);
         (self.is_on, self.block_limit) = (is_on, (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16);
         let arrivals = lane_rate * BLOCK_TIME.as_secs_f64();
         let open_blocks = f64::from(audience.typical_groups) * arrivals / (1.0 + arrivals);
