@@ -52,3 +52,18 @@ the rest as those finish (`subscriber/convoy.rs`, cbfb2a2). With the other dispa
 | 110,000 | 85 million, and 18 after 1.5 s | none |
 
 We took 130,000. `core-outage.toml` and `half-away.toml` are these two cases with longer cuts.
+
+## Left: a link with no room for a rerun
+
+`lineside-audit run --scene jam --seed 1 --keyed false` gives 78 desks a link of 1.7 times the live traffic, with a queue of 64 KiB. Half of
+them start by asking for 2 s of history, and later all are cut off. It **fails**, on time and not on answers: nothing is lost, but desks with
+no fault of their own are up to 1.5 s late, and starved ones call a live publisher silent. One machine, one run each, with 3 to 4% of the time excused:
+
+| The party's limit | Late messages | False silences |
+|---|---|---|
+| At least 1,200 packets a second | 2,694 | 618 |
+| Starting at 1,500 and not 12,000 | 2,306 | 575 |
+| **No floor but the feed's own, and the ends of answers are free** | 3,213 | 268 |
+
+Light desks also used to lead a rerun, since 3 s of their topics is only a few packets. They now follow if they have been late for a while.
+What would help is a rerun that slows down when it is being lost, and a limit on catch-up that is counted in bytes.

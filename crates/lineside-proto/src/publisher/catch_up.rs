@@ -142,8 +142,11 @@ impl CatchUp {
             self.ready_at = self.fetches.iter().map(|fetch| fetch.pace.ready_at()).min().unwrap_or(Instant::NEVER);
             return None;
         };
-        self.budget.spend(now);
         let fetch = &self.fetches[turn];
+        // A party held back for the sake of a narrow path must not spend its few packets on saying that it is done.
+        if fetch.oldest.is_some() || !self.party.is_crowded(now) {
+            self.budget.spend(now);
+        }
         let Some((want, _)) = fetch.wants.oldest().filter(|_| fetch.credit > 0) else {
             let Fetch { peer, id, sent_alone, sent_shared, .. } = self.fetches.swap_remove(turn);
             let len = Body::Fetched(Fetched { id, packets: sent_alone, shared: sent_shared })

@@ -11,9 +11,6 @@ use rustc_hash::FxHashSet;
 use crate::Instant;
 use crate::time::ms;
 
-/// Fewer than this are more likely to share a bad path than to have filled ours, and holding back would not mend that.
-const FEWEST_ASKERS: usize = 32;
-
 const FETCHES_REMEMBERED: f64 = 32.0;
 const ASKERS_REMEMBERED_FOR: Duration = ms(500);
 
@@ -37,7 +34,7 @@ impl Jam {
             self.askers.clear();
             self.askers_since = now;
         }
-        if self.askers.len() < many.max(FEWEST_ASKERS) {
+        if self.askers.len() < many {
             self.askers.insert(peer);
         } else if self.loss > too_much {
             self.lasts_until = now + LASTS;

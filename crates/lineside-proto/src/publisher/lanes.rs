@@ -107,7 +107,12 @@ impl Lanes {
         }
     }
 
-    pub fn adapt_to(&mut self, uptime: Duration, messages_per_second: f64, audience_of: impl Fn(Group) -> LaneAudience) {
+    pub fn adapt_to(
+        &mut self,
+        uptime: Duration,
+        messages_per_second: f64,
+        audience_of: impl Fn(Group) -> LaneAudience,
+    ) {
         let expected =
             if messages_per_second > 0.0 { messages_per_second } else { RATE_TO_EXPECT * self.paths.len() as f64 };
         let lane_rate = expected / self.count_heard().max(1) as f64;

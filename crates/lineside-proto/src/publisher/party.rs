@@ -16,6 +16,9 @@ use crate::time::ms;
 /// Fewer desks than this are served as fast as they ask.
 const SMALLEST: usize = 8;
 
+/// Fewer than this are more likely to have troubles of their own than to have filled our path.
+const FEWEST_IN_TROUBLE: usize = 32;
+
 /// This many fetches at once are a crowd. In a `jam`, the smallest party is.
 const CROWD: usize = 64;
 const CROWDED_FOR: Duration = ms(500);
@@ -30,7 +33,7 @@ const SPEED_UP_A_MEMBER: f64 = 0.03;
 const LEAST_PACKETS_PER_SECOND: f64 = 12_000.0;
 
 /// That is where it starts. It is then multiplied by something in this range, in steps.
-const BOOSTS: (f64, f64) = (0.1, 16.0);
+const BOOSTS: (f64, f64) = (0.01, 16.0);
 const STEP_INTERVAL: Duration = ms(10);
 const STEP_UP: f64 = 1.15;
 const STEP_DOWN: f64 = 0.7;
@@ -139,6 +142,6 @@ impl Party {
     }
 
     fn many(&self) -> usize {
-        CROWD.min(self.audience / 2)
+        (self.audience / 2).clamp(FEWEST_IN_TROUBLE, CROWD)
     }
 }

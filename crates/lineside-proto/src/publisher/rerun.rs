@@ -20,16 +20,25 @@ const FEWEST: usize = 64;
 /// Those who are current may amount to this share of what the audience wants.
 const MOST_CURRENT: f64 = 1.0 / 16.0;
 
-/// Fetching is given this long, and left alone if it wins back half as much.
+/// Fetching is given this long to get going. After that it is judged at intervals, and left alone if it wins back half
+/// of each. A convoy sends each message once, so on a narrow path it beats the lanes.
 const TRIAL: Duration = ms(300);
+const INTERVAL: Duration = ms(100);
 
 /// If a rerun was no cure, another at once would only add to the load.
 const REST: Duration = ms(5000);
 
+#[derive(Debug, Clone, Copy)]
+struct Trial {
+    ends_at: Instant,
+    /// How far behind the typical listener was, and when.
+    lag: Duration,
+    measured_at: Instant,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Rerun {
-    /// Since when nearly all have been behind, and by how much the typical one was then.
-    trial: Option<(Instant, Duration)>,
+    trial: Option<Trial>,
     rests_until: Instant,
 }
 
@@ -53,12 +62,15 @@ impl Rerun {
         }
         lags.sort_unstable();
         let typical = lags[lags.len() / 2];
-        let (began, before) = *self.trial.insert(trial.unwrap_or((now, typical)));
-        if now - began < TRIAL {
+        let fresh = Trial { ends_at: now + TRIAL, lag: typical, measured_at: now };
+        let trial = self.trial.insert(trial.unwrap_or(fresh));
+        let elapsed = now - trial.measured_at;
+        if elapsed < INTERVAL {
             return None;
         }
-        if typical + TRIAL / 2 < before {
-            self.trial = Some((now, typical));
+        let is_gaining = typical + elapsed / 2 < trial.lag;
+        *trial = Trial { ends_at: if is_gaining { fresh.ends_at } else { trial.ends_at }, ..fresh };
+        if now < trial.ends_at {
             return None;
         }
         let (all, current) = audience.listeners().fold((0.0, 0.0), |(all, current), (_, listener)| {

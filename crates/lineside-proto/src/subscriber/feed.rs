@@ -329,7 +329,7 @@ impl Feed {
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
             self.lag.packets_per_byte = 1.0 / desk.packet_bytes;
-            let awaits_rerun = self.lag.hear_of_rerun(beat.is_rerun && self.streams.wanted().next().is_some());
+            let awaits_rerun = self.lag.hear_of_rerun(now, beat.is_rerun && self.streams.wanted().next().is_some());
             self.streams.learn_states(beat, awaits_rerun, &self.contact, desk);
         }
         self.follow_up(now, desk);

@@ -13,8 +13,16 @@ use crate::time::ms;
 const BEHIND_SECONDS: f64 = 0.2;
 const BEHIND_PACKETS: f64 = 64.0;
 
+/// It goes back to the lanes with this part of that left. Any sooner, and a crowd leaves its convoy with much to fetch singly.
+const NEAR_ENOUGH: f64 = 0.125;
+
 /// A burst looks like a backlog while it is on its way, so one must last this long to count.
 const PERSISTENCE: Duration = ms(70);
+
+/// A light subscriber can be seconds behind in a few packets. It is late if for this long it has lacked as long a
+/// stretch of the feed, and more than a few messages.
+const LATE: Duration = ms(150);
+const LATE_MESSAGES: f64 = 4.0;
 
 /// A subscriber that falls behind again this soon is probably on a port too slow for the lanes.
 const RELAPSE: Duration = ms(2000);
@@ -38,6 +46,7 @@ pub(super) struct Lag {
     is_behind: bool,
     changed_at: Option<Instant>,
     severe_since: Option<Instant>,
+    late_since: Option<Instant>,
     /// How long to keep pulling, even if current, before trying the lanes again.
     stay: Duration,
     pub backlog: Backlog,
@@ -51,11 +60,12 @@ impl Lag {
     }
 
     /// Takes in what a heartbeat says, and returns whether to wait for the lanes.
-    pub fn hear_of_rerun(&mut self, is_rerun: bool) -> bool {
+    pub fn hear_of_rerun(&mut self, now: Instant, is_rerun: bool) -> bool {
         if is_rerun && self.rerun.is_none() {
             self.stay = Duration::ZERO;
         }
-        let part = if self.is_behind { Rerun::Follows } else { Rerun::Leads };
+        let is_late = self.late_since.is_some_and(|since| now - since >= LATE);
+        let part = if self.is_behind || is_late { Rerun::Follows } else { Rerun::Leads };
         self.rerun = is_rerun.then(|| self.rerun.unwrap_or(part));
         self.rerun == Some(Rerun::Follows)
     }
@@ -96,11 +106,13 @@ impl Lag {
         self.backlog = backlog;
         let severity = self.backlog_packets() / (self.live_packets_per_second() * BEHIND_SECONDS).max(BEHIND_PACKETS);
         self.severe_since = (severity > 1.0).then(|| self.severe_since.unwrap_or(now));
+        let is_late = backlog.messages as f64 > (backlog.wanted_per_second * LATE.as_secs_f64()).max(LATE_MESSAGES);
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let has_lasted = self.severe_since.is_some_and(|since| now - since >= PERSISTENCE);
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
         let changes = match (self.rerun, self.is_behind) {
             (Some(Rerun::Leads), is_behind) => !is_behind,
-            (_, true) => severity < 0.125 && since_change >= self.stay,
+            (_, true) => severity < NEAR_ENOUGH && since_change >= self.stay,
             (_, false) => has_lasted,
         };
         if changes {
