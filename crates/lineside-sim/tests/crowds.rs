@@ -66,24 +66,33 @@ fn a_rack_that_changes_all_its_topics_at_once_does_not_jam_its_uplink() {
     assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 400.0), "{report}");
 }
 
-/// The publishers' links are too slow for fetches to gain ground. Two desks never lost touch, and must not notice much.
+/// Nearly everyone misses the same second, behind slow links. Two desks never lose touch, and must not notice much.
+const NEARLY_ALL_CUT_OFF: &str = r#"
+    duration_s = 5
+    window_s = 2
+    network = { host_gbit = 0.1 }
+    feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 32, rate = 10000 }]
+    desks = [
+        { name = "dispatch", count = 120, racks = [1, 3], topics = 16, interest = "uniform" },
+        { name = "beside", count = 2, racks = [0, 0], topics = 4, interest = "uniform" },
+    ]
+    fault = [
+        { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+        { kind = "link", on = "racks", pick = [0, 0], dir = "both", loss = 1, at_s = 0.5, for_s = 1 },
+    ]
+"#;
+
+/// They used to leave the convoy as they went back to the lanes, and then each fetched the last stretch alone.
 #[test]
-fn when_nearly_everyone_missed_the_same_second_the_lanes_rerun_it() {
-    let text = r#"
-        duration_s = 5
-        window_s = 2
-        network = { host_gbit = 0.1 }
-        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 32, rate = 10000 }]
-        desks = [
-            { name = "dispatch", count = 120, racks = [1, 3], topics = 16, interest = "uniform" },
-            { name = "beside", count = 2, racks = [0, 0], topics = 4, interest = "uniform" },
-        ]
-        fault = [
-            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
-            { kind = "link", on = "racks", pick = [0, 0], dir = "both", loss = 1, at_s = 0.5, for_s = 1 },
-        ]
-    "#;
-    let report = run(text);
+fn a_convoy_stays_together_until_it_is_back_on_the_lanes() {
+    let report = run(NEARLY_ALL_CUT_OFF);
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 50.0), "{report}");
+}
+
+/// With so few groups, none is kept for a convoy.
+#[test]
+fn when_fetching_gains_no_ground_the_lanes_rerun_what_was_missed() {
+    let report = run(&NEARLY_ALL_CUT_OFF.replace("host_gbit = 0.1", "host_gbit = 0.1, max_groups = 5"));
     assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 50.0), "{report}");
 }
 

@@ -1,7 +1,7 @@
 //! Answers NAKs, within a budget, and tunes the backoff that keeps them few.
 //!
 //! A repair is multicast, so that it serves and silences everyone who lost the same packet. There are two exceptions,
-//! which are answered alone: a desk that asks for far more than the rest, and any desk once the lane is out of `airtime`.
+//! which are answered alone: a desk that asks for far more than the rest, and a loss that few share once the lane is out of `airtime`.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -26,6 +26,9 @@ const WIDE_NAK: usize = 4;
 /// A packet has been missed by many, and not by chance, once this many and one listener in so many have asked for it.
 const MANY: u16 = 2;
 const ONE_IN: u16 = 32;
+
+/// While the backoff is above this, losses are known to be shared, and the first of those numbers is enough.
+const MOSTLY_SHARED: f32 = 0.5;
 
 /// The backoff grows for each NAK whose repair was already on its way and shrinks for each that was needed, so it
 /// settles where a lost packet draws about two. If desks lose different packets, that is no backoff at all.
@@ -76,7 +79,8 @@ impl Repairs {
         let (is_wide, waiting_before) = (nak.missing.clone().nth(WIDE_NAK).is_some(), self.promised.len());
         let (mut is_first, mut is_known) = (!nak.is_repeat && allowance.may_vote, false);
         let mut is_refused = false;
-        let many = MANY + lane.listeners() / ONE_IN;
+        let surely_many = MANY + lane.listeners() / ONE_IN;
+        let many = if self.spread > MOSTLY_SHARED { MANY } else { surely_many };
         for number in nak.missing.clone() {
             let Some(demand) = lane.history.demand(number) else { continue };
             is_known = true;
@@ -84,7 +88,8 @@ impl Repairs {
             let is_on_its_way =
                 demand.multicast_at.is_some_and(|at| now - at <= nak.round_trip) || self.promised.contains(&for_all);
             if std::mem::take(&mut is_first) {
-                self.spread = (self.spread + if is_on_its_way { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);
+                let is_echo = is_on_its_way || demand.askers >= surely_many;
+                self.spread = (self.spread + if is_echo { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);
             }
             let is_insurance = nak.is_repeat && nak.round_trip > Nak::DISTANT;
             if (is_on_its_way && !is_insurance) || self.promised.contains(&for_one) {
@@ -93,12 +98,13 @@ impl Repairs {
             if self.promised.len() == MAX_WAITING || self.budget.ready_at() > now || !allowance.repairs.try_spend(now) {
                 return counters.naks_refused += 1;
             }
-            demand.askers += u16::from(demand.last_asker.replace(peer) != Some(peer) && demand.askers < many);
+            demand.askers += u16::from(demand.last_asker.replace(peer) != Some(peer) && demand.askers < surely_many);
             let is_for_many = demand.askers >= many;
             let is_for_all = !is_on_its_way
                 && (is_for_many || (!is_wide && allowance.multicasts.try_spend(now)))
                 && lane.airtime.try_spend(now, is_for_many);
-            if !is_for_all && self.budget.used(now) > SHARE_FOR_ONE {
+            // If many lost it and the lane is out of airtime, our own path may be full, and a copy each would jam it.
+            if !is_for_all && ((is_for_many && !is_insurance) || self.budget.used(now) > SHARE_FOR_ONE) {
                 is_refused = true;
                 continue;
             }

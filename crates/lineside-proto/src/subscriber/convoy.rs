@@ -12,6 +12,7 @@ const JOIN_TIME: Duration = ms(20);
 
 /// A subscriber that is still on the lanes joins only for a backlog of this many packets.
 const WORTH_A_JOIN: f64 = 32.0;
+const WORTH_STAYING: f64 = 2.0;
 
 /// The whole rates of the feeds in whose convoys a desk can be at once. Convoys go two or three times as fast as that.
 const AFFORDABLE_PACKETS_PER_SECOND: f64 = 130_000.0;
@@ -41,11 +42,13 @@ impl Convoy {
     pub fn review(&mut self, now: Instant, lag: &Lag, wanted_share: f64, desk: &mut Desk) {
         // The group carries whatever any member wants, which a narrow interest or a slow port cannot afford.
         let is_broad = wanted_share > 0.3;
-        let is_in_crowd = (self.must_share || self.joined.is_some()) && lag.backlog_packets() > WORTH_A_JOIN;
+        let has_backlog = lag.backlog_packets() > if self.joined.is_some() { WORTH_STAYING } else { WORTH_A_JOIN };
+        // Going back to the lanes leaves one more hole, and the same one at every desk of the convoy.
+        let is_in_crowd = (self.must_share || self.joined.is_some()) && (has_backlog || lag.has_just_returned(now));
         let has_need = if lag.is_behind() {
             (self.must_share && wanted_share >= desk.least_convoy_share) || is_broad
         } else {
-            is_in_crowd && is_broad
+            is_in_crowd && (is_broad || self.joined.is_some())
         };
         // When the jam is everyone's, it slows every pace, and those who left for that would only add to it.
         let is_worth_it = has_need && (self.must_share || desk.pace.is_brisk());

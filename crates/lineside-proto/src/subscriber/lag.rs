@@ -74,6 +74,10 @@ impl Lag {
         self.is_behind || self.changed_at.is_some_and(|at| now - at < RELAPSE)
     }
 
+    pub fn has_just_returned(&self, now: Instant) -> bool {
+        !self.is_behind && self.changed_at.is_some_and(|at| now - at < PERSISTENCE)
+    }
+
     pub fn is_far(&self) -> bool {
         self.is_behind || self.severe_since.is_some()
     }
