@@ -1,7 +1,7 @@
 # What a flush may cost
 
 **Problem.** In the shootout's `fanout` case, four publishers flush every 0.5 ms to 32 desks with scattered interests, about five
-to a topic. At 150,000 messages a second our tail was hardly better than Aeron's. At 300,000 one run in three had a p99 of 16 ms or
+to a topic. At 150,000 messages a second our tail was hardly better than Aeron's. At 300,000 many runs had a p99 of 16 ms or
 more, and at 600,000 desks fell behind and never recovered, though bare UDP carried that rate with ease.
 
 **The bottleneck** was the CPU that plays the spine switch. It was 82 to 99% busy, and about half of that went on waking other CPUs:
@@ -20,14 +20,14 @@ At 150,000. The targets are 1.15 ms and 0.33 s.
 |---|---|---|---|---|---|
 | Before (5d5d16d): a probe after 1 ms, then a NAK | 2.56 | 0.45 | 1.26 | 1,603 | 1.71 |
 | The same without needless trunks¹ | 2.29 | 0.44 | 1.12 | 1,682 | 1.34 |
-| **Parity straight after each lane's burst** | 1.38 to 2.95, ten runs, median 1.6 | 0.32 to 0.42 | 0.83 to 1.00 | 165 | 2.33 |
+| **Parity straight after each lane's burst** | 1.38 to 2.95, nine runs, median 1.6 | 0.32 to 0.42 | 0.83 to 1.00 | 165 | 2.33 |
 | Parity after all the lanes' data | 2.82, 4.19 | 0.40, 0.41 | 0.89, 1.02 | 165 | 2.33 |
 | For scale: no loss, and bare UDP without loss | 1.05; 0.84 | 0.34; 0.18 | 0.87; 0.50 | | 1.32; 1.13 |
 
 A lone packet and its parity have the same length, so they go through the kernel as one train and wake each CPU once. That is why twice
 the packets cost less CPU than probes and NAKs did. A lost message is now no later than any other. What is left of the tail is the
 queue at the spine, which the parity lengthens, so **both targets are still missed**: even with no loss at all we only just reach them.
-Sending the parity last shortened the median by under 0.1 ms, and lost the trains.
+Sending the parity last shortened the median by about 0.1 ms, and lost the trains.
 
 Not built: hints about a publisher's other lanes in its data packets. A desk gets 1.7 packets from each flush, so about half the
 losses would still wait for the next one, and then for a round trip.
@@ -57,7 +57,7 @@ Resending to the first asker alone, while desks lose different packets, also too
 
 In `ceiling` at 600,000, two runs in four collapsed and a third had a p99 of 31 ms. The application's thread and ours share a core
 there, and a long flush kept NAKs unread. A lane also kept only 1,024 packets, which at that rate is 9 ms, so one short stall turned every loss
-into a fetch. Now a flush reads between its batches and a lane keeps 8,192 (b6fa3de). Of twelve runs since, one had a p99 of 84 ms, and
+into a fetch. Now a flush reads between its batches and a lane keeps 8,192 (b6fa3de). Of eleven runs since, one had a p99 of 84 ms, and
 the rest 1.1 to 2.8 ms.
 
 At 750,000 the publisher's core is 92% busy, and bare packed UDP takes 81 to 85% of it. On another machine, about a seventh of the core was our own
