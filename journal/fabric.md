@@ -32,6 +32,10 @@ These follow from the figures above. Rivals were not built.
   machines. That is too coarse for the median, and fine for the tail.
 - **Real faults are declared beforehand,** because desks score themselves as they go, which is what keeps a record near
   12 KB. The log only shows whether each fell within its span.
+- **A stalled trunk is gone round,** through a relay that reaches its far end, once its greetings are 50 ms old. We first counted silence, and
+  missed both a trunk that trickles and one that had never opened. On 24 machines the long stalls were of single trunks. On 200 most were of
+  many trunks of one machine at once, which no detour helps. In `peak-clean` there, three trunks stalled for a second and the freeze was 304 ms, but
+  we have no run on the same machines without detours. In `peak` they carried 0.1% of the bundles.
 
 ## What failed
 
@@ -50,7 +54,12 @@ These follow from the figures above. Rivals were not built.
   for the new protocol were made with the classical one, and now serve as its baseline.
 - **There was no run on more than 200 machines.** Those took 8 minutes to start, and a second request for 200 was refused.
   Of a third set, two never came up. One was a relay, and the fabric has no way round a missing relay, so both runs on
-  that set failed the checker at the desks behind it.
+  that set failed the checker at the desks behind it. Later sets of 202 and 170 came up whole. Starting them took more than
+  half of the time that we held them.
+- **The same slip again.** Three runs' records were too large to collect at once, and were deleted before we saw that. The runs were made again.
+- **Runs back to back confused the clocks.** A machine still writing its records heard the next run's timekeeper, and reported an error of 59 s, which the
+  checker then allowed for. It now keeps to the first that it hears.
+- **Relays of 2 cores were too small,** though they looked half idle from inside. Their hosts charged some of them 100%, and the worst freezes were in a block with one that sent 1.9 Gbit/s.
 
 ## The baseline, on one machine
 
