@@ -47,5 +47,8 @@ and the multiple follows the party's average (a77f45f). The cases are those of t
 crossed with the next request, the party reported 15% loss on an empty link, and the limit sat on its floor. A desk that joined a convoy also
 counted all that had been sent before it joined as lost.
 
+**Half of any audience is not a crowd.** In the audit, 11 of 23 desks had unrelated troubles, one of them 40% loss. The party's limit fell to its
+floor on a link with room to spare, and a desk lost 10,882 messages that it had time to fetch. It now takes 32 desks.
+
 **The feed's rate was taken from the window's bytes over the publisher's age,** which is far too low for one that began idle. It now comes
 from the same estimate as the map's.

@@ -17,7 +17,7 @@ We had a budget for each desk's requests and one for the publisher's work. We ha
 ## The choice
 
 A lane earns multicast repairs by sending data (`publisher/airtime.rs`): a sixteenth of its packets for losses that few have
-reported, and a quarter for those that many have. Past that, whoever asks is answered alone. Multicast is still the rule. At the
+reported, and a quarter for those that many have. Past that, a loss that few share is answered to each alone. Multicast is still the rule. At the
 plain peak, repairs are 2% of the data.
 
 All figures are simulated at full size, for the first second or two of the feed, one run each.
@@ -42,6 +42,9 @@ than one that waits.
 
 **Two desks asking means a shared loss.** With outages it is chance. It also drove the [backoff](backoff.md) to its longest, for nothing.
 A loss is now shared if a thirty-second of the lane asks, and backoff grows only for NAKs whose repair was already on its way.
+
+**Past the limit, a copy for each asker is always safe.** If the loss is on the publisher's own link, everybody asks, and it sent 100,000
+repairs a second into a link that carries 8,000. A packet that many lost is now multicast or refused, and never sent to each (15796b4).
 
 ## Distant desks
 

@@ -18,7 +18,8 @@ Only the last was built. The others fail on arithmetic.
 
 A rerun would freeze a desk that had missed nothing, so such a desk leaves the lanes and pulls until they are current again. That is
 affordable only if there are few, which gives the rule: fifteen sixteenths of the audience must be behind, by weight of what they want.
-It is also a last resort. A convoy mends a cut of *one* publisher for 3 s in 0.8 s, so fetching gets 0.3 s to show that it is gaining.
+It is also a last resort. A convoy mends a cut of *one* publisher for 3 s in 0.8 s, so fetching gets 0.3 s to get going, and is left alone while it gains. At first it was judged over the whole 0.3 s, and on a
+narrow path a rerun then cut in just as the convoy took off: a freeze of 2.4 s, where the convoy alone gave 0.1.
 
 The promises are not involved. A desk that follows a rerun only puts off *asking* for what lies beyond the lanes' position. To check that, we
 made reruns absurdly eager for a while (one desk enough, after 10 ms) and ran 60,000 swarm seeds, of which about one in six had one. One failed: a desk with a
@@ -53,10 +54,24 @@ the rest as those finish (`subscriber/convoy.rs`, cbfb2a2). With the other dispa
 
 We took 130,000. `core-outage.toml` and `half-away.toml` are these two cases with longer cuts.
 
+## The way back
+
+With the convoy given its chance, a test that had passed by a rerun failed: 120 desks behind links of 100 Mbit/s caught up in a second, and
+then stayed half a second late for three more. Going back to the lanes leaves one last hole, the same at every desk, and they left the convoy just
+before fetching it. They now stay until it is filled. Simulated, six seeds each:
+
+| | Healthy pairs lost | Freeze | Current after |
+|---|---|---|---|
+| Leave on going back | in three seeds | 559 ms or more | 2.3 to 5.6 s |
+| ...and send no copy each of what many lost | in one | 607 ms or more | 2.1 to 4.3 s |
+| **Stay** (15796b4) | none | 5 to 6 ms | 1.0 s |
+
+Our first guess was the opposite, to go back *sooner*, with 0.1 s still to fetch. That lost messages too.
+
 ## Left: a link with no room for a rerun
 
 `lineside-audit run --scene jam --seed 1 --keyed false` gives 78 desks a link of 1.7 times the live traffic, with a queue of 64 KiB. Half of
-them start by asking for 2 s of history, and later all are cut off. It **fails**, on time and not on answers: nothing is lost, but desks with
+them start by asking for 2 s of history, and later all are cut off. Before 15796b4 it **failed**, on time and not on answers: nothing is lost, but desks with
 no fault of their own are up to 1.5 s late, and starved ones call a live publisher silent. One machine, one run each, with 3 to 4% of the time excused:
 
 | The party's limit | Late messages | False silences |
