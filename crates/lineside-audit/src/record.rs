@@ -176,9 +176,11 @@ pub enum Scene {
     /// A few dozen clients, each with troubles of its own.
     #[default]
     Medley,
-    /// Many desks that all miss the same messages, so that publishers rerun their lanes.
+    /// Many desks that all miss the same messages, and get them by convoy or else by a rerun of the lanes.
     Crowd,
-    /// The same, on a link too narrow even for that. It is run only when asked for.
+    /// The same with no group to spare for a convoy, so that the lanes must rerun.
+    Rerun,
+    /// The crowd on a link too narrow for either. It is run only when asked for.
     Jam,
 }
 

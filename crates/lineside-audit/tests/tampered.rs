@@ -217,10 +217,10 @@ fn every_rule_is_tampered_with() {
 }
 
 #[test]
-fn a_crowd_proves_nothing_about_a_crash_that_missed_the_rerun() {
+fn a_run_proves_nothing_about_a_crash_that_missed_the_rerun() {
     let is_proven = |rerun_at| {
         let mut records = Records::honest();
-        records.run.scene = Scene::Crowd;
+        records.run.scene = Scene::Rerun;
         records.old.push(line(rerun_at, Fact::Counter { name: "reruns", value: 1 }));
         !records.verdict().untested().contains(&"feeds killed in a rerun".into())
     };

@@ -7,7 +7,7 @@ use crate::record::{Fact, Harm, Life, Line, Micros, News, Run, SECOND, Scene};
 const FEED_COUNTERS: [&str; 5] = ["parity_sent", "repairs_sent", "catch_up_sent", "catch_up_shared", "window_full"];
 const DESK_COUNTERS: [&str; 3] = ["packets_decoded", "fell_behind", "records_unheld"];
 
-/// Nothing says when a rerun ends. But the crowd's make up for 3 s at under twice the feed's rate, so outlast this.
+/// Nothing says when a rerun ends. But the scene's make up for 3 s at under twice the feed's rate, so outlast this.
 const SHORTEST_RERUN: Micros = 2 * SECOND;
 
 pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Verdict) {
@@ -40,14 +40,16 @@ pub(super) fn reruns<'a>(lines: &'a [Line<'_>]) -> impl Iterator<Item = Micros> 
 
 /// `reruns` has the feed and the beginning of each.
 pub(super) fn count_harm_in_reruns(run: &Run, reruns: &[(&Life, Micros)], verdict: &mut Verdict) {
-    if run.scene == Scene::Medley {
+    if run.scene != Scene::Medley {
+        verdict.count("reruns", reruns.len() as u64);
+    }
+    if run.scene != Scene::Rerun {
         return;
     }
     let pauses = |life: &Life| -> Vec<_> {
         let faults = run.faults.iter().filter(|fault| fault.harm == Harm::Pause && fault.nodes.contains(&life.node));
         faults.map(|fault| fault.at_least.0).collect()
     };
-    verdict.count("reruns", reruns.len() as u64);
     for life in &run.lives {
         let is_in_rerun = |at: &Micros| {
             let mut relevant = reruns.iter().filter(|(feed, _)| !life.is_feed || feed.record == life.record);

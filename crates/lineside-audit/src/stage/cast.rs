@@ -19,6 +19,8 @@ pub(super) struct Cast {
     pub uplink_rate: Option<Rate>,
     /// The host of a desk whose packets are repeated, reordered and played again later.
     pub tapped_host: usize,
+    /// Fewer than there are streams, so that streams share them and have reason to move.
+    pub groups: u16,
     pub feeds_end: Micros,
     pub random: ChaCha8Rng,
 }
@@ -59,6 +61,7 @@ impl Cast {
             uplink_mishaps: Vec::new(),
             uplink_rate: None,
             tapped_host: 0,
+            groups: 96,
             feeds_end,
             random: ChaCha8Rng::seed_from_u64(seed),
         }

@@ -1,6 +1,6 @@
 //! A crowd of light desks that all miss the same seconds, behind a link too narrow to serve them one by one.
 //!
-//! That is when a publisher reruns its lanes. While it does, feeds and desks are killed, paused and closed, and the few
+//! A publisher then serves them as a convoy, or reruns its lanes. Meanwhile feeds and desks are killed, paused and closed, and the few
 //! desks on the feeds' side of the link, which missed nothing, must not notice.
 
 use lineside_testnet::Rate;
@@ -13,6 +13,8 @@ use crate::record::{Harm, MS, Micros, SECOND, WINDOW};
 
 /// A rerun takes 64 who are behind.
 const CROWD: usize = 72;
+/// Beside the control group, two for each feed. A feed needs a third to keep one for a convoy.
+pub(super) const TOO_FEW_GROUPS: u16 = 7;
 /// Crosses the link in a small part of the time allowed.
 const LARGEST_BYTES: usize = 32 << 10;
 

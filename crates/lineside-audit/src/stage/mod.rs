@@ -33,6 +33,7 @@ pub fn perform(scene: Scene, seed: u64, is_keyed: bool, folder: &Path) -> Result
     let cast = match scene {
         Scene::Medley => Cast::medley(seed),
         Scene::Crowd => Cast::crowd(seed, crowd::NARROW),
+        Scene::Rerun => Cast { groups: crowd::TOO_FEW_GROUPS, ..Cast::crowd(seed, crowd::NARROW) },
         Scene::Jam => Cast::crowd(seed, crowd::TOO_NARROW),
     };
     let hosts = cast.racks.iter().map(|&rack| HostPlan { rack, leaf: false }).collect();
@@ -170,9 +171,11 @@ impl Stage<'_> {
     }
 
     fn settings(&self, node: &Node) -> Vec<(&str, String)> {
-        // Fewer groups than streams, so that streams share them and have reason to move.
-        let mut settings =
-            vec![("groups", "96".into()), ("first_group", "239.193.0.0".into()), ("port", "24000".into())];
+        let mut settings = vec![
+            ("groups", self.cast.groups.to_string()),
+            ("first_group", "239.193.0.0".into()),
+            ("port", "24000".into()),
+        ];
         let cap = if matches!(node.role, Role::Feed(_)) { "window_bytes" } else { "held_bytes" };
         settings.extend(node.memory_cap.map(|bytes| (cap, bytes.to_string())));
         match &self.keys {
