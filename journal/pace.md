@@ -52,3 +52,7 @@ floor on a link with room to spare, and a desk lost 10,882 messages that it had 
 
 **The feed's rate was taken from the window's bytes over the publisher's age,** which is far too low for one that began idle. It now comes
 from the same estimate as the map's.
+
+**Live data must always go first.** The audit caught a sending thread that was saturated for 0.4 s, and only 20 ms late. It answered none of
+731 fetches a second, so healthy desks with one hole froze for all that time. After 256 lane packets in a row, one in sixteen is now an answer
+(`publisher/right_of_way.rs`).

@@ -25,6 +25,7 @@ mod protection;
 mod repairs;
 mod replies;
 mod rerun;
+mod right_of_way;
 mod status;
 mod territory;
 mod wants;
@@ -45,6 +46,7 @@ use self::lanes::Lanes;
 use self::map::Map;
 use self::replies::{Replies, Reply};
 use self::rerun::Rerun;
+use self::right_of_way::RightOfWay;
 use self::status::Bulletin;
 use self::window::Window;
 use crate::time::ms;
@@ -81,6 +83,7 @@ pub struct Publisher {
     replies: Replies,
     catch_up: CatchUp,
     rerun: Rerun,
+    right_of_way: RightOfWay,
     has_twin: bool,
     counters: PublisherCounters,
 }
@@ -120,6 +123,7 @@ impl Publisher {
             replies: Replies::new(),
             catch_up: CatchUp::new(epoch),
             rerun: Rerun::default(),
+            right_of_way: RightOfWay::default(),
             has_twin: false,
             counters: PublisherCounters::default(),
             settings,
@@ -205,9 +209,12 @@ impl Publisher {
         let buffer = &mut buffer[..self.settings.max_datagram];
         let transmit = self
             .announce(now, buffer)
+            .or_else(|| self.right_of_way.lanes_must_yield().then(|| self.answer(now, buffer))?)
             .or_else(|| self.lanes.poll_transmit(now, &self.window, &mut self.counters, buffer))
-            .or_else(|| self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer))
-            .or_else(|| self.catch_up.poll_transmit(now, &self.window, self.map.catch_up_group(), buffer))?;
+            .or_else(|| {
+                self.right_of_way.lanes_are_idle();
+                self.answer(now, buffer)
+            })?;
         self.counters.count_sent(&transmit);
         Some(transmit)
     }
@@ -253,6 +260,11 @@ impl Publisher {
     /// The memory that messages occupy.
     pub fn memory_bytes(&self) -> usize {
         self.window.bytes()
+    }
+
+    fn answer(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        let reply = self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer);
+        reply.or_else(|| self.catch_up.poll_transmit(now, &self.window, self.map.catch_up_group(), buffer))
     }
 
     fn overhear(&mut self, now: Instant, epoch: Epoch, beat: &Heartbeat<'_>) {

@@ -210,3 +210,19 @@ fn one_desk_that_fetches_without_end_does_not_keep_another_from_catching_up() {
         assert!(siege.bus.worst_latency(siege.honest) < ms(500));
     }
 }
+
+#[test]
+fn a_publisher_whose_lanes_are_never_idle_still_answers_a_fetch() {
+    let mut siege = Siege::new(1);
+    let (node, token) = siege.mad[0];
+    let fetch = siege.fetch_everything(token, 100_000);
+    for _ in 0..2000 {
+        siege.bus.try_publish(siege.feed, "a", 1000).unwrap();
+    }
+    let (publisher, now) = siege.bus.publisher(siege.feed);
+    publisher.handle_datagram(now, node.address(), &fetch);
+    let mut buffer = [0; 1472];
+    let sent = (0..1000).filter_map(|turn| publisher.poll_transmit(now + TICK * turn, &mut buffer));
+    let answers: Vec<_> = sent.enumerate().filter(|(_, it)| it.purpose == Purpose::CatchUp).map(|(at, _)| at).collect();
+    assert!((30..60).contains(&answers.len()) && answers[0] > 200, "{answers:?}");
+}

@@ -1,0 +1,32 @@
+//! Live data goes first, but a publisher that is never idle must still answer.
+//!
+//! A desk with a hole can use none of that live data until the hole is filled. With no exception to the order, a
+//! sending thread that ran 20 ms late for 0.4 s froze healthy desks for the whole 0.4 s.
+
+/// Longer than any burst of a publisher that is keeping up.
+const LONGEST_RUN: u32 = 256;
+
+/// After such a run, one packet in this many is an answer.
+const ONE_IN: u32 = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct RightOfWay {
+    /// The lane packets sent since the lanes last had nothing to send.
+    run: u32,
+}
+
+impl RightOfWay {
+    /// Whether an answer, if one waits, should go before the next lane packet.
+    pub fn lanes_must_yield(&mut self) -> bool {
+        self.run += 1;
+        let must_yield = self.run == LONGEST_RUN + ONE_IN;
+        if must_yield {
+            self.run = LONGEST_RUN;
+        }
+        must_yield
+    }
+
+    pub fn lanes_are_idle(&mut self) {
+        self.run = 0;
+    }
+}
