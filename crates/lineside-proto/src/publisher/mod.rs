@@ -372,7 +372,12 @@ impl Publisher {
         self.lanes.adapt_to(now - self.born_at, self.map.messages_per_second(), |group| self.audience.of_lane(group));
         let packets_per_message = f64::from(self.mean_message_bytes() + 16) / self.settings.max_datagram as f64;
         let packets_per_second = self.map.messages_per_second() * packets_per_message;
-        self.catch_up.party.survey(packets_per_second, &self.audience, |listener| self.map.share_wanted_by(listener));
+        // A feed that has gone quiet still loses its past to the window's edge, as fast as that was published.
+        let filled_in = (now - self.born_at).min(self.settings.window).max(ms(1000)).as_secs_f64();
+        let expiring_per_second = self.window.messages() as f64 / filled_in * packets_per_message;
+        self.catch_up.party.survey(packets_per_second.max(expiring_per_second), &self.audience, |listener| {
+            self.map.share_wanted_by(listener)
+        });
         let share_wanted = |listener: &_| self.map.share_wanted_by(listener);
         let since = self.rerun.consider(now, self.lanes.playhead.is_rerun(), &self.audience, share_wanted);
         if let Some(since) = since.filter(|_| self.life == Life::Open) {

@@ -57,6 +57,10 @@ impl Window {
         self.streams.len()
     }
 
+    pub fn messages(&self) -> usize {
+        self.messages
+    }
+
     pub fn bytes(&self) -> usize {
         self.log.bytes() + self.messages * size_of::<Address>()
     }

@@ -21,6 +21,9 @@ const LONGEST_ROUND_TRIP: Duration = ms(75);
 /// With a few round trips added, how much sending one fetch asks for.
 const BATCH: Duration = ms(10);
 
+/// The pace rises one step for each answer, so a round trip left over from a full queue must not make those rare.
+const LONGEST_BATCH: Duration = ms(100);
+
 /// An answer to an earlier fetch may have crossed with the next. If it is this much later still, it sat in a queue.
 const LATE: Duration = ms(2);
 
@@ -160,7 +163,7 @@ impl Fetcher {
             return None;
         }
 
-        let batch = (BATCH + terms.round_trip * 4).as_secs_f64();
+        let batch = (BATCH + terms.round_trip * 4).min(LONGEST_BATCH).as_secs_f64();
         self.caution = (self.caution + u8::from(self.request.is_waiting() && self.received == 0)).min(MOST_CAUTION);
         let credit = (terms.packets_per_second * batch).min(terms.worth_the_risk()).min(MAX_CREDIT);
         let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);
