@@ -110,6 +110,11 @@ impl Feed {
         matches!(self.standing, Standing::Superseded | Standing::Closed)
     }
 
+    /// In packets. A backlog that cannot be fetched must not slow the fetching of those that can.
+    pub fn claim_on_pace(&self) -> f64 {
+        if self.is_stale() { 0.0 } else { self.lag.packets_to_fetch() }
+    }
+
     pub fn deadline(&self) -> Instant {
         self.wake_at
     }
@@ -428,9 +433,9 @@ impl Feed {
         if now < self.fetcher.deadline() {
             return None;
         }
-        let counted = self.lag.packets_to_fetch();
+        let counted = self.claim_on_pace();
         self.lag.backlog = self.streams.backlog();
-        desk.pace.backlog_packets = (desk.pace.backlog_packets + self.lag.packets_to_fetch() - counted).max(0.0);
+        desk.pace.backlog_packets = (desk.pace.backlog_packets + self.claim_on_pace() - counted).max(0.0);
         let packets_per_second = desk.pace.share(self.lag.packets_to_fetch()).min(self.lag.useful_packets_per_second());
         let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
         let room_packets = desk.hold.limit_bytes() as f64 / desk.packet_bytes;

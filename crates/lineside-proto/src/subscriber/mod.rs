@@ -244,7 +244,7 @@ impl Subscriber {
 
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
-        self.desk.pace.backlog_packets = live().map(|feed| feed.lag.packets_to_fetch()).sum();
+        self.desk.pace.backlog_packets = live().map(Feed::claim_on_pace).sum();
         self.desk.least_convoy_share = convoy::least_share(live().filter_map(Feed::convoy_worth));
         if !live().any(|feed| feed.lag.is_slipping(now)) {
             self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());

@@ -109,3 +109,16 @@ fn messages_that_wait_behind_a_large_one_are_not_taken_for_missing_and_dropped()
     assert_prompt(&mut bus, (feed, desk), "a", ms(450));
     assert_eq!(bus.subscriber(desk).0.counters().fell_behind, 0);
 }
+
+#[test]
+fn a_backlog_that_cannot_be_fetched_takes_none_of_the_pace() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let deaf = bus.start_publisher("other");
+    bus.keep_publishing(deaf, "b", 1400, Duration::from_micros(200));
+    bus.run(ms(500));
+    silence_lanes(&mut bus);
+    bus.net.lose(move |datagram| datagram.to == deaf);
+    bus.run(ms(3000));
+    (0..200).for_each(|_| _ = bus.try_publish(feed, "a", 1400).unwrap());
+    assert_prompt(&mut bus, (feed, desk), "a", CURRENT);
+}
