@@ -56,3 +56,4 @@ from the same estimate as the map's.
 **Live data must always go first.** The audit caught a sending thread that was saturated for 0.4 s, and only 20 ms late. It answered none of
 731 fetches a second, so healthy desks with one hole froze for all that time. After 256 lane packets in a row, one in sixteen is now an answer
 (`publisher/right_of_way.rs`).
+At first those turns all went to hellos, which are repeated when unanswered, so catch-up now has every other one.

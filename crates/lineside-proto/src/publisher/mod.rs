@@ -263,8 +263,12 @@ impl Publisher {
     }
 
     fn answer(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
-        let reply = self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer);
-        reply.or_else(|| self.catch_up.poll_transmit(now, &self.window, self.map.catch_up_group(), buffer))
+        let mut catch_up =
+            |buffer: &mut _| self.catch_up.poll_transmit(now, &self.window, self.map.catch_up_group(), buffer);
+        let first = if self.right_of_way.is_turn_of_catch_up() { catch_up(buffer) } else { None };
+        first
+            .or_else(|| self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer))
+            .or_else(|| catch_up(buffer))
     }
 
     fn overhear(&mut self, now: Instant, epoch: Epoch, beat: &Heartbeat<'_>) {

@@ -13,6 +13,7 @@ const ONE_IN: u32 = 16;
 pub(super) struct RightOfWay {
     /// The lane packets sent since the lanes last had nothing to send.
     run: u32,
+    yields: u32,
 }
 
 impl RightOfWay {
@@ -21,9 +22,14 @@ impl RightOfWay {
         self.run += 1;
         let must_yield = self.run == LONGEST_RUN + ONE_IN;
         if must_yield {
-            self.run = LONGEST_RUN;
+            (self.run, self.yields) = (LONGEST_RUN, self.yields.wrapping_add(1));
         }
         must_yield
+    }
+
+    /// Short replies normally go first, but unanswered requests are repeated, and would take every turn that is yielded.
+    pub fn is_turn_of_catch_up(&self) -> bool {
+        self.run == LONGEST_RUN && self.yields.is_multiple_of(2)
     }
 
     pub fn lanes_are_idle(&mut self) {

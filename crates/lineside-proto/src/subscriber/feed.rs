@@ -245,6 +245,9 @@ impl Feed {
         let is_fetching = self.is_fetching && self.streams.all().iter().any(Stream::has_hole);
         let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
         self.hunger.review(is_asking, listened, self.pulse.quiet());
+        if self.hunger.is_starved() && !desk.hold.can_assemble() {
+            self.streams.abandon_stuck_assemblies(desk);
+        }
         let has_resumed = desk.hold.can_assemble() && self.streams.resume_parked();
         let lag_changed = self.lag.review(now, self.streams.backlog());
         if lag_changed && self.lag.is_behind() {

@@ -190,6 +190,11 @@ impl Streams {
         self.streams.iter_mut().for_each(|stream| stream.abandon_assembly(desk));
     }
 
+    /// Nor may one that cannot be asked finish those with a piece missing.
+    pub fn abandon_stuck_assemblies(&mut self, desk: &mut Desk) {
+        self.streams.iter_mut().filter(|stream| stream.has_hole()).for_each(|stream| stream.abandon_assembly(desk));
+    }
+
     /// Lets the streams that waited for room try again, and says whether there were any.
     pub fn resume_parked(&mut self) -> bool {
         self.streams.iter_mut().fold(false, |any, stream| stream.resume() | any)

@@ -226,3 +226,20 @@ fn a_publisher_whose_lanes_are_never_idle_still_answers_a_fetch() {
     let answers: Vec<_> = sent.enumerate().filter(|(_, it)| it.purpose == Purpose::CatchUp).map(|(at, _)| at).collect();
     assert!((30..60).contains(&answers.len()) && answers[0] > 200, "{answers:?}");
 }
+
+#[test]
+fn hellos_do_not_take_all_the_turns_that_busy_lanes_yield() {
+    let mut siege = Siege::new(1);
+    let (node, token) = siege.mad[0];
+    let (fetch, hello) = (siege.fetch_everything(token, 100_000), siege.hello(Tag(0)));
+    for _ in 0..2000 {
+        siege.bus.try_publish(siege.feed, "a", 1000).unwrap();
+    }
+    let (publisher, now) = siege.bus.publisher(siege.feed);
+    publisher.handle_datagram(now, node.address(), &fetch);
+    let sent = (0..1000).filter_map(|turn| {
+        publisher.handle_datagram(now + TICK * turn, stranger(turn as usize), &hello);
+        publisher.poll_transmit(now + TICK * turn, &mut [0; 1472])
+    });
+    assert!(sent.filter(|it| it.purpose == Purpose::CatchUp).count() >= 15);
+}

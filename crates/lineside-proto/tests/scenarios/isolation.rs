@@ -153,3 +153,22 @@ fn publishers_that_die_in_mid_message_do_not_starve_the_living() {
     bus.run(ms(2000));
     bus.assert_got_all(desk, living, "a");
 }
+
+#[test]
+fn nor_do_publishers_that_are_heard_but_cannot_be_asked() {
+    let mut bus = Bus::new();
+    bus.settings.held_bytes = 1 << 20;
+    let (deaf, sound) = (bus.start_publisher("deaf"), bus.start_publisher("sound"));
+    let desk = bus.start_subscriber("a");
+    bus.declare(deaf, "a", &["a"]);
+    bus.run(ms(250));
+    let mut packets = 0..10;
+    bus.net.lose(move |it| {
+        it.to == deaf || (it.from == deaf && it.purpose != Purpose::Control && packets.next().is_none())
+    });
+    bus.try_publish(deaf, "a", 1 << 20).unwrap();
+    bus.run(ms(10));
+    bus.try_publish(sound, "a", 1 << 20).unwrap();
+    bus.run(ms(2000));
+    bus.assert_got_all(desk, sound, "a");
+}
