@@ -58,7 +58,7 @@ the *epoch* is alive, and only at the *first* contact. Both were found by readin
 
 `cargo bench -p lineside --bench siege -- 7`: a key, 100,000 messages a second, three honest desks with 1% loss, and 100,000 junk
 datagrams or NAKs a second. The target for a keyed desk's NAKs is a p99.9 within 1.25 times. Each figure is the worst desk's p99.9 in
-ms, as the median of a run's seven rounds (11 in the second). **No round left a message undelivered.**
+ms, as the median of a run's seven rounds (11 in the second, 5 in the last three). **No round left a message undelivered.**
 
 | Commit, machine | No attack | NAKs | Ratio | Junk |
 |---|---|---|---|---|
@@ -67,14 +67,15 @@ ms, as the median of a run's seven rounds (11 in the second). **No round left a 
 | 0494e38, the same, with a fuzzer on one; three runs | 1.26, 2.32, 3.55 | 1.89, 1.36, 3.80 | 1.50, 0.59, 1.07 | 2.52, 2.91, 2.72 |
 | 49fc443, no fuzzer, raised priority; three runs | 2.06, 3.82, 1.69 | 1.63, 1.84, 1.70 | **0.79, 0.48, 1.01** | 2.42, 2.63, 2.37 |
 | The same runs, by each round's median quarter second | 1.50, 1.60, 1.62 | 1.49, 1.49, 1.50 | **0.99, 0.93, 0.93** | 2.07, 2.41, 2.08 |
+| 17bc7d5, eight cores, raised priority; three runs | 1.24, 1.04, 1.14 | 1.48, 1.24, 1.22 | **1.19, 1.18, 1.07** | 1.35, 1.49, 1.65 |
+| The same runs, by each round's median quarter second | 1.09, 0.91, 1.06 | 1.14, 1.02, 0.94 | **1.04, 1.12, 0.88** | 1.24, 1.39, 1.27 |
 
 A flood does not make a bus twice as fast. A round's p99.9 is 300 messages, so one stall of 3 ms anywhere decides it, and rounds with no attack
-ranged from 1.0 to 20 ms. Under NAKs two reached 45 and 69 ms at 0494e38, and one 17 ms at 15c3630, which we cannot explain. So the
-bench now also shows each round's median quarter second, which repeats to within a tenth and shows junk's real cost. By either
-measure the target is met at 49fc443. The mad desk gets under 4,000 repairs a second, and p50 rises by about 6%.
+ranged from 0.9 to 20 ms. Under NAKs single rounds reached 17, 20, 45 and 69 ms, which we cannot explain. So the
+bench now also shows each round's median quarter second, which is far steadier. By either measure the target is met at 17bc7d5, the
+quietest of these runs. The mad desk gets under 4,000 repairs a second.
 
-At 49fc443 these four desks get parity, and hardly need NAKs of their own. Before that they did, and the quietest rounds were
-1.06 ms with no attack and 1.04 under NAKs.
+At 49fc443 these four desks got parity, and hardly needed NAKs of their own. In the other runs they did.
 
 At ordinary priority on the overloaded machine it was far worse. p99.9 was 15 to 690 ms with no attack, and under either flood
 desks fell up to 2.9 s behind in four rounds of seven. A flood does cost CPU, and hurts when there is none to spare.
@@ -83,16 +84,19 @@ desks fell up to 2.9 s behind in four rounds of seven. A flood does cost CPU, an
 
 Random bytes never pass the handshake, so the inputs are scripts that lose, replay and edit what real state machines say.
 
+At 15796b4, two processes for each target, starting from all that earlier runs had found:
+
 | Target | CPU minutes | Inputs | Failures |
 |---|---|---|---|
-| Parser | 64 | 995 million | 0 |
-| Envelope | 65 | 14.7 million | 0 |
-| Decoder | 74 | 1.5 million | 0 |
-| Publisher | 74 | 1.6 million | 0 |
-| Subscriber | 73 | 1.7 million | 0 |
+| Parser | 62 | 981 million | 0 |
+| Envelope | 62 | 20.8 million | 0 |
+| Decoder | 62 | 1.2 million | 0 |
+| Publisher | 62 | 1.2 million | 0 |
+| Subscriber | 62 | 1.3 million | 0 |
 
-The protocol was changing meanwhile, and the corpus was carried from build to build. The last 18 minutes of each (8 of the envelope's) were
-at 5d1018a; the first 10 of the last three were before there was any parity. At 300 inputs a second, those three are far from exhausted.
+The last three then ran for 3 minutes more at 17bc7d5. Each target had had over an hour on earlier commits too. One of those runs
+reported a timeout, because we had stopped the process for five minutes; its input takes 1 ms. At 300 inputs a second, the last
+three are far from exhausted.
 
 A fuzzer that finds nothing may be blind, so seven bugs were planted: two in the decoder, two missing bounds checks, two underflows, and
 the replay check removed. The fuzzers' own inputs caught all seven. The shrunken corpus of that moment caught five, missing both bounds checks.

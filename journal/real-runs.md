@@ -92,6 +92,7 @@ desks send six to ten times their usual NAKs.
 | 9b769de, 1 | Kept | Three processes called growing |
 | 5d5d16d, 1 | Kept | The same: one publisher and two desks |
 | 8e73cc7, 1 | Kept | Flat |
+| 15796b4, 1 | Kept | Flat |
 
 The first rule compared peaks of resident memory, and took a backlog that first came late in the run for a leak. The second
 (from a44cc2e) lets resident memory follow the bus's own high-water mark, and demands instead that the least the bus

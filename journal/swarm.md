@@ -58,13 +58,17 @@ We broke the subscriber in twelve ways, one at a time, and ran up to 30,000 seed
 The workload format has no wildcards, rewinds, streams of several topics, clean closes or publishers of one name, so the
 swarm has none. The protocol's scenario tests cover those.
 
-## The long run
+## The long runs
 
-At 3e90bdf, **999,997 of a million seeds passed,** with 2.5 billion deliveries checked. The three that fail are not fixed
-(`lineside-lab swarm --replay SEED`):
+Seeds 0 to 999,999 (`make swarm`), with 2.5 billion deliveries checked each time. `lineside-lab swarm --replay SEED` repeats one.
 
-| Seed | What happens | Conditions |
+| Commit | Failed | Cause |
 |---|---|---|
-| 844895 | A violation: a desk that is most of a second behind drops the topic, and what it was owed is neither delivered nor noticed | A 64 KiB hold, messages of up to 20 KB, 60% of packets held up to 70 ms. It passes with the default hold |
-| 868791 | Healthy desks lose messages, with notices | A 64 KiB hold, 11 MB a second in bursts, 576-byte packets, 5% loss |
-| 976105 | A healthy desk loses 2 messages, with notices | 60% of packets held up to 180 ms and 5% loss, just before the publishers crash |
+| 3e90bdf | 844895, 868791, 976105 | [A full hold, and reordering](hard-pressed.md) |
+| 15796b4 | 648186: 136,139 messages lost, with notices | The least that a party got was a multiple of the feed's *present* rate. The feed had gone quiet, so 40 desks shared some 200 packets a second while its past expired. The window's mean rate now counts too |
+| | 695524: 50 lost, with notices | A full queue left the round trip at 180 ms, so each fetch lasted 740 ms, and the pace rises only between fetches. One now lasts 100 ms at most |
+| 20e843a | **None** | |
+| 17bc7d5 | **None** | |
+
+That is no proof that none can. The workloads of 844895 and 976105 still failed 3 other draws of 100 at 0494e38, where a path scatters more than
+the hold can take, or a repair takes longer than its publisher has to live.
