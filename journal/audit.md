@@ -6,21 +6,31 @@ without reading the protocol or that checker. Their source was opened only to ex
 
 All figures are from real processes on kernel multicast, on one 32-core machine that was busy with other work.
 
-**Where it stands.** On f81c78a no run shows a wrong message, a duplicate, a silent gap, an early expiry or mixed epochs.
-But 4 runs of 9 break one of two rules on speed, so **`make audit` often fails**. The rules have been left as they are.
+STANDS
 
 ## A run
 
-Ten feeds and 25 desks run for 65 s, in namespaces on four racks, with the real window of 10 s. The feeds publish
+There are four scenes. `make audit` runs the first three, each without a key and with one, in about six minutes.
+
+**`medley`.** Ten feeds and 25 desks run for 65 s, in namespaces on four racks, with the real window of 10 s. The feeds publish
 about 22,000 messages a second, from empty to 1 MiB. Each desk loses 3%, and 1% more is lost at each feed. A seed deals
 out pauses, kills, clean restarts, cuts (both ways or one), interfaces going down, 40% loss and slow ports. Each lasts
 for a blink, for less than the window or for more. One rack loses its uplink, one feed crashes in a loop, one gets a twin,
 one has too little memory, and one desk's packets are repeated, reordered and played again later. Four of the processes
-are strangers, with another key, no key or another bus. `make audit` runs without a key and then with one, which is
-replaced on the way.
+are strangers, with another key, no key or another bus. The key, if there is one, is replaced on the way.
+
+**`crowd`.** Three feeds of 550 messages a second reach 72 light desks through one link, with about four times the room that they need. It is cut
+three times for 3 s. Between 1.2 and 2 s after each cut, feeds are killed, closed or paused, and so are some desks. Six more desks are on the feeds' side
+of the link, and four of them have no fault at all, so must stay within 250 ms throughout. At least one feed must rerun its lanes.
+
+**`rerun`.** The same, with too few groups for a convoy, so that every cut ends in a rerun. It passes only if the counter `reruns` shows that a
+kill, a close and a pause each struck a feed, and a desk, within 2 s of the start of one.
+
+**`jam`.** The crowd at 300 messages a second, on a link with about 1.7 times the room. It is run with `--scene jam`, and it fails. It was the first draft
+of `crowd`, whose link we had meant to be wider.
 
 Clients write down every call and every event, and conclude nothing. A feed's record is on disk before each `publish`.
-A run has some 1.4 million messages and 12 million deliveries. It passes only if the counters show that parity, resends,
+A medley has some 1.4 million messages and 12 million deliveries. It passes only if the counters show that parity, resends,
 shared catch-up, changes of lanes, full holds and a full window all happened, and every rule was applied.
 
 **Time on a busy machine.** Generous limits would hide stalls, and tight ones would fail at random. So each client
@@ -46,21 +56,22 @@ From the README, [promises.md](../docs/promises.md), [security.md](../docs/secur
 | The window is never quietly shortened | `RefusedOnlyWhenFull` | `publish` fails only near the cap, and what it took still meets `FullWindow` |
 | 4. No publisher waits | `NeverWaits` | `publish` within 100 ms, `close` within 1 s |
 | A desk's trouble is its own | `Undisturbed`, `Survives` | 250 ms for every message between two with no recent fault, a paused desk's host-mate included |
+| A rerun hardly delays those who were current, and delays no `close` | `Undisturbed`, `NeverWaits` | The same limits, in `crowd` and `rerun` |
 | No window held open; `held_bytes` bounds a desk | `Bounded` | By the bus's own gauges, five times a second |
 | 5. Epochs are seen | `Announced` | Every life is new, and announced once, before its messages |
 | Never mixed, nor revived by stragglers | `Unmixed` | Nothing after a successor, a close or an open notice |
 | A crash ends openly, a close exactly | `Ended` | An open notice for each stream, or `Closed` with none |
-| Twins are kept apart and reported | `Twins` | `NameConflict` for both, and never for a restart |
+| Twins are kept apart and reported | `Twins` | `NameConflict` for both and `has_twin` at both, within 1 s, and never for a restart |
 | Without the key nobody reads or forges; keys change live; buses do not mix | `Private` | No event crosses to or from a stranger. No message is legible on a tapped cable, where without a key they are |
 
 **Not audited here**, and resting on the tests that their documents name: clocks that drift or are set back, the bounds
 on tables under forged traffic, floods, the envelope's construction, `Silent` from a publisher that is heard but does not
-answer, that a gap holds up only its own stream, `has_twin`, source-specific multicast, the operator's tools, the other
+answer, that a gap holds up only its own stream, that several deaf subscribers of one host rejoin together, source-specific multicast, the operator's tools, the other
 languages, and every figure for speed or scale, the freeze of 50 ms among them.
 
 ## It can fail
 
-`make test` hands the judge a faultless record and 40 tamperings, at least one for each rule. Four builds of the bus
+`make test` hands the judge a faultless record and 41 tamperings, at least one for each rule. Four builds of the bus
 were also sabotaged, and run once each with seed 5. All exited with 1.
 
 | Sabotage | Breaches |
@@ -69,6 +80,8 @@ were also sabotaged, and run once each with seed 5. All exited with 1.
 | No notice for a gap of exactly seven | `NoSilentGap` 2,922, `NoStall` 1,592 |
 | One open notice in fifty is left out, and silence takes 700 ms | `NoSilentGap` 1,022, `Ended` 90, `SilenceTold` 268 |
 | A bit flips in large messages, and one size of message blocks `publish` | `Genuine` 4,469, `NeverWaits` 1 |
+
+`crowd` fails on the bus as it was before dab5c84, with `NeverWaits` 2.
 
 ## What it found in the bus
 
@@ -85,32 +98,23 @@ Each has a test that fails without its fix. A seed repeats the faults but not th
 The silent gap appeared once, on a machine that starved the clients for 86% of the time. Three attempts to provoke it by
 adding stalls to a whole run failed, and for a while we doubted the cause. `tests/held_up.rs` then reproduced it every time.
 
-**Left open.**
+### The second audit
 
-- Joining again tells the switch nothing if another process on the host also holds the control group. Such a host
-  stays deaf until the next general query.
-- Catch-up is slow on a starved machine. A desk that waited for a processor two thirds of the time took 3.5 s to clear a
-  rewind of 2 s. At 86%, one with a hold of 1 MiB was 3 s behind 16 s after a cut, and lost that much, with notices, when the feeds closed.
+Repair and catch-up were then reworked, and a new auditor repeated the audit. This one read the new code first, to aim the scenes
+with a crowd. The judge still sees only the public API. Where a cause is given, it comes from the counters in the kept record and from reading.
 
-## The last runs
+| Seen | Cause | Fix |
+|---|---|---|
+| **Messages from 11.5 s before a subscription were delivered** (7003, no key) | They had waited in a paused desk's socket, and their publisher had closed without saying where to start | d4f9ed9 |
+| `close` took 1.46 s (`crowd`, seed 1, on 94756f5) | It waited for a rerun, and so for subscribers. Found by reading, with a current desk that a rerun could freeze and a throttle that a pause removed | dab5c84 |
+| Light desks that were 3 s behind left the lanes just as those reran (`jam`) | So few packets did not count as being behind | 5ef784a |
+| A new, healthy desk stayed 2 s behind for 7 s, and another lost 10,882 messages (7003 and 7008, no key) | Eleven desks with unrelated troubles, of 23, were taken for a jam, and all catch-up was rationed | 5ef784a |
+| Healthy desks froze for 0.4 s while their publisher ran 20 ms late (2215715794, and 89146 after the first fix) | It answered no fetch until its lanes were idle. Then it gave the turns that it spared to repeated hellos | 8bdfa0e, LASTFIX |
+| A desk took 1.1 s to speed up after its port was cured, and lost 7,980 messages (89146) | A round trip left over from the full queue made each fetch long, and the pace rises once for each | 27986e0 |
+| A publisher that could not be asked slowed a desk's other feeds (287326, 2081229406) | Its backlog took nearly all of the desk's pace | 20e843a |
+| The same, with a hold of 1 MiB: 6,848 messages of a healthy feed lost (7008) | Its half-assembled message kept the room | LASTFIX |
 
-| Commit | Runs | Passed | Broke |
-|---|---|---|---|
-| b74a518 to b465baf | 26 | 25 | `Undisturbed` 1, before that rule's last correction |
-| 749e1cc | 8 | 4 | `NoHistory` 3, since fixed; `Repaired` 1 |
-| f81c78a | 9 | 5 | `Repaired` 3, `Undisturbed` 2 (one run broke both) |
-
-The 26 flatter the bus. In most, starvation excused about half of the time or more. Four of the five runs that broke a rule on speed
-after them were excused 20% or less. Neither failure is fixed:
-
-- **`Repaired`: a desk is slow to recover from a congested port.** With seed 2215715794 and no key, the port was cured at 16.7 s, and the
-  desk delivered almost nothing for over a second. Another fault struck 2.2 s after the cure, and 13,001 messages that
-  it had had time to fetch expired, with notices. Seeds 281048 (with a key) and 89146 (without) have the same order of faults. Seed 287326
-  (without) broke the rule after a long pause instead, with a hold of 1 MiB.
-  We suspect that `subscriber/pace.rs` climbs too slowly from its floor.
-- **`Undisturbed`: the first moments are slow.** Seed 287326, with no key and 3% starvation: desks with no fault waited up to 637 ms,
-  against a limit of 250. The examples printed are all from the run's second second. Seed 2081229406, with no key: 333 ms,
-  at a desk that had just started. [Three likely causes](hard-pressed.md#the-slow-start) have since been fixed.
+LASTRUNS
 
 ## Where the audit was wrong
 
@@ -123,6 +127,9 @@ Each of these failed a run. The rule was corrected, and the kept record judged a
 | No `Closed` after an open notice, of a twin | One taken for dead may come back, as documented | It then owes again everything that the notice covered, which is stricter |
 | `Silent` within 500 ms | Open notices had come sooner, and say more | Either, within the same 500 ms |
 | That a backlog be cleared in so much time by the wall | Every other limit leaves out starvation | The same lengths, without it. On an idle machine nothing changes |
+| `Silent` within 500 ms of a cut, at the tapped desk | On a quiet cable, the meddler released a held heartbeat over 200 ms into the cut | It drops what it has held for 40 ms |
+| `has_twin` of the two strangers | With a key, they cannot hear each other | Of members only |
+| That a twin which was taken for dead had had time to say where a subscription starts | It counted time after the notice | Only time before it, and only for a notice that the publisher is gone |
 
 Twice the documents promised too much, and they were changed rather than the bus. A topic added to a stream that is already
 followed starts where that stream has got to, which was once 19 s before the call. And a desk that first meets a publisher in
@@ -132,6 +139,9 @@ A second reader checked the changes in 47c4d13, b74a518 and 9aab133. One rule ha
 hear a close for under 300 ms was let off ending exactly, even for streams that it had long followed. Since e06c5a1 only
 a stream that it had not met is. 47c4d13 also gave each client its own share of the processors. Less starvation is then
 excused, so limits on time are tighter, but there is also less of the starvation that exposed the silent gap.
+
+The last three rows are 6b848da and d62baa3. A second reader found them sound, and also 28f83a9, which moved the demand that harm strike inside
+a rerun from `crowd`, where reruns had become rarer, to the new scene `rerun`.
 
 ## Fault tests that others changed
 
@@ -143,3 +153,15 @@ excused, so limits on time are tighter, but there is also less of the starvation
 | A close that leaves a gap now expects `Silent` too (3fd9fd6) | As strict: it still compares the whole story, and the event is newly promised |
 | Larger messages for the distant subscriber (4d62942); the latecomer alone (16c6f29) | Stricter |
 | The isolation tests wait 250 ms before traffic (0cc5eb0); streams move among 16 groups (3fd9fd6) | Sound. The fault still strikes under load with the same 2 ms limit, and the second asserts that something moved |
+
+From 5d5d16d on. None is weaker than what it replaced:
+
+| Change | Finding |
+|---|---|
+| `bottleneck.rs` moved into `crowds.rs` (32e27c7) | The same workload and limits |
+| The test of a rerun was renamed, since a convoy now serves it, and a new one forces a rerun (5ef784a) | The same workload and limits. With reruns switched off, the new one fails |
+| `held_bytes` became 128 MiB by default, so the bound on forged fragments rose from 64 to 256 MiB | Still twice the setting, and it still bites: a victim allowed 400 MiB fails it |
+| New fields in `wire.rs`, `floods.rs`, and the tests of the stream's model and the layout | No expectation was dropped |
+| The desk benchmark pins its desks (6a77654) | An easier workload, but no fault test, and the old one is kept as `desk-unpinned` |
+
+The soak's rules and the swarm's generator and excuses did not change. The swarm's kept seeds only grew in number.
