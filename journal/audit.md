@@ -6,7 +6,9 @@ without reading the protocol or that checker. Their source was opened only to ex
 
 All figures are from real processes on kernel multicast, on one 32-core machine that was busy with other work.
 
-STANDS
+**Where it stands.** On 17bc7d5, none of 17 runs shows a wrong message, a duplicate, a silent gap, an early expiry or mixed epochs.
+`crowd` and `rerun` pass. But **`medley` breaks a rule on speed in 8 runs of 12, so `make audit` usually fails**, and `jam` has failed every time.
+The limits have been left as they are.
 
 ## A run
 
@@ -107,14 +109,68 @@ with a crowd. The judge still sees only the public API. Where a cause is given, 
 |---|---|---|
 | **Messages from 11.5 s before a subscription were delivered** (7003, no key) | They had waited in a paused desk's socket, and their publisher had closed without saying where to start | d4f9ed9 |
 | `close` took 1.46 s (`crowd`, seed 1, on 94756f5) | It waited for a rerun, and so for subscribers. Found by reading, with a current desk that a rerun could freeze and a throttle that a pause removed | dab5c84 |
-| Light desks that were 3 s behind left the lanes just as those reran (`jam`) | So few packets did not count as being behind | 5ef784a |
-| A new, healthy desk stayed 2 s behind for 7 s, and another lost 10,882 messages (7003 and 7008, no key) | Eleven desks with unrelated troubles, of 23, were taken for a jam, and all catch-up was rationed | 5ef784a |
-| Healthy desks froze for 0.4 s while their publisher ran 20 ms late (2215715794, and 89146 after the first fix) | It answered no fetch until its lanes were idle. Then it gave the turns that it spared to repeated hellos | 8bdfa0e, LASTFIX |
-| A desk took 1.1 s to speed up after its port was cured, and lost 7,980 messages (89146) | A round trip left over from the full queue made each fetch long, and the pace rises once for each | 27986e0 |
+| Light desks that were 3 s behind left the lanes just as those reran (`jam`) | So few packets did not count as being behind | 8ce4882 |
+| A new, healthy desk stayed 2 s behind for 7 s, and another lost 10,882 messages (7003 and 7008, no key) | Eleven desks with unrelated troubles, of 23, were taken for a jam, and all catch-up was rationed | 8ce4882 |
+| Healthy desks froze for 0.4 s while their publisher ran 20 ms late (2215715794, and 89146 after the first fix) | It answered no fetch until its lanes were idle. Then it gave the turns that it spared to repeated hellos | 8bdfa0e and 17bc7d5, in part |
+| A desk took 1.1 s to speed up after its port was cured, and lost 7,980 messages (89146) | A round trip left over from the full queue made each fetch long, and the pace rises once for each | 27986e0, in part |
 | A publisher that could not be asked slowed a desk's other feeds (287326, 2081229406) | Its backlog took nearly all of the desk's pace | 20e843a |
-| The same, with a hold of 1 MiB: 6,848 messages of a healthy feed lost (7008) | Its half-assembled message kept the room | LASTFIX |
+| The same, with a hold of 1 MiB: 6,848 messages of a healthy feed lost (7008) | Its half-assembled message kept the room | 17bc7d5 |
 
-LASTRUNS
+## The last runs
+
+On 17bc7d5, one at a time on 14 cores. The numbers after a rule count its breaches, which are mostly single messages at single desks.
+
+| Scene | Seed | Key | Excused | Slowest with no fault | Broke |
+|---|---|---|---|---|---|
+| `medley` | 2215715794 | no | 13% | 1,689 ms | `Undisturbed` 17,920, `Repaired` 6,512 |
+| | 287326 | no | 11% | 150 ms | |
+| | 281048 | yes | 4% | 137 ms | |
+| | 89146 | no | 4% | 898 ms | `Undisturbed` 10,363, `Repaired` 3,413 |
+| | 2081229406 | no | 6% | 285 ms | `Undisturbed` 148 |
+| | 7003 | no | 4% | 276 ms | `Undisturbed` 23 |
+| | 7005 | yes | 5% | 512 ms | `Undisturbed` 437, `Repaired` 1,481 |
+| | 7008 | no | 6% | 2,027 ms | `Undisturbed` 8,211 |
+| | 9101, fresh | no | 10% | 224 ms | |
+| | 9101, fresh | yes | 19% | 550 ms | `Undisturbed` 11,338, `SilenceTrue` 3 |
+| | 9102, fresh | no | 9% | 200 ms | |
+| | 9102, fresh | yes | 14% | 512 ms | `Undisturbed` 16,846, `Repaired` 2,914 |
+| `crowd` | 9101, fresh | both | 1%, 1% | 151 ms | |
+| `rerun` | 9101, fresh | both | 6%, 18% | 136 ms | |
+| `jam` | 1 | no | 2% | 1,361 ms | `Undisturbed` 1,948, `SilenceTrue` 407 |
+
+The first eight seeds were chosen because they had failed before. Two of the four fresh medleys failed.
+
+**Left open.** In `medley`, every breach that was printed is of the busiest feed. Not every record was read, and the causes are inferred.
+
+- **A saturated publisher mends slowly.** That feed's one thread also does the bridge's work for each packet, and is near its limit. When it has no
+  idle moments it sends only 130 to 230 packets of catch-up a second, and healthy desks wait half a second (9101, with a key).
+- **A new desk can take over 2 s to clear a rewind of 2 s.** With 7008 a rack was clearing 11 s meanwhile, and the desk got about 13,000 duplicates a
+  second, so it seems to have joined that rack's convoy. One desk's trouble then is another's.
+- **A desk whose congested port is cured still loses messages** if another fault strikes about 2 s later (89146, 2215715794). It now speeds up in
+  half a second rather than one, but then fetches only about 12,000 packets a second. It gets notices.
+- **On a link with under twice the room that live traffic needs,** catch-up fills it (`jam`). Healthy desks are over a second late, and call
+  live publishers silent. Of nine runs, two also lost messages that had had time, with notices.
+- Joining again tells the switch nothing if the host also runs a publisher or a paused subscriber.
+
+**The earlier runs,** as passed of run, and the share of time excused. They were on 5 to 9 cores, except the last three medleys of 20e843a.
+
+| The bus of | `medley` | `crowd` | `rerun` | `jam` |
+|---|---|---|---|---|
+| b74a518 to b465baf | 25 of 26, mostly half or more | | | |
+| 749e1cc | 4 of 8 | | | |
+| f81c78a | 5 of 9 | | | |
+| cbfb2a2 | 5 of 5, 39-46% | | | 0 of 1, 18% |
+| Just before dab5c84 | | 0 of 2, 8-29%: one was the audit's mistake | | |
+| dab5c84 | | 4 of 5, 6-9%: one never applied a rule | | 0 of 1, 17% |
+| 6b848da | 1 of 4, 39-44%: two were the audit's mistakes | 8 of 8, 10-31% | | |
+| d62baa3 | 7 of 8, 40-47% | | | |
+| 15796b4 | 6 of 10, 20-30% | 8 of 8, 19-38% | 4 of 4, 40-61% | 0 of 2, 20-25% |
+| 8bdfa0e | 4 of 4, 27-30% | 2 of 2, 15-17% | 2 of 2, 33-35% | 0 of 2, 13-24% |
+| 20e843a | 5 of 9, 7-38% | 4 of 4, 14-23% | 4 of 4, 37-40% | 0 of 2, 15-18% |
+
+**A medley on few cores flatters the bus.** All five seeds that had failed on f81c78a passed on cbfb2a2, with over a third of the time excused, and we nearly
+took them for cured. Three of them fail on 17bc7d5, with 4 to 13% excused. So the rows cannot be compared, and do not show whether the rework made
+these runs better or worse. Give the audit 14 cores, and distrust a pass on speed with over 20% excused.
 
 ## Where the audit was wrong
 

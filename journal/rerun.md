@@ -71,7 +71,7 @@ Our first guess was the opposite, to go back *sooner*, with 0.1 s still to fetch
 ## Left: a link with no room for a rerun
 
 `lineside-audit run --scene jam --seed 1 --keyed false` gives 78 desks a link of 1.7 times the live traffic, with a queue of 64 KiB. Half of
-them start by asking for 2 s of history, and later all are cut off. Before 15796b4 it **failed**, on time and not on answers: nothing is lost, but desks with
+them start by asking for 2 s of history, and later all are cut off. It **fails**, still on 17bc7d5 ([the audit](audit.md#the-last-runs)), on time and not on answers: little or nothing is lost, but desks with
 no fault of their own are up to 1.5 s late, and starved ones call a live publisher silent. One machine, one run each, with 3 to 4% of the time excused:
 
 | The party's limit | Late messages | False silences |
