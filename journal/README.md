@@ -8,7 +8,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 [fetching when hard pressed](hard-pressed.md) · [epochs](epochs-without-clocks.md) · [the join point](join-point.md) ·
 [hostile networks](hostile-networks.md)
 
-**The library.** [Sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) ·
+**The library.** [Sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
 [source-specific multicast](source-specific-multicast.md) · [counters](counters-from-outside.md) ·
 [finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md)
 
