@@ -75,6 +75,11 @@ impl Tap {
     pub fn inject(&self, packet: &Packet) {
         self.0.pass(&packet.frame, packet.direction);
     }
+
+    /// Hands the host a packet that may have been caught on another cable, whatever the switch would do with it.
+    pub fn deliver(&self, packet: &Packet) {
+        self.0.pass(&packet.frame, Direction::Down);
+    }
 }
 
 impl Network {

@@ -3,9 +3,10 @@
 use std::process::Command;
 use std::sync::mpsc;
 
-use lineside_testnet::Direction;
+use lineside_proto::wire;
+use lineside_testnet::{Direction, arrivals};
 
-use crate::scene::{Desk, Feed, Kind, Scene, exchange, finish, meet};
+use crate::scene::{Desk, Feed, Kind, Scene, exchange, finish, meet, record};
 
 /// Expects the open-ended notice that ends `old`, then the new epoch, which it returns.
 #[track_caller]
@@ -43,32 +44,36 @@ fn a_publisher_killed_and_restarted_with_its_clock_set_back_begins_a_new_epoch()
 #[test]
 fn stragglers_of_a_dead_epoch_neither_mix_in_nor_revive_it() {
     let scene = Scene::new(2);
-    let tap = scene.network.tap(1).unwrap();
-    let (keep, kept) = mpsc::channel();
-    let keep_too = keep.clone();
-    tap.set_filter(move |packet| keep.send(packet.clone()).map(|()| vec![packet]).unwrap_or_default());
+    // They are caught as they leave, for the switch passes on a lane only once it has heard that the desk joined.
+    let (feed_tap, desk_tap) = (scene.network.tap(0).unwrap(), scene.network.tap(1).unwrap());
+    let early = record(&feed_tap);
     let (mut old, desk) = (scene.feed(0, "north"), scene.desk(1));
     let old_epoch = desk.expect(&old, Kind::NewEpoch);
     exchange(&mut old, 10, &[&desk]);
 
     // The desk sees nothing of the next ten messages until the epoch is over.
-    tap.set_filter(move |packet| keep_too.send(packet).map(|()| vec![]).unwrap_or_default());
+    let ((hold, held), epoch) = (mpsc::channel(), old_epoch.clone());
+    feed_tap.set_filter(move |packet| {
+        let is_old = wire::Packet::parse(packet.payload()).is_ok_and(|it| it.epoch.to_string() == epoch);
+        if is_old && packet.direction() == Direction::Up {
+            _ = hold.send(packet);
+            return vec![];
+        }
+        vec![packet]
+    });
+    let mut stragglers: Vec<_> = early.try_iter().filter(|packet| packet.direction() == Direction::Up).collect();
     old.send(10);
-    let mut stragglers = Vec::new();
-    while !stragglers.last().is_some_and(|packet: &lineside_testnet::Packet| packet.contains(&old.label(20))) {
-        stragglers.push(kept.recv_timeout(crate::scene::PATIENCE).unwrap());
-    }
+    let last = arrivals(&held).inspect(|packet| stragglers.push(packet.clone())).find(|it| it.contains(&old.label(20)));
+    assert!(last.is_some(), "the last message should have been sent");
     old.process.crash().unwrap();
     desk.expect(&old, Kind::Silent);
     old.sent = 10;
-    tap.set_filter(|packet| vec![packet]);
-    stragglers.extend(kept.try_iter());
-    stragglers.retain(|packet| packet.direction() == Direction::Down);
+    stragglers.extend(held.try_iter());
 
     let mut new = scene.feed(0, "north");
     let new_epoch = expect_restart(&desk, &old, &old_epoch);
     for _ in 0..3 {
-        stragglers.iter().for_each(|packet| tap.inject(packet));
+        stragglers.iter().for_each(|packet| desk_tap.deliver(packet));
         exchange(&mut new, 10, &[&desk]);
     }
     new.close();

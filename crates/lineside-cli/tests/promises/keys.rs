@@ -9,10 +9,10 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lineside_testnet::{Direction, Packet, Process, Tap};
+use lineside_testnet::{Direction, PATIENCE, Process, arrivals};
 use tempfile::TempDir;
 
-use crate::scene::{Kind, PATIENCE, Scene, exchange, finish, meet};
+use crate::scene::{Kind, Scene, exchange, finish, meet, record};
 
 struct KeyFile {
     path: String,
@@ -54,7 +54,7 @@ impl Log {
 
     #[track_caller]
     fn expect(&self, words: &str) -> String {
-        std::iter::from_fn(|| self.0.recv_timeout(PATIENCE).ok()).find(|line| line.contains(words)).expect(words)
+        arrivals(&self.0).find(|line| line.contains(words)).expect(words)
     }
 }
 
@@ -62,15 +62,6 @@ fn scene(hosts: usize) -> Scene {
     let mut scene = Scene::new(hosts);
     scene.keeps_logs = true;
     scene
-}
-
-fn record(tap: &Tap) -> Receiver<Packet> {
-    let (keep, tape) = mpsc::channel();
-    tap.set_filter(move |packet| {
-        _ = keep.send(packet.clone());
-        vec![packet]
-    });
-    tape
 }
 
 #[test]

@@ -2,9 +2,9 @@
 
 use std::sync::mpsc::{self, Receiver};
 
-use lineside_testnet::{Direction, Link, Packet, Tap};
+use lineside_testnet::{Direction, Link, PATIENCE, Packet, Tap};
 
-use crate::scene::{Kind, PATIENCE, Scene, exchange, finish, meet};
+use crate::scene::{Kind, Scene, exchange, finish, meet};
 
 /// Loses the first `count` packets that match, and says so when the last of them has gone.
 fn lose(tap: &Tap, mut count: usize, matches: impl Fn(&Packet) -> bool + Send + 'static) -> Receiver<()> {

@@ -5,13 +5,10 @@ use std::ops::RangeInclusive;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use lineside_testnet::{Network, Process};
+use lineside_testnet::{Network, PATIENCE, Packet, Process, Tap, arrivals};
 use serde::Deserialize;
-
-/// How long a test waits for something that must happen.
-pub const PATIENCE: Duration = Duration::from_secs(40);
 
 pub struct Scene {
     pub network: Network,
@@ -159,15 +156,19 @@ impl Desk {
 
     #[track_caller]
     fn first_that(&self, is_wanted: impl Fn(&Kind) -> bool) -> Event {
-        let give_up = Instant::now() + PATIENCE;
-        loop {
-            let line = self.lines.recv_timeout(give_up.saturating_duration_since(Instant::now()));
-            let event: Event = serde_json::from_str(&line.expect("the desk should have had an event")).unwrap();
-            if is_wanted(&event.kind) {
-                return event;
-            }
-        }
+        let mut events = arrivals(&self.lines).map(|line| serde_json::from_str::<Event>(&line).unwrap());
+        events.find(|event| is_wanted(&event.kind)).expect("the desk should have had an event")
     }
+}
+
+/// Passes everything, and keeps a copy.
+pub fn record(tap: &Tap) -> mpsc::Receiver<Packet> {
+    let (keep, tape) = mpsc::channel();
+    tap.set_filter(move |packet| {
+        _ = keep.send(packet.clone());
+        vec![packet]
+    });
+    tape
 }
 
 /// Waits until each desk has found the feed, and so is owed all that it sends from now on.
