@@ -7,6 +7,12 @@ SUDO := $(if $(IS_ROOT),,sudo)
 AS_ROOT := $(if $(IS_ROOT),,unshare --user --map-root-user)
 export PATH := $(PATH):/usr/sbin:/sbin
 
+# A hang must fail rather than wait. Each step of the tests has a limit that allows for building on two cores. Each
+# test program has a shorter one, by which time it has named the tests that are still running.
+test: SHELL := make/bounded 30m /bin/sh
+test-%: SHELL := make/bounded 30m /bin/sh
+CARGO_TEST := $(AS_ROOT) $(CARGO) test --locked --config 'target."cfg(unix)".runner="timeout --foreground --verbose 10m"'
+
 # $(call need,PACKAGES) installs those of the named Debian packages that are missing.
 need = @SUDO=$(SUDO) make/install-packages $(1)
 
@@ -25,7 +31,7 @@ test-lints: tools
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
 
 test-rust: tools
-	$(AS_ROOT) $(CARGO) test --locked --workspace
+	$(CARGO_TEST) --workspace
 
 tools:
 	$(call need,build-essential iproute2 nftables ethtool)

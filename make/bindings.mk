@@ -40,7 +40,7 @@ test-python: tools $(PYTHON_BIN)/.ready
 	$(call install-wheel,dev)
 	$(PYTHON_BIN)/mypy --strict --cache-dir $(BINDINGS)/mypy $(PYTHON_SOURCES)
 	cd $(BINDINGS) && python/bin/stubtest --concise lineside._native
-	$(ALONE) timeout 300 $(PYTHON_BIN)/pytest --quiet -p no:cacheprovider bindings/python/tests
+	$(ALONE) $(PYTHON_BIN)/pytest --quiet -p no:cacheprovider bindings/python/tests
 
 test-java: tools
 	$(call install-jar,-Dcargo.profile=dev -Dcargo.output=$(CURDIR)/target/debug)
@@ -53,7 +53,7 @@ test-languages: test-python test-java test-deb
 		$(CC) -Wall -Wextra -Werror -o $(BINDINGS)/c/$$(basename $$source .c) $$source $(INSTALLED_C_FLAGS) || exit; \
 	done
 	$(CARGO) build --locked -p lineside --examples
-	$(AS_ROOT) $(CARGO) test --locked -p lineside-interop -- --ignored --test-threads 2
+	$(CARGO_TEST) -p lineside-interop -- --ignored --test-threads 2
 
 $(PYTHON_BIN)/.ready: bindings/python/requirements-dev.txt
 	$(call need,python3-venv)

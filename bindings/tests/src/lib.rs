@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lineside_testnet::{Host, Process};
+use lineside_testnet::{Host, Process, mortal};
 
 /// Only a test that has already failed waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -19,21 +19,21 @@ pub fn in_repository(path: &str) -> PathBuf {
 
 /// Runs a script with the wheel that was last built.
 pub fn python(script: &str) -> Command {
-    let mut command = Command::new(in_repository("target/bindings/python/bin/python"));
+    let mut command = mortal(in_repository("target/bindings/python/bin/python"));
     command.arg(in_repository(script));
     command
 }
 
 /// Runs a class with the jar that was last built.
 pub fn java(class: &str) -> Command {
-    let mut command = Command::new("java");
+    let mut command = mortal("java");
     command.env("CLASSPATH", "java:lineside.jar").current_dir(in_repository("target/bindings")).arg(class);
     command
 }
 
 /// Runs a C program with the library from the Debian package.
 pub fn c(program: &str) -> Command {
-    Command::new(in_repository("target/bindings/c").join(program))
+    mortal(in_repository("target/bindings/c").join(program))
 }
 
 /// A running program whose input and output are lines.

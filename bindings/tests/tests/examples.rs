@@ -1,13 +1,12 @@
 //! The examples, and the documents that quote them.
 
-use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{fs, thread};
 
 use lineside_interop::{Program, c, in_repository, java, python};
-use lineside_testnet::{Direction, Link, Network};
+use lineside_testnet::{Direction, Link, Network, mortal};
 
 #[test]
 fn the_readmes_quote_examples_that_are_run() {
@@ -27,7 +26,7 @@ fn the_readmes_quote_examples_that_are_run() {
 #[test]
 #[ignore = "needs what `make test-languages` builds"]
 fn each_subscribing_example_shows_what_one_in_another_language_publishes() {
-    let rust = |example| Command::new(in_repository("target/debug/examples").join(example));
+    let rust = |example| mortal(in_repository("target/debug/examples").join(example));
     let script = |example| python(&format!("bindings/python/examples/{example}.py"));
     let pairs = [
         (rust("publish"), c("subscribe")),

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use lineside_interop::{Program, c, java, python};
-use lineside_testnet::{Direction, Link, Network};
+use lineside_testnet::{Direction, Link, Network, mortal};
 
 const LANGUAGES: [&str; 4] = ["rust", "c", "python", "java"];
 /// Publishers have the first hosts. Python subscribes twice, once with asyncio.
@@ -13,7 +13,7 @@ const HOSTS: usize = 2 * LANGUAGES.len() + 1;
 
 fn peer(language: &str) -> Command {
     match language {
-        "rust" => Command::new(env!("CARGO_BIN_EXE_rust-peer")),
+        "rust" => mortal(env!("CARGO_BIN_EXE_rust-peer")),
         "c" => c("peer"),
         "python" => python("bindings/tests/peers/peer.py"),
         _ => java("Peer"),

@@ -3,12 +3,12 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
-use lineside_testnet::{Namespace, Process};
+use lineside_testnet::{Namespace, Process, mortal};
 use serde_json::Value;
 
 /// A command on the loopback interface, with a window that a busy machine will not overrun.
 fn lineside(arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lineside"));
+    let mut command = mortal(env!("CARGO_BIN_EXE_lineside"));
     command.args(arguments.split(' ')).env("LINESIDE_INTERFACE", "lo").env("LINESIDE_WINDOW", "60s");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     command
@@ -104,7 +104,7 @@ fn flags_override_the_environment_which_overrides_the_file() {
 #[test]
 fn an_unprivileged_user_is_told_how_to_get_a_larger_buffer() {
     let host = Namespace::new().unwrap();
-    let mut command = Command::new("setpriv");
+    let mut command = mortal("setpriv");
     command.args(["--bounding-set=-all", env!("CARGO_BIN_EXE_lineside")]);
     command.args("sub a --timeout 10ms --interface lo --set socket_buffer_bytes=1000MB".split(' '));
     let (code, _, errors) = finish(host.spawn(command.stdout(Stdio::piped()).stderr(Stdio::piped())).unwrap());

@@ -5,6 +5,7 @@ use std::net::UdpSocket;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use lineside_testnet::mortal;
 use serde_json::Value;
 
 const WORKLOAD: &str = r#"
@@ -21,7 +22,7 @@ fault = [
 "#;
 
 fn lab(folder: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lineside-lab"));
+    let mut command = mortal(env!("CARGO_BIN_EXE_lineside-lab"));
     command.current_dir(folder).args(arguments.split(' ')).stdin(Stdio::null());
     command
 }

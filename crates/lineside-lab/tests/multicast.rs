@@ -6,11 +6,11 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use lineside_testnet::Process;
+use lineside_testnet::{Process, mortal};
 use serde_json::Value;
 
 fn run_every_fault() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lineside-lab"));
+    let mut command = mortal(env!("CARGO_BIN_EXE_lineside-lab"));
     command.args(["run", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/every-fault.toml"), "--net", "multicast"]);
     command
 }

@@ -37,7 +37,7 @@ pub use faults::Rate;
 pub use host::Host;
 pub use namespace::{Namespace, become_root_in_user_namespace};
 pub use network::{Direction, HostPlan, Link, Network, Plan};
-pub use patience::{PATIENCE, arrivals};
+pub use patience::{PATIENCE, arrivals, mortal};
 pub use process::Process;
 pub use routed::Routed;
 pub use tap::{Packet, Tap};

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use lineside_testnet::{Direction, HostPlan, Link, Namespace, Network, Plan, Rate};
+use lineside_testnet::{Direction, HostPlan, Link, Namespace, Network, PATIENCE, Plan, Rate};
 
 const GROUP: Ipv4Addr = Ipv4Addr::new(239, 1, 2, 3);
 const PORT: u16 = 7000;
@@ -127,7 +127,7 @@ fn a_tap_drops_repeats_and_replays() -> Result<()> {
     })
     .filter(u8::is_ascii_alphabetic);
     assert_eq!([letters.next(), letters.next()], [Some(b'b'); 2]);
-    tap.inject(&held.recv().unwrap());
+    tap.inject(&held.recv_timeout(PATIENCE).unwrap());
     assert_eq!(letters.next(), Some(b'a'));
     Ok(())
 }

@@ -3,17 +3,17 @@
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use lineside_proto::wire::{Body, Malformed, Packet, VERSION};
-use lineside_testnet::{Direction, Link, Namespace, Network, Process};
+use lineside_testnet::{Direction, Link, Namespace, Network, Process, mortal};
 
 use crate::shell::{eventually, feed, follow, listening, run, start};
 
 const DISSECTOR: &str = concat!("lua_script:", env!("CARGO_MANIFEST_DIR"), "/../../contrib/wireshark/lineside.lua");
 
 fn capture(host: &Namespace, interface: &str, file: &Path) -> Process {
-    let mut command = Command::new("dumpcap");
+    let mut command = mortal("dumpcap");
     command.args(["-q", "-i", interface, "-f", "udp", "-a", "duration:120", "-w", "-"]);
     command.stdout(std::fs::File::create(file).unwrap()).stderr(Stdio::null());
     let dumpcap = host.spawn(&mut command).expect("install tshark");
@@ -23,7 +23,7 @@ fn capture(host: &Namespace, interface: &str, file: &Path) -> Process {
 
 /// These fields of each packet, with commas between the values of one that repeats.
 fn dissect<const N: usize>(file: &Path, fields: [&str; N]) -> Vec<[String; N]> {
-    let mut tshark = Command::new("tshark");
+    let mut tshark = mortal("tshark");
     tshark.args(["-n", "-2", "-X", DISSECTOR, "-o", "udp.try_heuristic_first:TRUE", "-T", "fields", "-r"]).arg(file);
     let output = tshark.args(fields.iter().flat_map(|field| ["-e", field])).output().expect("install tshark");
     assert!(!output.stdout.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -19,7 +19,9 @@ fn the_bus_crosses_a_router_only_with_a_ttl_above_one_and_is_repaired_across_it(
     let mut desk = start(far, "sub news.* --json --rewind 60s --timeout 60s");
     let _routed = start(near, "pub news.far {n} --name far --set ttl=2 --rate 200 --count 24000");
     let mut events = follow(&mut desk);
-    for (event, n) in events.by_ref().skip(1).zip(1..=200) {
+    events.next();
+    for n in 1..=200 {
+        let event = events.next().expect("the desk should have had all 200");
         assert_eq!((&event["publisher"], &event["payload"]), (&"far".into(), &n.to_string().into()), "{event}");
     }
     eventually("live packets cross, and some are lost", || (counter(&desk, "packets_missed") > 0).then_some(()));

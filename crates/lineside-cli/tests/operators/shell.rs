@@ -1,17 +1,17 @@
 //! Running the command as a script would.
 
 use std::io::{BufRead, BufReader, Write};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use lineside_testnet::{Namespace, Process};
+use lineside_testnet::{Namespace, Process, mortal};
 use serde_json::Value;
 
 pub const LINESIDE: &str = env!("CARGO_BIN_EXE_lineside");
 
 /// Starts `lineside` with a window that a busy machine will not overrun. A publisher lives until its input is closed.
 pub fn start(host: &Namespace, arguments: &str) -> Process {
-    let mut command = Command::new(LINESIDE);
+    let mut command = mortal(LINESIDE);
     command.args(arguments.split_whitespace()).env("LINESIDE_WINDOW", "60s");
     host.spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped())).unwrap()
 }
@@ -58,7 +58,7 @@ pub fn counter(process: &Process, name: &str) -> u64 {
 }
 
 pub fn reading(process: &Process) -> Option<Value> {
-    let output = Command::new(LINESIDE).args(["stat", "--json", &process.id().to_string()]).output().unwrap();
+    let output = mortal(LINESIDE).args(["stat", "--json", &process.id().to_string()]).output().unwrap();
     serde_json::from_slice(&output.stdout).ok()
 }
 

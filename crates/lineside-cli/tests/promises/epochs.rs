@@ -1,10 +1,9 @@
 //! A publisher that restarts begins a new epoch, and epochs never mix.
 
-use std::process::Command;
 use std::sync::mpsc;
 
 use lineside_proto::wire;
-use lineside_testnet::{Direction, arrivals};
+use lineside_testnet::{Direction, arrivals, mortal};
 
 use crate::scene::{Desk, Feed, Kind, Scene, exchange, finish, meet, record};
 
@@ -21,7 +20,7 @@ fn expect_restart(desk: &Desk, old: &Feed, old_epoch: &str) -> String {
 #[test]
 fn a_publisher_killed_and_restarted_with_its_clock_set_back_begins_a_new_epoch() {
     // `faketime` itself would stand between us and the process that we want to kill.
-    let library = Command::new("faketime").args(["-f", "+0", "printenv", "LD_PRELOAD"]).output();
+    let library = mortal("faketime").args(["-f", "+0", "printenv", "LD_PRELOAD"]).output();
     let library = String::from_utf8(library.expect("this test needs `faketime` installed").stdout).unwrap();
     let a_year_ago = [("LD_PRELOAD", library.trim()), ("FAKETIME", "-365d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
 

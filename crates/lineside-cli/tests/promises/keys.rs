@@ -4,12 +4,11 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lineside_testnet::{Direction, PATIENCE, Process, arrivals};
+use lineside_testnet::{Direction, PATIENCE, Process, arrivals, mortal};
 use tempfile::TempDir;
 
 use crate::scene::{Kind, Scene, exchange, finish, meet, record};
@@ -29,7 +28,7 @@ impl KeyFile {
 
     /// What it printed, if it succeeded.
     fn keygen(&self, flags: &[&str]) -> Option<String> {
-        let output = Command::new(env!("CARGO_BIN_EXE_lineside")).args(["keygen", &self.path]).args(flags).output();
+        let output = mortal(env!("CARGO_BIN_EXE_lineside")).args(["keygen", &self.path]).args(flags).output();
         Some(output.unwrap()).filter(|it| it.status.success()).map(|it| String::from_utf8(it.stdout).unwrap())
     }
 
@@ -123,7 +122,7 @@ fn a_host_without_the_key_cannot_pose_as_a_publisher() {
         impostor.send(100);
         log.expect(refusal);
         impostor.close();
-        impostor.process.wait().unwrap();
+        assert!(impostor.process.wait().unwrap().success());
         exchange(&mut feed, 10, &[&desk]);
     }
     finish(&mut feed, &[&desk]);
@@ -167,7 +166,7 @@ fn a_recording_means_nothing_to_the_desk_that_heard_it_or_to_a_new_one() {
     meet(&old, &[&desk]);
     exchange(&mut old, 50, &[&desk]);
     finish(&mut old, &[&desk]);
-    old.process.wait().unwrap();
+    assert!(old.process.wait().unwrap().success());
     let tape: Vec<_> = tape.try_iter().collect();
 
     let mut newcomer = scene.desk_with(1, &key.environment());
@@ -194,7 +193,7 @@ fn a_flood_of_junk_loses_nothing() {
         (scene.feed_with(0, "north", &key.environment()), scene.desk_with(1, &key.environment()));
     meet(&feed, &[&desk]);
     // From another address, a genuine datagram is the costliest junk: it is refused only after a key is derived.
-    let junk = tape.recv().unwrap();
+    let junk = tape.try_recv().unwrap();
     let addresses = lineside::Config::default().addresses();
     let everyone = (addresses.first_group, addresses.port);
     let flood = scene.network.host(2).spawn_thread(move || {

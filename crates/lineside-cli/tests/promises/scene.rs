@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use lineside_testnet::{Network, PATIENCE, Packet, Process, Tap, arrivals};
+use lineside_testnet::{Network, PATIENCE, Packet, Process, Tap, arrivals, mortal};
 use serde::Deserialize;
 
 pub struct Scene {
@@ -61,7 +61,7 @@ impl Scene {
     }
 
     fn lineside(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_lineside"));
+        let mut command = mortal(env!("CARGO_BIN_EXE_lineside"));
         command.env_clear().args(["--set", &format!("window={}ms", self.window.as_millis())]).args(arguments);
         command.stderr(if self.keeps_logs { Stdio::piped() } else { Stdio::inherit() });
         command

@@ -1,6 +1,7 @@
 package org.lineside;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import java.io.IOException;
 import java.net.NetworkInterface;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 
 /** A publisher and a subscriber on the loopback interface of a network namespace. */
-@Timeout(120)
+@Timeout(value = 120, threadMode = SEPARATE_THREAD) // A wait in native code may not heed an interrupt.
 abstract class OnPrivateBus {
     static final Config CONFIG = Config.from(Path.of("/dev/null")).with("interface", "lo").with("close_linger", "10ms");
     static final Duration LONG = Duration.ofMinutes(1);
@@ -34,6 +35,7 @@ abstract class OnPrivateBus {
     }
 
     @AfterEach
+    @Timeout(value = 120, threadMode = SEPARATE_THREAD)
     void close() {
         publisher.close();
         subscriber.close();
