@@ -17,7 +17,7 @@ pub(crate) use self::options::{
     interface_index, interface_mtu, namespace_of, never_fragment, receive_buffer, send_multicast_through,
 };
 pub(crate) use self::shared_words::SharedWords;
-pub(crate) use threads::spawn_without_signals;
+pub(crate) use self::threads::spawn_without_signals;
 
 /// Sleeps until a descriptor is readable or the time is up, and says which are.
 pub(crate) fn wait_readable<const N: usize>(fds: [BorrowedFd<'_>; N], timeout: Duration) -> io::Result<[bool; N]> {

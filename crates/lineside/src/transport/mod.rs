@@ -1,5 +1,6 @@
 //! How datagrams travel. [`Multicast`] is the kernel's way; a test bed may bring its own [`Transport`].
 
+mod counters;
 mod filter;
 mod interface;
 mod joiner;
@@ -12,9 +13,9 @@ use std::net::SocketAddrV4;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use lineside_proto::Counter;
 pub use lineside_proto::{Destination, Group, Membership, Purpose};
 
+pub use self::counters::SocketCounters;
 pub use self::interface::Interface;
 pub use self::multicast::Multicast;
 
@@ -72,64 +73,5 @@ pub trait Transport: Send + AsFd {
     /// What has happened so far.
     fn counters(&self) -> SocketCounters {
         SocketCounters::default()
-    }
-}
-
-/// What happened on this host, as opposed to on the network.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[allow(missing_docs, reason = "`entries` describes each")]
-pub struct SocketCounters {
-    pub datagrams_sent: u64,
-    pub datagrams_received: u64,
-    pub send_calls: u64,
-    pub receive_calls: u64,
-    pub send_failures: u64,
-    pub join_failures: u64,
-    pub dropped_oversize: u64,
-    pub kernel_drops: u64,
-    pub overflow_drops: u64,
-    pub dropped_key_missing: u64,
-    pub dropped_not_sealed: u64,
-    pub dropped_unknown_key: u64,
-    pub dropped_forged: u64,
-    pub dropped_replayed: u64,
-    pub replay_unchecked: u64,
-    pub key_file_errors: u64,
-    pub sealing_key_id: u64,
-    pub groups_joined: u64,
-    pub receive_buffer_bytes: u64,
-}
-
-impl SocketCounters {
-    /// Every counter with its name and meaning.
-    pub fn entries(&self) -> impl Iterator<Item = Counter> + use<> {
-        let total = |name, value, help| Counter { name, help, value, is_gauge: false };
-        let gauge = |name, value, help| Counter { name, help, value, is_gauge: true };
-        [
-            total("socket_datagrams_sent", self.datagrams_sent, "Datagrams that the kernel accepted."),
-            total("socket_datagrams_received", self.datagrams_received, "Datagrams read from the kernel."),
-            total("socket_send_calls", self.send_calls, "System calls made to send."),
-            total("socket_receive_calls", self.receive_calls, "System calls made to receive."),
-            total("socket_send_failures", self.send_failures, "Datagrams that the kernel refused to send."),
-            total("socket_join_failures", self.join_failures, "Attempts to join a group that the kernel refused."),
-            total("socket_dropped_oversize", self.dropped_oversize, "Datagrams longer than max_datagram."),
-            total(
-                "socket_kernel_drops",
-                self.kernel_drops,
-                "Datagrams that the kernel discarded: the buffer was full, or only another process here wanted them.",
-            ),
-            total("socket_overflow_drops", self.overflow_drops, "Those of them discarded while the buffer was full."),
-            total("dropped_key_missing", self.dropped_key_missing, "Sealed datagrams, where we have no key_file."),
-            total("dropped_not_sealed", self.dropped_not_sealed, "Unsealed datagrams, where we have a key_file."),
-            total("dropped_unknown_key", self.dropped_unknown_key, "Datagrams sealed with a key that we lack."),
-            total("dropped_forged", self.dropped_forged, "Datagrams that name our key but fail authentication."),
-            total("dropped_replayed", self.dropped_replayed, "Sealed datagrams that had been opened before."),
-            total("replay_unchecked", self.replay_unchecked, "Datagrams opened while the replay table was full."),
-            total("key_file_errors", self.key_file_errors, "Times the key file could not be read again."),
-            gauge("sealing_key_id", self.sealing_key_id, "The public name of the key that seals, or 0."),
-            gauge("socket_groups_joined", self.groups_joined, "Multicast groups held."),
-            gauge("socket_receive_buffer_bytes", self.receive_buffer_bytes, "The receive buffer the kernel granted."),
-        ]
-        .into_iter()
     }
 }

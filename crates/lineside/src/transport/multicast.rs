@@ -40,7 +40,7 @@ pub struct Multicast {
     worth_reading: [bool; 2],
     /// Of the same two.
     overflow: [Overflow; 2],
-    memberships: Joiner,
+    joiner: Joiner,
     inbox: Inbox,
     outbox: Outbox,
     counters: SocketCounters,
@@ -73,7 +73,7 @@ impl Multicast {
             readable: sys::any_readable([from_groups.as_fd(), peers.as_fd()]).doing("watch the sockets")?,
             worth_reading: [true; 2],
             overflow: Default::default(),
-            memberships: Joiner::new(Memberships::new(&from_groups, &interface, &config.sources)),
+            joiner: Joiner::new(Memberships::new(&from_groups, &interface, &config.sources)),
             inbox: Inbox::new(config.max_datagram),
             outbox: Outbox::new(&to_groups),
             multicast_is_failing: false,
@@ -161,15 +161,15 @@ impl Transport for Multicast {
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {
-        self.memberships.change(Change::Join(self.addresses.address(group)))
+        self.joiner.change(Change::Join(self.addresses.address(group)))
     }
 
     fn leave(&mut self, group: Group) -> io::Result<()> {
-        self.memberships.change(Change::Leave(self.addresses.address(group)))
+        self.joiner.change(Change::Leave(self.addresses.address(group)))
     }
 
     fn change_soon(&mut self, change: Membership) -> io::Result<()> {
-        self.memberships.change_soon(match change {
+        self.joiner.change_soon(match change {
             Membership::Join(group) => Change::Join(self.addresses.address(group)),
             Membership::Leave(group) => Change::Leave(self.addresses.address(group)),
         })
@@ -177,7 +177,7 @@ impl Transport for Multicast {
 
     /// Compiling a filter is slow, so a run of joins shares one.
     fn settle(&mut self) {
-        if let Err(error) = self.from_groups.attach_filter(&filter::passing(self.memberships.wanted()))
+        if let Err(error) = self.from_groups.attach_filter(&filter::passing(self.joiner.wanted()))
             // The old filter would shut new groups out. With none, the protocol drops what it does not want.
             && self.from_groups.detach_filter().is_ok()
         {
@@ -198,11 +198,11 @@ impl Transport for Multicast {
             let replacement = Interface { index, ..self.interface.clone() };
             if sys::send_multicast_through(&self.to_groups, &replacement).is_ok() {
                 tracing::info!("{} was replaced; joining its groups again", replacement.name);
-                _ = self.memberships.change(Change::MoveTo(index));
+                _ = self.joiner.change(Change::MoveTo(index));
                 self.interface = replacement;
             }
         }
-        _ = self.memberships.change(Change::Retry);
+        _ = self.joiner.change(Change::Retry);
         self.overflow.iter_mut().zip([&self.from_groups, &self.peers]).for_each(|(it, socket)| it.sample(socket));
     }
 
@@ -211,8 +211,8 @@ impl Transport for Multicast {
         SocketCounters {
             kernel_drops: buffers.map(|it| u64::from(it.drops)).sum(),
             overflow_drops: self.overflow.iter().map(|it| it.drops).sum(),
-            groups_joined: self.memberships.held(),
-            join_failures: self.memberships.failures(),
+            groups_joined: self.joiner.held(),
+            join_failures: self.joiner.failures(),
             ..self.counters
         }
     }
