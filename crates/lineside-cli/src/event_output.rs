@@ -56,7 +56,7 @@ fn describe(event: Event<'_>) -> String {
         Event::NameConflict(_) => "shares its name with another live process".to_owned(),
     };
     let (_, source) = kind_and_source(event);
-    format!("# {} (epoch {:016x}) {what}\n", source.publisher, source.epoch.0)
+    format!("# {} (epoch {}) {what}\n", source.publisher, source.epoch)
 }
 
 fn kind_and_source(event: Event<'_>) -> (&'static str, Source<'_>) {
@@ -113,7 +113,7 @@ impl<'a> Json<'a> {
             _ => None,
         };
         let (event, source) = kind_and_source(event);
-        Self { event, publisher: source.publisher, epoch: format!("{:016x}", source.epoch.0), details }
+        Self { event, publisher: source.publisher, epoch: source.epoch.to_string(), details }
     }
 }
 

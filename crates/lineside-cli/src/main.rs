@@ -11,7 +11,6 @@ mod prometheus;
 mod recording;
 mod restaging;
 mod survey;
-mod survey_tables;
 mod table;
 
 use std::io;

@@ -8,8 +8,7 @@ use lineside::Config;
 use lineside_proto::topic;
 use serde::Serialize;
 
-use crate::survey::Surveyor;
-use crate::survey_tables;
+use crate::survey::{Surveyor, tables};
 use crate::table::show;
 
 #[derive(clap::Args)]
@@ -39,11 +38,11 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let mut survey = surveyor.survey();
     ensure!(!survey.publishers.is_empty(), "no publisher was heard on `{}`; `lineside doctor` may say why", config.bus);
     if patterns.is_empty() {
-        show(if json { json_lines(&survey.publishers)? } else { survey_tables::roll(&survey).to_string() })?;
+        show(if json { json_lines(&survey.publishers)? } else { tables::roll(&survey).to_string() })?;
     } else {
         survey.topics.retain(|it| patterns.iter().any(|pattern| topic::matches(pattern, &it.topic)));
         ensure!(!survey.topics.is_empty(), "no live publisher has a topic that matches");
-        show(if json { json_lines(&survey.topics)? } else { survey_tables::topics(&survey.topics).to_string() })?;
+        show(if json { json_lines(&survey.topics)? } else { tables::topics(&survey.topics).to_string() })?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -58,7 +58,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     }
     let summary = serde_json::json!({
         "publisher": name,
-        "epoch": format!("{:016x}", publisher.epoch().0),
+        "epoch": publisher.epoch().to_string(),
         "topic": arguments.topic,
         "messages": feed.sent,
     });

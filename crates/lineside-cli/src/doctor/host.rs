@@ -9,7 +9,7 @@ use lineside::{Config, Error};
 use nix::errno::Errno;
 use nix::net::if_::InterfaceFlags;
 
-use super::{Check, Finding};
+use super::{Check, Finding, largest_packet};
 
 /// The interface to go on with, unless it is of no use.
 pub fn interface(config: &Config) -> (Finding, Option<Interface>) {
@@ -69,7 +69,7 @@ pub fn reverse_path_filter(interface: &Interface) -> Finding {
 
 /// Opening the sockets is what checks the MTU.
 pub fn sockets(config: &Config, interface: &Interface) -> Finding {
-    let (name, needed) = (&interface.name, config.max_datagram + 28);
+    let (name, needed) = (&interface.name, largest_packet(config));
     match Multicast::open(config) {
         Ok(_) => Check("mtu").ok(format!("packets of {needed} bytes fit {name}")),
         Err(Error::BadSetting { problem, .. }) => Check("mtu").failure(

@@ -7,7 +7,13 @@ pub mod querier;
 
 use std::fmt;
 
+use lineside::Config;
 use serde::Serialize;
+
+/// The MTU that the bus needs: its largest datagram, with the IP and UDP headers.
+fn largest_packet(config: &Config) -> usize {
+    config.max_datagram + 28
+}
 
 /// The outcome of one check.
 #[derive(Serialize)]

@@ -13,7 +13,7 @@ use lineside::Config;
 use lineside::transport::{Datagram, Destination, Group, Multicast, Purpose, Transport};
 use serde::{Deserialize, Serialize};
 
-use super::{Check, Finding};
+use super::{Check, Finding, largest_packet};
 
 const ROUNDS: u32 = 50;
 const ROUND: Duration = Duration::from_millis(20);
@@ -132,7 +132,7 @@ fn judge(check: Check, (from, sender): (Ipv4Addr, &Card), receiver: &Card, confi
         );
         check.failure(format!("no multicast from {from} arrives"), cure)
     } else if full == 0 {
-        let detail = format!("small packets from {from} arrive, but none of {} bytes", config.max_datagram + 28);
+        let detail = format!("small packets from {from} arrive, but none of {} bytes", largest_packet(config));
         check.failure(detail, "raise the MTU along the path, or lower `max_datagram` on every host")
     } else if unicast == 0 {
         let detail = format!("multicast from {from} arrives, but unicast to the receiver's ephemeral port does not");

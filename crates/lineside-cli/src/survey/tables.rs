@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
-use crate::survey::{DeskState, Publisher, Rates, Survey, Topic};
+use super::desk::DeskState;
+use super::{Publisher, Rates, Survey, Topic};
 use crate::table::{Table, short, span};
 
 pub fn headline(bus: &str, survey: &Survey) -> String {

@@ -1,20 +1,22 @@
 //! The state of the bus, worked out from two looks at it: what `ls` and `top` show, and what they print as JSON.
 
+mod desk;
+pub mod screen;
+pub mod tables;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use anyhow::Result;
-use lineside::observer::{Figures, ListenerState, Observer, Sighting};
+use lineside::observer::{Figures, Observer, Sighting};
 use lineside::{Addresses, Config};
 use serde::Serialize;
 
+use self::desk::Desk;
+
 /// Time for a heartbeat, a greeting and a first answer, with a retry or two.
 const ACQUAINTANCE: Duration = Duration::from_millis(300);
-/// Reports come each second, and one may be lost.
-const SILENT_AFTER: Duration = Duration::from_millis(2500);
-/// Any desk has a few messages in flight or being repaired.
-const BEHIND_MESSAGES: u64 = 1000;
 
 /// Looks at the bus again and again.
 pub struct Surveyor {
@@ -100,35 +102,6 @@ pub struct Topic {
     pub messages_per_second: Option<f64>,
 }
 
-/// One subscriber, summed over the publishers that named it.
-#[derive(Serialize)]
-pub struct Desk {
-    pub address: SocketAddrV4,
-    pub state: DeskState,
-    pub backlog_messages: u64,
-    /// The median of what it tells each publisher.
-    pub loss: f64,
-    pub naks_per_second: u64,
-    pub round_trip_s: f64,
-    pub last_heard_s: f64,
-    pub named_by: usize,
-}
-
-/// From the worst to the best.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum DeskState {
-    /// It loses most of its packets. Heartbeats are among them, so it cannot even tell how far behind it is.
-    Starved,
-    /// What it shows is stale.
-    Behind,
-    /// It loses far more packets than the others.
-    Lossy,
-    /// It has stopped reporting: it hangs, is cut off, or has crashed.
-    Silent,
-    Ok,
-}
-
 impl Survey {
     fn of(sightings: &[Sighting], earlier: &[Vec<Sighting>; 2], addresses: Addresses) -> Self {
         let mut survey = Self::default();
@@ -146,14 +119,7 @@ impl Survey {
         }
         survey.topics.sort_by(|a, b| a.topic.cmp(&b.topic));
         survey.desks = accounts.into_iter().map(|(address, accounts)| Desk::of(address, &accounts)).collect();
-        survey.desks.sort_by(|a, b| {
-            a.state.cmp(&b.state).then(match a.state {
-                DeskState::Behind => b.backlog_messages.cmp(&a.backlog_messages),
-                DeskState::Starved | DeskState::Lossy => b.loss.total_cmp(&a.loss),
-                DeskState::Silent => a.last_heard_s.total_cmp(&b.last_heard_s),
-                DeskState::Ok => b.naks_per_second.cmp(&a.naks_per_second).then(b.loss.total_cmp(&a.loss)),
-            })
-        });
+        survey.desks.sort_by(Desk::worst_first);
         survey
     }
 }
@@ -162,16 +128,12 @@ fn is_live(sighting: &Sighting) -> bool {
     !sighting.is_silent && !sighting.is_closed
 }
 
-fn hex(sighting: &Sighting) -> String {
-    format!("{:016x}", sighting.epoch.0)
-}
-
 impl Publisher {
     fn of(now: &Sighting, before: &[&Sighting], has_twin: bool) -> Self {
         let rates = || before.iter().find_map(|before| Rates::between(before.figures?, now.figures?));
         Self {
             name: now.name.clone(),
-            epoch: hex(now),
+            epoch: now.epoch.to_string(),
             address: now.address,
             state: match now {
                 Sighting { is_closed: true, .. } => "closed",
@@ -223,7 +185,7 @@ impl Topic {
             Some(Self {
                 topic: topic.name.clone(),
                 publisher: now.name.clone(),
-                epoch: hex(now),
+                epoch: now.epoch.to_string(),
                 stream: topic.stream_name.clone(),
                 groups: state.route.lanes().map(|group| addresses.address(group)).collect(),
                 newest: state.newest,
@@ -231,69 +193,5 @@ impl Topic {
                 messages_per_second: rate,
             })
         })
-    }
-}
-
-impl Desk {
-    /// Each account is one publisher's, with the loss that is typical of its listeners.
-    fn of(address: SocketAddrV4, accounts: &[(&ListenerState, u32)]) -> Self {
-        let states = || accounts.iter().map(|(state, _)| *state);
-        let last_heard = states().map(|it| it.quiet_for).min().unwrap_or_default();
-        let backlog = states().fold(0, |sum: u64, it| sum.saturating_add(it.report.backlog));
-        let loss = f64::from(median(states().map(|it| it.report.loss_ppm))) / 1e6;
-        let typical_loss = f64::from(median(accounts.iter().map(|(_, typical)| *typical))) / 1e6;
-        let state = if last_heard > SILENT_AFTER {
-            DeskState::Silent
-        } else if loss >= 0.5 {
-            DeskState::Starved
-        } else if backlog >= BEHIND_MESSAGES {
-            DeskState::Behind
-        } else if loss > 0.02 + 3.0 * typical_loss {
-            DeskState::Lossy
-        } else {
-            DeskState::Ok
-        };
-        Self {
-            address,
-            state,
-            backlog_messages: backlog,
-            loss,
-            naks_per_second: states().map(|it| u64::from(it.naks_per_second)).sum(),
-            round_trip_s: median(states().map(|it| it.report.round_trip)).as_secs_f64(),
-            last_heard_s: last_heard.as_secs_f64(),
-            named_by: accounts.len(),
-        }
-    }
-}
-
-fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
-    let mut values: Vec<T> = values.collect();
-    values.sort_unstable();
-    values.get(values.len() / 2).copied().unwrap_or_default()
-}
-
-#[cfg(test)]
-mod tests {
-    use lineside_proto::wire::Report;
-
-    use super::*;
-
-    /// What three publishers say of one desk: its loss and its backlog.
-    fn state(accounts: [(f64, u64); 3], typical_loss: f64) -> DeskState {
-        let address = "192.0.2.1:1".parse().unwrap();
-        let states = accounts.map(|(loss, backlog)| {
-            let report = Report { loss_ppm: (loss * 1e6) as u32, backlog, ..Report::default() };
-            ListenerState { address, quiet_for: Duration::ZERO, report, naks_per_second: 0 }
-        });
-        Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32))).state
-    }
-
-    #[test]
-    fn a_desk_is_judged_over_all_its_publishers_and_against_the_other_desks() {
-        assert_eq!(state([(0.8, 20); 3], 0.001), DeskState::Starved);
-        assert_eq!(state([(0.0, 400); 3], 0.001), DeskState::Behind);
-        assert_eq!(state([(0.05, 0); 3], 0.001), DeskState::Lossy);
-        assert_eq!(state([(0.05, 0); 3], 0.05), DeskState::Ok, "everyone loses as much");
-        assert_eq!(state([(0.0, 0), (0.0, 0), (0.3, 0)], 0.001), DeskState::Ok, "one path is at fault, not the desk");
     }
 }

@@ -1,0 +1,115 @@
+//! How one desk is doing, judged from what the publishers say of it.
+
+use std::cmp::Ordering;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use lineside::observer::ListenerState;
+use serde::Serialize;
+
+/// Reports come each second, and one may be lost.
+const SILENT_AFTER: Duration = Duration::from_millis(2500);
+/// Any desk has a few messages in flight or being repaired.
+const BEHIND_MESSAGES: u64 = 1000;
+
+/// One subscriber, summed over the publishers that named it.
+#[derive(Serialize)]
+pub struct Desk {
+    pub address: SocketAddrV4,
+    pub state: DeskState,
+    pub backlog_messages: u64,
+    /// The median of what it tells each publisher.
+    pub loss: f64,
+    pub naks_per_second: u64,
+    pub round_trip_s: f64,
+    pub last_heard_s: f64,
+    pub named_by: usize,
+}
+
+/// From the worst to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DeskState {
+    /// It loses most of its packets. Heartbeats are among them, so it cannot even tell how far behind it is.
+    Starved,
+    /// What it shows is stale.
+    Behind,
+    /// It loses far more packets than the others.
+    Lossy,
+    /// It has stopped reporting: it hangs, is cut off, or has crashed.
+    Silent,
+    Ok,
+}
+
+impl Desk {
+    /// Each account is one publisher's, with the loss that is typical of its listeners.
+    pub(super) fn of(address: SocketAddrV4, accounts: &[(&ListenerState, u32)]) -> Self {
+        let states = || accounts.iter().map(|(state, _)| *state);
+        let last_heard = states().map(|it| it.quiet_for).min().unwrap_or_default();
+        let backlog = states().fold(0, |sum: u64, it| sum.saturating_add(it.report.backlog));
+        let loss = f64::from(median(states().map(|it| it.report.loss_ppm))) / 1e6;
+        let typical_loss = f64::from(median(accounts.iter().map(|(_, typical)| *typical))) / 1e6;
+        let state = if last_heard > SILENT_AFTER {
+            DeskState::Silent
+        } else if loss >= 0.5 {
+            DeskState::Starved
+        } else if backlog >= BEHIND_MESSAGES {
+            DeskState::Behind
+        } else if loss > 0.02 + 3.0 * typical_loss {
+            DeskState::Lossy
+        } else {
+            DeskState::Ok
+        };
+        Self {
+            address,
+            state,
+            backlog_messages: backlog,
+            loss,
+            naks_per_second: states().map(|it| u64::from(it.naks_per_second)).sum(),
+            round_trip_s: median(states().map(|it| it.report.round_trip)).as_secs_f64(),
+            last_heard_s: last_heard.as_secs_f64(),
+            named_by: accounts.len(),
+        }
+    }
+
+    pub(super) fn worst_first(a: &Self, b: &Self) -> Ordering {
+        a.state.cmp(&b.state).then(match a.state {
+            DeskState::Behind => b.backlog_messages.cmp(&a.backlog_messages),
+            DeskState::Starved | DeskState::Lossy => b.loss.total_cmp(&a.loss),
+            DeskState::Silent => a.last_heard_s.total_cmp(&b.last_heard_s),
+            DeskState::Ok => b.naks_per_second.cmp(&a.naks_per_second).then(b.loss.total_cmp(&a.loss)),
+        })
+    }
+}
+
+fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<T> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use lineside_proto::wire::Report;
+
+    use super::*;
+
+    /// What three publishers say of one desk: its loss and its backlog.
+    fn state(accounts: [(f64, u64); 3], typical_loss: f64) -> DeskState {
+        let address = "192.0.2.1:1".parse().unwrap();
+        let states = accounts.map(|(loss, backlog)| {
+            let report = Report { loss_ppm: (loss * 1e6) as u32, backlog, ..Report::default() };
+            ListenerState { address, quiet_for: Duration::ZERO, report, naks_per_second: 0 }
+        });
+        Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32))).state
+    }
+
+    #[test]
+    fn a_desk_is_judged_over_all_its_publishers_and_against_the_other_desks() {
+        assert_eq!(state([(0.8, 20); 3], 0.001), DeskState::Starved);
+        assert_eq!(state([(0.0, 400); 3], 0.001), DeskState::Behind);
+        assert_eq!(state([(0.05, 0); 3], 0.001), DeskState::Lossy);
+        assert_eq!(state([(0.05, 0); 3], 0.05), DeskState::Ok, "everyone loses as much");
+        assert_eq!(state([(0.0, 0), (0.0, 0), (0.3, 0)], 0.001), DeskState::Ok, "one path is at fault, not the desk");
+    }
+}
