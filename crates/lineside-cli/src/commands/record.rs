@@ -53,8 +53,10 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         patterns: arguments.patterns,
         started: humantime::format_rfc3339_micros(wall_clock).to_string(),
     };
-    let mut lines = format!("{}\n", serde_json::to_string(&header)?).into_bytes();
-    let (mut bytes, mut messages, mut losses, mut flushed_at) = (0, 0u64, 0u64, None);
+    let header = format!("{}\n", serde_json::to_string(&header)?);
+    file.write_all(header.as_bytes()).with_context(unwritable)?;
+    let mut lines = Vec::new();
+    let (mut bytes, mut messages, mut losses, mut flushed_at) = (header.len() as u64, 0u64, 0u64, None);
     while bytes < arguments.max_size.0
         && !interrupt.is_requested()
         && let Some(left) = arguments.timeout.unwrap_or(Duration::MAX).checked_sub(started.elapsed())
