@@ -116,5 +116,8 @@ pub unsafe extern "C" fn lineside_subscriber_counters(
 /// Leaves the bus and releases the subscriber. NULL is allowed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_subscriber_close(subscriber: Option<Box<Subscriber>>) {
-    drop(subscriber);
+    guard(|| {
+        drop(subscriber);
+        Ok(())
+    });
 }
