@@ -4,15 +4,12 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use fixedbitset::FixedBitSet;
-use lineside_workload::Nanos;
+use lineside_workload::{Nanos, Network};
 use zerocopy::little_endian::{I64, U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// A bundle fits one packet of a network with an MTU of 60,000. On others the kernel fragments it.
 pub(crate) const MAX_BUNDLE_BYTES: usize = 59_000;
-
-/// What Ethernet, IP and UDP add to a packet on a real link.
-const WIRE_OVERHEAD_BYTES: usize = 66;
 
 /// Host `n` has this address plus `n`, on whichever machine it is.
 const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
@@ -82,7 +79,7 @@ pub(crate) struct Packet<'a> {
 
 impl Packet<'_> {
     pub(crate) fn wire_bytes(&self) -> usize {
-        self.payload.len() + WIRE_OVERHEAD_BYTES
+        self.payload.len() + Network::WIRE_OVERHEAD_BYTES
     }
 }
 

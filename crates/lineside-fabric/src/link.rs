@@ -59,7 +59,7 @@ impl Link {
         });
         let network = &plan.network;
         let (gbit, buffer_kib) = match target {
-            Target::Rack(_) => (network.uplink_gbit, 4.0 * network.buffer_kib),
+            Target::Rack(_) => (network.uplink_gbit, network.uplink_buffer_kib()),
             _ => (network.host_gbit, network.buffer_kib),
         };
         Self { faults: faults.collect(), gbit, buffer_kib, delay_us: network.delay_us, free_at: Nanos::MIN }

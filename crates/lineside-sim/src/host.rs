@@ -3,15 +3,12 @@
 use std::sync::Arc;
 
 use lineside_proto::Membership;
-use lineside_workload::{FOREVER, Nanos, Plan, START, Target};
+use lineside_workload::{FOREVER, Nanos, Network, Plan, START, Target};
 
 use crate::Options;
 use crate::layout::Place;
-use crate::network::{Datagram, Direction, Link, PacketCopy, PacketStore, WIRE_OVERHEAD};
+use crate::network::{Datagram, Direction, Link, PacketCopy, PacketStore};
 use crate::process::{Outbox, Process};
-
-/// The IP and UDP headers, which count towards the MTU.
-pub(crate) const IP_OVERHEAD: usize = 28;
 
 pub(crate) struct Host {
     pub number: u16,
@@ -64,7 +61,7 @@ impl Host {
             up: Link::new(plan, target, Direction::Up),
             processes: processes.map(|(slot, &who)| Process::new(plan, options, who, number, slot)).collect(),
             outbox: Outbox::default(),
-            largest_wire_bytes: plan.network.mtu.saturating_sub(IP_OVERHEAD) as u32 + WIRE_OVERHEAD,
+            largest_wire_bytes: (plan.network.max_datagram() + Network::WIRE_OVERHEAD_BYTES) as u32,
             next_time: START,
             ran_until: START,
         }

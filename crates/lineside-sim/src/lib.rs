@@ -28,9 +28,6 @@ pub use crate::process::Charges;
 pub use crate::timeline::Moment;
 use crate::world::World;
 
-/// The largest payload of a UDP datagram.
-const LARGEST_DATAGRAM: usize = 65_507;
-
 /// How to run a simulation.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -81,8 +78,8 @@ fn settings(plan: &Plan, options: &Options) -> Settings {
     let defaults = Settings::default();
     Settings {
         window: Duration::from_nanos(plan.window as u64),
-        groups: plan.network.max_groups.try_into().unwrap_or(u16::MAX),
-        max_datagram: plan.network.mtu.saturating_sub(host::IP_OVERHEAD).min(LARGEST_DATAGRAM),
+        groups: plan.network.group_budget(),
+        max_datagram: plan.network.max_datagram(),
         held_bytes: options.held_bytes.unwrap_or(defaults.held_bytes),
         ..defaults
     }

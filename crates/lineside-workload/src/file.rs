@@ -6,7 +6,8 @@ use std::path::Path;
 use toml::de::{DeTable, DeValue};
 
 use crate::fault::FaultEntry;
-use crate::table::{self, Error, Reading, Table, count, ends, list, not_negative, one_of, positive, within, word};
+use crate::network::Network;
+use crate::table::{self, Error, Reading, Table, count, ends, list, not_negative, one_of, within, word};
 
 /// A bound on every count, so that a slip of the keyboard is an error rather than an exhausted memory.
 pub(crate) const MOST: usize = 1_000_000;
@@ -85,21 +86,6 @@ pub enum Weighting {
     Regional,
     /// The busy ones.
     Popular,
-}
-
-/// The `[network]` table.
-#[derive(Clone, Copy, Debug, PartialEq)]
-#[expect(missing_docs, reason = "the format documents each key")]
-pub struct Network {
-    pub host_gbit: f64,
-    pub uplink_gbit: f64,
-    pub delay_us: f64,
-    pub jitter_us: f64,
-    pub buffer_kib: f64,
-    pub mtu: usize,
-    pub max_groups: usize,
-    pub join_ms: f64,
-    pub socket_kib: f64,
 }
 
 impl Workload {
@@ -241,44 +227,6 @@ impl DeskGroup {
             topics: table.or("topics", 300, count(0..=MOST))?,
             always: table.or("always", Vec::new(), list(table::text))?,
             interest: table.or("interest", Regional, one_of(&weightings))?,
-        })
-    }
-}
-
-impl Default for Network {
-    fn default() -> Self {
-        Network {
-            host_gbit: 10.0,
-            uplink_gbit: 40.0,
-            delay_us: 25.0,
-            jitter_us: 20.0,
-            buffer_kib: 512.0,
-            mtu: 1500,
-            max_groups: 1024,
-            join_ms: 10.0,
-            socket_kib: 4096.0,
-        }
-    }
-}
-
-impl Network {
-    fn read(table: &Table) -> Result<Network, Error> {
-        #[rustfmt::skip]
-        table.allow(&[
-            "host_gbit", "uplink_gbit", "delay_us", "jitter_us", "buffer_kib", "mtu", "max_groups", "join_ms",
-            "socket_kib",
-        ])?;
-        let usual = Network::default();
-        Ok(Network {
-            host_gbit: table.or("host_gbit", usual.host_gbit, positive)?,
-            uplink_gbit: table.or("uplink_gbit", usual.uplink_gbit, positive)?,
-            delay_us: table.or("delay_us", usual.delay_us, not_negative)?,
-            jitter_us: table.or("jitter_us", usual.jitter_us, not_negative)?,
-            buffer_kib: table.or("buffer_kib", usual.buffer_kib, positive)?,
-            mtu: table.or("mtu", usual.mtu, count(68..=65_535))?,
-            max_groups: table.or("max_groups", usual.max_groups, count(0..=MOST))?,
-            join_ms: table.or("join_ms", usual.join_ms, not_negative)?,
-            socket_kib: table.or("socket_kib", usual.socket_kib, positive)?,
         })
     }
 }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrivals::Rhythm;
 use crate::fault::{self, Fault, Targets};
-use crate::file::{Layout, Network, Workload, rack_of};
+use crate::file::{Layout, Workload, rack_of};
+use crate::network::Network;
 use crate::payload::MIN_PAYLOAD_BYTES;
 use crate::time::{Nanos, SECOND, nanos};
 use crate::timetable::Timetables;

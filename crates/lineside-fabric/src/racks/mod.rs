@@ -20,9 +20,6 @@ use crate::bundle::{Endpoint, Label, Packet, Packets, Reach, Recipient};
 use crate::link::Fate;
 use crate::trunks::Trunks;
 
-/// What IP and UDP add to a payload.
-const IP_OVERHEAD_BYTES: usize = 28;
-
 /// Where a packet is, once it has crossed a link.
 #[derive(Clone, Copy)]
 enum Stage {
@@ -44,7 +41,7 @@ struct Traveller {
 
 pub(crate) struct Racks {
     here: usize,
-    mtu: usize,
+    max_datagram: usize,
     publishers: usize,
     /// Each of the workload's hosts' racks.
     rack_of: Vec<usize>,
@@ -76,7 +73,7 @@ impl Racks {
         let racks: Vec<_> = (0..plan.racks).map(rack).collect();
         Self {
             here,
-            mtu: plan.network.mtu,
+            max_datagram: plan.network.max_datagram(),
             publishers: plan.publishers.len(),
             hosts: (0..rack_of.len()).map(|host| own_hosts.contains(&host).then(|| Host::new(plan, host))).collect(),
             own_racks: (0..plan.racks).filter(|&rack| racks[rack].is_some()).collect(),
@@ -111,7 +108,7 @@ impl Racks {
             self.statistics.packets_in += 1;
             packet.label.from = from;
             packet.label.sent_us = packet.label.sent_us.map(|sent_us| sent_us.wrapping_sub(origin_us));
-            let fits = packet.payload.len() + IP_OVERHEAD_BYTES <= self.mtu;
+            let fits = packet.payload.len() <= self.max_datagram;
             let fate = if fits { self.host(from.host()).send(now, &packet) } else { Fate::Lost };
             self.travel(now, fate, Stage::AboveHost, packet);
         }

@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use lineside_check::Run;
 use lineside_fabric::{Layout, Statistics, Switch};
@@ -21,9 +21,6 @@ use lineside_workload::{Effect, Plan, Target, seconds};
 use serde_json::json;
 
 use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
-
-/// From telling the workers the time to the feeds' start. The workers start a second before the feeds.
-const LEAD: Duration = Duration::from_millis(1300);
 
 /// On one machine there is a switch for this many CPUs.
 const CPUS_A_SWITCH: usize = 4;
@@ -41,7 +38,7 @@ pub fn run(plan: &Arc<Plan>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<Run
     let directory = records::scratch_directory()?;
     let homes = (0..plan.hosts.len()).filter_map(|host| Some((host, addresses[layout.home_of(host)?])));
     let crew = hire(plan, homes.collect(), directory.path(), Vec::new())?;
-    let clock = RunClock::starting_in(LEAD);
+    let clock = RunClock::starting_soon();
     let start = |(index, switch): (usize, Switch)| switch.start(plan, &layout, index, clock.origin_ns);
     let switches = switches.into_iter().enumerate().map(start).collect::<Result<Vec<_>, _>>()?;
     let mut run = crew.run(clock, &mut |view| {

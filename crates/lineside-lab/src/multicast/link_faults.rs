@@ -25,9 +25,6 @@ struct Condition {
     buffer_kib: Option<f64>,
 }
 
-/// An uplink's queues are this many times a host link's.
-const UPLINK_BUFFERS: f64 = 4.0;
-
 impl<'a> LinkFaults<'a> {
     pub fn new(plan: &'a Plan, network: &'a Network) -> Self {
         Self { plan, network, in_force: Conditions::new() }
@@ -65,7 +62,8 @@ impl<'a> LinkFaults<'a> {
     }
 
     fn rate(&self, link: Link, condition: Condition) -> Option<Rate> {
-        let usual_kib = self.plan.network.buffer_kib * if matches!(link, Link::Rack(_)) { UPLINK_BUFFERS } else { 1.0 };
+        let network = &self.plan.network;
+        let usual_kib = if matches!(link, Link::Rack(_)) { network.uplink_buffer_kib() } else { network.buffer_kib };
         let buffer_bytes = (condition.buffer_kib.unwrap_or(usual_kib) * 1024.0) as u64;
         Some(Rate { bits_per_s: (condition.gbit? * 1e9) as u64, buffer_bytes })
     }

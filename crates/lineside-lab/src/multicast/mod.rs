@@ -6,7 +6,7 @@ mod operator;
 use std::ops::ControlFlow;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use lineside_check::{Flow, HostTraffic, Run};
 use lineside_testnet::{HostPlan, Link, Namespace, Network};
@@ -16,8 +16,6 @@ use self::link_faults::LinkFaults;
 use crate::real::resources::CPU_WAIT_COUNTER;
 use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
 
-/// From telling the workers the time to their starting, which the format puts a second before the feeds.
-const LEAD: Duration = Duration::from_millis(1300);
 /// What a frame takes on a wire beyond what a port counts: preamble, checksum and gap.
 const FRAMING_BYTES: u64 = 24;
 
@@ -46,7 +44,7 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
         namespace_of: Box::new(move |host| Some(namespaces[host].clone())),
     };
     let crew = Crew::hire(plan.clone(), setup)?;
-    let clock = RunClock::starting_in(LEAD);
+    let clock = RunClock::starting_soon();
     let operator = operator.map(|command| operator::start(command, plan, &network)).transpose()?;
     let mut run = thread::scope(|scope| {
         // Changing a link takes a process start, which must not make a signal late.

@@ -6,8 +6,6 @@ use std::process::{Command, Stdio};
 use lineside_testnet::{Network, Process};
 use lineside_workload::Plan;
 
-const IP_AND_UDP_BYTES: usize = 28;
-
 /// Starts `command` on the network's last host. It is killed when the result is dropped.
 pub fn start(command: &str, plan: &Plan, network: &Network) -> io::Result<Process> {
     let hosts = plan.hosts.iter().enumerate().map(|(n, host)| format!("{} {}\n", network.host(n).address(), host.name));
@@ -15,7 +13,7 @@ pub fn start(command: &str, plan: &Plan, network: &Network) -> io::Result<Proces
     let mut shell = Command::new("unshare");
     shell.args(["--pid", "--kill-child", "sh", "-c", command]).stdin(Stdio::null());
     shell.env("HOSTS", hosts.collect::<String>());
-    shell.env("LINESIDE_GROUPS", plan.network.max_groups.min(u16::MAX.into()).to_string());
-    shell.env("LINESIDE_MAX_DATAGRAM", (plan.network.mtu - IP_AND_UDP_BYTES).to_string());
+    shell.env("LINESIDE_GROUPS", plan.network.group_budget().to_string());
+    shell.env("LINESIDE_MAX_DATAGRAM", plan.network.max_datagram().to_string());
     network.host(plan.hosts.len()).spawn(&mut shell)
 }

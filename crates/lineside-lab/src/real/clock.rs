@@ -6,6 +6,9 @@ use std::time::Duration;
 use lineside_workload::Nanos;
 use nix::time::{ClockId, clock_gettime};
 
+/// From telling the workers the time to the feeds' start. The workers start a second before the feeds.
+const LEAD: Duration = Duration::from_millis(1300);
+
 /// Tells the time as a workload does: feeds start at 0.
 #[derive(Clone, Copy, Debug)]
 pub struct RunClock {
@@ -14,9 +17,9 @@ pub struct RunClock {
 }
 
 impl RunClock {
-    /// A clock on which time 0 is `delay` from now.
-    pub fn starting_in(delay: Duration) -> Self {
-        Self { origin_ns: monotonic_ns() + delay.as_nanos() as i64 }
+    /// A clock whose time 0 is just far enough away for the workers to hear of it and start.
+    pub fn starting_soon() -> Self {
+        Self { origin_ns: monotonic_ns() + LEAD.as_nanos() as i64 }
     }
 
     pub fn now(self) -> Nanos {

@@ -51,7 +51,7 @@ impl Link {
     pub fn new(plan: &Plan, owner: Target, direction: Direction) -> Self {
         let network = &plan.network;
         let (gbit, buffer_kib, jitter_us, place) = match owner {
-            Target::Rack(rack) => (network.uplink_gbit, 4.0 * network.buffer_kib, 0.0, 2 * rack + 1),
+            Target::Rack(rack) => (network.uplink_gbit, network.uplink_buffer_kib(), 0.0, 2 * rack + 1),
             Target::Host(host) => (network.host_gbit, network.buffer_kib, network.jitter_us, 2 * host),
             Target::Process(_) => unreachable!("a process has no link of its own"),
         };

@@ -7,5 +7,5 @@ mod rack;
 
 pub(crate) use group_table::GroupChange;
 pub(crate) use link::{Direction, Link};
-pub(crate) use packet::{Datagram, PacketCopy, PacketStore, Route, WIRE_OVERHEAD, socket_address};
+pub(crate) use packet::{Datagram, PacketCopy, PacketStore, Route, socket_address};
 pub(crate) use rack::{CoreArrival, Rack};

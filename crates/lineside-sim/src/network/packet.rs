@@ -6,9 +6,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use lineside_proto::{Destination, Group, Purpose};
-
-/// What Ethernet, IP and UDP add to a payload on the wire.
-pub(crate) const WIRE_OVERHEAD: u32 = 66;
+use lineside_workload::Network;
 
 const FIRST_HOST: u32 = Ipv4Addr::new(10, 1, 0, 0).to_bits();
 
@@ -48,7 +46,7 @@ pub(crate) struct Datagram {
 
 impl Datagram {
     pub fn wire_bytes(&self) -> u32 {
-        self.bytes.len() as u32 + WIRE_OVERHEAD
+        (self.bytes.len() + Network::WIRE_OVERHEAD_BYTES) as u32
     }
 }
 

@@ -10,15 +10,12 @@ use lineside::transport::{Datagram, Group, Purpose, Transport};
 use lineside::{Counter, SocketCounters};
 use lineside_check::Usage;
 use lineside_proto::trace::nak_targets;
-use lineside_workload::Process;
+use lineside_workload::{Network, Process};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
 use crate::real::RunClock;
 use crate::real::resources::{CPU_WAIT_COUNTER, Resources, time_waiting_for_a_cpu};
-
-/// UDP, IP and Ethernet around each datagram.
-const OVERHEAD_BYTES: u64 = 66;
 
 #[derive(Clone)]
 pub struct Meter {
@@ -76,7 +73,8 @@ impl Transport for Metered {
         self.transport.send(batch);
         let (now, mut tally) = (self.meter.clock.now(), self.meter.tally());
         for datagram in batch {
-            tally.usage.sent(now, reported_as(datagram.purpose), 1, datagram.bytes.len() as u64 + OVERHEAD_BYTES);
+            let wire_bytes = datagram.bytes.len() + Network::WIRE_OVERHEAD_BYTES;
+            tally.usage.sent(now, reported_as(datagram.purpose), 1, wire_bytes as u64);
             tally.naks += u64::from(datagram.purpose == Purpose::Nak);
             tally.repairs += u64::from(matches!(datagram.purpose, Purpose::Repair | Purpose::CatchUp));
         }

@@ -56,7 +56,6 @@ pub struct Status {
 const STATUS_EVERY: Nanos = 200 * MILLISECOND;
 /// How long after the end of the run a worker stops without being told.
 const OVERTIME: Nanos = 10 * SECOND;
-const IP_AND_UDP_BYTES: usize = 28;
 
 pub fn main() -> anyhow::Result<()> {
     let stop = Arc::new(AtomicBool::new(false));
@@ -115,8 +114,8 @@ impl Worker {
         let network = &self.plan.network;
         let config = Config {
             window: Duration::from_nanos(self.plan.window as u64),
-            groups: network.max_groups.try_into().unwrap_or(u16::MAX),
-            max_datagram: network.mtu - IP_AND_UDP_BYTES,
+            groups: network.group_budget(),
+            max_datagram: network.max_datagram(),
             socket_buffer_bytes: (network.socket_kib * 1024.0) as usize,
             ..Config::load()?
         };
