@@ -1,6 +1,6 @@
 # Reading the counters of a process that hangs
 
-**Problem.** Counters are wanted most when their process is stuck. A subscriber has no thread of its own, so it can answer
+**Problem.** Counters are wanted most when their process is stuck. A subscriber works only while it is polled, so it can answer
 no socket. The counters have to be in memory that another process can map.
 
 **Options.** Only the second was built.

@@ -6,8 +6,8 @@
 //!                             `---------- nonce -----------'
 //! ```
 //!
-//! The channel is the group's number, or 0xFFFF for unicast. Each channel counts for itself, because a desk reads
-//! its groups from many sockets, in an order that says nothing about the order of sending.
+//! The channel is the group's number, or 0xFFFF for unicast. Each channel counts for itself, because a desk hears
+//! only some groups, and reads them apart from unicast, in an order that says nothing about the order of sending.
 
 use std::net::SocketAddrV4;
 

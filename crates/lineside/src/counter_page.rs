@@ -7,7 +7,7 @@
 //! A page describes itself, so a reader need not be of the same version. It is a run of 64-bit words:
 //!
 //! ```text
-//! count | CLOCK_MONOTONIC at the last update | count values | a description in text, padded with zeros
+//! count | CLOCK_BOOTTIME at the last update | count values | a description in text, padded with zeros
 //! ```
 
 use std::collections::BTreeSet;

@@ -48,7 +48,7 @@ class Publisher:
         return self._native.epoch()
 
     def has_twin(self) -> bool:
-        """Whether another live process publishes under this name."""
+        """Whether another live process has ever been heard using this name."""
         return self._native.has_twin()
 
     def counters(self) -> dict[str, int]:

@@ -21,9 +21,9 @@ class Subscriber:
     Take them singly, with `for` or `async for`, or in batches, with `poll` or `poll_async`. These may be mixed, and
     leaving a loop or cancelling a task loses nothing. Iteration ends when the subscriber is closed.
 
-    It has no thread. A program that stops taking events is like a paused one: it troubles nobody else, and later gets
-    all that is still in the publishers' windows. One thread or task at a time may take events, and any may subscribe,
-    unsubscribe or close. It cannot be used in the child of a fork.
+    It receives only while events are being taken. A program that stops is like a paused one: it troubles nobody else,
+    and later gets all that is still in the publishers' windows. One thread or task at a time may take events, and any
+    may subscribe, unsubscribe or close. It cannot be used in the child of a fork.
     """
 
     def __init__(self, *patterns: str, config: FilePath | None = None, **settings: Setting) -> None:

@@ -95,7 +95,7 @@ impl Publisher {
         self.engine.inspect(proto::Publisher::epoch)
     }
 
-    /// Whether another live process publishes under this name.
+    /// Whether another live process has ever been heard using this name.
     pub fn has_twin(&self) -> bool {
         self.engine.inspect(proto::Publisher::has_twin)
     }

@@ -93,7 +93,7 @@ public final class Publisher implements AutoCloseable {
         return epoch;
     }
 
-    /** {@return whether another live process publishes under this name} */
+    /** {@return whether another live process has ever been heard using this name} */
     public boolean hasTwin() {
         return handle.call(Native::hasTwin);
     }

@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 /**
  * Receives one ordered sequence of messages and notices.
  *
- * <p>It has no thread. A program that stops polling, or is stopped by its collector, is like a paused one: it troubles
- * nobody else, and later gets all that is still in the publishers' windows. One thread at a time may poll, and any may
- * subscribe, unsubscribe or close, as may the handler.
+ * <p>It receives only while it is polled. A program that stops polling, or is stopped by its collector, is like a
+ * paused one: it troubles nobody else, and later gets all that is still in the publishers' windows. One thread at a
+ * time may poll, and any may subscribe, unsubscribe or close, as may the handler.
  */
 public final class Subscriber implements AutoCloseable {
     /** A long wait is made of short ones, between which other threads may subscribe, close or interrupt. */
