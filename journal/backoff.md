@@ -40,3 +40,5 @@ now keeps an allowance of 64 NAKs, and the same run gives 6.4 ms.
 
 A resend is multicast. The exception is a desk that alone asks for a wide gap, or for more than 500 packets a second: it is
 answered by unicast, until a second desk asks for the same packet. So no one desk can make the others receive much.
+
+[The repair storm](repair-storm.md) later put a limit on multicast repairs, and narrowed which NAKs raise the spread.

@@ -16,7 +16,7 @@ three runs of 3 s, median (worst):
 | Trains, not padded | 2.44 | 5.0 (39) | 1.12 | 87% (53%) | ∞ |
 | No trains (before 75e2e8c) | 2.46 | 5.1 (26) | 1.12 | not run | |
 
-I expected the CPU column to fall, and it did not: at 400,000 the 10,000 ticks a second dominate. The gain is headroom, and it costs 8% more bytes
+We expected the CPU column to fall, and it did not: at 400,000 the 10,000 ticks a second dominate. The gain is headroom, and it costs 8% more bytes
 on lanes busy enough to send three full packets at once.
 
 ## A busy desk naps

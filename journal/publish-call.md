@@ -1,7 +1,7 @@
 # Keeping `publish` away from the repair thread
 
 **Problem.** A `publish` call should take 200 ns at the median and 20 µs at p99.9, whatever the receivers do. The first version
-called the protocol under a mutex, which the background thread also took, once for each datagram that it built or read. I
+called the protocol under a mutex, which the background thread also took, once for each datagram that it built or read. We
 expected a lock held for a microsecond to be harmless. It was not: a caller that loses the race sleeps, and waking it takes tens
 of microseconds; and even a caller that wins must fetch the protocol's state from the other core's cache.
 
@@ -22,7 +22,7 @@ two readings of the clock:
 | The application flushes | 198 | 6,815 | 70,655 | 93 | 435 | 871 |
 | A desk pauses, another loses 20% | 433 | 24,831 | 62,463 | 113 | 469 | 1,047 |
 
-The intake's single worst call in the first row took 495 ms, against 10 ms for the mutex. On that machine I could not tell a
+The intake's single worst call in the first row took 495 ms, against 10 ms for the mutex. On that machine we could not tell a
 descheduled caller from a descheduled holder of the lock. [docs/performance.md](../docs/performance.md) has figures from a quieter one.
 
 **Choice.** The intake. It also moves the window's page faults, and the packing of packets, off the caller's thread.

@@ -20,7 +20,7 @@ would like one dense lane. A desk next door wants an eighth, and would like each
 a *trunk* for each family of streams with much the same audience, and *branches* cut by rate. Each desk takes whichever
 costs it less. Forty publishers pay half as much again so that a thousand desks pay a third less CPU.
 
-A lane with no listeners is not sent, so where everyone wants everything there is one packed lane and no copy.
+A stream goes on both its lanes only if both have listeners, so where everyone wants everything there is one packed lane and no copy.
 
 ## Sharing the groups with nobody in charge
 
