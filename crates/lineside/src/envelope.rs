@@ -79,7 +79,8 @@ impl Envelope {
     /// Reads the key file again. A file that is half written or gone must not stop the bus.
     pub(crate) fn tend(&mut self, now: Instant) {
         let Some(keyed) = &mut self.keyed else { return };
-        match read_keys(&keyed.file) {
+        // Once the file has been mended, its next fault is news.
+        match read_keys(&keyed.file).inspect(|_| self.tallies.key_file_errors.warned_at = None) {
             Ok(keys) if keys == keyed.keys => {}
             Ok(keys) => {
                 tracing::info!("{} has changed: {keys}", keyed.file.display());

@@ -157,6 +157,21 @@ fn keys_rotate_on_a_running_bus_with_nothing_lost() {
     finish(&mut feed, &[&desk]);
 }
 
+/// `cp` empties the file before it writes. A process that looks just then must not keep quiet about a later fault.
+#[test]
+fn a_key_file_that_breaks_again_is_reported_again() {
+    let (scene, key, other) = (scene(1), KeyFile::new(), KeyFile::new());
+    let (feed, mut desk) = (scene.feed_with(0, "north", &key.environment()), scene.desk_with(0, &key.environment()));
+    meet(&feed, &[&desk]);
+    let log = Log::of(&mut desk.process);
+    fs::write(&key.path, "").unwrap();
+    log.expect("keeping the keys in use");
+    fs::copy(&other.path, &key.path).unwrap();
+    log.expect("has changed");
+    fs::write(&key.path, "seal 12").unwrap();
+    log.expect("keeping the keys in use");
+}
+
 #[test]
 fn a_recording_means_nothing_to_the_desk_that_heard_it_or_to_a_new_one() {
     let (scene, key) = (scene(2), KeyFile::new());
