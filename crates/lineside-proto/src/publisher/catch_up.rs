@@ -27,8 +27,9 @@ const PACKETS_PER_SECOND: u32 = 220_000;
 /// A packet is shared if this many desks are waiting for it, or for a message shortly before it.
 const WORTH_SHARING: usize = 3;
 
-/// A fetch for so few messages, all younger than this, is a healthy desk's small hole, and goes before any backlog.
-const URGENT: Duration = ms(100);
+/// A fetch for so few messages, all younger than this, is a healthy desk's small hole. Those go before any
+/// backlog, the smallest first.
+const URGENT: Duration = ms(500);
 const URGENT_MESSAGES: u64 = 256;
 
 /// One packet in this many goes to whoever has waited longest, so that no desk can starve another.
@@ -44,7 +45,8 @@ struct Fetch {
     per_second: u32,
     pace: Budget,
     is_sharing: bool,
-    is_urgent: bool,
+    /// How many messages it asked for, if it is urgent.
+    urgent_size: Option<u64>,
     served_at: Instant,
     wants: Wants,
     /// Of its oldest want. `None` once it is finished, which sorts first.
@@ -103,8 +105,10 @@ impl CatchUp {
             per_second,
             pace: Budget::pacer(now, per_second),
             is_sharing,
-            is_urgent: oldest.is_some_and(|address| now - window.published_at(address) < URGENT)
-                && wants.messages(window) <= URGENT_MESSAGES,
+            urgent_size: oldest
+                .filter(|&address| now - window.published_at(address) < URGENT)
+                .map(|_| wants.messages(window))
+                .filter(|&messages| messages <= URGENT_MESSAGES),
             served_at: replaced.map_or(now, |fetch| fetch.served_at),
             wants,
             oldest,
@@ -117,7 +121,7 @@ impl CatchUp {
     fn affordable_per_second(&self, now: Instant) -> u32 {
         // In a crowd, those who have yet to join the convoy must not be served so well that they never do.
         let is_crowded = self.party.is_crowded(now);
-        let is_of_party = |fetch: &&Fetch| !fetch.is_urgent && (fetch.is_sharing || is_crowded);
+        let is_of_party = |fetch: &&Fetch| fetch.urgent_size.is_none() && (fetch.is_sharing || is_crowded);
         let members = self.fetches.iter().filter(is_of_party).count();
         let Some(party) = self.party.limit(now, members) else { return PACKETS_PER_SECOND };
         let others = self.fetches.iter().filter(|fetch| !is_of_party(fetch) && !is_crowded);
@@ -131,6 +135,7 @@ impl CatchUp {
     pub fn poll_transmit(
         &mut self,
         now: Instant,
+        only_urgent: bool,
         window: &Window,
         group: Option<Group>,
         buffer: &mut [u8],
@@ -138,7 +143,7 @@ impl CatchUp {
         if now < self.deadline() {
             return None;
         }
-        let Some(turn) = self.whose_turn(now) else {
+        let Some(turn) = self.whose_turn(now, only_urgent) else {
             self.ready_at = self.fetches.iter().map(|fetch| fetch.pace.ready_at()).min().unwrap_or(Instant::NEVER);
             return None;
         };
@@ -158,12 +163,13 @@ impl CatchUp {
         Some(shared.unwrap_or_else(|| self.fetches[turn].send_alone(now, self.epoch, window, buffer)))
     }
 
-    fn whose_turn(&mut self, now: Instant) -> Option<usize> {
-        let ready = self.fetches.iter().enumerate().filter(|(_, fetch)| fetch.pace.ready_at() <= now);
+    fn whose_turn(&mut self, now: Instant, only_urgent: bool) -> Option<usize> {
+        let may_go = |fetch: &Fetch| fetch.pace.ready_at() <= now && (!only_urgent || fetch.urgent_size.is_some());
+        let ready = self.fetches.iter().enumerate().filter(|(_, fetch)| may_go(fetch));
         let (turn, _) = if self.turns.is_multiple_of(FAIR_TURN) {
             ready.min_by_key(|(_, fetch)| fetch.served_at)?
         } else {
-            ready.min_by_key(|(_, fetch)| (fetch.oldest.is_some(), !fetch.is_urgent, fetch.oldest))?
+            ready.min_by_key(|(_, it)| (it.oldest.is_some(), it.urgent_size.unwrap_or(u64::MAX), it.oldest))?
         };
         self.turns += 1;
         Some(turn)

@@ -152,7 +152,11 @@ impl Lanes {
         self.most_urgent(now, window, counters, buffer).inspect(|_| self.meter.count_packet(now))
     }
 
-    /// Live data goes first, with its parity and probes. Repairs take what time is left.
+    pub fn poll_repair(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        self.repairs.poll_transmit(now, &mut self.lanes, self.epoch, buffer).inspect(|_| self.meter.count_packet(now))
+    }
+
+    /// Live data, with its parity and probes.
     fn most_urgent(
         &mut self,
         now: Instant,
@@ -180,9 +184,7 @@ impl Lanes {
             self.timers.set(index, lane.deadline());
             return Some(transmit);
         }
-        let Some(index) = self.ready.pop_front() else {
-            return self.repairs.poll_transmit(now, &mut self.lanes, self.epoch, buffer);
-        };
+        let index = self.ready.pop_front()?;
         let lane = &mut self.lanes[index];
         lane.history.forget_old_packets(now, &mut self.buffers);
         let data = lane.send_data(now, self.epoch, buffer);

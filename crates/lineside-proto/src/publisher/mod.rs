@@ -46,7 +46,7 @@ use self::lanes::Lanes;
 use self::map::Map;
 use self::replies::{Replies, Reply};
 use self::rerun::Rerun;
-use self::right_of_way::RightOfWay;
+use self::right_of_way::{Answer, RightOfWay};
 use self::status::Bulletin;
 use self::window::Window;
 use crate::time::ms;
@@ -209,12 +209,9 @@ impl Publisher {
         let buffer = &mut buffer[..self.settings.max_datagram];
         let transmit = self
             .announce(now, buffer)
-            .or_else(|| self.right_of_way.lanes_must_yield().then(|| self.answer(now, buffer))?)
+            .or_else(|| self.right_of_way.before_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
             .or_else(|| self.lanes.poll_transmit(now, &self.window, &mut self.counters, buffer))
-            .or_else(|| {
-                self.right_of_way.lanes_are_idle();
-                self.answer(now, buffer)
-            })?;
+            .or_else(|| self.right_of_way.after_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))?;
         self.counters.count_sent(&transmit);
         Some(transmit)
     }
@@ -262,13 +259,16 @@ impl Publisher {
         self.window.bytes()
     }
 
-    fn answer(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
-        let mut catch_up =
-            |buffer: &mut _| self.catch_up.poll_transmit(now, &self.window, self.map.catch_up_group(), buffer);
-        let first = if self.right_of_way.is_turn_of_catch_up() { catch_up(buffer) } else { None };
-        first
-            .or_else(|| self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer))
-            .or_else(|| catch_up(buffer))
+    #[inline]
+    fn answer(&mut self, now: Instant, kind: Answer, buffer: &mut [u8]) -> Option<Transmit> {
+        match kind {
+            Answer::Repair => self.lanes.poll_repair(now, buffer),
+            Answer::Reply => self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer),
+            Answer::UrgentFetch | Answer::AnyFetch => {
+                let only_urgent = kind == Answer::UrgentFetch;
+                self.catch_up.poll_transmit(now, only_urgent, &self.window, self.map.catch_up_group(), buffer)
+            }
+        }
     }
 
     fn overhear(&mut self, now: Instant, epoch: Epoch, beat: &Heartbeat<'_>) {

@@ -1,38 +1,54 @@
 //! Live data goes first, but a publisher that is never idle must still answer.
 //!
-//! A desk with a hole can use none of that live data until the hole is filled. With no exception to the order, a
-//! sending thread that ran 20 ms late for 0.4 s froze healthy desks for the whole 0.4 s.
+//! A desk with a hole can use none of that live data until the hole is filled, so small answers are let in often.
+//! Backlogs could take every turn that they were offered, and are let in seldom.
 
 /// Longer than any burst of a publisher that is keeping up.
 const LONGEST_RUN: u32 = 256;
 
-/// After such a run, one packet in this many is an answer.
-const ONE_IN: u32 = 16;
+/// After such a run, one packet in this many may be an answer.
+const ONE_IN: u32 = 4;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Answer {
+    Repair,
+    Reply,
+    UrgentFetch,
+    AnyFetch,
+}
+
+/// Unanswered requests are repeated, so no kind may always go before another.
+const ROTA: [[Answer; 3]; 4] = {
+    use Answer::*;
+    [
+        [Repair, UrgentFetch, Reply],
+        [UrgentFetch, Repair, Reply],
+        [Reply, Repair, UrgentFetch],
+        [AnyFetch, Repair, Reply],
+    ]
+};
 
 #[derive(Debug, Default)]
 pub(super) struct RightOfWay {
     /// The lane packets sent since the lanes last had nothing to send.
     run: u32,
-    yields: u32,
+    yields: usize,
 }
 
 impl RightOfWay {
-    /// Whether an answer, if one waits, should go before the next lane packet.
-    pub fn lanes_must_yield(&mut self) -> bool {
+    /// The kinds of answer that should go before the next lane packet, in order of preference.
+    pub fn before_lanes(&mut self) -> &'static [Answer] {
         self.run += 1;
-        let must_yield = self.run == LONGEST_RUN + ONE_IN;
-        if must_yield {
-            (self.run, self.yields) = (LONGEST_RUN, self.yields.wrapping_add(1));
+        if self.run < LONGEST_RUN + ONE_IN {
+            return &[];
         }
-        must_yield
+        (self.run, self.yields) = (LONGEST_RUN, (self.yields + 1) % ROTA.len());
+        &ROTA[self.yields]
     }
 
-    /// Short replies normally go first, but unanswered requests are repeated, and would take every turn that is yielded.
-    pub fn is_turn_of_catch_up(&self) -> bool {
-        self.run == LONGEST_RUN && self.yields.is_multiple_of(2)
-    }
-
-    pub fn lanes_are_idle(&mut self) {
+    /// The same, when the lanes have nothing to send.
+    pub fn after_lanes(&mut self) -> &'static [Answer] {
         self.run = 0;
+        &[Answer::Repair, Answer::Reply, Answer::AnyFetch]
     }
 }

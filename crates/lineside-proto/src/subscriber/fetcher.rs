@@ -71,6 +71,8 @@ pub(super) struct Fetcher {
     /// How long the publisher may reasonably take between packets of its answer.
     spacing: Duration,
     round_trip: Duration,
+    /// How long the last answer took to begin. After a queue has drained, this says so long before a hello does.
+    answered_in: Duration,
 }
 
 impl Fetcher {
@@ -86,6 +88,7 @@ impl Fetcher {
             overdue: Overdue::default(),
             spacing: Duration::ZERO,
             round_trip: Duration::ZERO,
+            answered_in: Duration::MAX,
         }
     }
 
@@ -118,6 +121,9 @@ impl Fetcher {
             self.caution = 0;
             self.request.stop_backing_off();
         } else if number == u64::from(self.id) && self.request.is_waiting() {
+            if self.received == 0 {
+                self.answered_in = now - self.asked_at;
+            }
             self.received = self.received.saturating_add(1);
             self.request = Retry::IDLE;
             self.request.sent(now, self.spacing);
@@ -163,7 +169,7 @@ impl Fetcher {
             return None;
         }
 
-        let batch = (BATCH + terms.round_trip * 4).min(LONGEST_BATCH).as_secs_f64();
+        let batch = (BATCH + terms.round_trip.min(self.answered_in) * 4).min(LONGEST_BATCH).as_secs_f64();
         self.caution = (self.caution + u8::from(self.request.is_waiting() && self.received == 0)).min(MOST_CAUTION);
         let credit = (terms.packets_per_second * batch).min(terms.worth_the_risk()).min(MAX_CREDIT);
         let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);

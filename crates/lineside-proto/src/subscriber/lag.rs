@@ -31,6 +31,9 @@ const LONGEST_STAY: Duration = ms(1000);
 /// A large message holds up its stream, so what is left of it is worth having this soon.
 const ASSEMBLY_SECONDS: f64 = 0.02;
 
+/// The next fault may come at any time, so a backlog is worth fetching at a pace that would clear it this soon.
+const BACKLOG_SECONDS: f64 = 0.25;
+
 /// What a subscriber does while the publisher's lanes are resending the past.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Rerun {
@@ -102,7 +105,8 @@ impl Lag {
     /// No faster than this is worth fetching: it would end a moment sooner, at the expense of everyone nearby.
     pub fn useful_packets_per_second(&self) -> f64 {
         let for_large_messages = self.unassembled_packets() / ASSEMBLY_SECONDS;
-        (5.0 * self.live_packets_per_second()).max(self.backlog_packets()).max(4000.0).max(for_large_messages)
+        let for_backlog = self.backlog_packets() / BACKLOG_SECONDS;
+        (5.0 * self.live_packets_per_second()).max(for_backlog).max(4000.0).max(for_large_messages)
     }
 
     /// Says whether `is_behind` has changed.
