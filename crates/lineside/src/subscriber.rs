@@ -149,7 +149,7 @@ impl Subscriber {
             // Datagrams come before timers: what looks overdue may be waiting in the socket.
             let received = self.link.receive(|now, from, bytes| self.protocol.handle_datagram(now, from, bytes));
             now = clock::now();
-            self.load.note_read(now, received.doing("receive")?);
+            self.load.note_read(now, received.doing("receive")?, self.protocol.is_hurried());
             self.respond(now);
             if self.pending() > 0 || now - start >= timeout {
                 return Ok(());

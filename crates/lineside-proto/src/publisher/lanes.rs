@@ -21,6 +21,10 @@ use crate::{Epoch, Group, Instant, PublisherCounters, Settings, StreamId, Transm
 /// Finished packets that may wait to be sent. Beyond that, messages wait in the window, where they are anyway.
 const MAX_READY: usize = 256;
 
+/// About how many drafts `flushed_share` remembers, and how large it is when the application is in a hurry.
+const DRAFTS_REMEMBERED: f32 = 256.0;
+const HURRIED: f32 = 0.25;
+
 /// A stream's route, as places in the list of lanes.
 #[derive(Debug, Clone, Copy)]
 struct Path {
@@ -43,6 +47,8 @@ pub(super) struct Lanes {
     pub repairs: Repairs,
     opens_at: Instant,
     flushing: bool,
+    /// About what share of the latest drafts were ended by a flush, and not by their time running out.
+    flushed_share: f32,
     meter: EffortMeter,
 }
 
@@ -61,6 +67,7 @@ impl Lanes {
             repairs: Repairs::new(),
             opens_at: Instant::NEVER,
             flushing: false,
+            flushed_share: 0.0,
             meter: EffortMeter::new(),
         }
     }
@@ -71,6 +78,10 @@ impl Lanes {
 
     pub fn count_heard(&self) -> usize {
         self.lanes.iter().filter(|lane| lane.has_listeners()).count()
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.flushed_share > HURRIED
     }
 
     /// Sends a stream's next message by this route. The stream is an existing one, or the next new one.
@@ -173,6 +184,8 @@ impl Lanes {
         }
         while let Some(index) = self.timers.due(now) {
             if self.lanes[index].must_finish_draft(now) {
+                // The floor keeps it out of the subnormal numbers, which are slow.
+                self.flushed_share = (self.flushed_share - self.flushed_share / DRAFTS_REMEMBERED).max(1e-9);
                 self.finish_draft(index);
                 continue;
             }
@@ -201,6 +214,7 @@ impl Lanes {
         let effort = self.meter.effort(now);
         for index in 0..self.lanes.len() {
             if self.lanes[index].is_worth_flushing(now, effort) {
+                self.flushed_share += (1.0 - self.flushed_share) / DRAFTS_REMEMBERED;
                 self.finish_draft(index);
             }
             self.lanes[index].end_burst(now, effort);

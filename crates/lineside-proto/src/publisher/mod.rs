@@ -412,6 +412,7 @@ impl Publisher {
             catch_up_group: self.map.catch_up_group(),
             must_share: self.catch_up.must_share(now),
             is_rerun: self.lanes.playhead.is_rerun(),
+            is_hurried: self.lanes.is_hurried(),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),
         };

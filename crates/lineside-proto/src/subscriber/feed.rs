@@ -51,6 +51,8 @@ pub(super) struct Feed {
     has_stirred: bool,
     /// Whether another epoch of its name has been alive at the same time.
     has_twin: bool,
+    /// Whether we want something of it, and it is in a hurry.
+    pub is_hurried: bool,
     pub lag: Lag,
     narrator: Narrator,
     topics_declared: u32,
@@ -80,6 +82,7 @@ impl Feed {
             pulse: Pulse::default(),
             has_stirred: false,
             has_twin: false,
+            is_hurried: false,
             lag: Lag::default(),
             narrator: Narrator::new(slot),
             topics_declared: 0,
@@ -337,7 +340,9 @@ impl Feed {
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
             self.lag.packets_per_byte = 1.0 / desk.packet_bytes;
-            let awaits_rerun = self.lag.hear_of_rerun(now, beat.is_rerun && self.streams.wanted().next().is_some());
+            let is_wanted = self.streams.wanted().next().is_some();
+            self.is_hurried = beat.is_hurried && is_wanted;
+            let awaits_rerun = self.lag.hear_of_rerun(now, beat.is_rerun && is_wanted);
             self.streams.learn_states(beat, awaits_rerun, &self.contact, desk);
         }
         self.follow_up(now, desk);

@@ -82,6 +82,7 @@ pub struct Subscriber {
     slots: FxHashMap<Epoch, usize>,
     timers: Timers,
     reviewed_at: Instant,
+    is_hurried: bool,
     desk: Desk,
 }
 
@@ -96,6 +97,7 @@ impl Subscriber {
             slots: FxHashMap::default(),
             timers: Timers::default(),
             reviewed_at: now,
+            is_hurried: false,
             desk: Desk {
                 subscriptions: Subscriptions::default(),
                 inbox: Inbox::default(),
@@ -184,6 +186,11 @@ impl Subscriber {
         self.timers.earliest().min(self.reviewed_at + REVIEW_INTERVAL)
     }
 
+    /// Whether a publisher that it follows flushes its messages, so that datagrams should be read as they come.
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
+    }
+
     /// The events that are waiting. They stay until they are [consumed](Self::consume_events).
     pub fn events(&self) -> Events<'_> {
         self.desk.inbox.events(&self.feeds)
@@ -249,6 +256,7 @@ impl Subscriber {
         if !live().any(|feed| feed.lag.is_slipping(now)) {
             self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());
         }
+        self.is_hurried = live().any(|feed| feed.is_hurried);
         let counters = &mut self.desk.counters;
         counters.backlog_messages = live().map(|feed| feed.lag.backlog.messages).fold(0, u64::saturating_add);
         counters.publishers = live().count() as u64;

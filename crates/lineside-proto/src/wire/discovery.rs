@@ -35,6 +35,8 @@ layout! {
         pub must_share: bool,
         /// The lanes have gone back to resend the past, and `newest` says how far they have come.
         pub is_rerun: bool,
+        /// The application flushes what it publishes, so subscribers should not let it wait either.
+        pub is_hurried: bool,
         /// The stream that the list begins with. A long list is spread over several heartbeats.
         pub first_stream: StreamId,
         /// Consecutive streams.
