@@ -36,6 +36,7 @@ Each was shown by a failing test in `crates/lineside-proto/tests/scenarios/subsc
 | Silent gap (`a_publisher_whose_clock_stood_still_...`) | The estimate of the publisher's clock could only move forward. After a frozen virtual machine it was 30 s ahead. | A Welcome that contradicts the estimate replaces it. |
 | False notice (`a_topic_added_to_an_old_stream_...`) | An old subscription was owed an old stream's whole past when a wanted topic was added to it. | Whatever a heartbeat listed while no topic of the stream was wanted is passed over. |
 | Stall (`subscribing_faster_than_the_round_trip_...`) | Each call to `subscribe` made every answer in flight stale, so a distant desk that kept subscribing got nothing. | Staleness is judged for each stream (`subscriber/locator.rs`). |
+| Stall, without `Silent` (`a_stream_that_gains_topics_...`) | The first fix left out a stream for any unknown topic, so one that gained a topic each round trip was never located. | Only topics declared before the subscription count. |
 | Messages held for ever (`messages_that_arrived_are_delivered_...`) | The publisher died before answering, and had no successor. | After a window of silence the stream starts at the earliest message that could be owed. |
 
 The last fix had a bug of its own, which the swarm found once in 8,000 seeds: data that came just before the heartbeat

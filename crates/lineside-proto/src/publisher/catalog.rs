@@ -3,11 +3,18 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::wire::{self, Body, CatalogEntry, List};
-use crate::{Epoch, Error, MAX_TOPICS, StreamId, TopicId, topic};
+use crate::{Epoch, Error, Instant, MAX_TOPICS, StreamId, TopicId, topic};
+
+#[derive(Debug)]
+struct Topic {
+    name: String,
+    stream: StreamId,
+    declared_at: Instant,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Catalog {
-    topics: Vec<(String, StreamId)>,
+    topics: Vec<Topic>,
     streams: Vec<String>,
     /// The latest topic of each stream.
     last_topics: Vec<TopicId>,
@@ -29,16 +36,17 @@ impl Catalog {
     }
 
     pub fn stream_of(&self, topic: TopicId) -> Option<StreamId> {
-        self.topics.get(topic.0 as usize).map(|(_, stream)| *stream)
+        self.topics.get(topic.0 as usize).map(|topic| topic.stream)
     }
 
-    /// Whether the stream exists, and all its topics are among the first so many.
-    pub fn lies_within(&self, stream: StreamId, topics: u32) -> bool {
-        self.last_topics.get(stream.index()).is_some_and(|last| last.0 < topics)
+    /// Whether the stream exists, and the first `known` topics include all that it had before `time`.
+    pub fn was_known_before(&self, stream: StreamId, known: u32, time: Instant) -> bool {
+        let are_others_younger = self.topics.get(known as usize).is_none_or(|next| next.declared_at >= time);
+        self.last_topics.get(stream.index()).is_some_and(|last| last.0 < known || are_others_younger)
     }
 
     /// Adds topics to a stream, making it if it is new. On an error nothing is added.
-    pub fn declare(&mut self, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>, Error> {
+    pub fn declare(&mut self, now: Instant, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>, Error> {
         topic::check_topic(stream)?;
         let id = self.stream_ids.get(stream).copied().unwrap_or(StreamId(self.streams.len() as u32));
         let mut new = HashSet::new();
@@ -61,7 +69,7 @@ impl Catalog {
         let mut add = |name: &str| {
             *self.topic_ids.entry(name.to_owned()).or_insert_with(|| {
                 self.last_topics[id.index()] = TopicId(self.topics.len() as u32);
-                self.topics.push((name.to_owned(), id));
+                self.topics.push(Topic { name: name.to_owned(), stream: id, declared_at: now });
                 self.last_topics[id.index()]
             })
         };
@@ -72,7 +80,7 @@ impl Catalog {
     pub fn write_page(&self, epoch: Epoch, next: &mut u32, more: bool, buffer: &mut [u8]) -> usize {
         let page = wire::Catalog { first_topic: *next, more, entries: List::default() };
         let mut writer = Body::Catalog(page).start(epoch, buffer);
-        for (topic, stream) in self.topics.iter().skip(*next as usize) {
+        for Topic { name: topic, stream, .. } in self.topics.iter().skip(*next as usize) {
             let stream_name = Some(self.streams[stream.index()].as_str()).filter(|name| name != topic);
             if !writer.try_put(&CatalogEntry { topic, stream: *stream, stream_name }) {
                 break;

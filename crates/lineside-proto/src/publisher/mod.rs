@@ -139,11 +139,11 @@ impl Publisher {
     }
 
     /// Declares topics whose messages are numbered and delivered in one order. Declaring the stream again adds to it.
-    pub fn declare_stream(&mut self, _now: Instant, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>, Error> {
+    pub fn declare_stream(&mut self, now: Instant, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>, Error> {
         if self.life != Life::Open {
             return Err(Error::Closed);
         }
-        let ids = self.catalog.declare(stream, topics)?;
+        let ids = self.catalog.declare(now, stream, topics)?;
         if self.catalog.stream_names().len() > self.window.stream_count() {
             self.window.add_stream();
             self.map.add_stream(&mut self.lanes);
@@ -333,7 +333,8 @@ impl Publisher {
     }
 
     fn locate(&self, now: Instant, locate: &Locate<'_>) -> Reply {
-        let known = locate.streams.clone().filter(|since| self.catalog.lies_within(since.stream, locate.topics));
+        let known = (locate.streams.clone())
+            .filter(|since| self.catalog.was_known_before(since.stream, locate.topics, self.born_at + since.uptime));
         let starts = known.map(|since| Start {
             stream: since.stream,
             seq: self.window.start_for(now, since.stream, self.born_at + since.uptime, since.rewind),

@@ -169,7 +169,8 @@ layout! {
         pub token: Tag,
         /// Echoed.
         pub nonce: Tag,
-        /// How many topics the sender knows. A stream with a later one is not answered: that topic may be owed more.
+        /// How many topics the sender knows. A stream is not answered if a later one could have messages from before
+        /// the subscription: an older subscription may be owed those.
         pub topics: u32,
         /// The streams.
         pub streams: List<'a, Since>,

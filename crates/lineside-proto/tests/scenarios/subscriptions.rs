@@ -255,6 +255,22 @@ fn a_topic_whose_name_comes_late_is_not_skipped_by_a_later_subscription_to_its_s
 }
 
 #[test]
+fn a_stream_that_gains_topics_faster_than_the_round_trip_can_still_be_joined() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.net.filter(|_, _| Fate::Late(ms(10)));
+    let desk = bus.start_subscriber("train.>");
+    for train in 0..300 {
+        let topic = format!("train.{train}");
+        bus.declare(feed, "train", &[&topic]);
+        bus.publish(feed, &topic, 1);
+        bus.run(ms(10));
+    }
+    assert!(*bus.settled(desk, feed, "train").end() >= 250, "{:?}", bus.story(desk));
+    bus.run(ms(250));
+    bus.assert_got_all(desk, feed, "train");
+}
+
+#[test]
 fn messages_that_arrived_are_delivered_though_their_publisher_died_before_saying_where_to_begin() {
     let (mut bus, feed, desk) = Bus::pair();
     bus.net.lose(move |datagram| datagram.from == desk);
