@@ -14,6 +14,7 @@ has no queues, unless they say otherwise.
 | On a clean network, three desks of twelve had to fetch 50 ms of a stream that had moved. | The new lane was made just after listeners were counted, so it had none until the next heartbeat and was not sent on. | Count after moving. |
 | Twelve desks that could not hear the catch-up group lost messages although unicast worked: one lost at least 12,497. | The publisher went on serving them together, and they never learned that it was in vain. | A desk whose fetches end with nothing leaves the group for a while (`convoy.rs`). |
 | A desk that could hear but not be heard froze for a whole window without a word. | Silence meant only missing heartbeats. | Requests that bring nothing are silence too (`hunger.rs`). |
+| The same desk still said nothing if its publisher declared a topic every 100 ms. | Names that were multicast unasked passed for answers. | Only what was asked for counts (`feed.rs`). |
 
 A wrong guess: the slow 1 MiB messages were first put down to streams fighting over the room for assembly. Fixing that
 did not make the test pass, and the counters then showed a steady trickle rather than a fight.

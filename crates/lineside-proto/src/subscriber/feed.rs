@@ -130,9 +130,7 @@ impl Feed {
                 return desk.counters.dropped_stale += 1;
             }
         }
-        if matches!(body, Body::Replay(_) | Body::SharedReplay(_) | Body::Located(_) | Body::Catalog(_))
-            && self.hunger.feed()
-        {
+        if self.is_answer(&body) && self.hunger.feed() {
             self.tell(desk);
         }
         match body {
@@ -310,6 +308,17 @@ impl Feed {
         if self.streams.receive(records, desk) {
             self.fetcher.wake(now);
             self.wake_at = self.wake_at.min(self.fetcher.deadline());
+        }
+    }
+
+    /// Whether it brings something that we asked for. New names are also multicast unasked.
+    #[inline]
+    fn is_answer(&self, body: &Body<'_>) -> bool {
+        match body {
+            Body::Replay(_) | Body::SharedReplay(_) => true,
+            Body::Located(located) => located.streams.clone().next().is_some(),
+            Body::Catalog(page) => self.lookup.is_waiting() && page.first_topic <= self.directory().topic_count(),
+            _ => false,
         }
     }
 

@@ -170,3 +170,20 @@ fn a_gap_that_a_publisher_will_not_answer_for_is_silence_within_500_ms() {
     bus.run(ms(250));
     assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Back(feed), Got(feed, 1..=1)]);
 }
+
+#[test]
+fn news_of_other_topics_does_not_pass_for_an_answer() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose(move |datagram| datagram.from == desk || datagram.purpose != Purpose::Control);
+    bus.publish(feed, "a", 1);
+    for train in 0..20 {
+        bus.declare(feed, "train", &[&format!("train.{train}")]);
+        bus.run(ms(100));
+        if train >= 4 {
+            assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed)]);
+        }
+    }
+    bus.net.heal();
+    bus.run(ms(250));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Back(feed), Got(feed, 1..=1)]);
+}
