@@ -68,7 +68,7 @@ before fetching it. They now stay until it is filled. Simulated, six seeds each:
 
 Our first guess was the opposite, to go back *sooner*, with 0.1 s still to fetch. That lost messages too.
 
-## Left: a link with no room for a rerun
+## A link with no room for a rerun
 
 `lineside-audit run --scene jam --seed 1 --keyed false` gives 78 desks a link of 1.7 times the live traffic, with a queue of 64 KiB. Half of
 them start by asking for 2 s of history, and later all are cut off. It **fails**, still on 17bc7d5 ([the audit](audit.md#the-last-runs)), on time and not on answers: little or nothing is lost, but desks with

@@ -14,7 +14,7 @@ local layouts = {
     Lane = { "group number", "number number", "listeners number" },
     Data = { "lane Lane", "patience ?time", "record *record" },
     Parity = { "lane Lane", "span number", "row number", "symbol rest" },
-    Nak = { "token tag", "group number", "round_trip time", "is_repeat flag", "missing *number" },
+    Nak = { "token tag", "group number", "round_trip time", "is_repeat flag", "lost_percent number", "delay time", "missing *number" },
 
     Route = { "branch number", "trunk ?number" },
     StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route" },
@@ -36,7 +36,7 @@ local layouts = {
 
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "until Position" },
-    Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "reach number", "lost_percent number", "want *Want" },
+    Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "reach number", "lost_percent number", "delay time", "want *Want" },
     Replay = { "number number", "record *record" },
     Fetched = { "id number", "packets number", "shared number" },
 

@@ -27,11 +27,6 @@ impl Budget {
         Self { full_at: now + budget.burst, ..budget }
     }
 
-    /// Changes a pacer's rate, without granting a burst.
-    pub fn repace(&mut self, now: Instant, per_second: u32) {
-        *self = Self::pacer(self.ready_at().max(now - self.burst), per_second);
-    }
-
     /// When there will next be a token.
     pub fn ready_at(&self) -> Instant {
         self.full_at - self.burst

@@ -9,6 +9,7 @@ use lineside_proto::wire::*;
 use lineside_proto::{Epoch, Group, Position, StreamId, TopicId};
 
 const EPOCH: Epoch = Epoch(0x0807_0605_0403_0201);
+const STRAIN: Strain = Strain { lost_percent: 12, delay: Duration::from_micros(100) };
 const TOKEN: Tag = Tag(0xa1a2_a3a4_a5a6_a7a8);
 const NONCE: Tag = Tag(0xb1);
 const STAMP: Tag = Tag(0xc1c2);
@@ -72,8 +73,15 @@ fn probe_parity_and_nak() {
     is_written_as(Body::Probe(LANE), 3, "LANE");
     let parity = Parity { lane: LANE, span: 12, row: 7, symbol: Rest(&[0xde, 0, 0xad]) };
     is_written_as(Body::Parity(parity), 4, "LANE  0c  07  de 00 ad");
-    let nak = Nak { token: TOKEN, group: Group(5), round_trip: us(200), is_repeat: true, missing: list(&[127, 300]) };
-    is_written_as(Body::Nak(nak), 5, "TOKEN  05  c8 01  01  7f  ac 02");
+    let nak = Nak {
+        token: TOKEN,
+        group: Group(5),
+        round_trip: us(200),
+        is_repeat: true,
+        strain: STRAIN,
+        missing: list(&[127, 300]),
+    };
+    is_written_as(Body::Nak(nak), 5, "TOKEN  05  c8 01  01  0c 64  7f  ac 02");
 }
 
 #[test]
@@ -152,13 +160,13 @@ fn fetch_and_its_answers() {
         pace: 10_000,
         shared_seen: Some(300),
         reach: 5,
-        lost_percent: 12,
+        strain: STRAIN,
         wants,
     };
     is_written_as(
         Body::Fetch(fetch),
         32,
-        "TOKEN  06  28  90 4e  01 ac 02  05  0c   02  09 01  80 80 80 80 80 80 80 80 20 00",
+        "TOKEN  06  28  90 4e  01 ac 02  05  0c 64   02  09 01  80 80 80 80 80 80 80 80 20 00",
     );
     is_written_as(Body::Replay(Replay { number: 6, records: list(&[WHOLE]) }), 33, "06  WHOLE");
     is_written_as(Body::Fetched(Fetched { id: 6, packets: 40, shared: 3 }), 34, "06  28  03");

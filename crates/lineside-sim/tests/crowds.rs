@@ -130,3 +130,73 @@ fn slow_ports_do_not_hold_back_a_desk_that_was_paused() {
     let report = run(text);
     assert!(report.faults[1].catch_up_s.is_some_and(|seconds| seconds < 1.0), "{report}");
 }
+
+/// A third of the desks are behind a link with little room to spare, which stalls for a moment. The repairs of what
+/// they missed kept it full, and so caused more loss than they mended, for as long as the feeds ran.
+#[test]
+fn desks_behind_a_nearly_full_link_get_over_a_stall() {
+    let text = r#"
+        duration_s = 3
+        warmup_s = 0.5
+        window_s = 2
+        network = { buffer_kib = 1024, delay_us = 600, jitter_us = 200 }
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 192, rate = 30000, zipf = 0.8 }]
+        desks = [
+            { name = "behind", count = 180, racks = [1, 1], topics = 30, interest = "regional" },
+            { name = "rest", count = 420, racks = [2, 8], topics = 30, interest = "regional" },
+        ]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.3 },
+            { kind = "link", on = "racks", pick = [1, 1], loss = 1, at_s = 0.6, for_s = 0.15 },
+        ]
+    "#;
+    let report = run(text);
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 50.0), "{report}");
+}
+
+/// The publisher's link has little more room than its lanes need, and a queue that hides that for a quarter of a second.
+#[test]
+fn a_long_queue_on_a_narrow_link_loses_nobody_anything() {
+    run(r#"
+        duration_s = 6
+        window_s = 3
+        network = { host_gbit = 0.13, buffer_kib = 4096, delay_us = 400, jitter_us = 400 }
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 15000, zipf = 0.8 }]
+        desks = [
+            { name = "near", count = 100, racks = [1, 3], topics = 36 },
+            { name = "far", count = 50, racks = [4, 5], topics = 12 },
+            { name = "other", count = 10, racks = [6, 6], topics = 24 },
+        ]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [1, 5], dir = "both", loss = 1, at_s = 2, for_s = 0.7 },
+        ]
+    "#);
+}
+
+/// It looks like a jam, but mending it takes ten times the feed's rate, and the links have room for that.
+#[test]
+fn heavy_loss_everywhere_is_mended_within_a_short_window() {
+    run(r#"
+        duration_s = 3
+        warmup_s = 0.5
+        window_s = 0.7
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 10000, zipf = 0.8 }]
+        desks = [{ name = "dispatch", count = 200, racks = [1, 5], topics = 16 }]
+        fault = [{ kind = "link", on = "desks", dir = "both", loss = 0.3, at_s = 0.7, for_s = 1.5 }]
+    "#);
+}
+
+/// The next fault may come at any time. The pace used to fall with the backlog, and this took 2.1 s.
+#[test]
+fn a_light_desk_clears_nearly_a_window_in_about_a_second() {
+    let text = r#"
+        duration_s = 12
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 16, rate = 8000 }]
+        desks = [{ name = "dispatch", count = 2, racks = [1, 1], topics = 16 }]
+        fault = [{ kind = "link", on = "dispatch", pick = [0, 0], dir = "both", loss = 1, at_s = 0.5, for_s = 9 }]
+    "#;
+    let report = run(text);
+    assert!(report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.3), "{report}");
+}

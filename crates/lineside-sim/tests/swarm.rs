@@ -27,13 +27,14 @@ found! {
     reordered_answers_do_not_slow_a_fetch,
     a_distant_desk_with_a_small_hold_fetches_fast_enough,
     a_convoy_does_not_count_on_what_a_desk_cannot_hold,
-    a_party_outruns_the_window_of_a_feed_that_has_gone_quiet,
+    a_crowd_outruns_the_window_of_a_feed_that_has_gone_quiet,
     a_stale_round_trip_does_not_keep_the_pace_down,
     data_after_a_long_cut_is_not_expired,
     a_convoy_with_full_holds_still_moves,
     a_recovered_port_is_not_judged_by_its_old_queue,
     a_slow_desk_loses_nothing_within_the_window,
     large_messages_reach_a_distant_desk_with_little_memory,
+    shared_loss_by_chance_is_no_jam,
 }
 
 #[test]

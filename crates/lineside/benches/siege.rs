@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use hdrhistogram::Histogram;
 use lineside::transport::{Datagram, Destination, Multicast, Purpose, Transport};
 use lineside::{Config, Event, Publisher, Subscriber};
-use lineside_proto::wire::{Body, List, Nak, Packet};
+use lineside_proto::wire::{Body, List, Nak, Packet, Strain};
 use lineside_proto::{self as proto, Membership, Transmit, trace};
 use lineside_seal::{Keyring, Opener, Route, Sealer};
 use lineside_testnet::{Direction, Link, Network};
@@ -162,7 +162,8 @@ fn act_as_desk(naks_per_second: u32, config: &Config, keys: &Keyring, start: Ins
         }
         if let Some(((publisher, token), packet)) = welcomed.zip(newest) {
             let (group, missing) = (packet.group, List::default());
-            let nak = Nak { token, group, round_trip: Duration::ZERO, is_repeat: false, missing };
+            let nak =
+                Nak { token, group, round_trip: Duration::ZERO, is_repeat: false, strain: Strain::default(), missing };
             let mut writer = Body::Nak(nak).start(packet.epoch, &mut buffer);
             writer.put(&packet.number);
             let len = writer.finish();

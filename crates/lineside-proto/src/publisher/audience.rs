@@ -64,6 +64,8 @@ pub(super) struct Listener {
     heard_at: Instant,
     /// When it last fetched, and when the oldest message that it then wanted was published.
     fetched: Option<(Instant, Instant)>,
+    /// Whether it was then on the catch-up group.
+    pub is_in_convoy: bool,
     lanes: Vec<Group>,
     interests: Vec<u8>,
     allowance: Allowance,
@@ -141,6 +143,7 @@ impl Audience {
             nak_rate: Rate::default(),
             heard_at: now,
             fetched: None,
+            is_in_convoy: false,
             lanes: Vec::new(),
             interests: Vec::new(),
             allowance: Allowance::new(),
@@ -153,8 +156,15 @@ impl Audience {
         listener.interests.extend(hello.interests.iter().take(MAX_INTEREST_BYTES));
     }
 
-    pub fn note_fetch(&mut self, now: Instant, peer: SocketAddrV4, oldest_published_at: Option<Instant>) {
+    pub fn note_fetch(
+        &mut self,
+        now: Instant,
+        peer: SocketAddrV4,
+        oldest_published_at: Option<Instant>,
+        is_in_convoy: bool,
+    ) {
         if let Some(listener) = self.listeners.get_mut(&peer) {
+            listener.is_in_convoy = is_in_convoy;
             listener.fetched = oldest_published_at.map(|published_at| (now, published_at));
         }
     }

@@ -3,14 +3,15 @@
 //! One desk is answered by unicast. A rack that comes back from a cut would need more than a core that way, so desks
 //! that want the same messages get them together, on a group that only they have joined. Nobody organises this: when
 //! the budget is short the oldest want goes first, so those in front wait for those behind, and they move as one.
-//! The `convoy` remembers what they have been sent, and the `party` says how fast they may go.
+//! The `convoy` remembers what they have been sent, and the `crowd` says when they must join it.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::convoy::Convoy;
+use super::crowd::Crowd;
+use super::jam::Jam;
 use super::log::Address;
-use super::party::Party;
 use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
@@ -32,6 +33,9 @@ const WORTH_SHARING: usize = 3;
 const URGENT: Duration = ms(500);
 const URGENT_MESSAGES: u64 = 256;
 
+/// So few cannot make a jam worse.
+const HARMLESS_MESSAGES: u64 = 8;
+
 /// One packet in this many goes to whoever has waited longest, so that no desk can starve another.
 const FAIR_TURN: u64 = 8;
 
@@ -42,9 +46,9 @@ struct Fetch {
     credit: u16,
     sent_alone: u16,
     sent_shared: u16,
-    per_second: u32,
     pace: Budget,
     is_sharing: bool,
+    is_in_jam: bool,
     /// How many messages it asked for, if it is urgent.
     urgent_size: Option<u64>,
     served_at: Instant,
@@ -61,7 +65,7 @@ pub(super) struct CatchUp {
     ready_at: Instant,
     turns: u64,
     convoy: Convoy,
-    pub party: Party,
+    pub crowd: Crowd,
 }
 
 impl CatchUp {
@@ -73,38 +77,45 @@ impl CatchUp {
             ready_at: Instant::NEVER,
             turns: 0,
             convoy: Convoy::default(),
-            party: Party::new(),
+            crowd: Crowd::default(),
         }
     }
 
     pub fn must_share(&self, now: Instant) -> bool {
-        self.party.must_share(now, PACKETS_PER_SECOND)
+        self.crowd.must_share(now, PACKETS_PER_SECOND)
     }
 
     /// Says whether there was room for the fetch.
-    pub fn accept(&mut self, now: Instant, peer: SocketAddrV4, request: &wire::Fetch<'_>, window: &Window) -> bool {
+    pub fn accept(
+        &mut self,
+        now: Instant,
+        peer: SocketAddrV4,
+        request: &wire::Fetch<'_>,
+        mut wants: Wants,
+        window: &Window,
+        jam: &Jam,
+    ) -> bool {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
         let is_sharing = request.shared_seen.is_some();
-        self.party.count_fetch(now, peer, self.fetches.len(), request.lost_percent);
+        self.crowd.count_fetches(now, self.fetches.len(), self.fetches.iter().filter(|fetch| fetch.is_in_jam).count());
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }
-        let mut wants = Wants::new(request.wants.clone(), request.reach, window);
         for sent in request.shared_seen.into_iter().flat_map(|seen| self.convoy.in_flight_after(now, seen)) {
             _ = wants.is_ready_for(sent) && wants.remove(sent, window);
         }
         let oldest = wants.oldest().map(|(_, address)| address).filter(|_| request.credit > 0);
         // However slow its sender, a fetch is over in a second, so that none can keep its place for good.
         let per_second = request.pace.max(request.credit.into());
-        self.fetches.push(Fetch {
+        let mut fetch = Fetch {
             peer,
             id: request.id,
             credit: request.credit,
             sent_alone: 0,
             sent_shared: 0,
-            per_second,
             pace: Budget::pacer(now, per_second),
             is_sharing,
+            is_in_jam: false,
             urgent_size: oldest
                 .filter(|&address| now - window.published_at(address) < URGENT)
                 .map(|_| wants.messages(window))
@@ -112,20 +123,15 @@ impl CatchUp {
             served_at: replaced.map_or(now, |fetch| fetch.served_at),
             wants,
             oldest,
-        });
+        };
+        fetch.reconsider(jam);
+        self.fetches.push(fetch);
         self.ready_at = now;
-        self.budget.repace(now, self.affordable_per_second(now).min(PACKETS_PER_SECOND));
         true
     }
 
-    fn affordable_per_second(&self, now: Instant) -> u32 {
-        // In a crowd, those who have yet to join the convoy must not be served so well that they never do.
-        let is_crowded = self.party.is_crowded(now);
-        let is_of_party = |fetch: &&Fetch| fetch.urgent_size.is_none() && (fetch.is_sharing || is_crowded);
-        let members = self.fetches.iter().filter(is_of_party).count();
-        let Some(party) = self.party.limit(now, members) else { return PACKETS_PER_SECOND };
-        let others = self.fetches.iter().filter(|fetch| !is_of_party(fetch) && !is_crowded);
-        others.map(|fetch| fetch.per_second).fold(party, u32::saturating_add)
+    pub fn reconsider(&mut self, jam: &Jam) {
+        self.fetches.iter_mut().for_each(|fetch| fetch.reconsider(jam));
     }
 
     pub fn deadline(&self) -> Instant {
@@ -138,20 +144,18 @@ impl CatchUp {
         only_urgent: bool,
         window: &Window,
         group: Option<Group>,
+        jam: &mut Jam,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         if now < self.deadline() {
             return None;
         }
-        let Some(turn) = self.whose_turn(now, only_urgent) else {
-            self.ready_at = self.fetches.iter().map(|fetch| fetch.pace.ready_at()).min().unwrap_or(Instant::NEVER);
+        let Some(turn) = self.whose_turn(now, only_urgent, jam) else {
+            self.ready_at = self.fetches.iter().map(|fetch| fetch.ready_at(jam)).min().unwrap_or(Instant::NEVER);
             return None;
         };
+        self.budget.spend(now);
         let fetch = &self.fetches[turn];
-        // A party held back for the sake of a narrow path must not spend its few packets on saying that it is done.
-        if fetch.oldest.is_some() || !self.party.is_crowded(now) {
-            self.budget.spend(now);
-        }
         let Some((want, _)) = fetch.wants.oldest().filter(|_| fetch.credit > 0) else {
             let Fetch { peer, id, sent_alone, sent_shared, .. } = self.fetches.swap_remove(turn);
             let len = Body::Fetched(Fetched { id, packets: sent_alone, shared: sent_shared })
@@ -159,12 +163,19 @@ impl CatchUp {
                 .finish();
             return Some(Transmit::unicast(peer, len, Purpose::CatchUp));
         };
-        let shared = group.filter(|_| fetch.is_sharing).and_then(|group| self.share(now, group, want, window, buffer));
-        Some(shared.unwrap_or_else(|| self.fetches[turn].send_alone(now, self.epoch, window, buffer)))
+        let is_urgent = fetch.urgent_size.is_some();
+        let shared = group
+            .filter(|_| fetch.is_sharing)
+            .and_then(|group| self.share(now, group, (want, is_urgent), window, buffer));
+        let transmit = shared.unwrap_or_else(|| self.fetches[turn].send_alone(now, self.epoch, window, buffer));
+        if self.fetches[turn].is_in_jam {
+            jam.spend(now, transmit.len);
+        }
+        Some(transmit)
     }
 
-    fn whose_turn(&mut self, now: Instant, only_urgent: bool) -> Option<usize> {
-        let may_go = |fetch: &Fetch| fetch.pace.ready_at() <= now && (!only_urgent || fetch.urgent_size.is_some());
+    fn whose_turn(&mut self, now: Instant, only_urgent: bool, jam: &Jam) -> Option<usize> {
+        let may_go = |fetch: &Fetch| fetch.ready_at(jam) <= now && (!only_urgent || fetch.urgent_size.is_some());
         let ready = self.fetches.iter().enumerate().filter(|(_, fetch)| may_go(fetch));
         let (turn, _) = if self.turns.is_multiple_of(FAIR_TURN) {
             ready.min_by_key(|(_, fetch)| fetch.served_at)?
@@ -180,14 +191,15 @@ impl CatchUp {
         &mut self,
         now: Instant,
         group: Group,
-        want: Want,
+        (want, is_urgent): (Want, bool),
         window: &Window,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let first = Want { until: window.record(want.stream, want.from)?.end(), ..want };
         let published_at = window.published_at(window.address(want.stream, want.from.seq)?);
         let mut ready = self.fetches.iter().filter(|fetch| fetch.is_sharing && fetch.wants.is_ready_for(first));
-        if self.convoy.is_far_behind(now, published_at) || ready.nth(WORTH_SHARING - 1).is_none() {
+        let is_ahead = self.convoy.is_far_behind(now, published_at);
+        if (is_ahead && !is_urgent) || ready.nth(WORTH_SHARING - 1).is_none() {
             return None;
         }
         let replay = Replay { number: self.convoy.next_number(), records: List::default() };
@@ -199,12 +211,23 @@ impl CatchUp {
                 fetch.charge(now);
             }
         }
-        self.convoy.record(now, sent, published_at);
+        self.convoy.record(now, sent, (!is_ahead).then_some(published_at));
         Some(Transmit::multicast(group, writer.finish(), Purpose::CatchUp))
     }
 }
 
 impl Fetch {
+    fn reconsider(&mut self, jam: &Jam) {
+        let is_large = self.urgent_size.is_none_or(|messages| messages > HARMLESS_MESSAGES);
+        self.is_in_jam = jam.holds(self.peer) || (is_large && jam.is_general());
+    }
+
+    /// To say that a fetch is finished takes too few bytes to wait for.
+    fn ready_at(&self, jam: &Jam) -> Instant {
+        let is_held = self.is_in_jam && self.oldest.is_some();
+        if is_held { self.pace.ready_at().max(jam.ready_at(self.urgent_size.is_some())) } else { self.pace.ready_at() }
+    }
+
     fn send_alone(&mut self, now: Instant, epoch: Epoch, window: &Window, buffer: &mut [u8]) -> Transmit {
         let mut writer = Body::Replay(Replay { number: self.id.into(), records: List::default() }).start(epoch, buffer);
         while let Some((want, _)) = self.wants.oldest() {

@@ -21,7 +21,8 @@ pub(super) struct Convoy {
     /// When the latest packets were sent, and what they held. The last is number `sent`.
     latest: VecDeque<(Instant, Want)>,
     sent: u64,
-    /// When the messages of the last packet were published.
+    /// When it last moved, and when the messages that it then sent were published.
+    moved_at: Instant,
     reached: Instant,
 }
 
@@ -32,15 +33,19 @@ impl Convoy {
 
     /// Whether a convoy is moving, and has yet to come near what was published then.
     pub fn is_far_behind(&self, now: Instant, published_at: Instant) -> bool {
-        self.latest.back().is_some_and(|(at, _)| now - *at < GONE_AFTER) && published_at > self.reached + LENGTH
+        now - self.moved_at < GONE_AFTER && published_at > self.reached + LENGTH
     }
 
-    pub fn record(&mut self, now: Instant, stretch: Want, published_at: Instant) {
+    /// A packet that mends a recent hole does not move the convoy, and comes without a time.
+    pub fn record(&mut self, now: Instant, stretch: Want, published_at: Option<Instant>) {
         if self.latest.len() == MAX_IN_FLIGHT {
             self.latest.pop_front();
         }
         self.latest.push_back((now, stretch));
-        (self.sent, self.reached) = (self.sent + 1, published_at);
+        self.sent += 1;
+        if let Some(published_at) = published_at {
+            (self.moved_at, self.reached) = (now, published_at);
+        }
     }
 
     /// What is still on its way to a subscriber that has seen the packet with this number.

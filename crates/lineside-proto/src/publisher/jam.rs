@@ -1,47 +1,119 @@
-//! Notices when the publisher's own path is full, which it takes far less than a crowd of fetches to bring about.
+//! Notices when a path that many desks share is full, and holds back what is sent to mend their losses.
 //!
-//! Answers that are lost prove nothing alone, since a few slow ports lose as many. But a jam on our side loses live
-//! data too, so that much of the audience comes to fetch.
+//! Such a path loses live data, each desk behind it asks for its own copy, and the copies keep it full. No desk can
+//! cure that by asking for less, since a fair part of the room may be a few packets a second. So every request says
+//! how strained its sender's path is, and when many are strained at once, they all share one `ration`.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
+use super::ration::{Finding, Level, Ration};
 use crate::Instant;
 use crate::time::ms;
+use crate::wire::Strain;
 
-const FETCHES_REMEMBERED: f64 = 32.0;
-const ASKERS_REMEMBERED_FOR: Duration = ms(500);
+/// It takes a third of a small audience and an eighth of a large one. Fewer more likely have troubles of their own.
+const FEWEST: usize = 16;
+const MIDDLING: usize = 32;
+const MAX_DESKS: usize = 8192;
+
+/// A desk's word counts for this long.
+const COUNTS_FOR: Duration = ms(80);
 
 /// Holding back removes the evidence, so it goes on for this long without any.
-const LASTS: Duration = ms(3000);
+const LASTS: Duration = ms(5000);
+
+const OVERDRAFT: Duration = ms(20);
+
+const STEP_INTERVAL: Duration = ms(10);
+
+/// Strain that holding back did not ease is excused, with a margin and up to a limit, and this fades once it has gone.
+const EXCUSED_MARGIN: f64 = 1.4;
+const MOST_EXCUSED_PERCENT: f64 = 80.0;
+const EXCUSE_FADES_IN: Duration = ms(1000);
 
 #[derive(Debug, Default)]
 pub(super) struct Jam {
-    /// The mean of what the latest fetches said was lost.
-    loss: f64,
-    askers: FxHashSet<SocketAddrV4>,
-    askers_since: Instant,
-    lasts_until: Instant,
+    /// The last word of each desk that has been strained.
+    strained: FxHashMap<SocketAddrV4, (Instant, Strain)>,
+    excused_percent: f64,
+    audience: usize,
+    feed_bytes_per_second: f64,
+    stepped_at: Instant,
+    was_full_at: Instant,
+    ration: Option<Ration>,
 }
 
 impl Jam {
-    /// Takes in a fetch. It is a jam if `many` desks are fetching and more than `too_much` of the answers are lost.
-    pub fn count_fetch(&mut self, now: Instant, peer: SocketAddrV4, lost: f64, many: usize, too_much: f64) {
-        self.loss += (lost - self.loss) / FETCHES_REMEMBERED;
-        if now - self.askers_since > ASKERS_REMEMBERED_FOR {
-            self.askers.clear();
-            self.askers_since = now;
-        }
-        if self.askers.len() < many {
-            self.askers.insert(peer);
-        } else if self.loss > too_much {
-            self.lasts_until = now + LASTS;
-        }
+    pub fn survey(&mut self, now: Instant, feed_bytes_per_second: f64, audience: usize) {
+        (self.feed_bytes_per_second, self.audience) = (feed_bytes_per_second, audience);
+        self.ration.take_if(|_| now - self.was_full_at > LASTS);
+        let kept_for = if self.ration.is_some() { LASTS } else { COUNTS_FOR };
+        self.strained.retain(|_, (at, _)| now - *at < kept_for);
     }
 
-    pub fn lasts(&self, now: Instant) -> bool {
-        now < self.lasts_until
+    /// Takes in what a NAK or a fetch says, and says whether it is time to ask again whom the jam `holds`.
+    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain) -> bool {
+        if strain.is_felt() && (self.strained.len() < MAX_DESKS || self.strained.contains_key(&peer)) {
+            self.strained.insert(peer, (now, strain));
+        }
+        // The first answers to a crowd can fill a queue in a few milliseconds.
+        let may_begin = self.ration.is_none() && self.strained.len() >= self.many();
+        let is_time = now - self.stepped_at >= if may_begin { STEP_INTERVAL / 10 } else { STEP_INTERVAL };
+        if is_time {
+            self.step(now);
+        }
+        is_time
+    }
+
+    /// Whether what is sent for this desk comes out of the ration.
+    pub fn holds(&self, peer: SocketAddrV4) -> bool {
+        self.ration.is_some() && self.strained.contains_key(&peer)
+    }
+
+    /// Whether most desks are in the jam, so that a newcomer probably is too, before it can know.
+    pub fn is_general(&self) -> bool {
+        self.ration.is_some() && self.strained.len() * 2 >= self.audience
+    }
+
+    /// When the ration will have room for another packet. A pressing one may overdraw it, and so goes first.
+    pub fn ready_at(&self, is_pressing: bool) -> Instant {
+        let ready_at = self.ration.as_ref().map_or(Instant::default(), Ration::ready_at);
+        if is_pressing { ready_at - OVERDRAFT } else { ready_at }
+    }
+
+    pub fn spend(&mut self, now: Instant, bytes: usize) {
+        self.ration.iter_mut().for_each(|ration| ration.spend(now, bytes));
+    }
+
+    /// Desks that are held back ask less often, so it takes fewer to show that a jam goes on.
+    fn many(&self) -> usize {
+        (self.audience / 3).clamp(FEWEST, MIDDLING).max(self.audience / 8) / if self.ration.is_some() { 2 } else { 1 }
+    }
+
+    /// The strain that many desks have at the least.
+    fn level(&self, now: Instant) -> Level {
+        let recent = self.strained.values().filter(|(at, _)| now - *at < COUNTS_FOR);
+        let mut strains: Vec<_> = recent.map(|(_, strain)| *strain).collect();
+        let Some(rank) = strains.len().checked_sub(self.many()) else { return Level::default() };
+        let is_queued = strains.iter().filter(|strain| strain.is_queued()).count() * 2 > strains.len();
+        Level { percent: strains.select_nth_unstable_by_key(rank, Strain::percent).1.percent().into(), is_queued }
+    }
+
+    fn step(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
+        let level = self.level(now);
+        let surplus = (self.excused_percent - level.percent * EXCUSED_MARGIN).max(0.0);
+        self.excused_percent -= surplus * elapsed.div_duration_f64(EXCUSE_FADES_IN).min(1.0);
+        if level.percent <= self.excused_percent {
+            return self.ration.iter_mut().for_each(|ration| ration.raise(now, elapsed));
+        }
+        self.was_full_at = now;
+        let ration = self.ration.get_or_insert_with(|| Ration::new(now, self.feed_bytes_per_second));
+        if ration.lower(now, level) == Finding::InVain && level.percent < MOST_EXCUSED_PERCENT {
+            (self.ration, self.excused_percent) = (None, (level.percent * EXCUSED_MARGIN).min(MOST_EXCUSED_PERCENT));
+        }
     }
 }

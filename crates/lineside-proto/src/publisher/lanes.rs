@@ -1,17 +1,16 @@
 //! The live path: from the window into lanes, and from all the lanes into one order of sending.
 
 use std::collections::VecDeque;
-use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::audience::{Allowance, LaneAudience};
+use super::audience::LaneAudience;
 use super::effort::EffortMeter;
 use super::history::Buffers;
 use super::lane::Lane;
 use super::playhead::Playhead;
-use super::repairs::Repairs;
+use super::repairs::{Asker, Repairs};
 use super::window::Window;
 use crate::cover::RATE_TO_EXPECT;
 use crate::timers::Timers;
@@ -133,13 +132,7 @@ impl Lanes {
         }
     }
 
-    pub fn handle_nak(
-        &mut self,
-        now: Instant,
-        asker: (SocketAddrV4, &mut Allowance),
-        nak: &Nak<'_>,
-        counters: &mut PublisherCounters,
-    ) {
+    pub fn handle_nak(&mut self, now: Instant, asker: Asker<'_>, nak: &Nak<'_>, counters: &mut PublisherCounters) {
         match self.by_group.get(&nak.group) {
             Some(&index) => self.repairs.handle_nak(now, asker, nak, (index, &mut self.lanes[index]), counters),
             None => counters.naks_refused += 1,

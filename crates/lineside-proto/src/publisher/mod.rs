@@ -9,6 +9,7 @@ mod beacon;
 mod catalog;
 mod catch_up;
 mod convoy;
+mod crowd;
 mod doorman;
 mod draft;
 mod effort;
@@ -19,9 +20,9 @@ mod lanes;
 mod layout;
 mod log;
 mod map;
-mod party;
 mod playhead;
 mod protection;
+mod ration;
 mod repairs;
 mod replies;
 mod rerun;
@@ -42,15 +43,18 @@ use self::beacon::Beacon;
 use self::catalog::Catalog;
 use self::catch_up::CatchUp;
 use self::doorman::Doorman;
+use self::jam::Jam;
 use self::lanes::Lanes;
 use self::map::Map;
+use self::repairs::Asker;
 use self::replies::{Replies, Reply};
 use self::rerun::Rerun;
 use self::right_of_way::{Answer, RightOfWay};
 use self::status::Bulletin;
+use self::wants::Wants;
 use self::window::Window;
 use crate::time::ms;
-use crate::wire::{Body, Heartbeat, List, Locate, Packet, Start, StreamState, Tag, Welcome};
+use crate::wire::{Body, Heartbeat, List, Locate, Packet, Start, Strain, StreamState, Tag, Welcome};
 use crate::{
     Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId, TopicId,
     Transmit, topic,
@@ -82,6 +86,7 @@ pub struct Publisher {
     doorman: Doorman,
     replies: Replies,
     catch_up: CatchUp,
+    jam: Jam,
     rerun: Rerun,
     right_of_way: RightOfWay,
     has_twin: bool,
@@ -122,6 +127,7 @@ impl Publisher {
             doorman: Doorman::new(),
             replies: Replies::new(),
             catch_up: CatchUp::new(epoch),
+            jam: Jam::default(),
             rerun: Rerun::default(),
             right_of_way: RightOfWay::default(),
             has_twin: false,
@@ -266,7 +272,8 @@ impl Publisher {
             Answer::Reply => self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer),
             Answer::UrgentFetch | Answer::AnyFetch => {
                 let only_urgent = kind == Answer::UrgentFetch;
-                self.catch_up.poll_transmit(now, only_urgent, &self.window, self.map.catch_up_group(), buffer)
+                let group = self.map.catch_up_group();
+                self.catch_up.poll_transmit(now, only_urgent, &self.window, group, &mut self.jam, buffer)
             }
         }
     }
@@ -305,14 +312,19 @@ impl Publisher {
             Body::Locate(locate) if locate.token == token => self.replies.push(from, self.locate(now, &locate)),
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
-                self.lanes.handle_nak(now, (from, self.audience.charge_nak(now, from)), &nak, &mut self.counters);
+                self.hear_of_strain(now, from, nak.strain);
+                let asker = Asker { peer: from, allowance: self.audience.charge_nak(now, from), jam: &mut self.jam };
+                self.lanes.handle_nak(now, asker, &nak, &mut self.counters);
                 true
             }
             Body::Fetch(fetch) if fetch.token == token => {
                 self.counters.fetches_received += 1;
-                self.audience.note_fetch(now, from, wants::oldest_published_at(fetch.wants.clone(), &self.window));
+                self.hear_of_strain(now, from, fetch.strain);
+                let wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
+                let oldest_published_at = wants.oldest().map(|(_, address)| self.window.published_at(address));
+                self.audience.note_fetch(now, from, oldest_published_at, fetch.shared_seen.is_some());
                 let had_to_share = self.catch_up.must_share(now);
-                let had_room = self.catch_up.accept(now, from, &fetch, &self.window);
+                let had_room = self.catch_up.accept(now, from, &fetch, wants, &self.window, &self.jam);
                 if self.catch_up.must_share(now) && !had_to_share {
                     self.beacon.hurry();
                 }
@@ -330,6 +342,12 @@ impl Publisher {
             _ => return self.counters.dropped_malformed += 1,
         };
         self.counters.dropped_table_full += u64::from(!had_room);
+    }
+
+    fn hear_of_strain(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain) {
+        if self.jam.hear(now, peer, strain) {
+            self.catch_up.reconsider(&self.jam);
+        }
     }
 
     fn locate(&self, now: Instant, locate: &Locate<'_>) -> Reply {
@@ -375,24 +393,27 @@ impl Publisher {
         }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
         self.lanes.adapt_to(now - self.born_at, self.map.messages_per_second(), |group| self.audience.of_lane(group));
-        let packets_per_message = f64::from(self.mean_message_bytes() + 16) / self.settings.max_datagram as f64;
-        let packets_per_second = self.map.messages_per_second() * packets_per_message;
+        self.survey_trouble(now);
+        self.counters.window_bytes = self.window.bytes() as u64;
+        self.counters.subscribers = self.audience.size() as u64;
+        self.counters.lanes = self.lanes.count_heard() as u64;
+    }
+
+    /// Tells the parts that deal with many desks in trouble how large the feed and the audience are.
+    fn survey_trouble(&mut self, now: Instant) {
         // A feed that has gone quiet still loses its past to the window's edge, as fast as that was published.
         let filled_in = (now - self.born_at).min(self.settings.window).max(ms(1000)).as_secs_f64();
-        let expiring_per_second = self.window.messages() as f64 / filled_in * packets_per_message;
-        self.catch_up.party.survey(packets_per_second.max(expiring_per_second), &self.audience, |listener| {
-            self.map.share_wanted_by(listener)
-        });
+        let messages_per_second = self.map.messages_per_second().max(self.window.messages() as f64 / filled_in);
+        let bytes_per_second = messages_per_second * f64::from(self.mean_message_bytes() + 16);
+        self.jam.survey(now, bytes_per_second, self.audience.size());
         let share_wanted = |listener: &_| self.map.share_wanted_by(listener);
+        self.catch_up.crowd.survey(bytes_per_second / self.settings.max_datagram as f64, &self.audience, share_wanted);
         let since = self.rerun.consider(now, self.lanes.playhead.is_rerun(), &self.audience, share_wanted);
         if let Some(since) = since.filter(|_| self.life == Life::Open) {
             self.lanes.playhead.rerun(now, since, &self.window);
             self.counters.reruns += 1;
             self.beacon.hurry();
         }
-        self.counters.window_bytes = self.window.bytes() as u64;
-        self.counters.subscribers = self.audience.size() as u64;
-        self.counters.lanes = self.lanes.count_heard() as u64;
     }
 
     fn mean_message_bytes(&self) -> u32 {

@@ -9,6 +9,7 @@ use std::net::SocketAddrV4;
 use rustc_hash::FxHashSet;
 
 use super::audience::Allowance;
+use super::jam::Jam;
 use super::lane::Lane;
 use crate::budget::Budget;
 use crate::wire::Nak;
@@ -33,6 +34,13 @@ const MOSTLY_SHARED: f32 = 0.5;
 /// The backoff grows for each NAK whose repair was already on its way and shrinks for each that was needed, so it
 /// settles where a lost packet draws about two. If desks lose different packets, that is no backoff at all.
 const SPREAD_STEP: f32 = 0.01;
+
+/// The sender of a NAK, and what limits the answer.
+pub(super) struct Asker<'a> {
+    pub peer: SocketAddrV4,
+    pub allowance: &'a mut Allowance,
+    pub jam: &'a mut Jam,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 struct Resend {
@@ -71,14 +79,14 @@ impl Repairs {
     pub fn handle_nak(
         &mut self,
         now: Instant,
-        (peer, allowance): (SocketAddrV4, &mut Allowance),
+        Asker { peer, allowance, jam }: Asker<'_>,
         nak: &Nak<'_>,
         (index, lane): (usize, &mut Lane),
         counters: &mut PublisherCounters,
     ) {
         let (is_wide, waiting_before) = (nak.missing.clone().nth(WIDE_NAK).is_some(), self.promised.len());
         let (mut is_first, mut is_known) = (!nak.is_repeat && allowance.may_vote, false);
-        let mut is_refused = false;
+        let (mut is_refused, is_in_jam) = (false, jam.holds(peer));
         let surely_many = MANY + lane.listeners() / ONE_IN;
         let many = if self.spread > MOSTLY_SHARED { MANY } else { surely_many };
         for number in nak.missing.clone() {
@@ -100,13 +108,21 @@ impl Repairs {
             }
             demand.askers += u16::from(demand.last_asker.replace(peer) != Some(peer) && demand.askers < surely_many);
             let is_for_many = demand.askers >= many;
+            if is_in_jam && jam.ready_at(is_for_many) > now {
+                is_refused = true;
+                continue;
+            }
             let is_for_all = !is_on_its_way
                 && (is_for_many || (!is_wide && allowance.multicasts.try_spend(now)))
                 && lane.airtime.try_spend(now, is_for_many);
             // If many lost it and the lane is out of airtime, our own path may be full, and a copy each would jam it.
-            if !is_for_all && ((is_for_many && !is_insurance) || self.budget.used(now) > SHARE_FOR_ONE) {
+            let has_room = self.budget.used(now) <= SHARE_FOR_ONE;
+            if !is_for_all && ((is_for_many && !is_insurance) || !has_room) {
                 is_refused = true;
                 continue;
+            }
+            if is_in_jam {
+                jam.spend(now, lane.history.get(number).map_or(0, <[u8]>::len));
             }
             self.budget.spend(now);
             let (queue, resend) = if is_for_all { (&mut self.for_all, for_all) } else { (&mut self.for_one, for_one) };

@@ -21,7 +21,7 @@ const FEWEST: usize = 64;
 const MOST_CURRENT: f64 = 1.0 / 16.0;
 
 /// Fetching is given this long to get going. After that it is judged at intervals, and left alone if it wins back half
-/// of each. A convoy sends each message once, so on a narrow path it beats the lanes.
+/// of each.
 const TRIAL: Duration = ms(300);
 const INTERVAL: Duration = ms(100);
 
@@ -58,6 +58,10 @@ impl Rerun {
         let lag = |listener: &Listener| listener.lag(now).filter(|&lag| lag > BEHIND);
         let mut lags: Vec<_> = audience.listeners().filter_map(|(_, listener)| lag(listener)).collect();
         if now < self.rests_until || lags.len() < FEWEST.max(audience.size() / 2) {
+            return None;
+        }
+        // A convoy sends each message once, and the lanes three times. If it is slow, they would only jam the path.
+        if audience.listeners().filter(|(_, it)| it.is_in_convoy && lag(it).is_some()).count() > lags.len() / 2 {
             return None;
         }
         lags.sort_unstable();

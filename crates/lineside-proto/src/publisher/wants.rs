@@ -3,7 +3,7 @@
 use super::log::Address;
 use super::window::Window;
 use crate::wire::Want;
-use crate::{Instant, Position, StreamId};
+use crate::{Position, StreamId};
 
 /// A fetch may name this many holes. The rest are asked for again.
 const MAX_WANTS: usize = 256;
@@ -20,7 +20,8 @@ pub(super) struct Wants {
 
 impl Wants {
     pub fn new(wants: impl Iterator<Item = Want>, reach: u16, window: &Window) -> Self {
-        let mut holes: Vec<_> = placed(wants, window).collect();
+        let known = wants.filter(|want| want.stream.index() < window.stream_count()).take(MAX_WANTS);
+        let mut holes: Vec<_> = known.filter_map(|want| place(want, window)).collect();
         holes.sort_unstable_by_key(|(want, _)| (want.stream, want.from));
         Self { holes, reach: reach.min(LONGEST_REACH).into() }
     }
@@ -74,14 +75,4 @@ fn place(want: Want, window: &Window) -> Option<(Want, Address)> {
     let from = want.from.max(Position::start_of(window.oldest_stored(want.stream)));
     let address = window.address(want.stream, from.seq).filter(|_| from < want.until)?;
     Some((Want { from, ..want }, address))
-}
-
-/// When the oldest message that the window has of these holes was published.
-pub(super) fn oldest_published_at(wants: impl Iterator<Item = Want>, window: &Window) -> Option<Instant> {
-    placed(wants, window).map(|(_, address)| address).min().map(|address| window.published_at(address))
-}
-
-fn placed(wants: impl Iterator<Item = Want>, window: &Window) -> impl Iterator<Item = (Want, Address)> {
-    let known = wants.filter(|want| want.stream.index() < window.stream_count()).take(MAX_WANTS);
-    known.filter_map(|want| place(want, window))
 }

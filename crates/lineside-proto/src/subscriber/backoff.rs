@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::time::{ms, us};
-use crate::wire::Nak;
+use crate::wire::{Nak, Strain};
 
 /// A distant desk hears too late for its waiting to silence anyone, so no backoff is longer than this.
 const LONGEST: Duration = ms(5);
@@ -14,6 +14,9 @@ const LONGEST: Duration = ms(5);
 /// round trip would double its freeze. Not where losses are shared, though, as others are asking too.
 const IMPATIENT_NAKS: u8 = 3;
 const SHARED: f64 = 0.9;
+
+/// A strained path probably has a full queue, in which the answer sits for longer than any round trip measured.
+const STRAINED_PATIENCE: Duration = ms(2);
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Backoff {
@@ -34,7 +37,10 @@ impl Backoff {
     }
 
     /// How long to wait for the answer to a NAK. It grows, in case the publisher is slow because it is busy.
-    pub fn patience(self, attempts: u8) -> Duration {
+    pub fn patience(self, attempts: u8, strain: Strain) -> Duration {
+        if strain.is_felt() {
+            return self.round_trip * 5 / 4 + STRAINED_PATIENCE * (1 << attempts);
+        }
         if self.round_trip > Nak::DISTANT && self.spread < SHARED && attempts + 1 < IMPATIENT_NAKS {
             return Nak::DISTANT / 2;
         }

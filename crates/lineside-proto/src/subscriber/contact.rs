@@ -15,6 +15,9 @@ const REPORT_INTERVAL: Duration = ms(1000);
 /// A welcome that took longer than this says too little about the present.
 const STALE_AFTER: Duration = ms(1000);
 
+/// A longer delay is more likely a pause of our own, and over.
+const LONGEST_QUEUE: Duration = ms(30);
+
 /// Two clocks are assumed to drift apart by less than one part in this many.
 const DRIFT: u32 = 2000;
 
@@ -31,6 +34,8 @@ pub(super) struct Contact {
     stagger: Duration,
     round_trip: Duration,
     samples: [Duration; 3],
+    /// How much longer the latest uptime took to come than the quickest.
+    delay: Duration,
     /// The latest uptime that the publisher has stated, and when we heard it.
     uptime: Duration,
     heard_at: Instant,
@@ -52,6 +57,7 @@ impl Contact {
             news_at: now,
             round_trip: Duration::ZERO,
             samples: [STALE_AFTER; 3],
+            delay: Duration::ZERO,
             uptime: Duration::ZERO,
             heard_at: now,
             clock: (now, Duration::ZERO),
@@ -65,6 +71,15 @@ impl Contact {
 
     pub fn round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// How long an answer should take just now. To ask again while it sits in a full queue would add another to it.
+    pub fn answer_time(&self) -> Duration {
+        self.round_trip + self.delay.min(LONGEST_QUEUE)
     }
 
     pub fn heard_at(&self) -> Instant {
@@ -106,7 +121,7 @@ impl Contact {
         }
         let is_new = uptime > self.uptime;
         if is_new {
-            (self.uptime, self.heard_at) = (uptime, now);
+            (self.uptime, self.heard_at, self.delay) = (uptime, now, self.uptime_at(now).saturating_sub(uptime));
         }
         is_new
     }
@@ -152,7 +167,7 @@ impl Contact {
     }
 
     pub fn hello<'a>(&mut self, now: Instant, report: Report, interests: &'a [u8]) -> Hello<'a> {
-        self.hello.sent(now, self.round_trip);
+        self.hello.sent(now, self.answer_time());
         let (stamp, token) = (Tag(now.as_nanos()), self.token.unwrap_or_default());
         Hello { nonce: self.nonce, stamp, token, report, interests, lanes: List::default() }
     }

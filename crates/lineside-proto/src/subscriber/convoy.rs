@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::desk::Desk;
 use super::lag::Lag;
+use super::strain_meter::StrainMeter;
 use crate::time::ms;
 use crate::{Group, Instant};
 
@@ -45,7 +46,7 @@ impl Convoy {
         let has_backlog = lag.backlog_packets() > if self.joined.is_some() { WORTH_STAYING } else { WORTH_A_JOIN };
         // Going back to the lanes leaves one more hole, and the same one at every desk of the convoy.
         let is_in_crowd = (self.must_share || self.joined.is_some()) && (has_backlog || lag.has_just_returned(now));
-        let has_need = if lag.is_behind() {
+        let has_need = if lag.is_behind() || self.is_summoned(now, lag, &desk.strain) {
             (self.must_share && wanted_share >= desk.least_convoy_share) || is_broad
         } else {
             is_in_crowd && (is_broad || self.joined.is_some())
@@ -60,6 +61,11 @@ impl Convoy {
             desk.groups.acquire(group);
             (self.joined, self.unheard_since, self.is_in_step) = (Some((group, now)), None, false);
         }
+    }
+
+    /// Whether it is of the crowd that the publisher cannot serve one by one, though it is still on the lanes.
+    pub fn is_summoned(&self, now: Instant, lag: &Lag, strain: &StrainMeter) -> bool {
+        self.must_share && (lag.is_late(now) || strain.was_felt_lately(now))
     }
 
     /// The publisher says that it sent us so many packets on the group. If none ever comes, a switch has refused the join.

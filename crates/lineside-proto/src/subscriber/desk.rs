@@ -7,6 +7,7 @@ use super::hold::Hold;
 use super::inbox::Inbox;
 use super::pace::Pace;
 use super::recent::Ring;
+use super::strain_meter::StrainMeter;
 use super::subscriptions::Subscriptions;
 use crate::SubscriberCounters;
 
@@ -18,6 +19,7 @@ pub(super) struct Desk {
     pub ring: Ring,
     pub groups: Groups,
     pub pace: Pace,
+    pub strain: StrainMeter,
     /// A catch-up group is affordable if the subscriber wants at least this share of its publisher's messages.
     pub least_convoy_share: f64,
     /// How many more topic names may be remembered, over all publishers.

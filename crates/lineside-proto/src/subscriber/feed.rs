@@ -18,6 +18,7 @@ use super::locator::Locator;
 use super::narrator::{Facts, Narrator};
 use super::pulse::Pulse;
 use super::retry::Retry;
+use super::strain_meter::StrainMeter;
 use super::stream::Stream;
 use super::streams::Streams;
 use crate::time::ms;
@@ -156,13 +157,13 @@ impl Feed {
             }
             Body::SharedReplay(replay) => {
                 if let Some(sent) = self.convoy.hear(replay.number) {
-                    self.fetcher.handle_shared(now, sent, &mut desk.pace);
+                    self.fetcher.handle_shared(now, sent, desk);
                 }
                 self.receive(now, replay.records, desk);
             }
             Body::Fetched(fetched) => {
                 self.convoy.expect(now, fetched.shared);
-                self.fetcher.handle_fetched(now, &fetched, &mut desk.pace);
+                self.fetcher.handle_fetched(now, &fetched, desk);
                 self.wake_at = self.wake_at.min(self.fetcher.deadline());
             }
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
@@ -343,6 +344,7 @@ impl Feed {
         self.tell(desk);
         if !self.is_over() {
             self.topics_declared = self.topics_declared.max(beat.topics);
+            desk.strain.delay = self.contact.delay();
             self.lanes.loss.typical_ppm = beat.typical_loss_ppm;
             self.lanes.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
             (self.convoy.offered, self.convoy.must_share) = (beat.catch_up_group, beat.must_share);
@@ -370,7 +372,7 @@ impl Feed {
         if self.contact.token().is_some() && self.streams.learn_names(page, desk) {
             self.lookup = Retry::IDLE;
             if page.more {
-                self.lookup.sent(now, self.contact.round_trip());
+                self.lookup.sent(now, self.contact.answer_time());
             }
             self.follow_up(now, desk);
         }
@@ -402,9 +404,9 @@ impl Feed {
     }
 
     /// If it is far behind: the share of the publisher's messages that it wants, and their packets a second in all.
-    pub fn convoy_worth(&self) -> Option<(f64, f64)> {
+    pub fn convoy_worth(&self, now: Instant, strain: &StrainMeter) -> Option<(f64, f64)> {
         let all = || self.streams.total_per_second() * self.lag.packets_per_message;
-        self.lag.is_far().then(|| (self.wanted_share(), all()))
+        (self.lag.is_far() || self.convoy.is_summoned(now, &self.lag, strain)).then(|| (self.wanted_share(), all()))
     }
 
     /// Whether its topics may have moved on without us.
@@ -440,7 +442,7 @@ impl Feed {
             self.fetcher.hasten(now, self.streams.all());
         }
         if now >= self.lookup.due_at() {
-            self.lookup.sent(now, round_trip);
+            self.lookup.sent(now, self.contact.answer_time());
             let lookup = Lookup { token, first_topic: self.directory().topic_count() };
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
@@ -465,6 +467,7 @@ impl Feed {
             packets_per_message: self.lag.packets_per_message,
             is_off_lanes,
             shared_seen,
+            strain: desk.strain.read(now),
         };
         let fetch = self.fetcher.poll(now, self.streams.all(), terms, buffer);
         self.is_fetching = fetch.is_some();

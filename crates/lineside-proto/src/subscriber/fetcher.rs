@@ -4,14 +4,13 @@
 
 use std::time::Duration;
 
-use super::background::Sample;
+use super::desk::Desk;
 use super::overdue::Overdue;
-use super::pace::Pace;
 use super::reordering::Reordering;
 use super::retry::Retry;
 use super::stream::{Interest, Stream};
 use crate::time::ms;
-use crate::wire::{Body, Fetch, Fetched, List, Tag, Want};
+use crate::wire::{Body, Fetch, Fetched, List, Strain, Tag, Want};
 use crate::{Epoch, Instant, Position, StreamId};
 
 /// A slow application or a full queue makes round trips look like seconds, even for a while after it has recovered.
@@ -23,9 +22,6 @@ const BATCH: Duration = ms(10);
 
 /// The pace rises one step for each answer, so a round trip left over from a full queue must not make those rare.
 const LONGEST_BATCH: Duration = ms(100);
-
-/// An answer to an earlier fetch may have crossed with the next. If it is this much later still, it sat in a queue.
-const LATE: Duration = ms(2);
 
 const MIN_CREDIT: f64 = 4.0;
 const MAX_CREDIT: f64 = 2048.0;
@@ -45,6 +41,7 @@ pub(super) struct Terms {
     /// No lane will bring anything, so everything up to the present is wanted.
     pub is_off_lanes: bool,
     pub shared_seen: Option<u64>,
+    pub strain: Strain,
 }
 
 impl Terms {
@@ -64,13 +61,10 @@ pub(super) struct Fetcher {
     received: u32,
     /// Rises when a fetch brings nothing. Its answer may only be in a long queue, so the next asks for half as much.
     caution: u8,
-    /// Since the last fetch, for the publisher to judge its own path by. What comes late counts as lost.
-    answers: Sample,
     reordering: Reordering,
     overdue: Overdue,
     /// How long the publisher may reasonably take between packets of its answer.
     spacing: Duration,
-    round_trip: Duration,
     /// How long the last answer took to begin. After a queue has drained, this says so long before a hello does.
     answered_in: Duration,
 }
@@ -83,11 +77,9 @@ impl Fetcher {
             asked_at: Instant::default(),
             received: 0,
             caution: 0,
-            answers: Sample::default(),
             reordering: Reordering::default(),
             overdue: Overdue::default(),
             spacing: Duration::ZERO,
-            round_trip: Duration::ZERO,
             answered_in: Duration::MAX,
         }
     }
@@ -127,24 +119,22 @@ impl Fetcher {
             self.received = self.received.saturating_add(1);
             self.request = Retry::IDLE;
             self.request.sent(now, self.spacing);
-        } else if now - self.asked_at > self.round_trip * 2 + LATE {
-            self.answers.add(1, 0);
         }
     }
 
     /// A packet has come on the catch-up group, the only one of so many.
-    pub fn handle_shared(&mut self, now: Instant, sent: u32, pace: &mut Pace) {
-        pace.observe(now, self.asked_at, sent, 1);
-        self.answers.add(sent, 1);
+    pub fn handle_shared(&mut self, now: Instant, sent: u32, desk: &mut Desk) {
+        desk.pace.observe(now, self.asked_at, sent, 1);
+        desk.strain.count(now, 1, (sent - 1).into());
     }
 
-    pub fn handle_fetched(&mut self, now: Instant, fetched: &Fetched, pace: &mut Pace) {
+    pub fn handle_fetched(&mut self, now: Instant, fetched: &Fetched, desk: &mut Desk) {
         self.reordering.finish(fetched.id);
         if fetched.id == self.id && self.request.is_waiting() {
             let sent = u32::from(fetched.packets);
             let received = self.received + self.reordering.excuse(sent.saturating_sub(self.received));
-            pace.observe(now, self.asked_at, sent, received);
-            self.answers.add(sent, received);
+            desk.pace.observe(now, self.asked_at, sent, received);
+            desk.strain.count(now, received, sent.saturating_sub(received).into());
             self.caution /= 2;
             // A short answer means that the publisher had no more, and asking at once would only spin.
             self.request = Retry::at(if f64::from(fetched.packets) < MIN_CREDIT { now + ms(2) } else { now });
@@ -175,15 +165,13 @@ impl Fetcher {
         let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.asked_at, self.received) = (self.id.wrapping_add(1), now, 0);
-        self.round_trip = terms.round_trip.min(LONGEST_ROUND_TRIP);
-        self.spacing = self.round_trip + Duration::from_secs_f64(1.0 / pace);
+        self.spacing = terms.round_trip.min(LONGEST_ROUND_TRIP) + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
 
-        let (token, id, shared_seen) = (terms.token, self.id, terms.shared_seen);
+        let (Terms { token, shared_seen, strain, .. }, id) = (terms, self.id);
         let (credit, pace) = (credit as u16, pace as u32);
-        let lost_percent = (std::mem::take(&mut self.answers).loss() * 100.0) as u16;
         let reach = (terms.room_packets * SURE_ROOM / terms.packets_per_message).max(1.0) as u16;
-        let fetch = Fetch { token, id, credit, pace, shared_seen, reach, lost_percent, wants: List::default() };
+        let fetch = Fetch { token, id, credit, pace, shared_seen, reach, strain, wants: List::default() };
         let mut writer = Body::Fetch(fetch).start(terms.epoch, buffer);
         _ = self.wants(streams, terms.is_off_lanes).all(|want| writer.try_put(&want));
         Some(writer.finish())

@@ -67,8 +67,7 @@ impl Lag {
         if is_rerun && self.rerun.is_none() {
             self.stay = Duration::ZERO;
         }
-        let is_late = self.late_since.is_some_and(|since| now - since >= LATE);
-        let part = if self.is_behind || is_late { Rerun::Follows } else { Rerun::Leads };
+        let part = if self.is_behind || self.is_late(now) { Rerun::Follows } else { Rerun::Leads };
         self.rerun = is_rerun.then(|| self.rerun.unwrap_or(part));
         self.rerun == Some(Rerun::Follows)
     }
@@ -79,6 +78,10 @@ impl Lag {
 
     pub fn has_just_returned(&self, now: Instant) -> bool {
         !self.is_behind && self.changed_at.is_some_and(|at| now - at < PERSISTENCE)
+    }
+
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.late_since.is_some_and(|since| now - since >= LATE)
     }
 
     pub fn is_far(&self) -> bool {

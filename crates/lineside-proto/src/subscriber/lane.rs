@@ -13,6 +13,10 @@ use crate::{Group, Instant};
 /// A wider gap is an outage, and is left to a fetch.
 const MAX_MISSING: usize = 256;
 
+/// So is one of more than a few packets after this long a silence. The publisher has forgotten most of them.
+const OUTAGE: Duration = us(150_000);
+const FEW: u64 = 4;
+
 /// After this many NAKs the lane gives up, and leaves the gap to a fetch.
 const MAX_ATTEMPTS: u8 = 5;
 
@@ -44,6 +48,7 @@ pub(super) struct Lane {
     pub has_given_up: bool,
     listeners: u16,
     newest: Option<u64>,
+    advanced_at: Instant,
     /// Ascending.
     missing: Vec<Missing>,
     recent: Recent,
@@ -60,6 +65,7 @@ impl Lane {
             has_given_up: false,
             listeners: 0,
             newest: None,
+            advanced_at: now,
             missing: Vec::new(),
             recent,
             decoder,
@@ -142,7 +148,8 @@ impl Lane {
         }
         let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
         let attempts = due.map(|missing| missing.attempts).max().unwrap_or(0).min(MAX_ATTEMPTS);
-        let retry_at = now + backoff.patience(attempts) + backoff.draw(self.listeners, &mut desk.rng);
+        let retry_at =
+            now + backoff.patience(attempts, desk.strain.read(now)) + backoff.draw(self.listeners, &mut desk.rng);
         for missing in self.missing.iter_mut().filter(|missing| is_due(missing, &self.decoder)) {
             list.push(missing.number);
             (missing.nak_at, missing.attempts) = (retry_at, missing.attempts + 1);
@@ -183,13 +190,15 @@ impl Lane {
         let previous = self.newest.replace(header.number);
         let look_back = || if now - self.joined_at > JOIN_TIME { LOOK_BACK } else { 0 };
         let gap = previous.unwrap_or_else(|| gap_end.saturating_sub(look_back() + 1)) + 1..gap_end;
+        let silence = now - std::mem::replace(&mut self.advanced_at, now);
         self.listeners = header.listeners;
         if gap.is_empty() {
             return false;
         }
         let width = gap.end - gap.start;
         desk.counters.packets_missed = desk.counters.packets_missed.saturating_add(width);
-        if width <= (MAX_MISSING - self.missing.len()) as u64 {
+        desk.strain.count(now, 0, previous.map_or(0, |_| width));
+        if width <= (MAX_MISSING - self.missing.len()) as u64 && (width <= FEW || silence < OUTAGE) {
             let patience = patience.filter(|_| width <= PARITY_REACH).map(|it| it.min(LONGEST_PATIENCE) + PARITY_SLACK);
             let nak_at = now + patience.unwrap_or_default() + backoff.draw(self.listeners, &mut desk.rng);
             // Packets from before the first one heard may be long gone, and are not worth insisting on.

@@ -71,6 +71,7 @@ impl Lanes {
         let index = self.groups.binary_search(&data.lane.group).ok()?;
         if let Some(follows_gap) = self.lanes[index].hear_data(now, data, self.backoff, desk) {
             self.loss.count(follows_gap);
+            desk.strain.count(now, 1, 0);
         }
         Some(index)
     }
@@ -122,7 +123,8 @@ impl Lanes {
             let is_repeat = lane.nak(now, self.backoff, desk, &mut self.nak_list);
             if !self.nak_list.is_empty() {
                 let (group, round_trip) = (lane.group, self.backoff.round_trip);
-                let nak = Nak { token, group, round_trip, is_repeat, missing: List::default() };
+                let strain = desk.strain.read(now);
+                let nak = Nak { token, group, round_trip, is_repeat, strain, missing: List::default() };
                 let mut writer = Body::Nak(nak).start(epoch, buffer);
                 _ = self.nak_list.iter().all(|number| writer.try_put(number));
                 return Some(writer.finish());

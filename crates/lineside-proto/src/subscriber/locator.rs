@@ -69,7 +69,7 @@ impl Locator {
         buffer: &mut [u8],
     ) -> Option<usize> {
         let token = contact.token().filter(|_| now >= self.deadline())?;
-        self.request.sent(now, contact.round_trip());
+        self.request.sent(now, contact.answer_time());
         self.sent += 1;
         let (nonce, topics) = (Tag(self.secret.wrapping_add(self.sent)), streams.directory.topic_count());
         let mut writer = Body::Locate(Locate { token, nonce, topics, streams: List::default() }).start(epoch, buffer);

@@ -30,6 +30,7 @@ mod recent;
 mod reordering;
 mod retry;
 mod shelf;
+mod strain_meter;
 mod stream;
 mod streams;
 mod subscriptions;
@@ -50,6 +51,7 @@ pub use self::inbox::Events;
 use self::inbox::Inbox;
 use self::pace::Pace;
 use self::recent::Ring;
+use self::strain_meter::StrainMeter;
 use self::subscriptions::{JoinPoint, Subscriptions};
 use crate::time::ms;
 use crate::timers::Timers;
@@ -105,6 +107,7 @@ impl Subscriber {
                 ring: Ring::default(),
                 groups: Groups::new(settings.groups),
                 pace: Pace::new(now),
+                strain: StrainMeter::default(),
                 least_convoy_share: 0.0,
                 topic_room: MAX_KNOWN_TOPICS,
                 packet_bytes: wire::payload_room(settings.max_datagram) as f64,
@@ -246,13 +249,15 @@ impl Subscriber {
         self.forget_feeds(now);
         self.desk.inbox.review();
         self.desk.hold.review();
+        self.desk.strain.review(now);
         self.each_feed(|feed, desk| feed.review(now, listened, desk));
         self.settle_names(now);
 
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
         self.desk.pace.backlog_packets = live().map(Feed::claim_on_pace).sum();
-        self.desk.least_convoy_share = convoy::least_share(live().filter_map(Feed::convoy_worth));
+        self.desk.least_convoy_share =
+            convoy::least_share(live().filter_map(|feed| feed.convoy_worth(now, &self.desk.strain)));
         if !live().any(|feed| feed.lag.is_slipping(now)) {
             self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());
         }

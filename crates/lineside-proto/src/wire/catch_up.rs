@@ -1,7 +1,7 @@
 //! Packets by which one subscriber gets messages from the window, at its own pace.
 
 use super::codec::layout;
-use super::{List, Record, Tag};
+use super::{List, Record, Strain, Tag};
 use crate::{Position, StreamId};
 
 layout! {
@@ -19,8 +19,8 @@ layout! {
         pub shared_seen: Option<u64>,
         /// How many messages early a shared packet may come, and still be held.
         pub reach: u16,
-        /// How much of what was sent for its last fetch was lost, or came only after it had asked again.
-        pub lost_percent: u16,
+        /// How the path to the sender is doing.
+        pub strain: Strain,
         /// What is missing.
         pub wants: List<'a, Want>,
     }

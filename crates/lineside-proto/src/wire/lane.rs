@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::codec::layout;
-use super::{Field, List, Malformed, Reader, Record, Tag, Writer};
+use super::{Field, List, Malformed, Reader, Record, Strain, Tag, Writer};
 use crate::Group;
 
 layout! {
@@ -80,6 +80,8 @@ layout! {
         pub round_trip: Duration,
         /// Whether it has asked for the first of these before.
         pub is_repeat: bool,
+        /// How the path to the sender is doing.
+        pub strain: Strain,
         /// The packets it needs, ascending. With the parity it has or expects, they will give it any others it lacks.
         pub missing: List<'a, u64>,
     }

@@ -8,6 +8,7 @@ mod discovery;
 mod lane;
 mod record;
 mod status;
+mod strain;
 
 pub use catch_up::{Fetch, Fetched, Replay, Want};
 pub use codec::{Field, List, Reader, Tag, Writer};
@@ -18,6 +19,7 @@ pub use lane::{Data, LaneHeader, Nak, Parity, Rest};
 pub use record::Record;
 pub(crate) use record::{payload_room, piece_bytes};
 pub use status::{Figures, Inquiry, ListenerState, Status};
+pub use strain::Strain;
 
 use crate::Epoch;
 

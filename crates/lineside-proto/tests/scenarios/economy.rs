@@ -58,3 +58,18 @@ fn a_lane_that_nobody_hears_fills_its_packets() {
     let counters = bus.publisher(feed).0.counters();
     assert!((100..250).contains(&(counters.data_sent + counters.probes_sent)), "{counters:?}");
 }
+
+#[test]
+fn a_subscriber_is_hurried_only_while_its_publisher_flushes() {
+    let (mut bus, feed, desk) = Bus::pair();
+    for flushes in [false, true, false] {
+        for _ in 0..600 {
+            bus.publish(feed, "a", 1);
+            if flushes {
+                bus.publisher(feed).0.flush();
+            }
+            bus.run(ms(2));
+        }
+        assert_eq!(bus.subscriber(desk).0.is_hurried(), flushes);
+    }
+}

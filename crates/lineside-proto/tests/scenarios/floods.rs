@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::rc::Rc;
 use std::time::Duration;
 
-use lineside_proto::wire::{Body, Fetch, Field, Hello, List, Locate, Lookup, Nak, Packet, Report, Tag, Want};
-use lineside_proto::{Epoch, Position, Purpose, StreamId, trace};
+use lineside_proto::wire::{Body, Fetch, Field, Hello, List, Locate, Lookup, Nak, Packet, Report, Strain, Tag, Want};
+use lineside_proto::{Destination, Epoch, Position, Purpose, StreamId, trace};
 
 use crate::harness::{Bus, Datagram, Node, ms};
 
@@ -79,7 +79,14 @@ impl Siege {
         let newest = self.sent.borrow().iter().rev().find_map(|datagram| trace::data_packet(&datagram.bytes));
         let Some(newest) = newest else { return (node.address(), Vec::new()) };
         let (group, last) = (newest.group, newest.number - turn as u64 % 7);
-        let nak = Nak { token, group, round_trip: Duration::ZERO, is_repeat: false, missing: List::default() };
+        let nak = Nak {
+            token,
+            group,
+            round_trip: Duration::ZERO,
+            is_repeat: false,
+            strain: Strain::default(),
+            missing: List::default(),
+        };
         (node.address(), self.encode(Body::Nak(nak), last + 1 - width..=last))
     }
 
@@ -89,6 +96,10 @@ impl Siege {
     }
 
     fn fetch_everything(&self, token: Tag, pace: u32) -> Vec<u8> {
+        self.fetch(token, pace, Position::start_of(1)..Position::END)
+    }
+
+    fn fetch(&self, token: Tag, pace: u32, hole: std::ops::Range<Position>) -> Vec<u8> {
         let fetch = Fetch {
             token,
             id: 1,
@@ -96,10 +107,10 @@ impl Siege {
             pace,
             shared_seen: None,
             reach: 1,
-            lost_percent: 0,
+            strain: Strain::default(),
             wants: List::default(),
         };
-        let want = Want { stream: StreamId(0), from: Position::start_of(1), until: Position::END };
+        let want = Want { stream: StreamId(0), from: hole.start, until: hole.end };
         self.encode(Body::Fetch(fetch), [want])
     }
 
@@ -242,4 +253,23 @@ fn hellos_do_not_take_all_the_turns_that_busy_lanes_yield() {
         publisher.poll_transmit(now + TICK * turn, &mut [0; 1472])
     });
     assert!(sent.filter(|it| it.purpose == Purpose::CatchUp).count() >= 15);
+}
+
+/// The hole is as old as a publisher that cannot keep up makes it, and another desk wants all that is older.
+#[test]
+fn busy_lanes_yield_to_a_small_hole_more_often_than_to_a_backlog() {
+    let mut siege = Siege::new(2);
+    let [(behind, its_token), (healthy, token)] = siege.mad[..] else { unreachable!() };
+    let first = siege.bus.try_publish(siege.feed, "a", 1000).unwrap();
+    for _ in 0..2000 {
+        siege.bus.try_publish(siege.feed, "a", 1000).unwrap();
+    }
+    let backlog = siege.fetch_everything(its_token, 100_000);
+    let hole = siege.fetch(token, 100_000, Position::start_of(first + 1000)..Position::start_of(first + 1020));
+    let (publisher, now) = siege.bus.publisher(siege.feed);
+    let now = now + ms(200);
+    publisher.handle_datagram(now, behind.address(), &backlog);
+    publisher.handle_datagram(now, healthy.address(), &hole);
+    let sent = (0..400).filter_map(|turn| publisher.poll_transmit(now + TICK * turn, &mut [0; 1472]));
+    assert!(sent.filter(|it| it.to == Destination::Peer(healthy.address())).count() >= 20);
 }

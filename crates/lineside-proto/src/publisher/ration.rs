@@ -1,0 +1,128 @@
+//! The bytes a second that may be sent for the desks in a `jam`.
+//!
+//! It starts at the feed's own rate, grows while they are easy, and shrinks while they are strained. It is in bytes
+//! because a full link counts those, and an answer can be ten times as long as the live packet that it pushes out.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::time::ms;
+
+const LEAST_START_BYTES_PER_SECOND: f64 = 64_000.0;
+
+/// To drain a long queue it may fall to this part of where it started. Loss alone could be chance, and never takes it
+/// below the start.
+const LEAST: f64 = 0.25;
+
+const BOLD_STEP: f64 = 0.08;
+const STEP_DOWN: f64 = 0.65;
+
+/// A limit that has been found once is approached in steps of this part of the start. Equal steps up and proportional
+/// steps down bring publishers that share the path to equal parts.
+const WARY_STEP: f64 = 0.05;
+const WARY_FOR: Duration = ms(2000);
+
+/// Desks go on reporting strain for about this long after its cause has gone.
+const ECHO: Duration = ms(120);
+
+/// Strain that has fallen to this part of its peak is on its way down, as a queue drains.
+const EASING: f64 = 0.8;
+
+/// Nothing is lost of the ration if the publisher is polled this often.
+const LATE_WAKE_UP: Duration = ms(2);
+
+/// How strained the desks are.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Level {
+    pub percent: f64,
+    /// Whether most of them see delay, and not only loss.
+    pub is_queued: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Finding {
+    MayHelp,
+    /// The strain is not of our making.
+    InVain,
+}
+
+#[derive(Debug)]
+pub(super) struct Ration {
+    bytes_per_second: f64,
+    start: f64,
+    ready_at: Instant,
+    /// When some of it was last found to have gone unused.
+    had_spare_at: Instant,
+    wary_until: Instant,
+    judged_at: Instant,
+    strained_at: Instant,
+    /// Since it was last judged.
+    peak_percent: f64,
+    has_helped: bool,
+}
+
+impl Ration {
+    pub fn new(now: Instant, feed_bytes_per_second: f64) -> Self {
+        let start = feed_bytes_per_second.max(LEAST_START_BYTES_PER_SECOND);
+        Self {
+            bytes_per_second: start,
+            start,
+            ready_at: now,
+            had_spare_at: now,
+            wary_until: now,
+            judged_at: now,
+            strained_at: now,
+            peak_percent: 0.0,
+            has_helped: false,
+        }
+    }
+
+    pub fn ready_at(&self) -> Instant {
+        self.ready_at
+    }
+
+    pub fn spend(&mut self, now: Instant, bytes: usize) {
+        let takes = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        if self.ready_at < now - LATE_WAKE_UP {
+            (self.ready_at, self.had_spare_at) = (now - LATE_WAKE_UP, now);
+        }
+        self.ready_at += takes;
+    }
+
+    /// The desks have been easy for a step of this length. Only a ration that is used grows.
+    pub fn raise(&mut self, now: Instant, step: Duration) {
+        if self.ready_at > now - LATE_WAKE_UP && now - self.had_spare_at > step {
+            self.bytes_per_second +=
+                if now < self.wary_until { self.start * WARY_STEP } else { self.bytes_per_second * BOLD_STEP };
+        }
+        self.has_helped = true;
+    }
+
+    /// The desks are strained.
+    pub fn lower(&mut self, now: Instant, level: Level) -> Finding {
+        // Where nothing at all got through, we were not to blame.
+        if level.percent >= 100.0 && !level.is_queued {
+            (self.judged_at, self.has_helped) = (now, true);
+        }
+        let is_new = now - std::mem::replace(&mut self.strained_at, now) > ECHO;
+        self.peak_percent = self.peak_percent.max(level.percent);
+        if now - self.judged_at < ECHO {
+            return Finding::MayHelp;
+        }
+        let is_easing = !is_new && level.percent < self.peak_percent * EASING;
+        (self.judged_at, self.peak_percent) = (now, level.percent);
+        self.has_helped |= is_easing;
+        if is_easing {
+            return Finding::MayHelp;
+        }
+        // A short queue empties at once, so if that loss were ours, it would have eased by now.
+        let is_chance = !self.has_helped && !level.is_queued;
+        let least = self.start * if level.is_queued { LEAST } else { 1.0 };
+        let was_least = self.bytes_per_second <= least;
+        if self.bytes_per_second > self.start {
+            self.wary_until = now + WARY_FOR;
+        }
+        self.bytes_per_second = (self.bytes_per_second * STEP_DOWN).max(least);
+        if is_chance || (was_least && !is_new) { Finding::InVain } else { Finding::MayHelp }
+    }
+}

@@ -1,0 +1,38 @@
+//! What every NAK and fetch says about the path to its sender.
+
+use std::time::Duration;
+
+use super::codec::layout;
+use crate::time::ms;
+
+/// More than a sound network gives by chance.
+const FELT_PERCENT: u16 = 10;
+
+const DELAY_WORTH_A_PERCENT: Duration = ms(2);
+const QUEUED: Duration = ms(4);
+
+layout! {
+    /// A short queue shows that it is full by losing packets, and a long one by delaying them.
+    #[derive(Copy, Default)]
+    pub struct Strain {
+        /// The share lost of what all publishers have lately sent it, beyond what it usually loses. An outage is 100.
+        pub lost_percent: u16,
+        /// How much longer the latest heartbeat took than the quickest.
+        pub delay: Duration,
+    }
+}
+
+impl Strain {
+    /// Loss and delay as one figure, up to 100.
+    pub(crate) fn percent(&self) -> u16 {
+        self.lost_percent.saturating_add(self.delay.div_duration_f32(DELAY_WORTH_A_PERCENT) as u16).min(100)
+    }
+
+    pub(crate) fn is_felt(&self) -> bool {
+        self.percent() > FELT_PERCENT
+    }
+
+    pub(crate) fn is_queued(&self) -> bool {
+        self.delay > QUEUED
+    }
+}
