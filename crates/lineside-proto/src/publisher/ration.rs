@@ -14,7 +14,9 @@ const LEAST_START_BYTES_PER_SECOND: f64 = 64_000.0;
 /// below the start.
 const LEAST: f64 = 0.25;
 
-const BOLD_STEP: f64 = 0.08;
+/// The parts by which it grows in a step: after an outage, when the path may well be wide, and once that has been full.
+const BOLD_STEP: f64 = 0.15;
+const SOBER_STEP: f64 = 0.07;
 const STEP_DOWN: f64 = 0.65;
 
 /// A limit that has been found once is approached in steps of this part of the start. Equal steps up and proportional
@@ -59,6 +61,7 @@ pub(super) struct Ration {
     /// Since it was last judged.
     peak_percent: f64,
     has_helped: bool,
+    has_been_full: bool,
 }
 
 impl Ration {
@@ -74,6 +77,7 @@ impl Ration {
             strained_at: now,
             peak_percent: 0.0,
             has_helped: false,
+            has_been_full: false,
         }
     }
 
@@ -92,8 +96,9 @@ impl Ration {
     /// The desks have been easy for a step of this length. Only a ration that is used grows.
     pub fn raise(&mut self, now: Instant, step: Duration) {
         if self.ready_at > now - LATE_WAKE_UP && now - self.had_spare_at > step {
+            let part = if self.has_been_full { SOBER_STEP } else { BOLD_STEP };
             self.bytes_per_second +=
-                if now < self.wary_until { self.start * WARY_STEP } else { self.bytes_per_second * BOLD_STEP };
+                if now < self.wary_until { self.start * WARY_STEP } else { self.bytes_per_second * part };
         }
         self.has_helped = true;
     }
@@ -104,6 +109,7 @@ impl Ration {
         if level.percent >= 100.0 && !level.is_queued {
             (self.judged_at, self.has_helped) = (now, true);
         }
+        self.has_been_full |= level.is_queued || now - self.judged_at >= ECHO;
         let is_new = now - std::mem::replace(&mut self.strained_at, now) > ECHO;
         self.peak_percent = self.peak_percent.max(level.percent);
         if now - self.judged_at < ECHO {

@@ -61,7 +61,7 @@ impl Rerun {
             return None;
         }
         // A convoy sends each message once, and the lanes three times. If it is slow, they would only jam the path.
-        if audience.listeners().filter(|(_, it)| it.is_in_convoy && lag(it).is_some()).count() > lags.len() / 2 {
+        if audience.listeners().filter(|(_, it)| it.is_in_convoy && lag(it).is_some()).count() > lags.len() * 7 / 8 {
             return None;
         }
         lags.sort_unstable();

@@ -18,6 +18,9 @@ const WORTH_STAYING: f64 = 2.0;
 /// The whole rates of the feeds in whose convoys a desk can be at once. Convoys go two or three times as fast as that.
 const AFFORDABLE_PACKETS_PER_SECOND: f64 = 130_000.0;
 
+/// Feeds that are still on their lanes get only the room that the others leave.
+const WORTH_ON_LANES: f64 = 1e-6;
+
 /// A longer gap in the shared packets is an outage, and says nothing about the right pace.
 const LONGEST_GAP: u64 = 256;
 
@@ -46,11 +49,10 @@ impl Convoy {
         let has_backlog = lag.backlog_packets() > if self.joined.is_some() { WORTH_STAYING } else { WORTH_A_JOIN };
         // Going back to the lanes leaves one more hole, and the same one at every desk of the convoy.
         let is_in_crowd = (self.must_share || self.joined.is_some()) && (has_backlog || lag.has_just_returned(now));
-        let has_need = if lag.is_behind() || self.is_summoned(now, lag, &desk.strain) {
-            (self.must_share && wanted_share >= desk.least_convoy_share) || is_broad
-        } else {
-            is_in_crowd && (is_broad || self.joined.is_some())
-        };
+        let worth = self.worth(now, lag, wanted_share, &desk.strain);
+        let is_affordable = self.must_share && worth.is_some_and(|worth| worth >= desk.least_convoy_worth);
+        let has_need = is_affordable
+            || if lag.is_behind() { is_broad } else { is_in_crowd && (is_broad || self.joined.is_some()) };
         // When the jam is everyone's, it slows every pace, and those who left for that would only add to it.
         let is_worth_it = has_need && (self.must_share || desk.pace.is_brisk());
         let group = self.offered.filter(|&group| is_worth_it && now >= self.shunned_until && desk.groups.exists(group));
@@ -63,9 +65,14 @@ impl Convoy {
         }
     }
 
-    /// Whether it is of the crowd that the publisher cannot serve one by one, though it is still on the lanes.
-    pub fn is_summoned(&self, now: Instant, lag: &Lag, strain: &StrainMeter) -> bool {
-        self.must_share && (lag.is_late(now) || strain.was_felt_lately(now))
+    /// How good a use of the desk's core this convoy would be, if it has any use for it.
+    pub fn worth(&self, now: Instant, lag: &Lag, wanted_share: f64, strain: &StrainMeter) -> Option<f64> {
+        if lag.is_behind() {
+            return Some(wanted_share);
+        }
+        // In a jam even a small hole is shared by many, and the publisher cannot send a copy each.
+        let is_summoned = self.must_share && (lag.is_late(now) || strain.was_felt_lately(now));
+        (lag.is_far() || is_summoned).then_some(wanted_share * WORTH_ON_LANES)
     }
 
     /// The publisher says that it sent us so many packets on the group. If none ever comes, a switch has refused the join.
@@ -88,11 +95,11 @@ impl Convoy {
     }
 }
 
-/// Given each backward feed's wanted share and whole packet rate, the least share that is worth a place in a convoy.
+/// Given the worth of each feed's convoy and the feed's whole packet rate, the least worth that earns a place.
 ///
 /// In all of them at once a desk would get the whole bus, and gain on none. So it joins those that bring the least
 /// waste, and the others as these finish.
-pub(super) fn least_share(feeds: impl Iterator<Item = (f64, f64)>) -> f64 {
+pub(super) fn least_worth(feeds: impl Iterator<Item = (f64, f64)>) -> f64 {
     let mut feeds: Vec<_> = feeds.collect();
     feeds.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut room = AFFORDABLE_PACKETS_PER_SECOND;
@@ -111,7 +118,7 @@ mod tests {
     #[test]
     fn convoys_are_joined_least_waste_first_while_a_core_can_take_them() {
         let joined = |feeds: &[(f64, f64)]| {
-            let least = least_share(feeds.iter().copied());
+            let least = least_worth(feeds.iter().copied());
             feeds.iter().map(|(share, _)| *share >= least).collect::<Vec<_>>()
         };
         assert_eq!(joined(&[(0.01, 50e3), (0.7, 50e3), (0.1, 50e3)]), [false, true, true]);

@@ -20,8 +20,8 @@ pub(super) struct Desk {
     pub groups: Groups,
     pub pace: Pace,
     pub strain: StrainMeter,
-    /// A catch-up group is affordable if the subscriber wants at least this share of its publisher's messages.
-    pub least_convoy_share: f64,
+    /// A catch-up group is affordable if it is worth at least this much to the subscriber.
+    pub least_convoy_worth: f64,
     /// How many more topic names may be remembered, over all publishers.
     pub topic_room: usize,
     /// How many bytes of messages a packet holds, if publishers have our settings.

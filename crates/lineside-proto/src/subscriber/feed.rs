@@ -403,10 +403,10 @@ impl Feed {
         self.lag.backlog.wanted_per_second / self.streams.total_per_second().max(1.0)
     }
 
-    /// If it is far behind: the share of the publisher's messages that it wants, and their packets a second in all.
+    /// If it has a use for the convoy: what that is worth, and the publisher's packets a second in all.
     pub fn convoy_worth(&self, now: Instant, strain: &StrainMeter) -> Option<(f64, f64)> {
-        let all = || self.streams.total_per_second() * self.lag.packets_per_message;
-        (self.lag.is_far() || self.convoy.is_summoned(now, &self.lag, strain)).then(|| (self.wanted_share(), all()))
+        let worth = self.convoy.worth(now, &self.lag, self.wanted_share(), strain)?;
+        Some((worth, self.streams.total_per_second() * self.lag.packets_per_message))
     }
 
     /// Whether its topics may have moved on without us.

@@ -108,7 +108,7 @@ impl Subscriber {
                 groups: Groups::new(settings.groups),
                 pace: Pace::new(now),
                 strain: StrainMeter::default(),
-                least_convoy_share: 0.0,
+                least_convoy_worth: 0.0,
                 topic_room: MAX_KNOWN_TOPICS,
                 packet_bytes: wire::payload_room(settings.max_datagram) as f64,
                 rng: ChaCha12Rng::from_seed(seed),
@@ -256,8 +256,8 @@ impl Subscriber {
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
         self.desk.pace.backlog_packets = live().map(Feed::claim_on_pace).sum();
-        self.desk.least_convoy_share =
-            convoy::least_share(live().filter_map(|feed| feed.convoy_worth(now, &self.desk.strain)));
+        self.desk.least_convoy_worth =
+            convoy::least_worth(live().filter_map(|feed| feed.convoy_worth(now, &self.desk.strain)));
         if !live().any(|feed| feed.lag.is_slipping(now)) {
             self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());
         }
