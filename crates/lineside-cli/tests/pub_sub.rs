@@ -92,8 +92,8 @@ fn failures_are_explained_and_give_exit_code_one() {
 
 #[test]
 fn flags_override_the_environment_which_overrides_the_file() {
-    let host = Namespace::new().unwrap();
-    let file = format!("{}/interface.toml", env!("CARGO_TARGET_TMPDIR"));
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("interface.toml");
     std::fs::write(&file, "interface = 'by-file'").unwrap();
     let complaint = |command: &mut Command| finish(host.spawn(command.env("LINESIDE_CONFIG", &file)).unwrap()).2;
     assert!(complaint(lineside("sub a").env_remove("LINESIDE_INTERFACE")).contains("`by-file`"));
