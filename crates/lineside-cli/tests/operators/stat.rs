@@ -1,6 +1,6 @@
 //! `lineside stat`
 
-use lineside_testnet::{Direction, Link, Namespace, Network};
+use lineside_testnet::{Direction, Link, Namespace, Network, Process};
 
 use crate::shell::{counter, eventually, feed, listening, reading, run, start};
 
@@ -24,6 +24,15 @@ fn a_stopped_process_can_be_read_and_is_called_stalled() {
     assert_eq!(run(&host, &format!("stat {}", publisher.id())).0, 1);
 }
 
+/// A desk that starts far behind leaves the lanes to pull. Meanwhile it can neither miss their packets nor overflow.
+fn wait_until_live(desk: &Process) {
+    eventually("the desk has stopped fetching", || {
+        let [fetches, messages] = ["fetches_sent", "messages_delivered"].map(|name| counter(desk, name));
+        eventually("more arrive", || (counter(desk, "messages_delivered") > messages + 300).then_some(()));
+        (counter(desk, "fetches_sent") == fetches).then_some(())
+    });
+}
+
 #[test]
 fn overflow_is_told_from_network_loss_and_from_a_neighbours_traffic() {
     let network = Network::with_hosts(3).unwrap();
@@ -32,6 +41,7 @@ fn overflow_is_told_from_network_loss_and_from_a_neighbours_traffic() {
     let _quiet = start(network.host(0), "pub quiet tick --name quiet --rate 10 --count 1200");
     let mut stalling = listening(network.host(1), "busy --set socket_buffer_bytes=200KiB");
     let (lossy, bystander) = (listening(network.host(2), "busy"), listening(network.host(2), "quiet"));
+    [&stalling, &lossy].into_iter().for_each(wait_until_live);
 
     network.set_loss(Link::Host(2), Direction::Down, 0.05).unwrap();
     stalling.pause().unwrap();
