@@ -120,6 +120,13 @@ impl Network {
         &self.switches
     }
 
+    /// Asks every host for its groups, as a switch does once a port has begun to forward (RFC 4541, section 2.1.1).
+    /// A Linux bridge does not, and on a busy machine it may open a port only after its host's last report.
+    pub fn query_members(&self) -> io::Result<()> {
+        self.switches.batch("ip", "link set core type bridge mcast_querier 0 mcast_query_response_interval 10\n")?;
+        self.start_querier()
+    }
+
     /// Gives each rack's copying to a CPU of its own, as if the switch were hardware. Otherwise the sender pays for
     /// every copy and every wake-up, one after another. Only real root may do this.
     ///

@@ -88,6 +88,23 @@ fn membership_survives_an_interface_going_down() -> Result<()> {
     network.host(1).set_interface_up(false)?;
     assert!(member.send_to(b"?", (network.host(0).address(), PORT)).is_err());
     network.host(1).set_interface_up(true)?;
+    network.query_members()?;
+    wait_for_multicast(&sender, &member);
+    Ok(())
+}
+
+#[test]
+fn a_query_restores_a_membership_that_the_switch_lacks() -> Result<()> {
+    let network = Network::with_hosts(2)?;
+    let (sender, member) = (socket(&network, 0)?, socket(&network, 1)?);
+    member.join_multicast_v4(&GROUP, &Ipv4Addr::UNSPECIFIED)?;
+    wait_for_multicast(&sender, &member);
+    // No other query may come to the rescue, nor the kernel's repeat of its first report.
+    network.switches().shell("ip link set core type bridge mcast_querier 0")?;
+    std::thread::sleep(Duration::from_secs(2));
+    network.switches().shell(&format!("bridge mdb del dev rack0 port host1 grp {GROUP}"))?;
+    while member.recv(&mut [0]).is_ok() {}
+    network.query_members()?;
     wait_for_multicast(&sender, &member);
     Ok(())
 }

@@ -127,6 +127,7 @@ fn groups_outlive_their_interface_going_down_and_up() {
     send(&mut sender, Destination::Group(Group(1)), &[0, 1]);
     assert_eq!(sender.counters().send_failures, 1);
     (0..2).for_each(|host| network.host(host).set_interface_up(true).unwrap());
+    network.query_members().unwrap();
     hear(&mut sender, &mut receiver, 1);
     hear(&mut sender, &mut receiver, 2);
 }
