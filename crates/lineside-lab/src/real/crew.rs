@@ -97,7 +97,7 @@ impl Crew {
         loop {
             while let Some(Moment { at, process, kills }) = moments.next_if(|moment| moment.at <= clock.now()) {
                 if let Some(life) = kills {
-                    self.members.remove(&process);
+                    self.members.remove(&process).map_or(Ok(()), Member::kill)?;
                     deaths.push((process, life, clock.now()));
                     // The successor gets ready at once, and opens the bus when its life begins.
                     if life + 1 < self.plan.lives(process).len() {
@@ -233,6 +233,13 @@ impl Member {
     fn start(&mut self, clock: RunClock) -> io::Result<()> {
         self.tell(&clock.origin_ns.to_string())?;
         self.child.stdin = None;
+        Ok(())
+    }
+
+    /// The kernel can take seconds to close a dead process's groups. Waiting would misdate the death and delay all else.
+    fn kill(mut self) -> io::Result<()> {
+        self.child.kill()?;
+        thread::spawn(move || drop(self));
         Ok(())
     }
 
