@@ -72,3 +72,10 @@ Seeds 0 to 999,999 (`make swarm`), with 2.5 billion deliveries checked each time
 
 That is no proof that none can. The workloads of 844895 and 976105 still failed 3 other draws of 100 at 0494e38, where a path scatters more than
 the hold can take, or a repair takes longer than its publisher has to live.
+
+At cd31037 we ran 1,000 draws of each (`sim FILE --seed N`). In both the bus is late, under reordering that the checker counts as health.
+
+| Workload | Failed | How | With one thing changed |
+|---|---|---|---|
+| 844895 | 25 | A desk with a 64 KiB hold is over 250 ms behind when its application drops the topic | None fails if the topic is kept, or with 128 KiB |
+| 976105 | 55 | A few messages are still missing when their publisher dies, 250 ms or more after sending them. The desk is told | Nothing is lost if the publishers live |
