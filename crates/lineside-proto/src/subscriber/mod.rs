@@ -122,6 +122,9 @@ impl Subscriber {
     /// No message is ever delivered twice, so a rewind stops short of whatever a stream has delivered or passed.
     pub fn subscribe(&mut self, now: Instant, pattern: &str, rewind: Duration) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
+        if rewind > Duration::ZERO && self.desk.counters.records_received == 0 {
+            self.desk.pace.begin_with_history();
+        }
         let id = self.desk.subscriptions.add(pattern, JoinPoint { since: now, rewind });
         self.each_feed(|feed, desk| feed.reconsider(now, pattern, desk));
         Ok(id)

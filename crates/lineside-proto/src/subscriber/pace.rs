@@ -13,6 +13,7 @@ use crate::time::ms;
 /// All in packets a second.
 const SLOWEST: f64 = 200.0;
 const STARTING: f64 = 16_000.0;
+const FOR_HISTORY: f64 = 400.0;
 const FASTEST: f64 = 350_000.0;
 
 /// No shared link is filled by desks that ask for as little as this.
@@ -56,6 +57,11 @@ impl Pace {
             slowed_at: now,
             background: Background::new(),
         }
+    }
+
+    /// A new subscriber knows nothing of its path, and what it rewinds is old already. Desks tend to start together.
+    pub fn begin_with_history(&mut self) {
+        self.packets_per_second = FOR_HISTORY;
     }
 
     /// One feed's part. Parts follow backlogs, so that all feeds draw away from their windows' edges together.
