@@ -20,7 +20,7 @@ use crate::wire::{self, Body, Fetched, List, Replay, Want, Writer};
 use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
 /// Fetches beyond these are dropped, and their senders ask again. Those on the shared group still hear it meanwhile.
-const MAX_ALONE: usize = 768;
+const MAX_FETCHES: usize = 1024;
 const MAX_SHARING: usize = 256;
 
 const PACKETS_PER_SECOND: u32 = 220_000;
@@ -98,8 +98,7 @@ impl CatchUp {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
         let is_sharing = request.shared_seen.is_some();
         self.crowd.count_fetches(now, self.fetches.len(), self.fetches.iter().filter(|fetch| fetch.is_in_jam).count());
-        let alike = self.fetches.iter().filter(|fetch| fetch.is_sharing == is_sharing).count();
-        if alike >= if is_sharing { MAX_SHARING } else { MAX_ALONE } {
+        if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }
         for sent in request.shared_seen.into_iter().flat_map(|seen| self.convoy.in_flight_after(now, seen)) {
@@ -152,8 +151,7 @@ impl CatchUp {
             return None;
         }
         let Some(turn) = self.whose_turn(now, only_urgent, jam) else {
-            self.ready_at =
-                self.fetches.iter().map(|fetch| fetch.ready_at(jam, &self.crowd)).min().unwrap_or(Instant::NEVER);
+            self.ready_at = self.fetches.iter().map(|fetch| fetch.ready_at(jam)).min().unwrap_or(Instant::NEVER);
             return None;
         };
         self.budget.spend(now);
@@ -177,16 +175,12 @@ impl CatchUp {
     }
 
     fn whose_turn(&mut self, now: Instant, only_urgent: bool, jam: &Jam) -> Option<usize> {
-        let may_go =
-            |fetch: &Fetch| fetch.ready_at(jam, &self.crowd) <= now && (!only_urgent || fetch.urgent_size.is_some());
+        let may_go = |fetch: &Fetch| fetch.ready_at(jam) <= now && (!only_urgent || fetch.urgent_size.is_some());
         let ready = self.fetches.iter().enumerate().filter(|(_, fetch)| may_go(fetch));
         let (turn, _) = if self.turns.is_multiple_of(FAIR_TURN) {
             ready.min_by_key(|(_, fetch)| fetch.served_at)?
         } else {
-            let is_throng = self.crowd.convoy_ready_at().is_some();
-            ready.min_by_key(|(_, it)| {
-                (it.oldest.is_some(), it.urgent_size.unwrap_or(u64::MAX), is_throng && !it.is_sharing, it.oldest)
-            })?
+            ready.min_by_key(|(_, it)| (it.oldest.is_some(), it.urgent_size.unwrap_or(u64::MAX), it.oldest))?
         };
         self.turns += 1;
         Some(turn)
@@ -217,7 +211,6 @@ impl CatchUp {
                 fetch.charge(now);
             }
         }
-        self.crowd.count_shared_packet(now);
         self.convoy.record(now, sent, (!is_ahead).then_some(published_at));
         Some(Transmit::multicast(group, writer.finish(), Purpose::CatchUp))
     }
@@ -230,11 +223,9 @@ impl Fetch {
     }
 
     /// To say that a fetch is finished takes too few bytes to wait for.
-    fn ready_at(&self, jam: &Jam, crowd: &Crowd) -> Instant {
-        let is_urgent = self.urgent_size.is_some();
-        let for_jam = self.is_in_jam.then(|| jam.ready_at(is_urgent));
-        let for_convoy = crowd.convoy_ready_at().filter(|_| self.is_sharing && !is_urgent);
-        for_jam.max(for_convoy).filter(|_| self.oldest.is_some()).unwrap_or_default().max(self.pace.ready_at())
+    fn ready_at(&self, jam: &Jam) -> Instant {
+        let is_held = self.is_in_jam && self.oldest.is_some();
+        if is_held { self.pace.ready_at().max(jam.ready_at(self.urgent_size.is_some())) } else { self.pace.ready_at() }
     }
 
     fn send_alone(&mut self, now: Instant, epoch: Epoch, window: &Window, buffer: &mut [u8]) -> Transmit {
