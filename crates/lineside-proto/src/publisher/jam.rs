@@ -43,6 +43,7 @@ pub(super) struct Jam {
     feed_bytes_per_second: f64,
     stepped_at: Instant,
     was_full_at: Instant,
+    narrow_until: Instant,
     ration: Option<Ration>,
 }
 
@@ -78,6 +79,11 @@ impl Jam {
         self.ration.is_some() && self.strained.len() * 2 >= self.audience
     }
 
+    /// Whether a queue has lately shown that the path has little room.
+    pub fn is_narrow(&self, now: Instant) -> bool {
+        now < self.narrow_until
+    }
+
     /// When the ration will have room for another packet. A pressing one may overdraw it, and so goes first.
     pub fn ready_at(&self, is_pressing: bool) -> Instant {
         let ready_at = self.ration.as_ref().map_or(Instant::default(), Ration::ready_at);
@@ -111,6 +117,9 @@ impl Jam {
             return self.ration.iter_mut().for_each(|ration| ration.raise(now, elapsed));
         }
         self.was_full_at = now;
+        if level.is_queued {
+            self.narrow_until = now + LASTS;
+        }
         let ration = self.ration.get_or_insert_with(|| Ration::new(now, self.feed_bytes_per_second));
         if ration.lower(now, level) == Finding::InVain && level.percent < MOST_EXCUSED_PERCENT {
             (self.ration, self.excused_percent) = (None, (level.percent * EXCUSED_MARGIN).min(MOST_EXCUSED_PERCENT));

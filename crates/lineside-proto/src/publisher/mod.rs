@@ -408,7 +408,13 @@ impl Publisher {
         self.jam.survey(now, bytes_per_second, self.audience.size());
         let share_wanted = |listener: &_| self.map.share_wanted_by(listener);
         self.catch_up.crowd.survey(bytes_per_second / self.settings.max_datagram as f64, &self.audience, share_wanted);
-        let since = self.rerun.consider(now, self.lanes.playhead.is_rerun(), &self.audience, share_wanted);
+        let since = self.rerun.consider(
+            now,
+            self.lanes.playhead.is_rerun(),
+            self.jam.is_narrow(now),
+            &self.audience,
+            share_wanted,
+        );
         if let Some(since) = since.filter(|_| self.life == Life::Open) {
             self.lanes.playhead.rerun(now, since, &self.window);
             self.counters.reruns += 1;

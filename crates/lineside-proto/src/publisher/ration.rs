@@ -14,9 +14,8 @@ const LEAST_START_BYTES_PER_SECOND: f64 = 64_000.0;
 /// below the start.
 const LEAST: f64 = 0.25;
 
-/// The parts by which it grows in a step: after an outage, when the path may well be wide, and once that has been full.
-const BOLD_STEP: f64 = 0.15;
-const SOBER_STEP: f64 = 0.07;
+/// The part by which it grows in a step.
+const BOLD_STEP: f64 = 0.08;
 const STEP_DOWN: f64 = 0.65;
 
 /// A limit that has been found once is approached in steps of this part of the start. Equal steps up and proportional
@@ -29,6 +28,9 @@ const ECHO: Duration = ms(120);
 
 /// Strain that has fallen to this part of its peak is on its way down, as a queue drains.
 const EASING: f64 = 0.8;
+
+/// A queue that stays although we send next to nothing may be kept full by publishers that have yet to give way.
+const QUEUE_PATIENCE: Duration = ms(3000);
 
 /// Nothing is lost of the ration if the publisher is polled this often.
 const LATE_WAKE_UP: Duration = ms(2);
@@ -61,7 +63,8 @@ pub(super) struct Ration {
     /// Since it was last judged.
     peak_percent: f64,
     has_helped: bool,
-    has_been_full: bool,
+    /// Since when it has been at its least.
+    lowered_at: Instant,
 }
 
 impl Ration {
@@ -77,7 +80,7 @@ impl Ration {
             strained_at: now,
             peak_percent: 0.0,
             has_helped: false,
-            has_been_full: false,
+            lowered_at: now,
         }
     }
 
@@ -96,9 +99,8 @@ impl Ration {
     /// The desks have been easy for a step of this length. Only a ration that is used grows.
     pub fn raise(&mut self, now: Instant, step: Duration) {
         if self.ready_at > now - LATE_WAKE_UP && now - self.had_spare_at > step {
-            let part = if self.has_been_full { SOBER_STEP } else { BOLD_STEP };
             self.bytes_per_second +=
-                if now < self.wary_until { self.start * WARY_STEP } else { self.bytes_per_second * part };
+                if now < self.wary_until { self.start * WARY_STEP } else { self.bytes_per_second * BOLD_STEP };
         }
         self.has_helped = true;
     }
@@ -109,7 +111,6 @@ impl Ration {
         if level.percent >= 100.0 && !level.is_queued {
             (self.judged_at, self.has_helped) = (now, true);
         }
-        self.has_been_full |= level.is_queued || now - self.judged_at >= ECHO;
         let is_new = now - std::mem::replace(&mut self.strained_at, now) > ECHO;
         self.peak_percent = self.peak_percent.max(level.percent);
         if now - self.judged_at < ECHO {
@@ -124,11 +125,14 @@ impl Ration {
         // A short queue empties at once, so if that loss were ours, it would have eased by now.
         let is_chance = !self.has_helped && !level.is_queued;
         let least = self.start * if level.is_queued { LEAST } else { 1.0 };
-        let was_least = self.bytes_per_second <= least;
+        if is_new || self.bytes_per_second > least {
+            self.lowered_at = now;
+        }
+        let patience = if level.is_queued { QUEUE_PATIENCE } else { ECHO };
         if self.bytes_per_second > self.start {
             self.wary_until = now + WARY_FOR;
         }
         self.bytes_per_second = (self.bytes_per_second * STEP_DOWN).max(least);
-        if is_chance || (was_least && !is_new) { Finding::InVain } else { Finding::MayHelp }
+        if is_chance || now - self.lowered_at >= patience { Finding::InVain } else { Finding::MayHelp }
     }
 }

@@ -48,6 +48,7 @@ impl Rerun {
         &mut self,
         now: Instant,
         is_under_way: bool,
+        is_path_narrow: bool,
         audience: &Audience,
         share_wanted: impl Fn(&Listener) -> f64,
     ) -> Option<Instant> {
@@ -61,7 +62,8 @@ impl Rerun {
             return None;
         }
         // A convoy sends each message once, and the lanes three times. If it is slow, they would only jam the path.
-        if audience.listeners().filter(|(_, it)| it.is_in_convoy && lag(it).is_some()).count() > lags.len() * 7 / 8 {
+        let in_convoy = audience.listeners().filter(|(_, it)| it.is_in_convoy && lag(it).is_some()).count();
+        if in_convoy > if is_path_narrow { lags.len() / 4 } else { lags.len() * 7 / 8 } {
             return None;
         }
         lags.sort_unstable();
