@@ -35,6 +35,8 @@ found! {
     a_slow_desk_loses_nothing_within_the_window,
     large_messages_reach_a_distant_desk_with_little_memory,
     shared_loss_by_chance_is_no_jam,
+    a_path_that_reorders_is_no_jam,
+    a_ration_grows_with_a_feed_that_was_quiet,
 }
 
 #[test]

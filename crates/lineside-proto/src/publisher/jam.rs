@@ -38,7 +38,7 @@ const EXCUSE_FADES_IN: Duration = ms(1000);
 pub(super) struct Jam {
     /// The last word of each desk that has been strained.
     strained: FxHashMap<SocketAddrV4, (Instant, Strain)>,
-    excused_percent: f64,
+    excused: Level,
     audience: usize,
     feed_bytes_per_second: f64,
     stepped_at: Instant,
@@ -51,6 +51,7 @@ impl Jam {
     pub fn survey(&mut self, now: Instant, feed_bytes_per_second: f64, audience: usize) {
         (self.feed_bytes_per_second, self.audience) = (feed_bytes_per_second, audience);
         self.ration.take_if(|_| now - self.was_full_at > LASTS);
+        self.ration.iter_mut().for_each(|ration| ration.follow_feed(feed_bytes_per_second));
         let kept_for = if self.ration.is_some() { LASTS } else { COUNTS_FOR };
         self.strained.retain(|_, (at, _)| now - *at < kept_for);
     }
@@ -111,9 +112,13 @@ impl Jam {
     fn step(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
         let level = self.level(now);
-        let surplus = (self.excused_percent - level.percent * EXCUSED_MARGIN).max(0.0);
-        self.excused_percent -= surplus * elapsed.div_duration_f64(EXCUSE_FADES_IN).min(1.0);
-        if level.percent <= self.excused_percent {
+        let surplus = (self.excused.percent - level.percent * EXCUSED_MARGIN).max(0.0);
+        self.excused.percent -= surplus * elapsed.div_duration_f64(EXCUSE_FADES_IN).min(1.0);
+        // Loss that was put down to chance is no excuse for a queue.
+        if level.is_queued && !self.excused.is_queued {
+            self.excused = Level::default();
+        }
+        if level.percent <= self.excused.percent {
             return self.ration.iter_mut().for_each(|ration| ration.raise(now, elapsed));
         }
         self.was_full_at = now;
@@ -122,7 +127,8 @@ impl Jam {
         }
         let ration = self.ration.get_or_insert_with(|| Ration::new(now, self.feed_bytes_per_second));
         if ration.lower(now, level) == Finding::InVain && level.percent < MOST_EXCUSED_PERCENT {
-            (self.ration, self.excused_percent) = (None, (level.percent * EXCUSED_MARGIN).min(MOST_EXCUSED_PERCENT));
+            let percent = (level.percent * EXCUSED_MARGIN).min(MOST_EXCUSED_PERCENT);
+            (self.ration, self.excused) = (None, Level { percent, ..level });
         }
     }
 }

@@ -84,6 +84,12 @@ impl Ration {
         }
     }
 
+    /// A feed that has grown busier has more to mend.
+    pub fn follow_feed(&mut self, feed_bytes_per_second: f64) {
+        self.start = self.start.max(feed_bytes_per_second);
+        self.bytes_per_second = self.bytes_per_second.max(self.start * LEAST);
+    }
+
     pub fn ready_at(&self) -> Instant {
         self.ready_at
     }

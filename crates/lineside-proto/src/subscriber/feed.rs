@@ -134,13 +134,14 @@ impl Feed {
         if self.is_answer(&body) && self.hunger.feed() {
             self.tell(desk);
         }
+        let is_resend = matches!(body, Body::Resend(_));
         match body {
             Body::Heartbeat(beat) => self.handle_heartbeat(now, from, &beat, desk),
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
             _ if self.is_over() => desk.counters.dropped_unknown_epoch += 1,
             Body::Data(data) | Body::Resend(data) => {
                 self.receive_live(now, data.records.clone(), desk);
-                let lane = self.lanes.hear_data(now, &data, desk);
+                let lane = self.lanes.hear_data(now, &data, is_resend, desk);
                 self.follow_lane(now, lane, desk);
             }
             Body::Parity(parity) => {
@@ -462,6 +463,7 @@ impl Feed {
             epoch,
             token,
             round_trip,
+            answer_time: if self.convoy.must_share { self.contact.answer_time() } else { round_trip },
             packets_per_second,
             room_packets,
             packets_per_message: self.lag.packets_per_message,

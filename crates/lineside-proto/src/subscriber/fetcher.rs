@@ -34,6 +34,8 @@ pub(super) struct Terms {
     pub epoch: Epoch,
     pub token: Tag,
     pub round_trip: Duration,
+    /// The same with the present delay, if the publisher speaks of a crowd and so makes a queue likely.
+    pub answer_time: Duration,
     pub packets_per_second: f64,
     /// How many packets could be held. After one is lost, any more than this would be thrown away.
     pub room_packets: f64,
@@ -165,7 +167,8 @@ impl Fetcher {
         let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.asked_at, self.received) = (self.id.wrapping_add(1), now, 0);
-        self.spacing = terms.round_trip.min(LONGEST_ROUND_TRIP) + Duration::from_secs_f64(1.0 / pace);
+        let answer_time = if self.reordering.has_been_seen() { terms.round_trip } else { terms.answer_time };
+        self.spacing = answer_time.min(LONGEST_ROUND_TRIP) + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
 
         let (Terms { token, shared_seen, strain, .. }, id) = (terms, self.id);

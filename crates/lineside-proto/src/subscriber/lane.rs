@@ -77,6 +77,12 @@ impl Lane {
         self.needed().map(|missing| missing.nak_at).min().unwrap_or(Instant::NEVER)
     }
 
+    /// Whether a later packet than this has been heard of.
+    #[inline]
+    pub fn is_past(&self, number: u64) -> bool {
+        self.newest.is_some_and(|newest| number < newest)
+    }
+
     /// If the packet is the newest so far, says whether a gap came before it.
     #[inline]
     pub fn hear_data(&mut self, now: Instant, data: &Data<'_>, backoff: Backoff, desk: &mut Desk) -> Option<bool> {

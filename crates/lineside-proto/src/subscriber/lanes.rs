@@ -67,11 +67,13 @@ impl Lanes {
 
     /// Like the next two, it returns the index of the packet's lane, if that is one of ours.
     #[inline]
-    pub fn hear_data(&mut self, now: Instant, data: &Data<'_>, desk: &mut Desk) -> Option<usize> {
+    pub fn hear_data(&mut self, now: Instant, data: &Data<'_>, is_resend: bool, desk: &mut Desk) -> Option<usize> {
         let index = self.groups.binary_search(&data.lane.group).ok()?;
         if let Some(follows_gap) = self.lanes[index].hear_data(now, data, self.backoff, desk) {
             self.loss.count(follows_gap);
             desk.strain.count(now, 1, 0);
+        } else if !is_resend && self.lanes[index].is_past(data.lane.number) {
+            desk.strain.count_overtaken();
         }
         Some(index)
     }

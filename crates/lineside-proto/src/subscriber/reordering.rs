@@ -11,6 +11,7 @@ pub(super) struct Reordering {
     /// The publisher has finished with every fetch before this one.
     answering: u32,
     overtaken: u32,
+    has_been_seen: bool,
 }
 
 impl Reordering {
@@ -19,6 +20,11 @@ impl Reordering {
         let is_older = self.advance_to(id);
         self.overtaken = (self.overtaken + u32::from(is_older)).min(MAX_OVERTAKEN);
         is_older
+    }
+
+    /// Whether this path has ever reordered, so that a late heartbeat is no sign of a queue.
+    pub fn has_been_seen(&self) -> bool {
+        self.has_been_seen
     }
 
     /// The publisher has said that this fetch is over.
@@ -35,6 +41,7 @@ impl Reordering {
 
     fn advance_to(&mut self, id: u32) -> bool {
         let is_older = id.wrapping_sub(self.answering).cast_signed() < 0;
+        self.has_been_seen |= is_older;
         self.answering = if is_older { self.answering } else { id };
         is_older
     }

@@ -22,12 +22,16 @@ const OUTAGE_COUNTS_FOR: Duration = ms(50);
 /// Loss that goes on for about this many reviews is the network's own. A jam is cured sooner.
 const REVIEWS_TO_GET_USED: f32 = 60.0;
 
+/// A queue keeps its order. Where this share of packets is overtaken, gaps and late heartbeats say nothing of one.
+const REORDERS: f32 = 0.05;
+
 const REMEMBERED_FOR: Duration = ms(1000);
 
 #[derive(Debug, Default)]
 pub(super) struct StrainMeter {
     heard: f32,
     lost: f32,
+    overtaken: f32,
     usual_loss: f32,
     /// Of the latest heartbeat.
     pub delay: Duration,
@@ -45,6 +49,10 @@ impl StrainMeter {
         }
     }
 
+    pub fn count_overtaken(&mut self) {
+        self.overtaken += 1.0;
+    }
+
     pub fn review(&mut self, now: Instant) {
         if self.read(now).is_felt() {
             self.felt_until = now + REMEMBERED_FOR;
@@ -54,11 +62,16 @@ impl StrainMeter {
         }
         let kept = if self.heard + self.lost > 2.0 * FEWEST_PACKETS { KEPT } else { KEPT_OF_FEW };
         // The floor keeps them out of the subnormal numbers, which are slow.
-        (self.heard, self.lost) = ((self.heard * kept).max(1e-9), (self.lost * kept).max(1e-9));
+        for count in [&mut self.heard, &mut self.lost, &mut self.overtaken] {
+            *count = (*count * kept).max(1e-9);
+        }
     }
 
     pub fn read(&self, now: Instant) -> Strain {
         let packets = (self.heard + self.lost).max(FEWEST_PACKETS);
+        if self.overtaken > packets * REORDERS {
+            return Strain::default();
+        }
         let chance = 2.0 * (self.usual_loss / packets).sqrt();
         let lost = if now < self.outage_until { 1.0 } else { self.lost / packets - self.usual_loss - chance };
         Strain { lost_percent: (lost * 100.0) as u16, delay: self.delay }
