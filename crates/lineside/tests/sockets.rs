@@ -132,6 +132,26 @@ fn groups_outlive_their_interface_going_down_and_up() {
     hear(&mut sender, &mut receiver, 2);
 }
 
+/// Not every switch queries a port that comes up. The tap keeps this one's open, so it cannot miss a report by opening late.
+#[test]
+fn groups_are_reported_unasked_when_their_interface_comes_up() {
+    let network = Network::with_hosts(2).unwrap();
+    let _tap = network.tap(1).unwrap();
+    let (mut sender, mut receiver) = (open(network.host(0)), open(network.host(1)));
+    join(network.host(1), &mut receiver, 1..2);
+    hear(&mut sender, &mut receiver, 1);
+    network.host(1).set_interface_up(false).unwrap();
+    join(network.host(1), &mut receiver, 2..3);
+    // The switch forgets the group, and sends no query while the test can last.
+    let group = Config::default().addresses().address(Group(1));
+    network.switches().shell(&format!("bridge mdb del dev rack0 port tapped1 grp {group}")).unwrap();
+    network.switches().shell("ip link set core type bridge mcast_querier 0").unwrap();
+    while !receive(&mut receiver).is_empty() {}
+    network.host(1).set_interface_up(true).unwrap();
+    hear(&mut sender, &mut receiver, 1);
+    hear(&mut sender, &mut receiver, 2);
+}
+
 #[test]
 fn groups_are_joined_again_on_an_interface_that_was_replaced() {
     const PLUG_IN: &str = "ip link add usb0 type veth peer name far; ip address add 10.201.0.1/24 dev usb0
