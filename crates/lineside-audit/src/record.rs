@@ -176,11 +176,11 @@ pub enum Scene {
     /// A few dozen clients, each with troubles of its own.
     #[default]
     Medley,
-    /// Many desks that all miss the same messages, and get them by convoy or else by a rerun of the lanes.
+    /// Many desks that all miss the same messages, and get them by convoy.
     Crowd,
     /// The same with no group to spare for a convoy, so that the lanes must rerun.
     Rerun,
-    /// The crowd on a link too narrow for either. It is run only when asked for.
+    /// The crowd on a link with little room to spare. It is run only when asked for.
     Jam,
 }
 

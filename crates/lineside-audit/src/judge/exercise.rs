@@ -11,11 +11,17 @@ const DESK_COUNTERS: [&str; 3] = ["packets_decoded", "fell_behind", "records_unh
 const SHORTEST_RERUN: Micros = 2 * SECOND;
 
 pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Verdict) {
+    let counters: &[&str] = match (run.scene, life.is_feed) {
+        (Scene::Medley, true) => &FEED_COUNTERS,
+        (Scene::Medley, false) => &DESK_COUNTERS,
+        (Scene::Crowd | Scene::Jam, true) => &["catch_up_shared"],
+        _ => &[],
+    };
+    for &name in counters {
+        verdict.count(name, samples(lines, name).last().map_or(0, |(_, value)| value));
+    }
     if run.scene != Scene::Medley {
         return;
-    }
-    for &name in if life.is_feed { &FEED_COUNTERS[..] } else { &DESK_COUNTERS[..] } {
-        verdict.count(name, samples(lines, name).last().map_or(0, |(_, value)| value));
     }
     if life.is_feed {
         // Nothing counts moves, but a feed that opens or closes a lane long after its start has changed its map.
@@ -40,12 +46,10 @@ pub(super) fn reruns<'a>(lines: &'a [Line<'_>]) -> impl Iterator<Item = Micros> 
 
 /// `reruns` has the feed and the beginning of each.
 pub(super) fn count_harm_in_reruns(run: &Run, reruns: &[(&Life, Micros)], verdict: &mut Verdict) {
-    if run.scene != Scene::Medley {
-        verdict.count("reruns", reruns.len() as u64);
-    }
     if run.scene != Scene::Rerun {
         return;
     }
+    verdict.count("reruns", reruns.len() as u64);
     let pauses = |life: &Life| -> Vec<_> {
         let faults = run.faults.iter().filter(|fault| fault.harm == Harm::Pause && fault.nodes.contains(&life.node));
         faults.map(|fault| fault.at_least.0).collect()
