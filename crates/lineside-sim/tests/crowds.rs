@@ -6,10 +6,14 @@ use lineside_check::{Report, judge};
 use lineside_sim::{Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
 
+fn judged(text: &str) -> Report {
+    let plan = Arc::new(Plan::new(&Workload::parse(text).unwrap(), Scale::default()));
+    judge(&plan, &simulate(&plan, &Options::default(), |_| {}).unwrap().run)
+}
+
 /// Runs a workload in which nothing may be lost.
 fn run(text: &str) -> Report {
-    let plan = Arc::new(Plan::new(&Workload::parse(text).unwrap(), Scale::default()));
-    let report = judge(&plan, &simulate(&plan, &Options::default(), |_| {}).unwrap().run);
+    let report = judged(text);
     assert!(report.passed() && report.owed_lost == 0, "{report}");
     report
 }
@@ -199,4 +203,28 @@ fn a_light_desk_clears_nearly_a_window_in_about_a_second() {
     "#;
     let report = run(text);
     assert!(report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.3), "{report}");
+}
+
+/// Its outage made it look like one of those in the jam, and it shared their ration until its backlog had expired.
+#[test]
+fn a_jam_on_one_rack_does_not_starve_a_desk_on_another() {
+    let text = r#"
+        duration_s = 8
+        warmup_s = 0.5
+        window_s = 3
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 10000, zipf = 0.8 }]
+        desks = [
+            { name = "narrow", count = 24, racks = [1, 1], topics = 36 },
+            { name = "rest", count = 30, racks = [2, 2], topics = 36 },
+            { name = "apart", count = 1, racks = [3, 3], topics = 48 },
+        ]
+        fault = [
+            { kind = "link", on = "apart", dir = "both", loss = 1, at_s = 2, for_s = 1.5 },
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.02, at_s = 0.5, for_s = 7 },
+        ]
+    "#;
+    let report = judged(text);
+    assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.5), "{report}");
+    assert_eq!(report.faults[0].impaired_lost, 0);
 }

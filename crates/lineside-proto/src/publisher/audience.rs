@@ -24,6 +24,9 @@ const MAX_INTEREST_BYTES: usize = 368;
 /// Reports come each second, so this forgives two lost ones.
 const FORGET_AFTER: Duration = ms(3500);
 
+/// Long enough to find out how its path is.
+const NEW_FOR: Duration = ms(300);
+
 /// A fetch that goes unanswered is repeated at least twice in this time.
 const STILL_FETCHING: Duration = ms(300);
 
@@ -61,6 +64,7 @@ pub(super) struct Listener {
     pub report: Report,
     naks: u64,
     nak_rate: Rate,
+    met_at: Instant,
     heard_at: Instant,
     /// When it last fetched, and when the oldest message that it then wanted was published.
     fetched: Option<(Instant, Instant)>,
@@ -141,6 +145,7 @@ impl Audience {
             report: hello.report,
             naks: 0,
             nak_rate: Rate::default(),
+            met_at: now,
             heard_at: now,
             fetched: None,
             is_in_convoy: false,
@@ -167,6 +172,10 @@ impl Audience {
             listener.is_in_convoy = is_in_convoy;
             listener.fetched = oldest_published_at.map(|published_at| (now, published_at));
         }
+    }
+
+    pub fn is_newcomer(&self, now: Instant, peer: SocketAddrV4) -> bool {
+        self.listeners.get(&peer).is_none_or(|listener| now - listener.met_at < NEW_FOR)
     }
 
     /// Counts a NAK against its sender.

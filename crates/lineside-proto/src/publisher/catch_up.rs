@@ -33,10 +33,7 @@ const WORTH_SHARING: usize = 3;
 const URGENT: Duration = ms(500);
 const URGENT_MESSAGES: u64 = 256;
 
-/// So few cannot make a jam worse.
-const HARMLESS_MESSAGES: u64 = 8;
-
-/// One packet in this many goes to whoever has waited longest, so that no desk can starve another.
+/// One packet in this many goes to whoever has waited longest, so that no desk can starve another of this budget.
 const FAIR_TURN: u64 = 8;
 
 #[derive(Debug)]
@@ -105,9 +102,9 @@ impl CatchUp {
             _ = wants.is_ready_for(sent) && wants.remove(sent, window);
         }
         let oldest = wants.oldest().map(|(_, address)| address).filter(|_| request.credit > 0);
-        // However slow its sender, a fetch is over in a second, so that none can keep its place for good.
+        // However slow its sender, a fetch is over in a second unless a jam holds it, so that none can keep its place for good.
         let per_second = request.pace.max(request.credit.into());
-        let mut fetch = Fetch {
+        self.fetches.push(Fetch {
             peer,
             id: request.id,
             credit: request.credit,
@@ -115,7 +112,7 @@ impl CatchUp {
             sent_shared: 0,
             pace: Budget::pacer(now, per_second),
             is_sharing,
-            is_in_jam: false,
+            is_in_jam: jam.holds(peer),
             urgent_size: oldest
                 .filter(|&address| now - window.published_at(address) < URGENT)
                 .map(|_| wants.messages(window))
@@ -123,15 +120,13 @@ impl CatchUp {
             served_at: replaced.map_or(now, |fetch| fetch.served_at),
             wants,
             oldest,
-        };
-        fetch.reconsider(jam);
-        self.fetches.push(fetch);
+        });
         self.ready_at = now;
         true
     }
 
     pub fn reconsider(&mut self, jam: &Jam) {
-        self.fetches.iter_mut().for_each(|fetch| fetch.reconsider(jam));
+        self.fetches.iter_mut().for_each(|fetch| fetch.is_in_jam = jam.holds(fetch.peer));
     }
 
     pub fn deadline(&self) -> Instant {
@@ -217,11 +212,6 @@ impl CatchUp {
 }
 
 impl Fetch {
-    fn reconsider(&mut self, jam: &Jam) {
-        let is_large = self.urgent_size.is_none_or(|messages| messages > HARMLESS_MESSAGES);
-        self.is_in_jam = jam.holds(self.peer) || (is_large && jam.is_general());
-    }
-
     /// To say that a fetch is finished takes too few bytes to wait for.
     fn ready_at(&self, jam: &Jam) -> Instant {
         let is_held = self.is_in_jam && self.oldest.is_some();

@@ -25,6 +25,9 @@ const COUNTS_FOR: Duration = ms(80);
 /// Holding back removes the evidence, so it goes on for this long without any.
 const LASTS: Duration = ms(5000);
 
+/// A desk that has been easy for this long while the others are strained is not behind the same link.
+const CLEARED_AFTER: Duration = ms(200);
+
 const OVERDRAFT: Duration = ms(20);
 
 const STEP_INTERVAL: Duration = ms(10);
@@ -43,6 +46,8 @@ pub(super) struct Jam {
     feed_bytes_per_second: f64,
     stepped_at: Instant,
     was_full_at: Instant,
+    /// Without a break.
+    full_since: Option<Instant>,
     narrow_until: Instant,
     ration: Option<Ration>,
 }
@@ -57,9 +62,16 @@ impl Jam {
     }
 
     /// Takes in what a NAK or a fetch says, and says whether it is time to ask again whom the jam `holds`.
-    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain) -> bool {
-        if strain.is_felt() && (self.strained.len() < MAX_DESKS || self.strained.contains_key(&peer)) {
-            self.strained.insert(peer, (now, strain));
+    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain, is_newcomer: bool) -> bool {
+        // If most desks are in the jam, a newcomer probably is too, before it can know.
+        let is_suspect = is_newcomer && self.ration.is_some() && self.strained.len() * 2 >= self.audience;
+        let strained_at = self.strained.get(&peer).map(|(at, _)| *at);
+        if strain.is_felt() || is_suspect {
+            if strained_at.is_some() || self.strained.len() < MAX_DESKS {
+                self.strained.insert(peer, (now, strain));
+            }
+        } else if !strain.is_queued() && strained_at.is_some_and(|at| self.has_been_full_since(now, at)) {
+            self.strained.remove(&peer);
         }
         // The first answers to a crowd can fill a queue in a few milliseconds.
         let may_begin = self.ration.is_none() && self.strained.len() >= self.many();
@@ -75,11 +87,6 @@ impl Jam {
         self.ration.is_some() && self.strained.contains_key(&peer)
     }
 
-    /// Whether most desks are in the jam, so that a newcomer probably is too, before it can know.
-    pub fn is_general(&self) -> bool {
-        self.ration.is_some() && self.strained.len() * 2 >= self.audience
-    }
-
     /// Whether a queue has lately shown that the path has little room.
     pub fn is_narrow(&self, now: Instant) -> bool {
         now < self.narrow_until
@@ -93,6 +100,12 @@ impl Jam {
 
     pub fn spend(&mut self, now: Instant, bytes: usize) {
         self.ration.iter_mut().for_each(|ration| ration.spend(now, bytes));
+    }
+
+    /// Whether the path has been full for long enough since then that a desk behind it would have felt it.
+    fn has_been_full_since(&self, now: Instant, then: Instant) -> bool {
+        self.full_since.is_some_and(|since| self.was_full_at - since.max(then) > CLEARED_AFTER)
+            && now - self.was_full_at < COUNTS_FOR
     }
 
     /// Desks that are held back ask less often, so it takes fewer to show that a jam goes on.
@@ -119,9 +132,11 @@ impl Jam {
             self.excused = Level::default();
         }
         if level.percent <= self.excused.percent {
+            self.full_since = None;
             return self.ration.iter_mut().for_each(|ration| ration.raise(now, elapsed));
         }
         self.was_full_at = now;
+        self.full_since = (!level.is_outage()).then(|| self.full_since.unwrap_or(now));
         if level.is_queued {
             self.narrow_until = now + LASTS;
         }

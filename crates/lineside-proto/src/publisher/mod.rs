@@ -345,7 +345,7 @@ impl Publisher {
     }
 
     fn hear_of_strain(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain) {
-        if self.jam.hear(now, peer, strain) {
+        if self.jam.hear(now, peer, strain, self.audience.is_newcomer(now, peer)) {
             self.catch_up.reconsider(&self.jam);
         }
     }

@@ -43,6 +43,12 @@ pub(super) struct Level {
     pub is_queued: bool,
 }
 
+impl Level {
+    pub fn is_outage(self) -> bool {
+        self.percent >= 100.0 && !self.is_queued
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Finding {
     MayHelp,
@@ -114,7 +120,7 @@ impl Ration {
     /// The desks are strained.
     pub fn lower(&mut self, now: Instant, level: Level) -> Finding {
         // Where nothing at all got through, we were not to blame.
-        if level.percent >= 100.0 && !level.is_queued {
+        if level.is_outage() {
             (self.judged_at, self.has_helped) = (now, true);
         }
         let is_new = now - std::mem::replace(&mut self.strained_at, now) > ECHO;
