@@ -30,7 +30,7 @@ publishers, 1585d61, four runs of 8 s each way, in turn:
 | Woken by each datagram (before 7b474fe) | 0.51, 0.51, 0.52, 0.65 | 37,000 to 54,000 | 0.71 to 0.78, and 29 | 4.8, 5.0, 13, 3,075 |
 
 With one publisher, whose packets come in bursts anyway, napping is a loss: in `ceiling` at 400,000 it raised p50 from 0.25 to 0.33 ms, p99.9 from 1.3 to 2.2 ms, and a desk's
-CPU from 1.25 to 1.39 s. The full desk is the job, so it stays. Telling the two apart would be better.
+CPU from 1.25 to 1.39 s. The full desk is the job, so it stays. A lighter desk naps too, [if no publisher flushes](saturated-publisher.md#most-of-its-time-went-on-waking-desks).
 
 ## Faulting the window in
 

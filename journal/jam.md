@@ -20,3 +20,47 @@ started at 12,000 packets a second, and it counted packets where the link counts
 Every NAK and fetch now carries its sender's loss and delay (`subscriber/strain_meter.rs`). When many are strained at once, repairs and catch-up for those
 desks come out of one ration (`publisher/jam.rs`, `publisher/ration.rs`), and they join the catch-up group, so that a hole they share costs one
 packet. Desks that are not strained are served as before.
+
+Simulated, 160 to 600 desks, seeds 1 to 3, before (36ac451) and after (5511d68). Most are in `lineside-sim/tests/crowds.rs`, some of them shortened.
+
+| A stall or a cut, behind | Before: pairs lost; freeze; current after | After |
+|---|---|---|
+| A relay with little to spare, 180 of 600 desks | 1.5 to 1.7 million; never | none; 20 to 25 ms; 0.6 to 1.0 s |
+| A publisher's link with about 1.3 times the room, 4 MiB of queue | 2.4 to 3.4 million; infinite; 7 s | none; 0.8 to 1.1 s; 4.7 to 5.0 s |
+| The same at 0.25 Gbit/s | none; 60 to 119 ms; 0.9 s | none; 70 to 116 ms; 0.8 to 0.9 s |
+| The same at 0.5 Gbit/s, 16 MiB of queue | none; 140 to 188 ms; 1.3 to 1.6 s | none; 14 to 18 ms; 0.7 s |
+| An uplink that seven publishers share | none; 15 to 1,631 ms; 2.2 to 4.4 s | none; 19 to 25 ms; 0.8 to 1.2 s |
+| A copy of the `jam` scene | none; 14 to 214 ms; 4.9 to 5.4 s | none; 15 ms; 2.4 to 2.9 s |
+
+The first row is our model of what happened on 200 machines. **Those runs have not been repeated.** The real `jam` scene is in [the audit](audit.md#the-last-runs).
+
+**What it costs.** After a wide outage the ration starts low even if the path is wide. With 480 desks cut off at full rate, catching up began
+about 0.35 s later. A bolder start saved 0.1 s of that, and was taken out again when the `jam` scene failed badly with it. And when heavy loss strikes everyone at once,
+repair is rationed for about 0.15 s before the publisher finds that this does not help.
+
+## What we got wrong
+
+Most of the work was in telling a full link from things that look like one. Each of the first four has a test.
+
+| It looked like a jam | What that cost | Now |
+|---|---|---|
+| 25% loss at every desk | 1.3 s with hardly any repair | Loss that does not ease, with no delay beside it, is excused at once |
+| 10% shared loss, hovering at the threshold (swarm seed 2083639) | The ration was lowered again and again; healthy desks lost messages | Desks report only loss above their usual, and loss alone never takes the ration below the feed's rate |
+| Reordering (3151006) | The same | A desk that sees packets overtaken reports no strain |
+| A desk back from a cut of its own, while another rack was jammed. The audit found this | It lost 21,790 messages, which broke the fourth promise | A desk that is easy while the others are strained is let out, after 0.2 s or more |
+| A queue that *other* publishers kept full | The one that had given way took that for proof of innocence, and became the worst | A queue is excused only after 3 s, and an excuse for loss does not cover one |
+
+- **Growing by a percentage never evens out.** Three publishers on one link sat at 0.6, 7 and 10 times their feeds. Near a known limit the steps are now equal.
+- **A rerun cut in just as the convoy got going,** and at 1.9 times the lanes' rate it filled the link again. It now leaves a crowd that is in its
+  convoy alone. Our first rule, half of the crowd, stopped reruns that a full-size outage needs.
+- **Retries fed the queue.** Requests were repeated after 6 ms into a queue of 32. They now allow for the delay that heartbeats show. Doing that for every
+  fetch lost messages on paths that reorder, in 274 draws of 300, so fetches allow for it only in a crowd.
+- **A new desk's rewind began with a burst** as large as that link's whole queue. It now starts at 400 packets a second. We could not show that this alone helped.
+
+## Left: half the desks at once, on a wide network
+
+With 480 desks cut off for 2 s at full rate, each can afford only some publishers' convoys, and publishers spend their budget on the rest, singly. How fast they gain
+depends on the draw. With seed 1 the backlog falls by about 40% in a second. With seed 501 **it hardly falls at all**, before this change or after.
+
+We tried sending convoys first, at three times the feed's rate (0a07535, removed in 067ee11). Seed 501's backlog then nearly halved in a second, and stuck. Seed 1 lost its
+storm of socket overflows, but was left with a scattered tail that had not cleared 3 s later. Neither was a clear gain, and we did not find why the tail forms no second convoy.

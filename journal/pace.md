@@ -33,6 +33,8 @@ Simulated, one run each:
 
 ## The publisher's side
 
+The party's limit has since given way to [the ration](jam.md), and the rule for live data has [grown](saturated-publisher.md).
+
 When many desks are behind, the narrow place may be the publisher's own path, and there 150 gentle desks are still too many. The
 [party's limit](catch-up-collapse.md) was a fixed multiple of the feed. Now each fetch says how much of the last answer was lost or late,
 and the multiple follows the party's average (a77f45f). The cases are those of that file's table, with seeds 1 and 2:

@@ -71,7 +71,7 @@ Our first guess was the opposite, to go back *sooner*, with 0.1 s still to fetch
 ## A link with no room for a rerun
 
 `lineside-audit run --scene jam --seed 1 --keyed false` gives 78 desks a link of 1.7 times the live traffic, with a queue of 64 KiB. Half of
-them start by asking for 2 s of history, and later all are cut off. It **fails**, still on 17bc7d5 ([the audit](audit.md#the-last-runs)), on time and not on answers: little or nothing is lost, but desks with
+them start by asking for 2 s of history, and later all are cut off. Until [the ration](jam.md) it **failed** badly, on time and not on answers: little or nothing is lost, but desks with
 no fault of their own are up to 1.5 s late, and starved ones call a live publisher silent. One machine, one run each, with 3 to 4% of the time excused:
 
 | The party's limit | Late messages | False silences |
@@ -81,4 +81,3 @@ no fault of their own are up to 1.5 s late, and starved ones call a live publish
 | **No floor but the feed's own, and the ends of answers are free** | 3,213 | 268 |
 
 Light desks also used to lead a rerun, since 3 s of their topics is only a few packets. They now follow if they have been late for a while.
-What would help is a rerun that slows down when it is being lost, and a limit on catch-up that is counted in bytes.
