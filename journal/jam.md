@@ -62,5 +62,5 @@ Most of the work was in telling a full link from things that look like one. Each
 With 480 desks cut off for 2 s at full rate, each can afford only some publishers' convoys, and publishers spend their budget on the rest, singly. How fast they gain
 depends on the draw. With seed 1 the backlog falls by about 40% in a second. With seed 501 **it hardly falls at all**, before this change or after.
 
-We tried sending convoys first, at three times the feed's rate (0a07535, removed in 067ee11). Seed 501's backlog then nearly halved in a second, and stuck. Seed 1 lost its
+We tried sending convoys first, at three times the feed's rate (78629a5, removed in ecef8e3). Seed 501's backlog then nearly halved in a second, and then almost stopped falling. Seed 1 lost its
 storm of socket overflows, but was left with a scattered tail that had not cleared 3 s later. Neither was a clear gain, and we did not find why the tail forms no second convoy.
