@@ -32,6 +32,8 @@ Simulated, 160 to 600 desks, seeds 1 to 3, before (36ac451) and after (5511d68).
 | An uplink that seven publishers share | none; 15 to 1,631 ms; 2.2 to 4.4 s | none; 19 to 25 ms; 0.8 to 1.2 s |
 | A copy of the `jam` scene | none; 14 to 214 ms; 4.9 to 5.4 s | none; 15 ms; 2.4 to 2.9 s |
 
+Letting easy desks out of the ration (below) came later, and costs the second row something: with it, one seed of six lost 11,496 pairs.
+
 The first row is our model of what happened on 200 machines. **Those runs have not been repeated.** The real `jam` scene is in [the audit](audit.md#the-last-runs).
 
 **What it costs.** After a wide outage the ration starts low even if the path is wide. With 480 desks cut off at full rate, catching up began
@@ -47,7 +49,7 @@ Most of the work was in telling a full link from things that look like one. Each
 | 25% loss at every desk | 1.3 s with hardly any repair | Loss that does not ease, with no delay beside it, is excused at once |
 | 10% shared loss, hovering at the threshold (swarm seed 2083639) | The ration was lowered again and again; healthy desks lost messages | Desks report only loss above their usual, and loss alone never takes the ration below the feed's rate |
 | Reordering (3151006) | The same | A desk that sees packets overtaken reports no strain |
-| A desk back from a cut of its own, while another rack was jammed. The audit found this | It lost 21,790 messages, which broke the fourth promise | A desk that is easy while the others are strained is let out, after 0.2 s or more |
+| A desk back from a cut of its own, while another rack was jammed. The audit found this | It lost 21,790 messages, which broke the fourth promise | A desk that is easy while the others are strained is let out. It now loses nothing, but is current 0.3 s later than if there were no jam |
 | A queue that *other* publishers kept full | The one that had given way took that for proof of innocence, and became the worst | A queue is excused only after 3 s, and an excuse for loss does not cover one |
 
 - **Growing by a percentage never evens out.** Three publishers on one link sat at 0.6, 7 and 10 times their feeds. Near a known limit the steps are now equal.

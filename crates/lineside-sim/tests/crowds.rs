@@ -224,7 +224,10 @@ fn a_jam_on_one_rack_does_not_starve_a_desk_on_another() {
             { kind = "link", on = "racks", pick = [1, 1], gbit = 0.02, at_s = 0.5, for_s = 7 },
         ]
     "#;
-    let report = judged(text);
-    assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.5), "{report}");
-    assert_eq!(report.faults[0].impaired_lost, 0);
+    // On the narrower link, the jam's own desks ask so seldom that it seems to come and go.
+    for text in [text, &text.replace("gbit = 0.02", "gbit = 0.01")] {
+        let report = judged(text);
+        assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.5), "{report}");
+        assert_eq!(report.faults[0].impaired_lost, 0);
+    }
 }

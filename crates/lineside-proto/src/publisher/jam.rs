@@ -37,17 +37,25 @@ const EXCUSED_MARGIN: f64 = 1.4;
 const MOST_EXCUSED_PERCENT: f64 = 80.0;
 const EXCUSE_FADES_IN: Duration = ms(1000);
 
+#[derive(Debug, Clone, Copy)]
+struct Word {
+    at: Instant,
+    strain: Strain,
+    /// The jam's `full_for` when the desk last saw any sign of it.
+    full_for: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Jam {
     /// The last word of each desk that has been strained.
-    strained: FxHashMap<SocketAddrV4, (Instant, Strain)>,
+    strained: FxHashMap<SocketAddrV4, Word>,
     excused: Level,
     audience: usize,
     feed_bytes_per_second: f64,
     stepped_at: Instant,
     was_full_at: Instant,
-    /// Without a break.
-    full_since: Option<Instant>,
+    /// In all, not counting outages.
+    full_for: Duration,
     narrow_until: Instant,
     ration: Option<Ration>,
 }
@@ -58,20 +66,23 @@ impl Jam {
         self.ration.take_if(|_| now - self.was_full_at > LASTS);
         self.ration.iter_mut().for_each(|ration| ration.follow_feed(feed_bytes_per_second));
         let kept_for = if self.ration.is_some() { LASTS } else { COUNTS_FOR };
-        self.strained.retain(|_, (at, _)| now - *at < kept_for);
+        self.strained.retain(|_, word| now - word.at < kept_for);
     }
 
     /// Takes in what a NAK or a fetch says, and says whether it is time to ask again whom the jam `holds`.
     pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain, is_newcomer: bool) -> bool {
         // If most desks are in the jam, a newcomer probably is too, before it can know.
         let is_suspect = is_newcomer && self.ration.is_some() && self.strained.len() * 2 >= self.audience;
-        let strained_at = self.strained.get(&peer).map(|(at, _)| *at);
         if strain.is_felt() || is_suspect {
-            if strained_at.is_some() || self.strained.len() < MAX_DESKS {
-                self.strained.insert(peer, (now, strain));
+            if self.strained.len() < MAX_DESKS || self.strained.contains_key(&peer) {
+                self.strained.insert(peer, Word { at: now, strain, full_for: self.full_for });
             }
-        } else if !strain.is_queued() && strained_at.is_some_and(|at| self.has_been_full_since(now, at)) {
-            self.strained.remove(&peer);
+        } else if let Some(word) = self.strained.get_mut(&peer) {
+            if strain.is_queued() {
+                word.full_for = self.full_for;
+            } else if self.full_for - word.full_for > CLEARED_AFTER && now - self.was_full_at < COUNTS_FOR {
+                self.strained.remove(&peer);
+            }
         }
         // The first answers to a crowd can fill a queue in a few milliseconds.
         let may_begin = self.ration.is_none() && self.strained.len() >= self.many();
@@ -102,12 +113,6 @@ impl Jam {
         self.ration.iter_mut().for_each(|ration| ration.spend(now, bytes));
     }
 
-    /// Whether the path has been full for long enough since then that a desk behind it would have felt it.
-    fn has_been_full_since(&self, now: Instant, then: Instant) -> bool {
-        self.full_since.is_some_and(|since| self.was_full_at - since.max(then) > CLEARED_AFTER)
-            && now - self.was_full_at < COUNTS_FOR
-    }
-
     /// Desks that are held back ask less often, so it takes fewer to show that a jam goes on.
     fn many(&self) -> usize {
         (self.audience / 3).clamp(FEWEST, MIDDLING).max(self.audience / 8) / if self.ration.is_some() { 2 } else { 1 }
@@ -115,8 +120,8 @@ impl Jam {
 
     /// The strain that many desks have at the least.
     fn level(&self, now: Instant) -> Level {
-        let recent = self.strained.values().filter(|(at, _)| now - *at < COUNTS_FOR);
-        let mut strains: Vec<_> = recent.map(|(_, strain)| *strain).collect();
+        let recent = self.strained.values().filter(|word| now - word.at < COUNTS_FOR);
+        let mut strains: Vec<_> = recent.map(|word| word.strain).collect();
         let Some(rank) = strains.len().checked_sub(self.many()) else { return Level::default() };
         let is_queued = strains.iter().filter(|strain| strain.is_queued()).count() * 2 > strains.len();
         Level { percent: strains.select_nth_unstable_by_key(rank, Strain::percent).1.percent().into(), is_queued }
@@ -132,11 +137,12 @@ impl Jam {
             self.excused = Level::default();
         }
         if level.percent <= self.excused.percent {
-            self.full_since = None;
             return self.ration.iter_mut().for_each(|ration| ration.raise(now, elapsed));
         }
         self.was_full_at = now;
-        self.full_since = (!level.is_outage()).then(|| self.full_since.unwrap_or(now));
+        if !level.is_outage() {
+            self.full_for += elapsed.min(COUNTS_FOR);
+        }
         if level.is_queued {
             self.narrow_until = now + LASTS;
         }
