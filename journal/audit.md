@@ -6,8 +6,8 @@ without reading the protocol or that checker. Their source was opened only to ex
 
 All figures are from real processes on kernel multicast, on one 32-core machine that was busy with other work.
 
-**Where it stands.** On 17bc7d5, none of 17 runs shows a wrong message, a duplicate, a silent gap, an early expiry or mixed epochs.
-`crowd` and `rerun` pass. But **`medley` breaks a rule on speed in 8 runs of 12, so `make audit` usually fails**, and `jam` has failed every time.
+**Where it stands.** None of 27 runs on the last two versions of the protocol shows a wrong message, a duplicate, a silent gap, an early expiry or mixed epochs.
+`make audit` passed its one run on the last, d5de3eb. All eight medleys that failed on 17bc7d5 pass on 9fc0a7d, the version before. But **`jam` still breaks rules on speed, in 5 runs of 6**: all five on 9fc0a7d. Its one pass, on d5de3eb, does not show a cure.
 The limits have been left as they are.
 
 ## A run
@@ -23,12 +23,12 @@ are strangers, with another key, no key or another bus. The key, if there is one
 
 **`crowd`.** Three feeds of 550 messages a second reach 72 light desks through one link, with about four times the room that they need. It is cut
 three times for 3 s. Between 1.2 and 2 s after each cut, feeds are killed, closed or paused, and so are some desks. Six more desks are on the feeds' side
-of the link, and four of them have no fault at all, so must stay within 250 ms throughout. At least one feed must rerun its lanes.
+of the link, and four of them have no fault at all, so must stay within 250 ms throughout. The counters must show a convoy.
 
 **`rerun`.** The same, with too few groups for a convoy, so that every cut ends in a rerun. It passes only if the counter `reruns` shows that a
 kill, a close and a pause each struck a feed, and a desk, within 2 s of the start of one.
 
-**`jam`.** The crowd at 300 messages a second, on a link with about 1.7 times the room. It is run with `--scene jam`, and it fails. It was the first draft
+**`jam`.** The crowd at 300 messages a second, on a link with about 1.7 times the room. It is run with `--scene jam`, and it usually fails. It was the first draft
 of `crowd`, whose link we had meant to be wider.
 
 Clients write down every call and every event, and conclude nothing. A feed's record is on disk before each `publish`.
@@ -43,7 +43,7 @@ the length of the window are never excused.
 
 ## Each promise, and its evidence
 
-From the README, [promises.md](../docs/promises.md), [security.md](../docs/security.md) and the API's documentation.
+From the brief, the README, [promises.md](../docs/promises.md), [security.md](../docs/security.md) and the API's documentation.
 
 | Promise | Rule | What is demanded |
 |---|---|---|
@@ -58,6 +58,8 @@ From the README, [promises.md](../docs/promises.md), [security.md](../docs/secur
 | The window is never quietly shortened | `RefusedOnlyWhenFull` | `publish` fails only near the cap, and what it took still meets `FullWindow` |
 | 4. No publisher waits | `NeverWaits` | `publish` within 100 ms, `close` within 1 s |
 | A desk's trouble is its own | `Undisturbed`, `Survives` | 250 ms for every message between two with no recent fault, a paused desk's host-mate included |
+| A jam is rationed until its link has room, and delays only those behind it | `Undisturbed`, `Repaired`, `SilenceTrue` | The same limits, in `jam` |
+| A publisher with no core to spare still mends holes and backlogs | `Undisturbed`, `Repaired` | The same limits, for the busiest feed of `medley` |
 | A rerun hardly delays those who were current, and delays no `close` | `Undisturbed`, `NeverWaits` | The same limits, in `crowd` and `rerun` |
 | No window held open; `held_bytes` bounds a desk | `Bounded` | By the bus's own gauges, five times a second |
 | 5. Epochs are seen | `Announced` | Every life is new, and announced once, before its messages |
@@ -67,9 +69,11 @@ From the README, [promises.md](../docs/promises.md), [security.md](../docs/secur
 | Without the key nobody reads or forges; keys change live; buses do not mix | `Private` | No event crosses to or from a stranger. No message is legible on a tapped cable, where without a key they are |
 
 **Not audited here**, and resting on the tests that their documents name: clocks that drift or are set back, the bounds
-on tables under forged traffic, floods, the envelope's construction, `Silent` from a publisher that is heard but does not
-answer, that a gap holds up only its own stream, that several deaf subscribers of one host rejoin together, source-specific multicast, the operator's tools, the other
-languages, and every figure for speed or scale, the freeze of 50 ms among them.
+on tables under forged traffic, floods and made-up desks, the envelope's construction, the report of a broken key file, `Silent` from a publisher
+that is heard but does not answer, a stream that gains topics faster than the round trip, that a gap holds up only its own stream, that several
+deaf subscribers of one host rejoin together, source-specific multicast, the operator's tools and the other languages. Nor is any figure for speed or
+scale: the freeze of 50 ms, NAK implosion and repair storms at 1,000 desks, the shares of one packet in four and in sixteen, the 16 desks that make a jam,
+and a desk's naps. No scene has a desk that must catch up *outside* a jam while one goes on.
 
 ## It can fail
 
@@ -116,43 +120,67 @@ with a crowd. The judge still sees only the public API. Where a cause is given, 
 | A publisher that could not be asked slowed a desk's other feeds (287326, 2081229406) | Its backlog took nearly all of the desk's pace | 20e843a |
 | The same, with a hold of 1 MiB: 6,848 messages of a healthy feed lost (7008) | Its half-assembled message kept the room | 17bc7d5 |
 
+### The third audit
+
+A third auditor repeated it after the ration for jams and the changes to a saturated publisher. Reading the new code found no panic on
+hostile values, no table without a cap and no busy loop. It did find starvation, which the simulator then showed.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| **A jam on one rack starved a desk on another.** Cut off for 1.5 s of a 3 s window, it lost 21,790 messages, with notices. On 36ac451 it lost none (simulated, 55 desks) | Its outage counted as strain for 5 s, so it shared the ration, where small holes always go before a backlog | 9fc0a7d, which left it losing up to 19,553 behind narrower jams, and d5de3eb. Of 14 variants, none now loses any |
+| The documents said that it takes half the audience to have real desks rationed | Sixteen can do it | The text (9fc0a7d) |
+| `NoSilentGap` and `Ended` in `jam` (seed 1, and `Ended` alone with seed 2), on an intermediate build (ecef8e3, before it was rebased) | With seed 1, a topic was declared about 0.5 s before its feed was killed, and its name never reached a desk through the full link | None aimed at it. It has not recurred |
+
 ## The last runs
 
-On 17bc7d5, one at a time on 14 cores. The numbers after a rule count its breaches, which are mostly single messages at single desks.
+One at a time on 12 cores, while the other 20 were busy. The numbers after a rule count its breaches, which are mostly single messages at single desks.
 
-| Scene | Seed | Key | Excused | Slowest with no fault | Broke |
-|---|---|---|---|---|---|
-| `medley` | 2215715794 | no | 13% | 1,689 ms | `Undisturbed` 17,920, `Repaired` 6,512 |
-| | 287326 | no | 11% | 150 ms | |
-| | 281048 | yes | 4% | 137 ms | |
-| | 89146 | no | 4% | 898 ms | `Undisturbed` 10,363, `Repaired` 3,413 |
-| | 2081229406 | no | 6% | 285 ms | `Undisturbed` 148 |
-| | 7003 | no | 4% | 276 ms | `Undisturbed` 23 |
-| | 7005 | yes | 5% | 512 ms | `Undisturbed` 437, `Repaired` 1,481 |
-| | 7008 | no | 6% | 2,027 ms | `Undisturbed` 8,211 |
-| | 9101, fresh | no | 10% | 224 ms | |
-| | 9101, fresh | yes | 19% | 550 ms | `Undisturbed` 11,338, `SilenceTrue` 3 |
-| | 9102, fresh | no | 9% | 200 ms | |
-| | 9102, fresh | yes | 14% | 512 ms | `Undisturbed` 16,846, `Repaired` 2,914 |
-| `crowd` | 9101, fresh | both | 1%, 1% | 151 ms | |
-| `rerun` | 9101, fresh | both | 6%, 18% | 136 ms | |
-| `jam` | 1 | no | 2% | 1,361 ms | `Undisturbed` 1,948, `SilenceTrue` 407 |
+| The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
+|---|---|---|---|---|---|---|
+| d5de3eb | `medley` | 2622791228, fresh | no | 1% | 122 ms | |
+| | | 2622791228, fresh | yes | 1% | 148 ms | |
+| | `crowd` | 2622791228, fresh | no | 2% | 114 ms | |
+| | | 2622791228, fresh | yes | 2% | 107 ms | |
+| | `rerun` | 2622791228, fresh | no | 5% | 123 ms | |
+| | | 2622791228, fresh | yes | 4% | 164 ms | |
+| | `jam` | 1 | no | 1% | 176 ms | |
+| 9fc0a7d | `medley` | 391515179, fresh | no | 4% | 98 ms | |
+| | | 391515179, fresh | yes | 3% | 101 ms | |
+| | `crowd` | 391515179, fresh | no | 2% | 148 ms | |
+| | | 391515179, fresh | yes | 3% | 117 ms | |
+| | `rerun` | 391515179, fresh | no | 11% | 111 ms | |
+| | | 391515179, fresh | yes | 11% | 108 ms | |
+| | `jam` | 1 | no | 1% | 656 ms | `SilenceTrue` 1, `Undisturbed` 28 |
+| | | 3 | no | 1% | 816 ms | `SilenceTrue` 4, `Undisturbed` 433 |
+| | | 1465181527, fresh | yes | 2% | 407 ms | `Undisturbed` 86 |
+| | | 3448196928, fresh | yes | 2% | 336 ms | `SilenceTrue` 2, `Undisturbed` 25 |
+| | `medley` | 2215715794 | no | 1% | 152 ms | |
+| | | 89146 | no | 1% | 109 ms | |
+| | | 7008 | no | 1% | 158 ms | |
+| | | 9102 | yes | 1% | 143 ms | |
+| | | 7005 | yes | 1% | 100 ms | |
+| | | 9101 | yes | 1% | 94 ms | |
+| | | 7003 | no | 5% | 121 ms | |
+| | | 2081229406 | no | 4% | 134 ms | |
+| | `jam` | 234897836, fresh | no | 1% | 362 ms | `Undisturbed` 40 |
+| | `medley` | 1202726650, fresh | no | 13% | 141 ms | |
 
-The first eight seeds were chosen because they had failed before. Two of the four fresh medleys failed.
+The first six of each version are one whole `make audit`. d5de3eb changes only when a desk is let out of a jam's ration. The medleys that are not fresh were chosen because they had failed on 17bc7d5.
 
-**Left open.** In `medley`, every breach that was printed is of the busiest feed. Not every record was read, and the causes are inferred.
+**Left open.**
 
-- **A saturated publisher mends slowly.** That feed's one thread also does the bridge's work for each packet, and is near its limit. When it has no
-  idle moments it sends only 130 to 230 packets of catch-up a second, and healthy desks wait half a second (9101, with a key).
-- **A new desk can take over 2 s to clear a rewind of 2 s.** With 7008 a rack was clearing 11 s meanwhile, and the desk got about 13,000 duplicates a
-  second, so it seems to have joined that rack's convoy. One desk's trouble then is another's.
-- **A desk whose congested port is cured still loses messages** if another fault strikes about 2 s later (89146, 2215715794). It now speeds up in
-  half a second rather than one, but then fetches only about 12,000 packets a second. It gets notices.
-- **On a link with under twice the room that live traffic needs,** catch-up fills it (`jam`). Healthy desks are over a second late, and call
-  live publishers silent. Of nine runs, two also lost messages that had had time, with notices.
+- **On a link with under twice the room that live traffic needs** (`jam`), healthy desks are late, and now and then call a live publisher silent for a moment.
+  Every late message that was printed is from the first 2 s, when all desks start and half of them rewind. Not every breach is printed.
+- A desk that catches up while another rack is jammed is rationed at first. It takes up to 0.8 s, where on 36ac451 it took 0.44 (simulated).
+- A publisher whose own link is full keeps a desk that was paused 470 ms late for another, healthy feed (simulated, on 5511d68 and on 36ac451 alike).
+- A desk that never gets a topic's name through a full link before its publisher dies would say nothing of it, as happened once above. The documents allow that only for a cut.
 - Joining again tells the switch nothing if the host also runs a publisher or a paused subscriber.
 
-**The earlier runs,** as passed of run, and the share of time excused. They were on 5 to 9 cores, except the last three medleys of 20e843a.
+**On 17bc7d5,** no run of 17 gave a wrong answer, but 8 medleys of 12 broke `Undisturbed`, by up to 2,027 ms, and four of them `Repaired`. Every breach that was printed
+was of the busiest feed, whose publisher had no idle moments. `jam` was 1,361 ms late. On 36ac451, with 16 cores, the four medleys that were tried all failed again
+(9102 with a key; 2215715794, 7008 and 89146 without), and `jam` was 1,834 ms late. On 5511d68 the slowest medley took 133 ms, and `jam` 125 to 1,303 ms.
+
+**The earlier runs,** as passed of run, and the share of time excused. Down to 20e843a they were on 5 to 9 cores, except its last three medleys.
 
 | The bus of | `medley` | `crowd` | `rerun` | `jam` |
 |---|---|---|---|---|
@@ -167,10 +195,13 @@ The first eight seeds were chosen because they had failed before. Two of the fou
 | 15796b4 | 6 of 10, 20-30% | 8 of 8, 19-38% | 4 of 4, 40-61% | 0 of 2, 20-25% |
 | 8bdfa0e | 4 of 4, 27-30% | 2 of 2, 15-17% | 2 of 2, 33-35% | 0 of 2, 13-24% |
 | 20e843a | 5 of 9, 7-38% | 4 of 4, 14-23% | 4 of 4, 37-40% | 0 of 2, 15-18% |
+| 17bc7d5 | 4 of 12, 4-19% | 2 of 2, 1% | 2 of 2, 6-18% | 0 of 1, 2% |
+| 36ac451 | 0 of 4, 1-2% | | | 0 of 1, 1-2% |
+| 5511d68 | 10 of 10, 1-10% | 2 of 2, 2-3%, judged again | 2 of 2, 15% | 1 of 4, 1-3%, judged again |
 
 **A medley on few cores flatters the bus.** All five seeds that had failed on f81c78a passed on cbfb2a2, with over a third of the time excused, and we nearly
-took them for cured. Three of them fail on 17bc7d5, with 4 to 13% excused. So the rows cannot be compared, and do not show whether the rework made
-these runs better or worse. Give the audit 14 cores, and distrust a pass on speed with over 20% excused.
+took them for cured. Three of them failed on 17bc7d5, with 4 to 13% excused. So only rows with little excused can be compared.
+Give the audit 12 cores or more, and distrust a pass on speed with over 20% excused.
 
 ## Where the audit was wrong
 
@@ -196,7 +227,11 @@ hear a close for under 300 ms was let off ending exactly, even for streams that 
 a stream that it had not met is. 47c4d13 also gave each client its own share of the processors. Less starvation is then
 excused, so limits on time are tighter, but there is also less of the starvation that exposed the silent gap.
 
-The last three rows are 6b848da and d62baa3. A second reader found them sound, and also 28f83a9, which moved the demand that harm strike inside
+`crowd` and `jam` also demanded that some feed rerun its lanes, which nothing promises. On 5511d68 a convoy served them every time, so three runs that broke no
+rule ended as not proven. Since 1d233a8 they demand a convoy instead, and the three records pass. Only `rerun` now reruns on real sockets, with no convoy beside it.
+A second reader found that sound.
+
+The last three rows of the table are 6b848da and d62baa3. A second reader found them sound, and also 28f83a9, which moved the demand that harm strike inside
 a rerun from `crowd`, where reruns had become rarer, to the new scene `rerun`.
 
 ## Fault tests that others changed
@@ -221,3 +256,16 @@ From 5d5d16d on. None is weaker than what it replaced:
 | The desk benchmark pins its desks (6a77654) | An easier workload, but no fault test, and the old one is kept as `desk-unpinned` |
 
 The soak's rules and the swarm's generator and excuses did not change. The swarm's kept seeds only grew in number.
+
+From 36ac451 on. One was weaker:
+
+| Change | Finding |
+|---|---|
+| The test switch queries its hosts once an interface is up again (4c33ae3) | **Weaker:** nothing then showed that a host reports its groups unasked. A new test does, on a port that cannot open late (776b947). It passed 30 runs of 30, and fails if the reports are dropped |
+| Stragglers are caught at the publisher, and handed straight to the desk (538e82b) | As strict: the same assertions, and the desk is handed more |
+| The test of overflow waits until its desks are on the lanes (e27402d); that of sources, until the joins are made (0e485cf) | As strict: the same faults and counts. Neither ever claimed a time |
+| The lab dates a crash from the kill, and does not wait for the kernel to clear up (ca7867c) | Sound. Less is owed, but only for a time when the process was dead, and its successor starts sooner |
+| Every wait, child and step has a limit (cd31037) | Stricter: exits must succeed, and a test that passed on a short stream now demands all 200 messages |
+| A kept seed was renamed; new fields in `wire.rs` and `floods.rs`; a private directory for a file (b3ae8b7); the test beds share their constants (54b3094) | The same workloads, values and expectations |
+
+The judge's rules, the lab's checker and the swarm's excuses did not change.
