@@ -61,11 +61,6 @@ impl Rerun {
         if now < self.rests_until || lags.len() < FEWEST.max(audience.size() / 2) {
             return None;
         }
-        // A convoy sends each message once, and the lanes three times. If it is slow, they would only jam the path.
-        let in_convoy = audience.listeners().filter(|(_, it)| it.is_in_convoy && lag(it).is_some()).count();
-        if in_convoy > if is_path_narrow { lags.len() / 4 } else { lags.len() * 7 / 8 } {
-            return None;
-        }
         lags.sort_unstable();
         let typical = lags[lags.len() / 2];
         let fresh = Trial { ends_at: now + TRIAL, lag: typical, measured_at: now };
@@ -77,6 +72,13 @@ impl Rerun {
         let is_gaining = typical + elapsed / 2 < trial.lag;
         *trial = Trial { ends_at: if is_gaining { fresh.ends_at } else { trial.ends_at }, ..fresh };
         if now < trial.ends_at {
+            return None;
+        }
+        // A convoy sends each message once, and the lanes three times. If it is slow, they would only jam the path.
+        // This is asked only now. At first desks join every convoy, and publishers that rerun at different times swamp them.
+        let in_convoy = audience.listeners().filter(|(_, it)| it.is_in_convoy && lag(it).is_some()).count();
+        if in_convoy > if is_path_narrow { lags.len() / 4 } else { lags.len() * 7 / 8 } {
+            trial.ends_at = fresh.ends_at;
             return None;
         }
         let (all, current) = audience.listeners().fold((0.0, 0.0), |(all, current), (_, listener)| {
