@@ -6,8 +6,9 @@ without reading the protocol or that checker. Their source was opened only to ex
 
 All figures are from real processes on kernel multicast, on one 32-core machine that was busy with other work.
 
-**Where it stands.** None of 27 runs on the last two versions of the protocol shows a wrong message, a duplicate, a silent gap, an early expiry or mixed epochs.
-`make audit` passed its one run on the last, d5de3eb. All eight medleys that failed on 17bc7d5 pass on 9fc0a7d, the version before. But **`jam` still breaks rules on speed, in 5 runs of 6**: all five on 9fc0a7d. Its one pass, on d5de3eb, does not show a cure.
+**Where it stands.** None of 33 runs on the last three versions of the protocol shows a wrong message, a duplicate, a silent gap, an early expiry or mixed epochs.
+On the last, 74fc3ff, `make audit` broke no rule but **ended "not proven"**: in one `rerun`, no feed happened to be closed while it reran. It was not run again. It passed on d5de3eb and on 9fc0a7d, and so, on 9fc0a7d, did
+all eight medleys that failed on 17bc7d5. But **`jam` still breaks rules on speed, in 5 runs of 6**: all five on 9fc0a7d. Its one pass, on d5de3eb, does not show a cure.
 The limits have been left as they are.
 
 ## A run
@@ -25,7 +26,7 @@ are strangers, with another key, no key or another bus. The key, if there is one
 three times for 3 s. Between 1.2 and 2 s after each cut, feeds are killed, closed or paused, and so are some desks. Six more desks are on the feeds' side
 of the link, and four of them have no fault at all, so must stay within 250 ms throughout. The counters must show a convoy.
 
-**`rerun`.** The same, with too few groups for a convoy, so that every cut ends in a rerun. It passes only if the counter `reruns` shows that a
+**`rerun`.** The same, with too few groups for a convoy, so that cuts end in reruns. On 74fc3ff only two feeds of the three reran after most cuts, and we have not found out why. It passes only if the counter `reruns` shows that a
 kill, a close and a pause each struck a feed, and a desk, within 2 s of the start of one.
 
 **`jam`.** The crowd at 300 messages a second, on a link with about 1.7 times the room. It is run with `--scene jam`, and it usually fails. It was the first draft
@@ -137,6 +138,9 @@ One at a time on 12 cores, while the other 20 were busy. The numbers after a rul
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| 74fc3ff | `medley` | 3959738547, fresh | no, yes | 2%, 1% | 152, 110 ms | |
+| | `crowd` | 3959738547, fresh | no, yes | 1%, 1% | 113, 152 ms | |
+| | `rerun` | 3959738547, fresh | no, yes | 14%, 13% | 128, 121 ms | None, but not proven without a key |
 | d5de3eb | `medley` | 2622791228, fresh | no | 1% | 122 ms | |
 | | | 2622791228, fresh | yes | 1% | 148 ms | |
 | | `crowd` | 2622791228, fresh | no | 2% | 114 ms | |

@@ -72,6 +72,7 @@ Seeds 0 to 999,999 (`make swarm`), with 2.5 billion deliveries checked each time
 
 Work on [the jam](jam.md) used fresh seeds, which found three faults in it (2083639, 3102618 and 3151006, now kept as tests). Then 400,000 from 3,000,000 ran at 5511d68, 100,000 from 4,000,000 at 9fc0a7d, and
 65,929 from 5,000,000 at d5de3eb. One failed: 3289503, where messages of up to 300 KB meet a hold of 64 KiB and a window of 0.5 s. Its workload loses messages on 36ac451 too.
+At 74fc3ff, seeds 0 to 690,138 ran, and none failed.
 
 That is no proof that none can. The workloads of 844895 and 976105 still failed 3 other draws of 100 at 0494e38, where a path scatters more than
 the hold can take, or a repair takes longer than its publisher has to live.
