@@ -54,9 +54,11 @@ Most of the work was in telling a full link from things that look like one. Each
 
 - **Growing by a percentage never evens out.** Three publishers on one link sat at 0.6, 7 and 10 times their feeds. Near a known limit the steps are now equal.
 - **A rerun cut in just as the convoy got going,** and at 1.9 times the lanes' rate it filled the link again. It now leaves a crowd that is in its
-  convoy alone. Our first rule, half of the crowd, stopped reruns that a full-size outage needs. The next was checked all through the trial, and
+  convoy alone: seven eighths of it, or a quarter if a queue has lately been seen. Our first rule, half of the crowd, stopped reruns that a full-size outage needs. The next was checked all through the trial, and
   since desks join every convoy for a moment after an outage, it put some publishers' reruns back. `core-outage.toml` then collapsed with seed 601, as desks could not take reruns and convoys at once.
   We blamed two other things before comparing with the old code. It is now checked when the trial ends (74fc3ff). **Only that full-size run shows this; no small test does.**
+- **After an outage desks NAKed packets that the publisher had forgotten,** 28,000 times a second in the copy of the `jam` scene. A gap of over four packets after 150 ms of
+  silence is now left to a fetch, and a strained desk repeats its NAKs more slowly. Neither was measured alone.
 - **Retries fed the queue.** Requests were repeated after 6 ms into a queue of 32. They now allow for the delay that heartbeats show. Doing that for every
   fetch lost messages on paths that reorder, in 274 draws of 300, so fetches allow for it only in a crowd.
 - **A new desk's rewind began with a burst** as large as that link's whole queue. It now starts at 400 packets a second. We could not show that this alone helped.
