@@ -4,6 +4,7 @@
 
 mod network;
 mod process;
+pub mod siege;
 mod story;
 
 use std::ops::RangeInclusive;
@@ -20,6 +21,9 @@ use self::story::{Ledger, Story};
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
+
+/// The rewind of a subscription that wants no history.
+pub const NOW: Duration = Duration::ZERO;
 
 /// More steps than any honest burst needs at one instant.
 const SPIN: u32 = 10_000;
@@ -82,7 +86,7 @@ impl Bus {
         let node = self.start(|settings, seed, now| {
             Role::Subscriber(Subscriber::new(settings, seed, now).unwrap().into(), Story::default())
         });
-        self.subscribe(node, pattern, Duration::ZERO);
+        self.subscribe(node, pattern, NOW);
         node
     }
 

@@ -1,0 +1,124 @@
+//! A bus on which a test writes some desks' requests by hand.
+
+use std::cell::RefCell;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::rc::Rc;
+use std::time::Duration;
+
+use lineside_proto::wire::{Body, Fetch, Field, Hello, List, Lookup, Nak, Packet, Report, Strain, Tag, Want};
+use lineside_proto::{Epoch, Position, StreamId, trace};
+
+use super::{Bus, Datagram, Node, ms};
+
+pub const TICK: Duration = Duration::from_micros(100);
+/// 100,000 a second.
+const REQUESTS_A_TICK: usize = 10;
+const TICKS: usize = 5000;
+
+/// A busy feed, an honest desk, and desks that have their tokens and now send only what a test makes them send.
+pub struct Siege {
+    pub bus: Bus,
+    pub feed: Node,
+    epoch: Epoch,
+    pub honest: Node,
+    pub mad: Vec<(Node, Tag)>,
+    /// What the feed has sent since the siege began.
+    pub sent: Rc<RefCell<Vec<Datagram>>>,
+}
+
+impl Siege {
+    pub fn new(mad_desks: usize) -> Self {
+        let (mut bus, feed, honest) = Bus::pair();
+        let mad: Vec<_> = (0..mad_desks).map(|_| bus.start_subscriber(">")).collect();
+        let answers = bus.net.record(|datagram| !datagram.is_multicast);
+        bus.keep_publishing(feed, "a", 1000, 2 * TICK);
+        bus.run(ms(300));
+        bus.net.heal();
+        let token_of = |node| {
+            answers.borrow().iter().find_map(|answer| match Packet::parse(&answer.bytes).unwrap().body {
+                Body::Welcome(welcome) if answer.to == node => Some((node, welcome.token)),
+                _ => None,
+            })
+        };
+        mad.iter().for_each(|&node| bus.pause(node));
+        let sent = bus.net.record(move |it| it.from == feed && (it.to == honest || !it.is_multicast));
+        let (epoch, mad) = (bus.publisher(feed).0.epoch(), mad.into_iter().filter_map(token_of).collect());
+        Self { bus, feed, epoch, honest, mad, sent }
+    }
+
+    /// Half a second of flood. The honest desk must then have everything.
+    pub fn flood(&mut self, mut request: impl FnMut(&Self, usize) -> (SocketAddrV4, Vec<u8>)) {
+        for turn in 0..TICKS * REQUESTS_A_TICK {
+            if turn % REQUESTS_A_TICK == 0 {
+                self.bus.run(TICK);
+            }
+            let (from, bytes) = request(self, turn);
+            let (publisher, now) = self.bus.publisher(self.feed);
+            publisher.handle_datagram(now, from, &bytes);
+        }
+        self.bus.stop_publishing();
+        self.bus.run(ms(100));
+        self.bus.assert_got_all(self.honest, self.feed, "a");
+    }
+
+    pub fn count_sent(&self, is_chosen: impl Fn(&Datagram) -> bool) -> usize {
+        self.sent.borrow().iter().filter(|datagram| is_chosen(datagram)).count()
+    }
+
+    pub fn encode(&self, body: Body<'_>, items: impl IntoIterator<Item: Field<'static>>) -> Vec<u8> {
+        let mut bytes = vec![0; 1472];
+        let mut writer = body.start(self.epoch, &mut bytes);
+        items.into_iter().for_each(|item| writer.put(&item));
+        let len = writer.finish();
+        bytes[..len].to_vec()
+    }
+
+    /// Asks for the latest packets, claiming that no earlier repair can still be on its way.
+    pub fn nak(&self, turn: usize, width: u64) -> (SocketAddrV4, Vec<u8>) {
+        let (node, token) = self.mad[turn % self.mad.len()];
+        let newest = self.sent.borrow().iter().rev().find_map(|datagram| trace::data_packet(&datagram.bytes));
+        let Some(newest) = newest else { return (node.address(), Vec::new()) };
+        let (group, last) = (newest.group, newest.number - turn as u64 % 7);
+        let nak = Nak {
+            token,
+            group,
+            round_trip: Duration::ZERO,
+            is_repeat: false,
+            strain: Strain::default(),
+            missing: List::default(),
+        };
+        (node.address(), self.encode(Body::Nak(nak), last + 1 - width..=last))
+    }
+
+    pub fn hello(&self, token: Tag) -> Vec<u8> {
+        let (report, lanes) = (Report::default(), List::default());
+        self.encode(Body::Hello(Hello { nonce: Tag(1), stamp: Tag(1), token, report, interests: &[], lanes }), 0..0u64)
+    }
+
+    pub fn fetch_everything(&self, token: Tag, pace: u32) -> Vec<u8> {
+        self.fetch(token, pace, Position::start_of(1)..Position::END)
+    }
+
+    pub fn fetch(&self, token: Tag, pace: u32, hole: std::ops::Range<Position>) -> Vec<u8> {
+        let fetch = Fetch {
+            token,
+            id: 1,
+            credit: u16::MAX,
+            pace,
+            shared_seen: None,
+            reach: 1,
+            strain: Strain::default(),
+            wants: List::default(),
+        };
+        let want = Want { stream: StreamId(0), from: hole.start, until: hole.end };
+        self.encode(Body::Fetch(fetch), [want])
+    }
+
+    pub fn lookup(&self, token: Tag) -> Vec<u8> {
+        self.encode(Body::Lookup(Lookup { token, first_topic: 0 }), 0..0u64)
+    }
+}
+
+pub fn stranger(number: usize) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 0, 0).to_bits() + number as u32), 9)
+}

@@ -1,0 +1,218 @@
+//! Where in each stream a subscription begins.
+
+use std::time::Duration;
+
+use lineside_proto::Purpose;
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, Datagram, Fate, NOW, ms};
+
+#[test]
+fn a_subscription_begins_at_its_call_however_late_it_finds_the_publisher() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.publish(feed, "a", 4);
+    bus.run(ms(20));
+    let desk = bus.start_subscriber("a");
+    bus.net.cut(desk);
+    bus.publish(feed, "a", 2);
+    bus.run(ms(8000));
+    bus.net.heal();
+    bus.run(ms(250));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 5..=6)]);
+}
+
+#[test]
+fn a_subscription_older_than_the_window_gets_a_notice_that_covers_all_it_was_owed() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.keep_publishing(feed, "a", 1000, ms(1));
+    bus.run(ms(5000));
+    let desk = bus.start_subscriber("a");
+    bus.net.cut(desk);
+    bus.run(ms(15_000));
+    bus.stop_publishing();
+    bus.net.heal();
+    bus.run(ms(3000));
+    let account = bus.account(desk, feed, "a");
+    let [Expired(_, lost), Got(_, got)] = &account[..] else { panic!("{account:?}") };
+    assert!((4000..=5001).contains(lost.start()) && *got == (lost.end() + 1..=20_000), "{account:?}");
+}
+
+#[test]
+fn clocks_that_drift_never_make_a_subscription_begin_late() {
+    for parts_per_million in [-400, 400] {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.set_drift(feed, parts_per_million);
+        let late = bus.start_subscriber("b");
+        bus.run(ms(600_000));
+        bus.net.cut(late);
+        bus.run(ms(5000));
+        bus.subscribe(late, "a", NOW);
+        bus.publish(feed, "a", 1);
+        bus.run(ms(5000));
+        bus.net.heal();
+        bus.run(ms(250));
+        bus.assert_got_all(late, feed, "a");
+        bus.assert_got_all(desk, feed, "a");
+    }
+}
+
+#[test]
+fn a_publisher_whose_clock_stood_still_does_not_make_later_subscriptions_begin_late() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("b");
+    bus.run(ms(250));
+    bus.pause(feed);
+    bus.set_drift(feed, -999_999);
+    bus.run(ms(30_000));
+    bus.set_drift(feed, 0);
+    bus.resume(feed);
+    bus.run(ms(250));
+    bus.subscribe(desk, "a", NOW);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(250));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_rewind_reaches_back_as_far_as_asked_and_stops_at_the_window_without_a_notice() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.keep_publishing(feed, "a", 100, ms(1000));
+    bus.run(ms(20_500));
+    bus.stop_publishing();
+    let (near, far) = (bus.start_subscriber("b"), bus.start_subscriber("b"));
+    bus.subscribe(near, "a", ms(3000));
+    bus.subscribe(far, "a", Duration::MAX);
+    bus.run(ms(250));
+    assert_eq!(bus.story(near), [NewEpoch(feed), Got(feed, 18..=20)]);
+    assert_eq!(bus.story(far), [NewEpoch(feed), Got(feed, 11..=20)]);
+}
+
+#[test]
+fn a_rewind_never_repeats_a_message() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("b");
+    for _ in 0..3 {
+        let id = bus.subscribe(desk, "a", ms(5000));
+        bus.publish(feed, "a", 2);
+        bus.run(ms(250));
+        bus.unsubscribe(desk, id);
+        bus.publish(feed, "a", 1);
+    }
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=8)]);
+}
+
+#[test]
+fn subscribing_faster_than_the_round_trip_starves_no_subscription() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.declare(feed, "restless", &["restless"]);
+    bus.net.filter(|_, _| Fate::Late(ms(20)));
+    let desk = bus.start_subscriber("a");
+    bus.publish(feed, "a", 1);
+    for _ in 0..100 {
+        let id = bus.subscribe(desk, "restless", NOW);
+        bus.run(ms(10));
+        bus.unsubscribe(desk, id);
+    }
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn the_answer_for_an_ended_subscription_is_not_used_for_the_next() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("b");
+    bus.publish(feed, "a", 3);
+    bus.run(ms(250));
+    bus.net.filter(|_, _| Fate::Late(ms(20)));
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(30));
+    bus.unsubscribe(desk, id);
+    bus.subscribe(desk, "a", ms(1000));
+    bus.run(ms(500));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_topic_added_to_an_old_stream_brings_no_notice_for_the_time_before_it() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("route.clear");
+    bus.declare(feed, "route", &["route.set"]);
+    bus.publish(feed, "route.set", 3);
+    bus.run(ms(15_000));
+    bus.declare(feed, "route", &["route.clear"]);
+    bus.publish(feed, "route.clear", 1);
+    bus.run(ms(250));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 4..=4)]);
+}
+
+#[test]
+fn a_topic_whose_name_comes_late_is_not_skipped_by_a_later_subscription_to_its_stream() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("route.clear");
+    bus.declare(feed, "route", &["route.set"]);
+    bus.run(ms(250));
+    bus.net.lose(|datagram| datagram.is_multicast);
+    bus.declare(feed, "route", &["route.clear"]);
+    bus.publish(feed, "route.clear", 1);
+    bus.run(ms(50));
+    bus.subscribe(desk, "route.set", NOW);
+    bus.run(ms(50));
+    bus.net.heal();
+    bus.run(ms(250));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=1)]);
+}
+
+#[test]
+fn a_stream_that_gains_topics_faster_than_the_round_trip_can_still_be_joined() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.net.filter(|_, _| Fate::Late(ms(10)));
+    let desk = bus.start_subscriber("train.>");
+    for train in 0..300 {
+        let topic = format!("train.{train}");
+        bus.declare(feed, "train", &[&topic]);
+        bus.publish(feed, &topic, 1);
+        bus.run(ms(10));
+    }
+    assert!(*bus.settled(desk, feed, "train").end() >= 250, "{:?}", bus.story(desk));
+    bus.run(ms(250));
+    bus.assert_got_all(desk, feed, "train");
+}
+
+#[test]
+fn messages_that_arrived_are_delivered_though_their_publisher_died_before_saying_where_to_begin() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose(move |datagram| datagram.from == desk);
+    bus.declare(feed, "new", &["new"]);
+    bus.run(ms(100));
+    bus.publish(feed, "new", 2);
+    bus.run(ms(100));
+    bus.crash(feed);
+    bus.run(ms(11_000));
+    bus.assert_got_all(desk, feed, "new");
+}
+
+#[test]
+fn what_waited_in_the_socket_from_before_a_subscription_is_not_delivered_when_its_publisher_has_gone() {
+    for ending in [Bus::close, Bus::crash] {
+        let mut bus = Bus::new();
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+        bus.declare(feed, "a", &["a"]);
+        bus.declare(feed, "b", &["b"]);
+        let _puts_b_on_the_wire = bus.start_subscriber("b");
+        let tape = bus.net.record(move |datagram| datagram.from == feed && datagram.purpose == Purpose::Data);
+        bus.run(ms(500));
+        bus.pause(desk);
+        bus.keep_publishing(feed, "b", 100, ms(5));
+        bus.run(ms(125));
+        ending(&mut bus, feed);
+        bus.run(ms(1000));
+        // As if the two topics shared a lane.
+        tape.take().into_iter().for_each(|datagram| bus.net.inject(ms(0), Datagram { to: desk, ..datagram }));
+        bus.run(ms(11_000));
+        bus.subscribe(desk, "b", NOW);
+        bus.resume(desk);
+        bus.start_publisher("feed");
+        bus.run(ms(1000));
+        let account = bus.account(desk, feed, "b");
+        assert!(!account.iter().any(|told| matches!(told, Got(..))), "{account:?}");
+    }
+}
