@@ -2,6 +2,7 @@
 
 mod dissector;
 mod doctor;
+mod pub_sub;
 mod recordings;
 mod routing;
 mod shell;

@@ -1,14 +1,14 @@
 //! `lineside pub` and `lineside sub`, as a shell script would use them.
 
-use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use lineside_testnet::{Namespace, Process, mortal};
-use serde_json::Value;
+
+use crate::shell::{LINESIDE, feed, follow};
 
 /// A command on the loopback interface, with a window that a busy machine will not overrun.
 fn lineside(arguments: &str) -> Command {
-    let mut command = mortal(env!("CARGO_BIN_EXE_lineside"));
+    let mut command = mortal(LINESIDE);
     command.args(arguments.split(' ')).env("LINESIDE_INTERFACE", "lo").env("LINESIDE_WINDOW", "60s");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     command
@@ -24,13 +24,8 @@ fn finish(mut process: Process) -> (i32, String, String) {
 /// Starts a publisher, which lives until its input is closed, and feeds it.
 fn publishing(host: &Namespace, arguments: &str, input: &str) -> Process {
     let mut publisher = host.spawn(&mut lineside(arguments)).unwrap();
-    publisher.stdin.as_mut().unwrap().write_all(input.as_bytes()).unwrap();
+    feed(&mut publisher, input);
     publisher
-}
-
-fn events(subscriber: &mut Process) -> impl Iterator<Item = Value> + use<> {
-    let lines = BufReader::new(subscriber.stdout.take().unwrap()).lines();
-    lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap())
 }
 
 fn interrupt(host: &Namespace, process: &Process) {
@@ -51,7 +46,7 @@ fn ctrl_c_closes_the_stream_and_is_no_loss() {
     let host = Namespace::new().unwrap();
     let mut publisher = publishing(&host, "pub a.b --name feed --set close_linger=3s", "whole\nhalf a li");
     let mut subscriber = host.spawn(&mut lineside("sub > --json --rewind 60s --timeout 60s")).unwrap();
-    let mut events = events(&mut subscriber).filter(|it| it["event"] != "silent" && it["event"] != "back");
+    let mut events = follow(&mut subscriber).filter(|it| it["event"] != "silent" && it["event"] != "back");
     assert_eq!(events.next().unwrap()["event"], "new_epoch");
     assert_eq!(events.next().unwrap()["payload"], "whole");
     interrupt(&host, &publisher);
@@ -66,7 +61,7 @@ fn a_publishers_crash_gives_exit_code_three() {
     let host = Namespace::new().unwrap();
     let mut publisher = publishing(&host, "pub a.b --name feed", "before\n");
     let mut subscriber = host.spawn(&mut lineside("sub a.b --json --count 2 --rewind 60s --timeout 60s")).unwrap();
-    let mut events = events(&mut subscriber);
+    let mut events = follow(&mut subscriber);
     events.find(|event| event["payload"] == "before").unwrap();
     publisher.crash().unwrap();
     let _restarted = publishing(&host, "pub a.b --name feed", "after\n");
@@ -105,7 +100,7 @@ fn flags_override_the_environment_which_overrides_the_file() {
 fn an_unprivileged_user_is_told_how_to_get_a_larger_buffer() {
     let host = Namespace::new().unwrap();
     let mut command = mortal("setpriv");
-    command.args(["--bounding-set=-all", env!("CARGO_BIN_EXE_lineside")]);
+    command.args(["--bounding-set=-all", LINESIDE]);
     command.args("sub a --timeout 10ms --interface lo --set socket_buffer_bytes=1000MB".split(' '));
     let (code, _, errors) = finish(host.spawn(command.stdout(Stdio::piped()).stderr(Stdio::piped())).unwrap());
     assert!(code == 0 && errors.contains("sysctl -w net.core.rmem_max=1000000000"), "{errors}");

@@ -1,8 +1,30 @@
 //! No publisher waits on a receiver, and a receiver's trouble stays its own.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use lineside_testnet::{Direction, Link, Rate};
 
 use crate::scene::{Kind, Scene, exchange, finish, meet};
+
+#[test]
+fn a_desk_paused_for_five_seconds_loses_nothing_and_delays_nobody() {
+    let scene = Scene::new(2);
+    let (mut feed, mut paused, neighbour) = (scene.feed(0, "north"), scene.desk(1), scene.desk(1));
+    meet(&feed, &[&paused, &neighbour]);
+
+    paused.process.pause().unwrap();
+    // 20 MB in all, which is far more than the paused desk's socket holds.
+    feed.padding = 1000;
+    for _ in 0..50 {
+        exchange(&mut feed, 400, &[&neighbour]);
+        sleep(Duration::from_millis(100));
+    }
+    paused.process.resume().unwrap();
+    paused.expect_messages(&feed, 1..=feed.sent);
+    exchange(&mut feed, 10, &[&paused, &neighbour]);
+    finish(&mut feed, &[&paused, &neighbour]);
+}
 
 #[test]
 fn an_application_that_stops_reading_holds_up_nobody_and_misses_nothing() {
@@ -47,7 +69,7 @@ fn a_desk_that_restarts_joins_the_live_feed_with_no_notice_for_history() {
     exchange(&mut feed, 10, &[&desk]);
     desk.process.crash().unwrap();
     // The join point is a time, and the two ends measure it with a margin.
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    sleep(Duration::from_secs(1));
 
     let desk = scene.desk(1);
     desk.expect(&feed, Kind::NewEpoch);

@@ -8,25 +8,6 @@ use lineside_testnet::Link;
 use crate::scene::{Kind, Scene, exchange, finish, meet};
 
 #[test]
-fn a_desk_paused_for_five_seconds_loses_nothing_and_delays_nobody() {
-    let scene = Scene::new(2);
-    let (mut feed, mut paused, neighbour) = (scene.feed(0, "north"), scene.desk(1), scene.desk(1));
-    meet(&feed, &[&paused, &neighbour]);
-
-    paused.process.pause().unwrap();
-    // 20 MB in all, which is far more than the paused desk's socket holds.
-    feed.padding = 1000;
-    for _ in 0..50 {
-        exchange(&mut feed, 400, &[&neighbour]);
-        sleep(Duration::from_millis(100));
-    }
-    paused.process.resume().unwrap();
-    paused.expect_messages(&feed, 1..=feed.sent);
-    exchange(&mut feed, 10, &[&paused, &neighbour]);
-    finish(&mut feed, &[&paused, &neighbour]);
-}
-
-#[test]
 fn a_cut_longer_than_the_window_ends_in_exact_ranges_and_then_live_messages() {
     let window = Duration::from_secs(5);
     let scene = Scene::with_window(3, window);
