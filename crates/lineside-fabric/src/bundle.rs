@@ -1,93 +1,21 @@
 //! What the fabric's own datagrams look like: many of the bus's packets in one, a list of groups, or a greeting.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
 
 use fixedbitset::FixedBitSet;
-use lineside_workload::{Nanos, Network};
+use lineside_workload::Nanos;
 use zerocopy::little_endian::{I64, U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::packet::{Endpoint, Label, Packet, Reach, Recipient};
+
 /// A bundle fits one packet of a network with an MTU of 60,000. On others the kernel fragments it.
 pub(crate) const MAX_BUNDLE_BYTES: usize = 59_000;
-
-/// Host `n` has this address plus `n`, on whichever machine it is.
-const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
-
-pub(crate) fn host_address(host: usize) -> Ipv4Addr {
-    Ipv4Addr::from_bits(FIRST_HOST.to_bits() + host as u32)
-}
-
-/// A process: its host, and its UDP port there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C)]
-pub(crate) struct Endpoint {
-    host: U16,
-    port: U16,
-}
-
-impl Endpoint {
-    pub(crate) fn from_address(address: SocketAddrV4) -> Option<Self> {
-        let host = u16::try_from(address.ip().to_bits().checked_sub(FIRST_HOST.to_bits())?).ok()?;
-        Some(Self { host: host.into(), port: address.port().into() })
-    }
-
-    pub(crate) fn address(self) -> SocketAddrV4 {
-        SocketAddrV4::new(host_address(self.host()), self.port.get())
-    }
-
-    pub(crate) fn host(self) -> usize {
-        self.host.get().into()
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Recipient {
-    Group(u16),
-    Process(Endpoint),
-}
-
-/// Who may have a copy of a packet. A copy that an uplink has delayed or lost parts from the one for its own rack.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Reach {
-    Everywhere,
-    OwnRack,
-    OtherRacks,
-}
-
-/// All that the fabric knows about one of the bus's packets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Label {
-    pub(crate) from: Endpoint,
-    pub(crate) to: Recipient,
-    pub(crate) reach: Reach,
-    /// With `from`, names the packet, so that switches which share a rack agree on whether its uplink lost it.
-    pub(crate) serial: u32,
-    /// When it was sent, in microseconds that wrap. `None` once a fault has delayed it, as that is not our delay.
-    pub(crate) sent_us: Option<u32>,
-}
-
-pub(crate) fn wrapping_micros(time: Nanos) -> u32 {
-    (time / 1000) as u32
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Packet<'a> {
-    pub(crate) label: Label,
-    pub(crate) payload: &'a [u8],
-}
-
-impl Packet<'_> {
-    pub(crate) fn wire_bytes(&self) -> usize {
-        self.payload.len() + Network::WIRE_OVERHEAD_BYTES
-    }
-}
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct PacketHeader {
     from: Endpoint,
-    /// With port 0, the host is a group.
     to: Endpoint,
     serial: U32,
     sent_us: U32,
@@ -202,10 +130,7 @@ impl<'a> Iterator for Packets<'a> {
         self.rest = rest;
         let label = Label {
             from: header.from,
-            to: match header.to.port.get() {
-                0 => Recipient::Group(header.to.host.get()),
-                _ => Recipient::Process(header.to),
-            },
+            to: Recipient::decode(header.to),
             reach: *[Reach::Everywhere, Reach::OwnRack, Reach::OtherRacks].get(usize::from(header.reach))?,
             serial: header.serial.get(),
             sent_us: (header.is_timed != 0).then_some(header.sent_us.get()),
@@ -272,10 +197,7 @@ impl Outbox {
         }
         let header = PacketHeader {
             from: label.from,
-            to: match label.to {
-                Recipient::Group(group) => Endpoint { host: group.into(), port: 0.into() },
-                Recipient::Process(endpoint) => endpoint,
-            },
+            to: label.to.encode(),
             serial: label.serial.into(),
             sent_us: label.sent_us.unwrap_or(0).into(),
             is_timed: label.sent_us.is_some().into(),
@@ -310,7 +232,10 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddrV4;
+
     use super::*;
+    use crate::packet::host_address;
 
     #[test]
     fn packets_fill_bundles_in_order_and_are_missing_until_they_come() {

@@ -22,6 +22,7 @@ mod bundle;
 mod clock;
 mod layout;
 mod link;
+mod packet;
 mod paths;
 mod port;
 mod racks;

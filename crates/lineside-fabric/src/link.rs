@@ -8,7 +8,7 @@ use lineside_workload::{self as workload, Effect, Nanos, Plan, Span, Target, nan
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
-use crate::bundle::Packet;
+use crate::packet::Packet;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -121,7 +121,7 @@ mod tests {
     use lineside_workload::{MILLISECOND, Scale, Workload};
 
     use super::*;
-    use crate::bundle::{Endpoint, Label, Reach, Recipient, host_address};
+    use crate::packet::{Endpoint, Label, Reach, Recipient, host_address};
 
     const PACKETS: usize = 100_000;
     const APART: Nanos = 100_000;

@@ -8,7 +8,8 @@ use fixedbitset::FixedBitSet;
 use lineside::SocketCounters;
 use lineside::transport::{BATCH, Datagram, Destination, Group, Transport};
 
-use crate::bundle::{self, Bundle, Endpoint, Inbox, Label, Outbox, Packet, Reach, Recipient, Sender};
+use crate::bundle::{self, Bundle, Inbox, Outbox, Sender};
+use crate::packet::{Endpoint, Label, Packet, Reach, Recipient, host_address, wrapping_micros};
 use crate::{clock, socket};
 
 /// The fabric as a [`Transport`]. Like a real socket, it fills up and overflows while its process does not read.
@@ -27,7 +28,7 @@ pub struct Port {
 impl Port {
     /// Attaches to `switch` as a process on `host`, an index into the workload's hosts.
     pub fn attach(switch: SocketAddrV4, host: usize, receive_buffer_bytes: usize) -> io::Result<Self> {
-        let socket = socket::bind(SocketAddrV4::new(bundle::host_address(host), 0), receive_buffer_bytes)?;
+        let socket = socket::bind(SocketAddrV4::new(host_address(host), 0), receive_buffer_bytes)?;
         let endpoint = Endpoint::from_address(socket::address_of(&socket)?).ok_or(io::ErrorKind::InvalidInput)?;
         Ok(Self {
             socket,
@@ -56,7 +57,7 @@ impl Transport for Port {
     }
 
     fn send(&mut self, batch: &[Datagram<'_>]) {
-        let sent_us = Some(bundle::wrapping_micros(clock::monotonic()));
+        let sent_us = Some(wrapping_micros(clock::monotonic()));
         for datagram in batch {
             let to = match datagram.to {
                 Destination::Group(group) => Some(Recipient::Group(group.0)),

@@ -13,7 +13,8 @@ use hdrhistogram::Histogram;
 use lineside_workload::{MILLISECOND, Nanos, Plan, nanos};
 use nix::time::ClockId;
 
-use crate::bundle::{self, Bundle, Endpoint, Sender, wrapping_micros};
+use crate::bundle::{self, Bundle, Sender};
+use crate::packet::{Endpoint, wrapping_micros};
 use crate::paths::GREETING_INTERVAL;
 use crate::racks::Racks;
 use crate::trunks::Trunks;

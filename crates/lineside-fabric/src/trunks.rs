@@ -7,7 +7,8 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use lineside_workload::{MILLISECOND, Nanos};
 
-use crate::bundle::{self, Inbox, Outbox, Packet, Packets, Recipient, Sender};
+use crate::bundle::{self, Inbox, Outbox, Packets, Sender};
+use crate::packet::{Packet, Recipient};
 use crate::paths::Paths;
 use crate::{Layout, Statistics};
 
@@ -153,7 +154,7 @@ mod tests {
     use lineside_workload::{Plan, SECOND, Scale, Workload};
 
     use super::*;
-    use crate::bundle::{Endpoint, Label, Reach, host_address};
+    use crate::packet::{Endpoint, Label, Reach, host_address};
 
     #[test]
     fn a_silent_switch_is_sent_nothing_more_until_it_speaks() {

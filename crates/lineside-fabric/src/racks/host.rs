@@ -6,8 +6,9 @@ use fixedbitset::FixedBitSet;
 use lineside_check::{Flow, HostTraffic};
 use lineside_workload::{Nanos, Plan, Target};
 
-use crate::bundle::{Endpoint, Inbox, Outbox, Packet, Posted, Recipient, Sender};
+use crate::bundle::{Inbox, Outbox, Posted, Sender};
 use crate::link::{Direction, Fate, Link};
+use crate::packet::{Endpoint, Packet, Recipient};
 use crate::socket;
 
 pub(super) struct Host {

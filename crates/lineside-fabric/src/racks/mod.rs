@@ -16,8 +16,9 @@ use rustc_hash::FxHashMap;
 use self::host::Host;
 use self::rack::Rack;
 use crate::Statistics;
-use crate::bundle::{Endpoint, Label, Packet, Packets, Reach, Recipient};
+use crate::bundle::Packets;
 use crate::link::Fate;
+use crate::packet::{Endpoint, Label, Packet, Reach, Recipient};
 use crate::trunks::Trunks;
 
 /// Where a packet is, once it has crossed a link.
