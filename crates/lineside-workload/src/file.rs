@@ -5,9 +5,9 @@ use std::path::Path;
 
 use toml::de::{DeTable, DeValue};
 
-use crate::fault::FaultEntry;
 use crate::network::Network;
 use crate::table::{self, Error, Reading, Table, count, ends, list, not_negative, one_of, within, word};
+use crate::timeline::FaultEntry;
 
 /// A bound on every count, so that a slip of the keyboard is an error rather than an exhausted memory.
 pub(crate) const MOST: usize = 1_000_000;

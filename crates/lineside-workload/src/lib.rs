@@ -36,9 +36,10 @@ mod plan;
 mod schedule;
 mod table;
 mod time;
+mod timeline;
 mod timetable;
 
-pub use fault::{Effect, Fault, FaultEntry, Link, Target, Targets};
+pub use fault::{Effect, Fault, Link, Target};
 pub use file::{DeskGroup, Feed, Layout, Weighting, Workload};
 pub use health::MARGIN;
 pub use interest::{Change, Interest};
@@ -48,4 +49,5 @@ pub use plan::{Host, Plan, Process, Publisher, Scale, Stream, Subscriber, Topic}
 pub use schedule::{Schedule, Scheduled};
 pub use table::Error;
 pub use time::{FOREVER, MILLISECOND, Nanos, SECOND, START, Span, Spans, nanos, seconds};
+pub use timeline::{FaultEntry, Targets};
 pub use timetable::Timetable;

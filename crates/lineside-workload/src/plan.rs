@@ -6,11 +6,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::arrivals::Rhythm;
-use crate::fault::{self, Fault, Targets};
+use crate::fault::Fault;
 use crate::file::{Layout, Workload, rack_of};
 use crate::network::Network;
 use crate::payload::MIN_PAYLOAD_BYTES;
 use crate::time::{Nanos, SECOND, nanos};
+use crate::timeline::{self, Targets};
 use crate::timetable::Timetables;
 
 /// What may be changed about a workload at run time.
@@ -172,7 +173,7 @@ impl Plan {
         (0..workload.feeds.len()).for_each(|feed| plan.add_feed(workload, feed));
         plan.timetables.resize_with(plan.streams.len(), Default::default);
         let desk_hosts = plan.add_desks(workload);
-        plan.faults = fault::timeline(&plan, &desk_hosts);
+        plan.faults = timeline::spell_out(&plan, &desk_hosts);
         plan
     }
 
