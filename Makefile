@@ -20,6 +20,7 @@ need = @SUDO=$(SUDO) make/install-packages $(1)
 .PHONY: build test test-format test-lints test-rust tools help
 
 build: ## Build everything, optimised, into target/release
+	$(call need,build-essential)
 	$(CARGO) build --release --locked --workspace
 
 test: test-format test-lints test-rust ## Formatting, lints and all tests; installs what they need
@@ -34,7 +35,7 @@ test-rust: tools
 	$(CARGO_TEST) --workspace
 
 tools:
-	$(call need,build-essential iproute2 nftables ethtool)
+	$(call need,build-essential iproute2 nftables ethtool procps)
 	@$(CARGO) fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 	@$(CARGO) clippy --version >/dev/null 2>&1 || rustup component add clippy
 
