@@ -51,6 +51,8 @@ pub struct PublisherRecord {
     pub epoch: u64,
     /// The starting time given to its schedule.
     pub from: Nanos,
+    /// When the bus was open. What was scheduled earlier is published late, and owed all the same.
+    pub opened: Nanos,
     /// When it was killed. Left out, this is worked out from the plan and from what desks received.
     pub ended: Option<Nanos>,
     pub(crate) longest_call: Nanos,
@@ -158,7 +160,7 @@ pub(crate) struct Overdue {
 impl PublisherRecord {
     /// A life that has just begun.
     pub fn new(publisher: usize, life: u16, epoch: u64, from: Nanos) -> Self {
-        PublisherRecord { publisher, life, epoch, from, ..PublisherRecord::default() }
+        PublisherRecord { publisher, life, epoch, from, opened: from, ..PublisherRecord::default() }
     }
 
     /// Notes a call to `publish`, or a batch of them.

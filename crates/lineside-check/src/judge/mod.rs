@@ -210,6 +210,21 @@ fn caveats(world: &World, run: &Run) -> Vec<String> {
             caveats.push(format!("{name} was refused a publish {times} times, first at {at_s:.3} s: {why}"));
         }
     }
+    // Nothing excuses a publisher's late start, so the verdict may blame the bus for messages that it had not been given.
+    let unexcused = |record: &&PublisherRecord| {
+        let opening = Span { from: record.from, until: record.opened };
+        world.impaired[record.publisher].gaps_in(opening).iter().any(|gap| gap.until - gap.from > MARGIN)
+    };
+    let late: Vec<_> = run.publishers.iter().filter(unexcused).collect();
+    if let Some(latest) = late.iter().max_by_key(|record| record.opened - record.from) {
+        let (name, due_s, opened_s) =
+            (&plan.publishers[latest.publisher].name, seconds(latest.from), seconds(latest.opened));
+        caveats.push(format!(
+            "{} publisher lives opened the bus late, and are judged as if they had not: {name} at {opened_s:.2} s, \
+             not {due_s:.2} s",
+            late.len()
+        ));
+    }
     // What is owed follows from when a desk really subscribed, so a late start would otherwise shrink the test unseen.
     let lateness = |record: &SubscriberRecord| {
         let lives = plan.lives(Process::Subscriber(record.subscriber));

@@ -245,6 +245,17 @@ fn an_epoch_may_pass_unseen_only_while_a_desk_cannot_hear() {
 }
 
 #[test]
+fn a_publisher_that_opened_late_is_named_but_excuses_nothing() {
+    let mut bus = Bus::with(&[DESK_CUT]);
+    bus.withhold(0, 0.0, 12.0);
+    assert_eq!(bus.report().caveats, [""; 0]);
+    bus.publishers[0].opened = nanos(3.5);
+    let [caveat] = &bus.report().caveats[..] else { panic!("{}", bus.report()) };
+    assert!(caveat.ends_with("feed-0 at 3.50 s, not -1.00 s"), "{caveat}");
+    assert_breaches(&bus, &[Unsettled]);
+}
+
+#[test]
 fn a_publish_that_waits_is_excused_only_by_a_pause() {
     let cut = "kind = 'link', on = 'feed', loss = 1, at_s = 4, for_s = 1";
     let pause = "kind = 'pause', on = 'feed', at_s = 4, for_s = 1";

@@ -30,17 +30,20 @@ impl<'a> LinkFaults<'a> {
         Self { plan, network, in_force: Conditions::new() }
     }
 
-    /// Makes each change when it is due, until the sender of `finished` is dropped.
-    pub fn follow(mut self, clock: RunClock, finished: Receiver<()>) -> io::Result<()> {
+    /// Makes each change when it is due, until the sender of `finished` is dropped. Returns how late the latest was:
+    /// a change of speed waits for the kernel's one lock on network configuration.
+    pub fn follow(mut self, clock: RunClock, finished: Receiver<()>) -> io::Result<Nanos> {
         let faults = self.plan.faults.iter().filter(|fault| matches!(fault.effect, Effect::Link(_)));
         let times: BTreeSet<Nanos> = faults.flat_map(|fault| [fault.span.from, fault.span.until]).collect();
+        let mut lateness = 0;
         for &time in times.range(START + 1..self.plan.end) {
             if finished.recv_timeout(clock.until(time)) != Err(RecvTimeoutError::Timeout) {
                 break;
             }
             self.apply(time.max(clock.now()))?;
+            lateness = lateness.max(clock.now() - time);
         }
-        Ok(())
+        Ok(lateness)
     }
 
     pub fn apply(&mut self, time: Nanos) -> io::Result<()> {

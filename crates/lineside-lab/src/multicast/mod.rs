@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use lineside_check::{Flow, HostTraffic, Run};
 use lineside_testnet::{HostPlan, Link, Namespace, Network};
-use lineside_workload::{Effect, Plan, Process, START, seconds};
+use lineside_workload::{Effect, MARGIN, Plan, Process, START, seconds};
 
 use self::link_faults::LinkFaults;
 use crate::real::resources::CPU_WAIT_COUNTER;
@@ -46,7 +46,7 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
     let crew = Crew::hire(plan.clone(), setup)?;
     let clock = RunClock::starting_soon();
     let operator = operator.map(|command| operator::start(command, plan, &network)).transpose()?;
-    let mut run = thread::scope(|scope| {
+    let (mut run, link_lateness) = thread::scope(|scope| {
         // Changing a link takes a process start, which must not make a signal late.
         let (running, finished) = mpsc::channel();
         let links = scope.spawn(move || link_faults.follow(clock, finished));
@@ -56,14 +56,17 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
             Ok(if is_over { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         });
         drop(running);
-        links.join().expect("following the plan does not panic")?;
-        run
+        let link_lateness = links.join().expect("following the plan does not panic")?;
+        anyhow::Ok((run?, link_lateness))
     })?;
 
     drop(operator);
     run.network = "kernel multicast, one machine".to_owned();
     run.wall_s = began.elapsed().as_secs_f64();
     run.caveats = caveats(plan);
+    if link_lateness > MARGIN {
+        run.caveats.push(format!("links were changed late, by up to {:.2} s", seconds(link_lateness)));
+    }
     let cpus = thread::available_parallelism()?;
     run.notes.push(format!("{} processes on {cpus} CPUs; offloads off; {switching}", plan.processes().count()));
     add_cpu_wait(&mut run);

@@ -20,6 +20,7 @@ pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
     let life = worker.life.try_into()?;
     let mut schedule = plan.schedule(index, life, worker.span.from).peekable();
     let mut record = PublisherRecord::new(index, life, bus.epoch().0, worker.span.from);
+    record.opened = clock.now();
     let (mut payload, mut published) = (Vec::new(), 0);
     loop {
         let now = clock.now();
