@@ -13,5 +13,6 @@ stayed deaf until the next general query, which may be two minutes away.
 `cargo test -p lineside --test api forgotten` deletes a host's entries from a Linux bridge. Both of its subscribers hear again, and the whole
 test took 5 s. With the time away set to nothing, neither had heard after 30 s.
 
-**The price** is that a publisher which appears in those 80 ms is found that much later. It does not help a host that also runs a
+**The price** is that a publisher which appears in those 80 ms is found that much later, or [never](hanging-test.md#the-last-four-failures) if it is gone before
+the kernel allows the join. It does not help a host that also runs a
 publisher, or a paused subscriber, since those go on holding the group.

@@ -32,9 +32,34 @@ each core, and building networks on starved cores nearby. The last holds the ker
 | `flags_override…` | 3 of 36 | Copies shared a file | The test |
 | `every_promise_is_kept…` | 16 of 71; now 4 of 71 | The lab waited for the kernel to clear up each crash, which misdated it and delayed the restart | The lab |
 
-**The last is not cured.** It follows a timetable, which cannot be kept while that lock is held for seconds. In two of the four, a fault
-that should outlast the window cost nothing. In the others a desk lost the first second of a publisher that died while the desk was cut
-off, once with no notice; we infer that they started too late to meet. With only busy loops for company it never failed.
-
 The third can happen to a real desk, behind a switch that opens ports slowly and does not query. It rejoins the
 [control group](deaf-hosts.md) by itself, but lives on fetches until the next query restores its lanes.
+
+## The last four failures
+
+That test follows a timetable: processes start at -1 s, and at 1 s one desk is cut off and one rack's link is slowed. Opening the bus
+and slowing a link both wait for the kernel's lock. Cutting a link does not. We made each wait by a known amount on an unstarved machine:
+a preloaded library held one process in `setsockopt(IP_ADD_MEMBERSHIP)`, and a script in front of `tc` slept. Each was run three times.
+
+| Under starvation | Held back on purpose | Which gave, every time |
+|---|---|---|
+| The desk lost 196 of its 342 healthy pairs **with no notice**: 6 violations | The publisher that is later killed opens at 1.3 s; `tc` is 1.8 s late | 196 of 342, 6 violations, and the same three ranges quoted |
+| The desk lost 146 of 342, with notices | The other publisher opens at 1.3 s; `tc` as above | 146 of 342, with notices |
+| Twice: the slow link cost nothing from a surviving publisher | `tc` is 4.2 s late | The same: what was left of the fault was shorter than the window |
+
+So the silent loss is an epoch that lived and died wholly inside a desk's cut, of which [no bus can tell](../docs/promises.md#2-no-silent-gap).
+The lab dated that life from -1 s, and held the bus to messages that it had not yet been given. The edge is where it should be. Of
+ten runs in which that publisher opened between 0.80 and 1.05 s, three up to 0.94 s lost nothing, three up to 0.99 s had notices, and only
+the four from 1.00 s on were silent. We had been wrong to think that both losses were of the publisher that died.
+
+| Option | |
+|---|---|
+| Date a life from when it opened, or open the bus before the clock starts | Either would excuse a bus that is slow to open, and neither helps `tc` |
+| **Keep every verdict, and have the report name publishers and links that were late** | Chosen. The test still fails on a machine that cannot keep its timetable, but says why |
+
+**The hunt also found a real hole.** A subscriber that hears no publisher [leaves the control group and joins again](deaf-hosts.md), and is
+deaf for as long as the kernel holds up that join. With both publishers opening late, though before the cut, and the desk's rejoin held
+until after it, the desk never heard of the one that died: a silent gap, in 4 runs of 4. With one publisher on time it had no cause to leave, and
+lost nothing in 4 of 4. The starved run heard one publisher and not the other, which this explains only by further coincidences, but its log
+cannot rule that out. The hole is not mended, and is now a stated limit. An ordinary user cannot have a report sent without leaving, and never
+to leave means up to two minutes of deafness. A second control group should close it, for twice the heartbeats; that was not built.
