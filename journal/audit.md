@@ -44,7 +44,7 @@ the length of the window are never excused.
 
 ## Each promise, and its evidence
 
-From the brief, the README, [promises.md](../docs/promises.md), [security.md](../docs/security.md) and the API's documentation.
+From the requirements, the README, [promises.md](../docs/promises.md), [security.md](../docs/security.md) and the API's documentation.
 
 | Promise | Rule | What is demanded |
 |---|---|---|
@@ -107,7 +107,7 @@ adding stalls to a whole run failed, and for a while we doubted the cause. `test
 
 ### The second audit
 
-Repair and catch-up were then reworked, and a new auditor repeated the audit. This one read the new code first, to aim the scenes
+Repair and catch-up were then reworked, and the audit was repeated. This time the new code was read first, to aim the scenes
 with a crowd. The judge still sees only the public API. Where a cause is given, it comes from the counters in the kept record and from reading.
 
 | Seen | Cause | Fix |
@@ -123,7 +123,7 @@ with a crowd. The judge still sees only the public API. Where a cause is given, 
 
 ### The third audit
 
-A third auditor repeated it after the ration for jams and the changes to a saturated publisher. Reading the new code found no panic on
+It was repeated again after the ration for jams and the changes to a saturated publisher. Reading the new code found no panic on
 hostile values, no table without a cap and no busy loop. It did find starvation, which the simulator then showed.
 
 | Seen | Cause | Fix |

@@ -28,7 +28,7 @@ notice may begin before the subscription did.
 
 ## What the first version got wrong
 
-Each was shown by a failing test in `crates/lineside-proto/tests/scenarios/subscriptions.rs` before it was fixed.
+Each was shown by a failing test in `crates/lineside-proto/tests/scenarios/join_points.rs` before it was fixed.
 
 | Bug | Cause | Now |
 |---|---|---|
