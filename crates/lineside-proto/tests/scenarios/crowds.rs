@@ -100,3 +100,30 @@ fn a_subscriber_that_cannot_be_heard_is_never_stale_without_being_told() {
         assert_nobody_lost_anything(bus, feed, &desks);
     }
 }
+
+#[test]
+fn a_close_does_not_wait_for_a_rerun_and_what_it_skips_is_fetched_or_named() {
+    let mut bus = Bus::new();
+    // With so few groups, none is kept for a convoy.
+    bus.settings.groups = 2;
+    let desks: Vec<_> = (0..80).map(|_| bus.start_subscriber("a")).collect();
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 100, ms(5));
+    bus.run(ms(500));
+    cut_off_all(&mut bus, feed, ms(3000));
+    bus.net.lose(|datagram| datagram.purpose == Purpose::CatchUp);
+    bus.run(ms(1000));
+    assert_eq!(bus.publisher(feed).0.counters().reruns, 1);
+    assert!(bus.settled(desks[0], feed, "a").end() < bus.published(feed, "a").end(), "the rerun should be under way");
+
+    bus.net.heal();
+    bus.close(feed);
+    bus.run(bus.settings.close_linger + ms(50));
+    let (publisher, now) = bus.publisher(feed);
+    assert!(publisher.is_finished(now));
+    bus.run(ms(500));
+    for desk in desks {
+        assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"));
+        assert_eq!(bus.story(desk).last(), Some(&Closed(feed)));
+    }
+}

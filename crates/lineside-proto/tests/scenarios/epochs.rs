@@ -1,6 +1,7 @@
 //! The fifth promise: every life of a publisher is an epoch of its own, and the end of each is told.
 
 use lineside_proto::Purpose;
+use lineside_proto::wire::Body;
 
 use crate::harness::Told::{self, *};
 use crate::harness::{Bus, Datagram, Node, ms};
@@ -201,6 +202,20 @@ fn twins_are_kept_apart_and_everyone_is_told() {
 }
 
 #[test]
+fn a_twin_that_is_heard_first_after_a_desks_outage_does_not_end_the_elder() {
+    for offset in 0..50 {
+        let (mut bus, elder, desk) = three_delivered();
+        bus.net.cut(desk);
+        let younger = start_again(&mut bus);
+        bus.run(ms(1000 + offset));
+        bus.net.heal();
+        bus.run(ms(250));
+        bus.assert_got_all(desk, elder, "a");
+        bus.assert_got_all(desk, younger, "a");
+    }
+}
+
+#[test]
 fn a_twin_that_closes_before_it_is_found_is_still_delivered() {
     let (mut bus, elder, desk) = three_delivered();
     bus.net.cut(desk);
@@ -239,8 +254,7 @@ fn an_epoch_that_comes_back_does_not_end_its_living_successor() {
     bus.run(ms(1000));
     bus.net.heal();
     // A new topic's name draws a hello, so the desk has the old epoch's welcome before its heartbeat.
-    const HEARTBEAT: u8 = 16;
-    bus.net.lose(move |datagram| datagram.from == new || datagram.bytes[2] == HEARTBEAT);
+    bus.net.lose(move |datagram| datagram.from == new || matches!(datagram.body(), Body::Heartbeat(_)));
     bus.publish(old, "b", 1);
     bus.run(ms(300));
     bus.net.heal();
@@ -288,6 +302,35 @@ fn a_publisher_that_opens_publishes_and_closes_at_once_is_heard_through_loss() {
         bus.run(ms(2000));
         assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=2), Closed(feed)], "seed {seed}");
     }
+}
+
+#[test]
+fn a_close_is_not_told_before_a_topic_whose_name_is_late() {
+    let (mut bus, feed, desk) = three_delivered();
+    bus.net.lose(|datagram| matches!(datagram.body(), Body::Catalog(_)));
+    bus.publish(feed, "last", 1);
+    bus.close(feed);
+    bus.run(ms(200));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=3), Got(feed, 1..=1), Closed(feed)]);
+}
+
+#[test]
+fn a_close_is_not_told_before_every_page_of_its_heartbeat_is_heard() {
+    let (mut bus, feed, desk) = Bus::pair();
+    (0..500).map(|n| format!("t.{n}")).for_each(|topic| bus.declare(feed, &topic, &[&topic]));
+    bus.run(ms(250));
+    bus.net.lose(|datagram| match datagram.body() {
+        Body::Heartbeat(beat) => beat.first_stream.0 > 0,
+        _ => datagram.is_multicast,
+    });
+    bus.publish(feed, "t.499", 1);
+    bus.close(feed);
+    bus.run(ms(200));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=1), Closed(feed)]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Requests in floods, from desks that have gone mad and from addresses that are forged.
 
 use lineside_proto::Purpose;
-use lineside_proto::wire::{Body, List, Locate, Packet, Tag};
+use lineside_proto::wire::{Body, List, Locate, Tag};
 
 use crate::harness::ms;
 use crate::harness::siege::{Siege, stranger};
@@ -17,6 +17,15 @@ fn a_nak_flood_neither_exceeds_the_repair_budget_nor_delays_live_data() {
         assert!((1000..=budget_a_second / 2 + 512).contains(&repairs), "{repairs} for {addresses} × {width}");
         assert!(siege.bus.worst_latency(siege.honest) <= peace.bus.worst_latency(peace.honest));
     }
+}
+
+/// Each repeat from afar earns an answer of its own, so nothing but the budget for all holds these back.
+#[test]
+fn repeated_naks_from_many_distant_desks_do_not_exceed_the_repair_budget() {
+    let mut siege = Siege::new(40);
+    siege.flood(|siege, turn| siege.nak_from(ms(20), turn, 32));
+    let repairs = siege.count_sent(|datagram| datagram.purpose == Purpose::Repair);
+    assert!((25_000..=100_000 / 2 + 512).contains(&repairs), "{repairs}");
 }
 
 #[test]
@@ -39,7 +48,7 @@ fn one_desk_does_not_decide_the_backoff_of_all() {
     let mut siege = Siege::new(40);
     siege.mad.truncate(1);
     siege.flood(|siege, turn| siege.nak(turn, 1));
-    let spreads = siege.sent.take().into_iter().filter_map(|it| match Packet::parse(&it.bytes).unwrap().body {
+    let spreads = siege.sent.take().into_iter().filter_map(|it| match it.body() {
         Body::Heartbeat(beat) => Some(beat.spread_percent),
         _ => None,
     });
@@ -66,7 +75,7 @@ fn a_forged_request_brings_its_victim_nothing_but_a_few_welcomes() {
     let reflected: Vec<_> = reflected.iter().filter(|datagram| datagram.to == victim).collect();
     assert!((1..=120).contains(&reflected.len()), "{}", reflected.len());
     for datagram in reflected {
-        assert!(matches!(Packet::parse(&datagram.bytes).unwrap().body, Body::Welcome(_)));
+        assert!(matches!(datagram.body(), Body::Welcome(_)));
         assert!(datagram.bytes.len() <= hello_bytes);
     }
 }

@@ -132,6 +132,20 @@ fn the_answer_for_an_ended_subscription_is_not_used_for_the_next() {
 }
 
 #[test]
+fn a_rewind_is_honoured_though_an_answer_without_it_is_on_its_way() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("b");
+    bus.publish(feed, "a", 3);
+    bus.run(ms(250));
+    bus.net.filter(|_, _| Fate::Late(ms(1)));
+    bus.subscribe(desk, "a", NOW);
+    bus.run(ms(1));
+    bus.subscribe(desk, "*", ms(1000));
+    bus.run(ms(250));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
 fn a_topic_added_to_an_old_stream_brings_no_notice_for_the_time_before_it() {
     let (mut bus, feed, _) = Bus::pair();
     let desk = bus.start_subscriber("route.clear");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lineside_proto::Purpose;
-use lineside_proto::wire::{Body, Packet};
+use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Node, ms};
@@ -35,6 +35,26 @@ fn traffic_withheld_from_a_desk_is_not_live_when_played_after_its_publisher_died
 
         play(&mut bus, &tape.take(), desk);
         assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=5), Silent(feed)]);
+    }
+}
+
+/// Two machines that booted together read the same time, so a recorded stamp can look fresh.
+#[test]
+fn only_the_answer_to_a_desks_own_nonce_begins_an_epoch() {
+    const NONCE_AT: usize = 11;
+    for (change, is_believed) in [(0, true), (1, false)] {
+        let mut bus = Bus::new();
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+        let is_welcome = |it: &Datagram| matches!(it.body(), Body::Welcome(_));
+        let welcomes = bus.net.record(is_welcome);
+        bus.net.lose(is_welcome);
+        bus.publish(feed, "a", 1);
+        bus.run(ms(100));
+        let welcome = welcomes.take().pop().unwrap();
+        let mut bytes = welcome.bytes.to_vec();
+        bytes[NONCE_AT] ^= change;
+        play(&mut bus, &[Datagram { bytes: bytes.into(), ..welcome }], desk);
+        assert_eq!(bus.story(desk), if is_believed { vec![NewEpoch(feed), Got(feed, 1..=1)] } else { vec![] });
     }
 }
 
@@ -114,7 +134,7 @@ fn a_recording_is_not_delivered_when_the_publisher_dies_before_saying_where_to_s
         bus.net.heal();
 
         let desk = bus.start_subscriber(">");
-        bus.net.lose(|datagram| matches!(Packet::parse(&datagram.bytes).unwrap().body, Body::Located(_)));
+        bus.net.lose(|datagram| matches!(datagram.body(), Body::Located(_)));
         bus.run(ms(200));
         play(&mut bus, &tape.borrow(), desk);
         bus.publish(feed, "a", 5);

@@ -1,5 +1,6 @@
 //! The third promise: a message stays repairable for the window, and what is older is named, not waited for.
 
+use lineside_proto::wire::Body;
 use lineside_proto::{Error, MAX_MESSAGE_BYTES, Purpose, TopicId};
 
 use crate::harness::Told::*;
@@ -119,8 +120,7 @@ fn a_subscription_made_during_a_long_silence_gets_no_notice_of_what_came_before(
     bus.publish(feed, "b", 1);
     bus.run(ms(250));
     // The name of a new topic is lost, so the desk cannot be sure that what follows is unwanted.
-    const CATALOG: u8 = 20;
-    bus.net.lose(|datagram| datagram.bytes[2] == CATALOG);
+    bus.net.lose(|datagram| matches!(datagram.body(), Body::Catalog(_)));
     bus.publish(feed, "c", 1);
     bus.publish(feed, "b", 2);
     bus.run(ms(250));
@@ -215,4 +215,25 @@ fn data_that_ends_a_long_silence_does_not_expire_what_is_still_repairable() {
         bus.run(ms(250));
         bus.assert_got_all(desk, feed, "b");
     }
+}
+
+/// After a silence of seconds the data would be dropped as a possible recording.
+#[test]
+fn data_that_ends_a_silence_longer_than_a_short_window_expires_nothing() {
+    let mut bus = Bus::new();
+    bus.settings.window = ms(500);
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    bus.net.cut(desk);
+    bus.run(ms(1000));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.net.lose(|datagram| datagram.purpose == Purpose::Control);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.run(ms(250));
+    bus.assert_got_all(desk, feed, "a");
 }

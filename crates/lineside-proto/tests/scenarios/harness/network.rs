@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::rc::Rc;
 use std::time::Duration;
 
+use lineside_proto::wire::{Body, Packet};
 use lineside_proto::{Destination, Group, Membership, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,6 +32,12 @@ pub struct Datagram {
     pub is_multicast: bool,
     pub purpose: Purpose,
     pub bytes: Rc<[u8]>,
+}
+
+impl Datagram {
+    pub fn body(&self) -> Body<'_> {
+        Packet::parse(&self.bytes).unwrap().body
+    }
 }
 
 #[derive(Debug, Clone, Copy)]

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::rc::Rc;
 use std::time::Duration;
 
-use lineside_proto::wire::{Body, Fetch, Field, Hello, List, Lookup, Nak, Packet, Report, Strain, Tag, Want};
+use lineside_proto::wire::{Body, Fetch, Field, Hello, List, Lookup, Nak, Report, Strain, Tag, Want};
 use lineside_proto::{Epoch, Position, StreamId, trace};
 
 use super::{Bus, Datagram, Node, ms};
@@ -35,7 +35,7 @@ impl Siege {
         bus.run(ms(300));
         bus.net.heal();
         let token_of = |node| {
-            answers.borrow().iter().find_map(|answer| match Packet::parse(&answer.bytes).unwrap().body {
+            answers.borrow().iter().find_map(|answer| match answer.body() {
                 Body::Welcome(welcome) if answer.to == node => Some((node, welcome.token)),
                 _ => None,
             })
@@ -75,6 +75,11 @@ impl Siege {
 
     /// Asks for the latest packets, claiming that no earlier repair can still be on its way.
     pub fn nak(&self, turn: usize, width: u64) -> (SocketAddrV4, Vec<u8>) {
+        self.nak_from(Duration::ZERO, turn, width)
+    }
+
+    /// A desk with a round trip claims to be asking again.
+    pub fn nak_from(&self, round_trip: Duration, turn: usize, width: u64) -> (SocketAddrV4, Vec<u8>) {
         let (node, token) = self.mad[turn % self.mad.len()];
         let newest = self.sent.borrow().iter().rev().find_map(|datagram| trace::data_packet(&datagram.bytes));
         let Some(newest) = newest else { return (node.address(), Vec::new()) };
@@ -82,8 +87,8 @@ impl Siege {
         let nak = Nak {
             token,
             group,
-            round_trip: Duration::ZERO,
-            is_repeat: false,
+            round_trip,
+            is_repeat: !round_trip.is_zero(),
             strain: Strain::default(),
             missing: List::default(),
         };
