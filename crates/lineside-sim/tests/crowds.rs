@@ -18,27 +18,33 @@ fn run(text: &str) -> Report {
     report
 }
 
+#[track_caller]
+fn assert_freeze_below(report: &Report, limit_ms: f64) {
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < limit_ms), "{report}");
+}
+
+const CROWD_BEHIND_ONE_LINK: &str = r#"
+    duration_s = 6
+    window_s = 3
+    network = { host_gbit = 0.5, buffer_kib = 16384, delay_us = 400, jitter_us = 400 }
+    feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 15000, zipf = 0.8 }]
+    desks = [
+        { name = "near", count = 100, racks = [1, 3], topics = 36 },
+        { name = "far", count = 50, racks = [4, 5], topics = 12 },
+        { name = "other", count = 10, racks = [6, 6], topics = 24 },
+    ]
+    fault = [
+        { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+        { kind = "link", on = "racks", pick = [1, 5], dir = "both", loss = 1, at_s = 2, for_s = 0.7 },
+    ]
+"#;
+
 /// The publisher's link has room for its feed fifteen times over, but not once for each of 150 desks. Served one by
 /// one they filled that link for good, and took with them the ten desks that had never been cut off.
 #[test]
 fn a_crowd_behind_one_bottleneck_catches_up_and_harms_nobody() {
-    let text = r#"
-        duration_s = 6
-        window_s = 3
-        network = { host_gbit = 0.5, buffer_kib = 16384, delay_us = 400, jitter_us = 400 }
-        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 15000, zipf = 0.8 }]
-        desks = [
-            { name = "near", count = 100, racks = [1, 3], topics = 36 },
-            { name = "far", count = 50, racks = [4, 5], topics = 12 },
-            { name = "other", count = 10, racks = [6, 6], topics = 24 },
-        ]
-        fault = [
-            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
-            { kind = "link", on = "racks", pick = [1, 5], dir = "both", loss = 1, at_s = 2, for_s = 0.7 },
-        ]
-    "#;
-    let report = run(text);
-    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 250.0), "{report}");
+    let report = run(CROWD_BEHIND_ONE_LINK);
+    assert_freeze_below(&report, 250.0);
 }
 
 /// Among 200 desks somebody misses nearly every packet. With every repair multicast, each desk got 1.94 times its feed.
@@ -67,7 +73,7 @@ fn a_rack_that_changes_all_its_topics_at_once_does_not_jam_its_uplink() {
         fault = [{ kind = "resubscribe", on = "desks", topics = 16, move = 4, at_s = 0.5 }]
     "#;
     let report = run(text);
-    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 400.0), "{report}");
+    assert_freeze_below(&report, 400.0);
 }
 
 /// Nearly everyone misses the same second, behind slow links. Two desks never lose touch, and must not notice much.
@@ -90,14 +96,14 @@ const NEARLY_ALL_CUT_OFF: &str = r#"
 #[test]
 fn a_convoy_stays_together_until_it_is_back_on_the_lanes() {
     let report = run(NEARLY_ALL_CUT_OFF);
-    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 50.0), "{report}");
+    assert_freeze_below(&report, 50.0);
 }
 
 /// With so few groups, none is kept for a convoy.
 #[test]
 fn when_fetching_gains_no_ground_the_lanes_rerun_what_was_missed() {
     let report = run(&NEARLY_ALL_CUT_OFF.replace("host_gbit = 0.1", "host_gbit = 0.1, max_groups = 5"));
-    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 50.0), "{report}");
+    assert_freeze_below(&report, 50.0);
 }
 
 /// Seven publishers share an uplink with room for their lanes nearly twice, but not for the feeds once a desk. None
@@ -116,7 +122,7 @@ fn publishers_that_share_a_narrow_uplink_get_over_a_short_cut() {
         ]
     "#;
     let report = run(text);
-    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 250.0), "{report}");
+    assert_freeze_below(&report, 250.0);
 }
 
 /// Their losses look like a jam at the publisher, and a publisher that believed so held back the paused desk too.
@@ -156,27 +162,13 @@ fn desks_behind_a_nearly_full_link_get_over_a_stall() {
         ]
     "#;
     let report = run(text);
-    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 50.0), "{report}");
+    assert_freeze_below(&report, 50.0);
 }
 
 /// The publisher's link has little more room than its lanes need, and a queue that hides that for a quarter of a second.
 #[test]
 fn a_long_queue_on_a_narrow_link_loses_nobody_anything() {
-    run(r#"
-        duration_s = 6
-        window_s = 3
-        network = { host_gbit = 0.13, buffer_kib = 4096, delay_us = 400, jitter_us = 400 }
-        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 15000, zipf = 0.8 }]
-        desks = [
-            { name = "near", count = 100, racks = [1, 3], topics = 36 },
-            { name = "far", count = 50, racks = [4, 5], topics = 12 },
-            { name = "other", count = 10, racks = [6, 6], topics = 24 },
-        ]
-        fault = [
-            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
-            { kind = "link", on = "racks", pick = [1, 5], dir = "both", loss = 1, at_s = 2, for_s = 0.7 },
-        ]
-    "#);
+    run(&CROWD_BEHIND_ONE_LINK.replace("host_gbit = 0.5, buffer_kib = 16384", "host_gbit = 0.13, buffer_kib = 4096"));
 }
 
 /// It looks like a jam, but mending it takes ten times the feed's rate, and the links have room for that.
