@@ -33,7 +33,7 @@ fn every_promise_is_kept_under_every_fault() {
 
 #[test]
 fn no_worker_outlives_the_lab_not_even_a_paused_one() {
-    for stop in [Process::terminate, Process::crash] {
+    for (stop, code) in [Process::terminate, Process::crash].into_iter().zip([Some(2), None]) {
         // A killed lab cannot remove its records, so the test gives it a place for them.
         let scratch = tempfile::tempdir().unwrap();
         let mut command = run_every_fault();
@@ -50,8 +50,9 @@ fn no_worker_outlives_the_lab_not_even_a_paused_one() {
         wait_until("all workers are gone", || {
             !workers.iter().any(|pid| Path::new(&format!("/proc/{pid}/exe")).exists())
         });
-        if let Some(code) = exit.code() {
-            assert_eq!((code, fs::read_dir(&scratch).unwrap().count()), (2, 0));
+        assert_eq!(exit.code(), code);
+        if code.is_some() {
+            assert_eq!(fs::read_dir(&scratch).unwrap().count(), 0);
         }
     }
 }

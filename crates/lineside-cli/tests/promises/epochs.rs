@@ -91,9 +91,9 @@ fn two_live_publishers_with_one_name_are_kept_apart_and_reported() {
     first.send(50);
     second.send(50);
 
-    // Whatever the desk takes from the second, it is in order and under the second's own epoch.
+    // All that each sent comes, in order and under its own epoch.
     let (mut next_of_first, mut next_of_second) = (11, 1);
-    while next_of_first <= first.sent {
+    while next_of_first <= first.sent || next_of_second <= second.sent {
         let event = desk.next();
         let (feed, next) =
             if event.epoch == first_epoch { (&first, &mut next_of_first) } else { (&second, &mut next_of_second) };
