@@ -50,8 +50,9 @@ impl Territory {
         self.neighbours.retain(|_, neighbour| now - neighbour.heard_at < REMEMBER_FOR);
         let before: u64 = self.neighbours.range(..self.name_hash).map(|(_, neighbour)| neighbour.weight).sum();
         let total = self.neighbours.values().map(|neighbour| neighbour.weight).sum::<u64>() + weight(topics);
-        let boundary = |weight: u64| 1 + (weight * u64::from(self.budget - 1) / total) as u16;
-        let first = boundary(before);
+        // To the nearest. Rounding down would give three near equals one, two and three groups of six.
+        let boundary = |weight: u64| 1 + ((weight * u64::from(self.budget - 1) + total / 2) / total) as u16;
+        let first = boundary(before).min(self.budget - 1);
         (first..boundary(before + weight(topics)).max(first + 1)).map(Group).collect()
     }
 }
@@ -77,6 +78,16 @@ mod tests {
         all.sort();
         assert_eq!(all, (1..1026).map(Group).collect::<Vec<_>>());
         assert_eq!((groups_of(0, 1026).len(), groups_of(1, 1026).len()), (50, 25));
+    }
+
+    #[test]
+    fn one_topic_more_or_less_does_not_move_a_group() {
+        for larger in 0..3 {
+            let topics = |publisher| 36 + u32::from(publisher == larger);
+            let mut territory = Territory::new("p0", 7);
+            (1..3).for_each(|other| territory.overhear(Instant::default(), &format!("p{other}"), topics(other)));
+            assert_eq!(territory.groups(Instant::default(), topics(0)).len(), 2);
+        }
     }
 
     #[test]
