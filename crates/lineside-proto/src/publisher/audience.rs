@@ -15,7 +15,7 @@ use crate::wire::{Hello, ListenerState, Report, Tag};
 use crate::{Group, Instant, StreamId};
 
 /// Subscribers beyond this many are served like any other, but not counted.
-const MAX_LISTENERS: usize = 8192;
+pub(super) const MAX_LISTENERS: usize = 8192;
 
 /// The most of a report's lanes, and bytes of its interests, that are kept.
 pub(super) const MAX_LANES: usize = 368;

@@ -12,6 +12,7 @@ use super::convoy::Convoy;
 use super::crowd::Crowd;
 use super::jam::Jam;
 use super::log::Address;
+use super::rewinds::Rewinds;
 use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
@@ -46,6 +47,7 @@ struct Fetch {
     pace: Budget,
     is_sharing: bool,
     is_in_jam: bool,
+    is_history: bool,
     /// How many messages it asked for, if it is urgent.
     urgent_size: Option<u64>,
     served_at: Instant,
@@ -63,6 +65,7 @@ pub(super) struct CatchUp {
     turns: u64,
     convoy: Convoy,
     pub crowd: Crowd,
+    pub rewinds: Rewinds,
 }
 
 impl CatchUp {
@@ -75,6 +78,7 @@ impl CatchUp {
             turns: 0,
             convoy: Convoy::default(),
             crowd: Crowd::default(),
+            rewinds: Rewinds::default(),
         }
     }
 
@@ -88,13 +92,17 @@ impl CatchUp {
         now: Instant,
         peer: SocketAddrV4,
         request: &wire::Fetch<'_>,
-        mut wants: Wants,
+        (mut wants, is_history): (Wants, bool),
         window: &Window,
         jam: &Jam,
     ) -> bool {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
         let is_sharing = request.shared_seen.is_some();
-        self.crowd.count_fetches(now, self.fetches.len(), self.fetches.iter().filter(|fetch| fetch.is_in_jam).count());
+        self.crowd.count_fetches(
+            now,
+            self.fetches.len(),
+            self.fetches.iter().filter(|fetch| fetch.is_in_jam || fetch.is_history).count(),
+        );
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }
@@ -113,8 +121,9 @@ impl CatchUp {
             pace: Budget::pacer(now, per_second),
             is_sharing,
             is_in_jam: jam.holds(peer),
+            is_history,
             urgent_size: oldest
-                .filter(|&address| now - window.published_at(address) < URGENT)
+                .filter(|&address| !is_history && now - window.published_at(address) < URGENT)
                 .map(|_| wants.messages(window))
                 .filter(|&messages| messages <= URGENT_MESSAGES),
             served_at: replaced.map_or(now, |fetch| fetch.served_at),
@@ -146,7 +155,8 @@ impl CatchUp {
             return None;
         }
         let Some(turn) = self.whose_turn(now, only_urgent, jam) else {
-            self.ready_at = self.fetches.iter().map(|fetch| fetch.ready_at(jam)).min().unwrap_or(Instant::NEVER);
+            self.ready_at =
+                self.fetches.iter().map(|fetch| fetch.ready_at(jam, &self.rewinds)).min().unwrap_or(Instant::NEVER);
             return None;
         };
         self.budget.spend(now);
@@ -166,11 +176,15 @@ impl CatchUp {
         if self.fetches[turn].is_in_jam {
             jam.spend(now, transmit.len);
         }
+        if self.fetches[turn].is_history {
+            self.rewinds.spend(now, transmit.len);
+        }
         Some(transmit)
     }
 
     fn whose_turn(&mut self, now: Instant, only_urgent: bool, jam: &Jam) -> Option<usize> {
-        let may_go = |fetch: &Fetch| fetch.ready_at(jam) <= now && (!only_urgent || fetch.urgent_size.is_some());
+        let may_go =
+            |fetch: &Fetch| fetch.ready_at(jam, &self.rewinds) <= now && (!only_urgent || fetch.urgent_size.is_some());
         let ready = self.fetches.iter().enumerate().filter(|(_, fetch)| may_go(fetch));
         let (turn, _) = if self.turns.is_multiple_of(FAIR_TURN) {
             ready.min_by_key(|(_, fetch)| fetch.served_at)?
@@ -213,9 +227,15 @@ impl CatchUp {
 
 impl Fetch {
     /// To say that a fetch is finished takes too few bytes to wait for.
-    fn ready_at(&self, jam: &Jam) -> Instant {
-        let is_held = self.is_in_jam && self.oldest.is_some();
-        if is_held { self.pace.ready_at().max(jam.ready_at(self.urgent_size.is_some())) } else { self.pace.ready_at() }
+    fn ready_at(&self, jam: &Jam, rewinds: &Rewinds) -> Instant {
+        let mut ready_at = self.pace.ready_at();
+        if self.oldest.is_some() && self.is_in_jam {
+            ready_at = ready_at.max(jam.ready_at(self.urgent_size.is_some()));
+        }
+        if self.oldest.is_some() && self.is_history {
+            ready_at = ready_at.max(rewinds.ready_at());
+        }
+        ready_at
     }
 
     fn send_alone(&mut self, now: Instant, epoch: Epoch, window: &Window, buffer: &mut [u8]) -> Transmit {

@@ -26,6 +26,7 @@ mod ration;
 mod repairs;
 mod replies;
 mod rerun;
+mod rewinds;
 mod right_of_way;
 mod status;
 mod territory;
@@ -309,7 +310,12 @@ impl Publisher {
             Body::Lookup(lookup) if lookup.token == token => {
                 self.replies.push(from, Reply::Catalog { next_topic: lookup.first_topic, pages_sent: 0 })
             }
-            Body::Locate(locate) if locate.token == token => self.replies.push(from, self.locate(now, &locate)),
+            Body::Locate(locate) if locate.token == token => {
+                if let Some(since) = locate.streams.clone().find(|since| since.rewind > Duration::ZERO) {
+                    self.catch_up.rewinds.begin(now, from, self.born_at + since.uptime);
+                }
+                self.replies.push(from, self.locate(now, &locate))
+            }
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
                 self.hear_of_strain(now, from, nak.strain);
@@ -323,8 +329,11 @@ impl Publisher {
                 let wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
                 let oldest_published_at = wants.oldest().map(|(_, address)| self.window.published_at(address));
                 self.audience.note_fetch(now, from, oldest_published_at, fetch.shared_seen.is_some());
+                let is_history = oldest_published_at.is_some_and(|at| {
+                    self.catch_up.rewinds.hear(now, from, fetch.strain, at) && now - at < self.settings.window / 2
+                });
                 let had_to_share = self.catch_up.must_share(now);
-                let had_room = self.catch_up.accept(now, from, &fetch, wants, &self.window, &self.jam);
+                let had_room = self.catch_up.accept(now, from, &fetch, (wants, is_history), &self.window, &self.jam);
                 if self.catch_up.must_share(now) && !had_to_share {
                     self.beacon.hurry();
                 }
@@ -406,6 +415,7 @@ impl Publisher {
         let messages_per_second = self.map.messages_per_second().max(self.window.messages() as f64 / filled_in);
         let bytes_per_second = messages_per_second * f64::from(self.mean_message_bytes() + 16);
         self.jam.survey(now, bytes_per_second, self.audience.size());
+        self.catch_up.rewinds.survey(now, bytes_per_second);
         let share_wanted = |listener: &_| self.map.share_wanted_by(listener);
         self.catch_up.crowd.survey(bytes_per_second / self.settings.max_datagram as f64, &self.audience, share_wanted);
         let since = self.rerun.consider(

@@ -1,11 +1,15 @@
 //! What heartbeats say about each of a publisher's streams: where it is sent and how busy it is.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::cover::Loads;
 use crate::rate::Rate;
-use crate::wire::{Route, StreamState};
+use crate::wire::{Heartbeat, Route, StreamState};
 use crate::{Group, StreamId};
+
+/// Anyone can send a heartbeat, so little is kept of what one says about streams that have no name yet.
+const MAX_FORESEEN: usize = 256;
 
 #[derive(Debug, Clone, Copy)]
 struct Entry {
@@ -21,12 +25,21 @@ struct Entry {
 pub(super) struct Chart {
     /// One for each stream in the directory.
     entries: Vec<Entry>,
+    /// The routes of the streams that come next, so that they can be joined without waiting for another heartbeat.
+    foreseen: VecDeque<Route>,
 }
 
 impl Chart {
     pub fn add_stream(&mut self) {
-        let (route, next_route) = (Route::UNDECIDED, Route::UNDECIDED);
-        self.entries.push(Entry { route, next_route, rate: Rate::default(), is_final: false });
+        let route = self.foreseen.pop_front().unwrap_or(Route::UNDECIDED);
+        self.entries.push(Entry { route, next_route: route, rate: Rate::default(), is_final: false });
+    }
+
+    pub fn foresee(&mut self, beat: &Heartbeat<'_>) {
+        if let Some(named) = self.entries.len().checked_sub(beat.first_stream.index()) {
+            let routes = beat.streams.clone().skip(named).map(|state| state.next_route.unwrap_or(state.route));
+            self.foreseen = routes.take(MAX_FORESEEN).collect();
+        }
     }
 
     /// Says whether the stream's routes have changed.

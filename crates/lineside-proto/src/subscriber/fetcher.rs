@@ -165,7 +165,7 @@ impl Fetcher {
         self.caution = (self.caution + u8::from(self.request.is_waiting() && self.received == 0)).min(MOST_CAUTION);
         let credit = (terms.packets_per_second * batch).min(terms.worth_the_risk()).min(MAX_CREDIT);
         let credit = (credit / f64::from(1 << self.caution)).max(MIN_CREDIT);
-        let pace = terms.packets_per_second.max(MIN_CREDIT);
+        let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.asked_at, self.received) = (self.id.wrapping_add(1), now, 0);
         let answer_time = if self.reordering.has_been_seen() { terms.round_trip } else { terms.answer_time };
         self.spacing = answer_time.min(LONGEST_ROUND_TRIP) + Duration::from_secs_f64(1.0 / pace);

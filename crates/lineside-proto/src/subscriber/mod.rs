@@ -123,7 +123,7 @@ impl Subscriber {
     pub fn subscribe(&mut self, now: Instant, pattern: &str, rewind: Duration) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
         if rewind > Duration::ZERO && self.desk.counters.records_received == 0 {
-            self.desk.pace.begin_with_history(now);
+            self.desk.pace.begin_with_history();
         }
         let id = self.desk.subscriptions.add(pattern, JoinPoint { since: now, rewind });
         self.each_feed(|feed, desk| feed.reconsider(now, pattern, desk));
@@ -253,7 +253,6 @@ impl Subscriber {
         self.desk.inbox.review();
         self.desk.hold.review();
         self.desk.strain.review(now);
-        self.desk.pace.review(now, self.desk.strain.read(now));
         self.each_feed(|feed, desk| feed.review(now, listened, desk));
         self.settle_names(now);
 

@@ -9,17 +9,12 @@ use std::time::Duration;
 use super::background::{Background, Sample};
 use crate::Instant;
 use crate::time::ms;
-use crate::wire::Strain;
 
 /// All in packets a second.
 const SLOWEST: f64 = 200.0;
 const STARTING: f64 = 16_000.0;
+const FOR_HISTORY: f64 = 400.0;
 const FASTEST: f64 = 350_000.0;
-
-/// A new subscriber's rewind starts at the first, and gives way to a queue as far as the second, for so long.
-const FOR_HISTORY: f64 = 150.0;
-const LEAST_FOR_HISTORY: f64 = 12.0;
-const HISTORY_YIELDS_FOR: Duration = ms(2000);
 
 /// No shared link is filled by desks that ask for as little as this.
 const GENTLE: f64 = 4000.0;
@@ -49,8 +44,6 @@ pub(super) struct Pace {
     stepped_at: Instant,
     slowed_at: Instant,
     background: Background,
-    yields_until: Instant,
-    is_yielding: bool,
 }
 
 impl Pace {
@@ -63,23 +56,12 @@ impl Pace {
             stepped_at: now,
             slowed_at: now,
             background: Background::new(),
-            yields_until: now,
-            is_yielding: false,
         }
     }
 
     /// A new subscriber knows nothing of its path, and what it rewinds is old already. Desks tend to start together.
-    pub fn begin_with_history(&mut self, now: Instant) {
-        (self.packets_per_second, self.yields_until) = (FOR_HISTORY, now + HISTORY_YIELDS_FOR);
-    }
-
-    /// History does not wait for loss. By then the queue is full, and the desks that are starting beside this one cannot.
-    pub fn review(&mut self, now: Instant, strain: Strain) {
-        self.is_yielding = now < self.yields_until && strain.is_queued();
-        if self.is_yielding {
-            self.packets_per_second /= 2.0;
-        }
-        self.packets_per_second = self.packets_per_second.max(self.slowest(now));
+    pub fn begin_with_history(&mut self) {
+        self.packets_per_second = FOR_HISTORY;
     }
 
     /// One feed's part. Parts follow backlogs, so that all feeds draw away from their windows' edges together.
@@ -121,14 +103,10 @@ impl Pace {
         if let Some(got_through) = self.background.judge(sample, self.packets_per_second <= GENTLE) {
             self.packets_per_second *= (got_through * RETREAT).max(0.25);
             (self.gain, self.slowed_at) = (LEAST_GAIN, now);
-        } else if !self.is_yielding && (was_limiting || self.packets_per_second < STARTING) {
+        } else if was_limiting || self.packets_per_second < STARTING {
             self.packets_per_second *= 1.0 + (self.gain * (PAR / self.packets_per_second).sqrt()).min(MOST_GAIN);
             self.gain = (self.gain * BOLDNESS).min(MOST_GAIN);
         }
-        self.packets_per_second = self.packets_per_second.clamp(self.slowest(now), FASTEST);
-    }
-
-    fn slowest(&self, now: Instant) -> f64 {
-        if now < self.yields_until { LEAST_FOR_HISTORY } else { SLOWEST }
+        self.packets_per_second = self.packets_per_second.clamp(SLOWEST, FASTEST);
     }
 }

@@ -129,6 +129,9 @@ impl Streams {
         let knows_all_names = beat.topics <= self.directory.topic_count();
         // Names come only after a welcome. Any heartbeat before that could be a recording.
         self.has_had_all_names |= knows_all_names && !self.streams.is_empty();
+        if !knows_all_names {
+            self.chart.foresee(beat);
+        }
         let listed = (0..).map(StreamId).zip(&mut self.streams).skip(beat.first_stream.index());
         for ((id, stream), state) in listed.zip(beat.streams.clone()) {
             self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());
