@@ -57,7 +57,7 @@ typedef enum lineside_status {
 typedef enum lineside_event_kind {
     LINESIDE_MESSAGE = 1,
     /**
-     * Messages `seq` to `last_seq` of `stream` will never come.
+     * Messages `seq` to `last_seq` of `stream` will never come. It is ">" for topics whose names never arrived.
      */
     LINESIDE_LOSS = 2,
     /**

@@ -15,7 +15,7 @@ pub struct Text {
 #[repr(C)]
 pub enum EventKind {
     LINESIDE_MESSAGE = 1,
-    /// Messages `seq` to `last_seq` of `stream` will never come.
+    /// Messages `seq` to `last_seq` of `stream` will never come. It is ">" for topics whose names never arrived.
     LINESIDE_LOSS = 2,
     /// A publisher has been found, or has restarted. This comes before the epoch's first message.
     LINESIDE_NEW_EPOCH = 3,

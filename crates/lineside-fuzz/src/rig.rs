@@ -112,7 +112,7 @@ impl Rig {
     }
 
     pub fn close(&mut self) {
-        self.publisher.close(self.now);
+        self.publisher.close();
     }
 
     pub fn restart(&mut self) {

@@ -52,7 +52,7 @@ pub struct Message<'a> {
 pub struct Loss<'a> {
     /// Who published the messages.
     pub source: Source<'a>,
-    /// Their stream.
+    /// Their stream, or [`Loss::UNNAMED`].
     pub stream: &'a str,
     /// The first missing message.
     pub first: Seq,
@@ -60,6 +60,12 @@ pub struct Loss<'a> {
     pub last: Option<Seq>,
     /// Why they cannot be repaired.
     pub cause: Cause,
+}
+
+impl Loss<'_> {
+    /// The stream of the open notice for an epoch that ended with topics whose names never arrived. They may have been
+    /// wanted. No topic can have this name, since as a pattern it matches them all.
+    pub const UNNAMED: &'static str = ">";
 }
 
 /// Why a gap became a loss.

@@ -19,6 +19,7 @@ class Loss(Notice):
     """Messages `first` to `last` of a stream will not be delivered. It comes where they would have come."""
 
     stream: str
+    """It is ">" for topics whose names never arrived before their epoch ended."""
     first: int
     last: int | None
     """None if the publisher died, and anything from `first` on may have existed."""

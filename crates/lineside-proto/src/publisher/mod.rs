@@ -184,7 +184,7 @@ impl Publisher {
     }
 
     /// Ends every stream exactly. Keep driving the publisher until it [is finished](Self::is_finished).
-    pub fn close(&mut self, _now: Instant) {
+    pub fn close(&mut self) {
         if self.life == Life::Open {
             self.life = Life::Draining;
             // To finish it would be to wait for subscribers.

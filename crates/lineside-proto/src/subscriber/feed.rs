@@ -12,6 +12,7 @@ use super::desk::Desk;
 use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
 use super::hunger::Hunger;
+use super::inbox::Happening;
 use super::lag::Lag;
 use super::lanes::Lanes;
 use super::locator::Locator;
@@ -84,7 +85,7 @@ impl Feed {
             has_stirred: false,
             has_twin: false,
             is_hurried: false,
-            lag: Lag::default(),
+            lag: Lag::new(desk.packet_bytes),
             narrator: Narrator::new(slot),
             topics_declared: 0,
             streams: Streams::new(slot),
@@ -210,12 +211,15 @@ impl Feed {
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         if self.standing == Standing::Current {
             self.streams.end(&self.contact, desk);
+            if self.lacks_names() {
+                self.narrator.tell_of_end(Happening::LossOfUnnamed, &mut desk.inbox);
+            }
             if self.pulse.is_leaving() {
-                self.narrator.tell_of_close(&mut desk.inbox);
+                self.narrator.tell_of_end(Happening::Closed, &mut desk.inbox);
             }
         }
         self.standing = if self.pulse.is_leaving() { Standing::Closed } else { Standing::Superseded };
-        (self.ended_at, self.lag) = (now, Lag::default());
+        (self.ended_at, self.lag) = (now, Lag::new(desk.packet_bytes));
         self.streams.drop_held(desk);
         self.lanes.leave_all(desk);
         self.convoy.review(now, &self.lag, 0.0, desk);
@@ -234,7 +238,7 @@ impl Feed {
             return;
         }
         if self.pulse.is_leaving() && self.standing == Standing::Current {
-            let is_complete = self.directory().topic_count() >= self.topics_declared && self.streams.are_complete();
+            let is_complete = !self.lacks_names() && self.streams.are_complete();
             if is_complete || self.pulse.has_left(now) {
                 return self.end(now, desk);
             }
@@ -351,7 +355,6 @@ impl Feed {
             (self.convoy.offered, self.convoy.must_share) = (beat.catch_up_group, beat.must_share);
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
-            self.lag.packets_per_byte = 1.0 / desk.packet_bytes;
             let is_wanted = self.streams.wanted().next().is_some();
             self.is_hurried = beat.is_hurried && is_wanted;
             let awaits_rerun = self.lag.hear_of_rerun(now, beat.is_rerun && is_wanted);
@@ -385,7 +388,7 @@ impl Feed {
         if self.is_over() {
             return;
         }
-        if self.directory().topic_count() < self.topics_declared && desk.topic_room > 0 {
+        if self.lacks_names() && desk.topic_room > 0 {
             self.lookup.request_by(now);
         } else {
             self.lookup = Retry::IDLE;
@@ -398,6 +401,10 @@ impl Feed {
         if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
             self.fetcher.wake(now);
         }
+    }
+
+    fn lacks_names(&self) -> bool {
+        self.directory().topic_count() < self.topics_declared
     }
 
     fn wanted_share(&self) -> f64 {
@@ -447,7 +454,7 @@ impl Feed {
             let lookup = Lookup { token, first_topic: self.directory().topic_count() };
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
-        if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, buffer) {
+        if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, desk, buffer) {
             return Some((len, Purpose::Control));
         }
         if now < self.fetcher.deadline() {

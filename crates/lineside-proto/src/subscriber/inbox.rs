@@ -17,6 +17,7 @@ const LEAST_BYTES: usize = 8 << 10;
 pub(super) enum Happening {
     Message { topic: TopicId, seq: u64, payload: Range<usize> },
     Loss { stream: StreamId, first: u64, last: Option<u64>, cause: Cause },
+    LossOfUnnamed,
     NewEpoch,
     Silent,
     Back,
@@ -126,6 +127,13 @@ impl<'a> Iterator for Events<'a> {
                 let stream = feed.directory().stream_name(stream);
                 Event::Loss(Loss { source, stream, first: Seq(first), last: last.map(Seq), cause })
             }
+            Happening::LossOfUnnamed => Event::Loss(Loss {
+                source,
+                stream: Loss::UNNAMED,
+                first: Seq(1),
+                last: None,
+                cause: Cause::PublisherGone,
+            }),
             Happening::NewEpoch => Event::NewEpoch(source),
             Happening::Silent => Event::Silent(source),
             Happening::Back => Event::Back(source),

@@ -54,10 +54,14 @@ pub(super) struct Lag {
     stay: Duration,
     pub backlog: Backlog,
     pub packets_per_message: f64,
-    pub packets_per_byte: f64,
+    packet_bytes: f64,
 }
 
 impl Lag {
+    pub fn new(packet_bytes: f64) -> Self {
+        Self { packet_bytes, ..Self::default() }
+    }
+
     pub fn is_behind(&self) -> bool {
         self.is_behind
     }
@@ -136,6 +140,6 @@ impl Lag {
     }
 
     fn unassembled_packets(&self) -> f64 {
-        self.backlog.unassembled_bytes as f64 * self.packets_per_byte
+        self.backlog.unassembled_bytes as f64 / self.packet_bytes
     }
 }

@@ -11,7 +11,7 @@ use super::retry::Retry;
 use super::streams::Streams;
 use super::subscriptions::JoinPoint;
 use crate::wire::{Body, List, Locate, Located, Since, Tag};
-use crate::{Epoch, Instant, StreamId};
+use crate::{Epoch, Instant, MAX_TOPICS, StreamId};
 
 #[derive(Debug)]
 pub(super) struct Locator {
@@ -66,12 +66,15 @@ impl Locator {
         epoch: Epoch,
         contact: &Contact,
         streams: &Streams,
+        desk: &Desk,
         buffer: &mut [u8],
     ) -> Option<usize> {
         let token = contact.token().filter(|_| now >= self.deadline())?;
         self.request.sent(now, contact.answer_time());
         self.sent += 1;
-        let (nonce, topics) = (Tag(self.secret.wrapping_add(self.sent)), streams.directory.topic_count());
+        let nonce = Tag(self.secret.wrapping_add(self.sent));
+        // A stream is not started before all its names are known, unless there is no room for more.
+        let topics = if desk.topic_room == 0 { MAX_TOPICS as u32 } else { streams.directory.topic_count() };
         let mut writer = Body::Locate(Locate { token, nonce, topics, streams: List::default() }).start(epoch, buffer);
         for (stream, join) in streams.locating() {
             if !writer.try_put(&Since { stream, uptime: contact.uptime_at(join.since), rewind: join.rewind }) {

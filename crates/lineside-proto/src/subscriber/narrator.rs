@@ -42,9 +42,10 @@ impl Narrator {
         }
     }
 
-    pub fn tell_of_close(&self, inbox: &mut Inbox) {
+    /// The last that is said of an epoch that has been announced.
+    pub fn tell_of_end(&self, happening: Happening, inbox: &mut Inbox) {
         if self.told_of_epoch {
-            inbox.push(self.slot, Happening::Closed);
+            inbox.push(self.slot, happening);
         }
     }
 }

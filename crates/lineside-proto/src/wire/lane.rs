@@ -78,7 +78,7 @@ layout! {
         pub group: Group,
         /// The sender's round trip: repairs younger than this had not reached it.
         pub round_trip: Duration,
-        /// Whether it has asked for the first of these before.
+        /// Whether it has asked for any of these before.
         pub is_repeat: bool,
         /// How the path to the sender is doing.
         pub strain: Strain,

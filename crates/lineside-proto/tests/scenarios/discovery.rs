@@ -1,9 +1,10 @@
 //! Finding the publishers of one's own bus with no server, and ignoring everything else.
 
-use lineside_proto::Purpose;
+use lineside_proto::wire::{Body, Packet};
+use lineside_proto::{Loss, MAX_TOPICS, Purpose};
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, ms};
+use crate::harness::{Bus, NOW, ms};
 
 #[test]
 fn a_publisher_that_starts_later_is_heard_from_its_first_message() {
@@ -118,4 +119,37 @@ fn damaged_datagrams_are_counted_by_reason() {
     let it = subscriber.counters();
     let counts = [it.dropped_foreign, it.dropped_version, it.dropped_unknown_epoch - before, it.dropped_malformed];
     assert_eq!((counts, subscriber.events().len()), ([2, 1, 1, 1], 0));
+}
+
+#[test]
+fn an_epoch_that_ends_with_topics_whose_names_never_arrived_says_so() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose(|it| matches!(Packet::parse(&it.bytes), Ok(Packet { body: Body::Catalog(_), .. })));
+    bus.publish(feed, "late", 1);
+    bus.close(feed);
+    bus.run(ms(2000));
+    assert_eq!(bus.account(desk, feed, Loss::UNNAMED), [GoneFrom(feed, 1)]);
+    assert_eq!(bus.story(desk).last(), Some(&Closed(feed)));
+}
+
+/// The publisher used to wait for the subscriber to learn the stream's other names, for which it had no room.
+#[test]
+fn a_stream_starts_though_some_of_its_names_do_not_fit_the_table() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("nothing");
+    let names: Vec<_> = (0..MAX_TOPICS).map(|number| format!("t{number}")).collect();
+    let names: Vec<_> = names.iter().map(String::as_str).collect();
+    for number in 0..4 {
+        let other = bus.start_publisher(&format!("other{number}"));
+        bus.declare(other, "all", &names[usize::from(number == 0)..]);
+        bus.run(ms(1000));
+    }
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "pair", &["wanted", "spare"]);
+    bus.run(ms(250));
+    bus.subscribe(desk, "wanted", NOW);
+    bus.publish(feed, "wanted", 2);
+    bus.run(ms(250));
+    assert!(bus.subscriber(desk).0.counters().dropped_table_full > 0);
+    bus.assert_got_all(desk, feed, "pair");
 }

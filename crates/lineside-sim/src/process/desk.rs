@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lineside_check::{Checker, Delivery, Notice};
-use lineside_proto::{Event, Settings, Subscriber, SubscriptionId};
+use lineside_proto::{Event, Loss, Settings, Subscriber, SubscriptionId};
 use lineside_workload::{Change, Nanos, Plan};
 
 use super::cpu::Cpu;
@@ -78,6 +78,8 @@ impl Desk {
                     self.checker.message(io.cpu.now, Delivery { publisher, epoch, topic, seq, payload });
                     io.cpu.now += time_per_message;
                 }
+                // It names no stream, so it excuses nothing.
+                Event::Loss(loss) if loss.stream == Loss::UNNAMED => {}
                 Event::Loss(loss) => {
                     let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);
                     let (first, last) = (loss.first.0, loss.last.map(|last| last.0));

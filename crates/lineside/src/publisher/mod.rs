@@ -119,8 +119,8 @@ impl Publisher {
 impl Drop for Publisher {
     fn drop(&mut self) {
         if !self.engine.is_broken() {
-            let _ = self.engine.change(|protocol, _, now| {
-                protocol.close(now);
+            let _ = self.engine.change(|protocol, _, _| {
+                protocol.close();
                 Ok(())
             });
             let _ = self.thread.take().map(JoinHandle::join);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use lineside::{Event, Subscriber, SubscriptionId};
+use lineside::{Event, Loss, Subscriber, SubscriptionId};
 use lineside_check::{Checker, Delivery, Notice};
 use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Target};
 
@@ -108,6 +108,8 @@ impl Desk<'_> {
                     let (topic, seq, payload) = (message.topic, message.seq.0, message.payload);
                     self.checker.message(now, Delivery { publisher, epoch, topic, seq, payload });
                 }
+                // It names no stream, so it excuses nothing.
+                Event::Loss(loss) if loss.stream == Loss::UNNAMED => {}
                 Event::Loss(loss) => {
                     let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);
                     let (stream, first, last) = (loss.stream, loss.first.0, loss.last.map(|seq| seq.0));

@@ -153,8 +153,7 @@ impl Bus {
     /// Closes a publisher, which exits when it is finished.
     pub fn close(&mut self, node: Node) {
         self.traffic.retain(|traffic| traffic.publisher != node);
-        let (publisher, now) = self.publisher(node);
-        publisher.close(now);
+        self.publisher(node).0.close();
     }
 
     pub fn crash(&mut self, node: Node) {

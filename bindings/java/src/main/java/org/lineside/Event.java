@@ -19,7 +19,7 @@ public sealed interface Event
      *
      * @param publisher who published them
      * @param epoch in which of its lives
-     * @param stream their stream
+     * @param stream their stream, or "&gt;" for topics whose names never arrived before their epoch ended
      * @param first the first missing number
      * @param last the last, or empty if the publisher died and anything from {@code first} on may have existed
      * @param cause why they cannot be repaired
