@@ -1,4 +1,4 @@
 .PHONY: audit
 
-audit: tools ## Check every promise from outside while real processes fail under load (6 minutes); SEED=n repeats the faults
+audit: tools ## Check every promise from outside while real processes fail under load (8 minutes); SEED=n repeats the faults
 	$(CARGO) run --release --locked --package lineside-audit -- run $(if $(SEED),--seed $(SEED))

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::{fs, io};
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use lineside_audit::judge::{Verdict, judge};
 use lineside_audit::record::{self, Run, Scene};
 use lineside_audit::{clients, stage};
@@ -17,7 +17,7 @@ const RUN_FILE: &str = "run.json";
 /// Checks the bus's promises from outside, on real processes that fail under load
 #[derive(Parser)]
 enum Command {
-    /// Run three scenes, each without a key and then with one, about a minute a run. The records of a run that does not pass are kept
+    /// Run every scene, each without a key and then with one, about a minute a run. The records of a run that does not pass are kept
     Run {
         /// Decides the subscriptions, messages and faults. By default, a fresh one
         #[arg(long)]
@@ -54,7 +54,7 @@ fn audit(seed: Option<u64>, keyed: Option<bool>, scene: Option<Scene>) -> Result
     lineside_testnet::become_root_in_user_namespace()?;
     let seed = seed.map_or_else(|| rand::rngs::OsRng.try_next_u32().map(u64::from), Ok)?;
     let mut statuses = Vec::new();
-    let scenes = scene.map_or(vec![Scene::Medley, Scene::Crowd, Scene::Rerun], |scene| vec![scene]);
+    let scenes = scene.map_or(Scene::value_variants().to_vec(), |scene| vec![scene]);
     let runs = scenes.into_iter().flat_map(|scene| [(scene, false), (scene, true)]);
     for (scene, is_keyed) in runs.filter(|&(_, is_keyed)| keyed.is_none_or(|keyed| keyed == is_keyed)) {
         println!("lineside-audit run --seed {seed} --keyed {is_keyed} --scene {}", format!("{scene:?}").to_lowercase());

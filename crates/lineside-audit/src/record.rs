@@ -180,7 +180,7 @@ pub enum Scene {
     Crowd,
     /// The same with no group to spare for a convoy, so that the lanes must rerun.
     Rerun,
-    /// The crowd on a link with little room to spare. It is run only when asked for.
+    /// The crowd on a link with little room to spare.
     Jam,
 }
 

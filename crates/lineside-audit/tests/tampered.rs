@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 
+use lineside::Loss;
 use lineside_audit::judge::{Rule, Verdict, judge};
 use lineside_audit::record::{Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Scene, Source};
 
@@ -32,6 +33,14 @@ fn message(source: Source<'static>, seq: u64) -> Fact<'static> {
 
 fn loss(first: u64, last: Option<u64>) -> Fact<'static> {
     Fact::Loss { source: OLD, stream: TOPIC, first, last, is_expired: last.is_some() }
+}
+
+fn unnamed(source: Source<'static>) -> Fact<'static> {
+    Fact::Loss { source, stream: Loss::UNNAMED, first: 1, last: None, is_expired: false }
+}
+
+fn declaration(at: Micros, topic: &'static str) -> Line<'static> {
+    line(at, Fact::Declared { stream: topic, topic })
 }
 
 fn time_of(seq: u64) -> Micros {
@@ -90,6 +99,15 @@ impl Records {
         desk.extend((181..=450).map(|seq| line(time_of(seq).max(CUT.1) + MS, message(OLD, seq))));
         desk.extend((1..=40).map(|seq| line(RESTART + time_of(seq) + MS, message(NEW, seq))));
         Self { run: Run { is_keyed: true, lives, faults, ..Run::default() }, old: feed(OLD, 0, 450), new, desk }
+    }
+
+    /// The feed also declares a topic just before its crash, and the desk hears of it but never gets its name.
+    fn honest_with_a_late_topic() -> Self {
+        let mut records = Self::honest();
+        records.old.push(declaration(CRASH - 20 * MS, "signal.late"));
+        records.event(loss(451, None)).at -= 1;
+        records.add(RESTART + MS - 1, unnamed(OLD));
+        records
     }
 
     fn event(&mut self, fact: Fact<'_>) -> &mut Line<'static> {
@@ -190,6 +208,36 @@ const TAMPERINGS: &[Tampering] = &[
     (Rule::Private, "a message is legible", |r| r.run.legible_datagrams = 1),
 ];
 
+/// Of the records with a late topic.
+const TAMPERINGS_WITH_UNNAMED: &[Tampering] = &[
+    (Rule::Genuine, "it has an end", |r| {
+        r.event(unnamed(OLD)).fact =
+            Fact::Loss { source: OLD, stream: Loss::UNNAMED, first: 1, last: Some(1), is_expired: false };
+    }),
+    (Rule::ExactNotice, "there was no such topic", |r| _ = r.old.pop()),
+    (Rule::ExactNotice, "the desk knew every name", |r| {
+        r.add(RESTART, Fact::Loss { source: OLD, stream: "signal.late", first: 1, last: None, is_expired: false });
+    }),
+    (Rule::ExactNotice, "its publisher lives", |r| r.event(unnamed(OLD)).at = CRASH - MS),
+    (Rule::ExactNotice, "an unwanted name had time to come", |r| {
+        *r.old.last_mut().unwrap() = declaration(CRASH - 600 * MS, "track.late");
+    }),
+    (Rule::Ended, "it stands in for a name that had time to come", |r| r.old.last_mut().unwrap().at -= 600 * MS),
+    (Rule::Ended, "it stands in for a known stream's open notice", |r| r.remove(loss(451, None))),
+    (Rule::NoSilentGap, "it stands in for a known stream's last message", |r| r.remove(message(OLD, 450))),
+    (Rule::SilenceTold, "it stands in for Silent", |r| {
+        r.desk.retain(|line| line.at != CRASH + 400 * MS);
+        r.event(unnamed(OLD)).at = CRASH + 400 * MS;
+    }),
+    (Rule::Unmixed, "it comes twice", |r| r.add(RESTART + MS - 1, unnamed(OLD))),
+    (Rule::Unmixed, "its epoch goes on", |r| r.event(unnamed(OLD)).at = RESTART),
+    (Rule::Unmixed, "it follows the next epoch", |r| r.event(unnamed(OLD)).at += MS),
+    (Rule::Ended, "it comes with a close that was well heard", |r| {
+        r.new.push(declaration(CLOSE, "signal.late"));
+        r.add(CLOSE, unnamed(NEW));
+    }),
+];
+
 fn freeze(records: &mut Records) {
     (50..54).for_each(|seq| records.event(message(OLD, seq)).at = time_of(54));
 }
@@ -197,12 +245,22 @@ fn freeze(records: &mut Records) {
 #[test]
 fn a_faultless_bus_passes() {
     assert_eq!(Records::honest().broken(), []);
+    assert_eq!(Records::honest_with_a_late_topic().broken(), []);
 }
 
 #[test]
 fn every_tampering_breaks_its_rule() {
-    for (rule, what, tamper) in TAMPERINGS {
-        let mut records = Records::honest();
+    assert_each_breaks_its_rule(TAMPERINGS, Records::honest);
+}
+
+#[test]
+fn a_notice_of_unnamed_topics_must_be_true_and_excuses_nothing() {
+    assert_each_breaks_its_rule(TAMPERINGS_WITH_UNNAMED, Records::honest_with_a_late_topic);
+}
+
+fn assert_each_breaks_its_rule(tamperings: &[Tampering], honest: fn() -> Records) {
+    for (rule, what, tamper) in tamperings {
+        let mut records = honest();
         tamper(&mut records);
         let broken = records.broken();
         assert!(broken.contains(rule), "{what}: expected {rule:?}, found {broken:?}");

@@ -79,6 +79,11 @@ impl<'a> Epoch<'a> {
             && self.source.epoch != other.source.epoch
     }
 
+    /// It has ended, or might just be away while another takes its name.
+    pub fn may_be_taken_for_gone(&self, at: Micros) -> bool {
+        self.life.ending <= at || self.twin_since <= at
+    }
+
     /// A publisher learns of a twin that it can hear, and of no other.
     pub fn check_has_twin<'b>(&self, all: impl Iterator<Item = &'b Self>, verdict: &mut Verdict)
     where

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use lineside::Loss;
+
 use super::epoch::Epoch;
 use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Fact, Life, Line, Micros, News, WINDOW};
@@ -19,6 +21,10 @@ pub(super) struct Story<'a> {
     /// The first open notice of each time that it was taken for dead, and when it came back if it did.
     pub deaths: Vec<(Micros, Option<Micros>)>,
     pub streams: HashMap<&'a str, Telling>,
+    /// For each notice of unnamed topics: when the newest stream that it could mean was declared, and when it came.
+    pub unnamed: Vec<(Micros, Micros)>,
+    /// Such a notice stands.
+    pub is_left_unnamed: bool,
 }
 
 /// One stream of a story.
@@ -47,6 +53,7 @@ impl Story<'_> {
 
     /// A twin that was taken for dead and has come back owes all that it owed before.
     fn take_back_open_notices(&mut self, at: Micros) {
+        self.is_left_unnamed = false;
         self.deaths.iter_mut().for_each(|(_, back)| *back = back.or(Some(at)));
         for telling in self.streams.values_mut().filter(|telling| telling.is_left_open) {
             telling.is_left_open = false;
@@ -78,11 +85,25 @@ impl<'a> Reader<'a, '_> {
         let story = self.stories.entry(source.epoch).or_default();
         let is_announcement = matches!(line.fact, Fact::Told(News::NewEpoch, _));
         self.verdict.check(Rule::Announced, story.announced.is_none() == is_announcement, event);
-        self.verdict.check(Rule::Unmixed, story.ended().is_none(), event);
+        let is_over = story.ended().is_some() || (story.is_left_unnamed && !matches!(line.fact, Fact::Told(..)));
+        self.verdict.check(Rule::Unmixed, !is_over, event);
         match line.fact {
             Fact::Told(news, _) => self.read_news(epoch, line.at, news, event),
+            Fact::Loss { stream: Loss::UNNAMED, first: 1, last: None, is_expired: false, .. } => {
+                self.read_unnamed(epoch, line.at, event)
+            }
             _ => self.read_stream(epoch, line, event),
         }
+    }
+
+    /// It names no stream, so it settles no message, and stands in for no other notice.
+    fn read_unnamed(&mut self, epoch: &Epoch<'a>, at: Micros, event: impl Fn() -> String) {
+        let story = self.stories.entry(epoch.source.epoch).or_default();
+        let untold = epoch.streams.iter().filter(|(name, _)| !story.streams.contains_key(*name));
+        let declared = untold.map(|(_, stream)| stream.declared).filter(|&declared| declared <= at).max();
+        self.verdict.check(Rule::ExactNotice, epoch.may_be_taken_for_gone(at) && declared.is_some(), event);
+        story.unnamed.extend(declared.map(|declared| (declared, at)));
+        story.is_left_unnamed = true;
     }
 
     fn read_news(&mut self, epoch: &Epoch<'a>, at: Micros, news: News, event: impl Fn() -> String + Copy) {
@@ -140,8 +161,7 @@ impl<'a> Reader<'a, '_> {
                 (first, last, Fate::Expired)
             }
             Fact::Loss { first, last, is_expired, .. } => {
-                // One that is away while another takes its name may be taken for dead.
-                let is_gone = epoch.life.ending <= at || epoch.twin_since <= at;
+                let is_gone = epoch.may_be_taken_for_gone(at);
                 let existed = match last {
                     Some(last) => 0 < first && first <= last && published(last).is_some(),
                     None => (1..=messages.len() as u64 + 1).contains(&first),

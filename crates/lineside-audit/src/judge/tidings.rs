@@ -23,6 +23,7 @@ impl<'a> Pair<'a, '_> {
         self.check_silence_is_told(announced, end, verdict);
         self.check_silence_is_true(end, verdict);
         self.check_ending(interest, verdict);
+        self.check_names_had_no_time(verdict);
     }
 
     /// For two epochs that the desk had both been told of.
@@ -75,7 +76,8 @@ impl<'a> Pair<'a, '_> {
             Some(closing) => {
                 let could_hear = self.clear(closing, life.ended) >= TIME_TO_HEAR_CLOSE;
                 if could_hear && self.desk_hardship.stopped.outside(life.ended, self.desk_end) >= TIME_TO_NOTICE {
-                    let is_exact = self.story.streams.values().all(|telling| !telling.is_left_open);
+                    let is_exact =
+                        !self.story.is_left_unnamed && self.story.streams.values().all(|telling| !telling.is_left_open);
                     let is_told = self.story.closed.is_some() && is_exact;
                     verdict.check(Rule::Ended, is_told, || format!("{}: no Closed, or an open notice", self.name()));
                 } else if self.story.closed.is_some() {
@@ -95,6 +97,17 @@ impl<'a> Pair<'a, '_> {
                     }
                 }
             }
+        }
+    }
+
+    /// Every other rule takes a name for known after so long, whether or not it is wanted.
+    fn check_names_had_no_time(&self, verdict: &mut Verdict) {
+        for &(declared, told) in &self.story.unnamed {
+            let waited = self.clear(declared, told);
+            verdict.measure("wait for a name that never came", waited);
+            verdict.check(Rule::ExactNotice, waited < TIME_TO_MEET, || {
+                format!("{}: unnamed topics at {}, after {} clear", self.name(), seconds(told), seconds(waited))
+            });
         }
     }
 
