@@ -1,5 +1,7 @@
 //! Evidence that a run put the bus through what it was meant to. One that did not proves too little.
 
+use lineside::Loss;
+
 use super::verdict::Verdict;
 use crate::record::{Fact, Harm, Life, Line, Micros, News, Run, SECOND, Scene};
 
@@ -34,7 +36,7 @@ pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Ve
         verdict.count(what, lines.iter().filter(|line| is_it(line.fact)).count() as u64);
     };
     count("notices of expiry", |fact| matches!(fact, Fact::Loss { is_expired: true, .. }));
-    count("open notices", |fact| matches!(fact, Fact::Loss { last: None, .. }));
+    count("open notices", |fact| matches!(fact, Fact::Loss { last: None, stream, .. } if stream != Loss::UNNAMED));
     count("name conflicts", |fact| matches!(fact, Fact::Told(News::NameConflict, _)));
 }
 
