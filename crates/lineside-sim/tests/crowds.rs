@@ -59,6 +59,9 @@ fn outages_at_other_desks_do_not_double_what_a_desk_receives() {
     "#;
     let report = run(text);
     assert!(report.desk_wire_ratio.is_some_and(|ratio| ratio < 1.5), "{report}");
+    // Shorter outages pass for chance, and only the lane's airtime keeps their repairs from everyone.
+    let report = run(&text.replace("burst_ms = 2", "burst_ms = 0.5"));
+    assert!(report.desk_wire_ratio.is_some_and(|ratio| ratio < 1.75), "{report}");
 }
 
 /// Each desk found that slowing down did not cure its loss, took that for the network's own, and kept the uplink full.
@@ -97,6 +100,7 @@ const NEARLY_ALL_CUT_OFF: &str = r#"
 fn a_convoy_stays_together_until_it_is_back_on_the_lanes() {
     let report = run(NEARLY_ALL_CUT_OFF);
     assert_freeze_below(&report, 50.0);
+    assert!(report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.5), "{report}");
 }
 
 /// With so few groups, none is kept for a convoy.
@@ -139,6 +143,9 @@ fn slow_ports_do_not_hold_back_a_desk_that_was_paused() {
     "#;
     let report = run(text);
     assert!(report.faults[1].catch_up_s.is_some_and(|seconds| seconds < 1.0), "{report}");
+    // Fifteen are too few for a jam. Thirty begin one, from which the paused desk must be let off.
+    let report = run(&text.replace("pick = [0, 14]", "pick = [0, 29]"));
+    assert!(report.faults[1].catch_up_s.is_some_and(|seconds| seconds < 1.5), "{report}");
 }
 
 /// A third of the desks are behind a link with little room to spare, which stalls for a moment. The repairs of what
