@@ -107,3 +107,47 @@ impl Rewinds {
         (self.is_queued, self.stepped_at) = (is_queued, now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    /// The bytes of history that so many desks are sent in each tenth of a second, if it is held back at all.
+    fn sent(desks: u16, delay: impl Fn(usize) -> Duration) -> Vec<Option<usize>> {
+        let (mut rewinds, start) = (Rewinds::default(), Instant::default() + ms(10_000));
+        let peer = |number| SocketAddrV4::new(Ipv4Addr::LOCALHOST, number);
+        rewinds.survey(start, 1e6);
+        (0..desks).for_each(|number| rewinds.begin(start, peer(number), start));
+        let tenth = |tenth: usize| {
+            let mut bytes = 0;
+            for now in (0..100).map(|millis| start + ms(tenth as u64 * 100 + millis)) {
+                rewinds.survey(now, 1e6);
+                let strain = Strain { lost_percent: 0, delay: delay(tenth) };
+                if !(0..desks).all(|number| rewinds.hear(now, peer(number), strain, start - ms(1))) {
+                    return None;
+                }
+                while rewinds.ready_at() <= now + ms(1) {
+                    rewinds.spend(now, 1000);
+                    bytes += 1000;
+                }
+            }
+            Some(bytes)
+        };
+        (0..21).map(tenth).collect()
+    }
+
+    #[test]
+    fn history_speeds_up_until_it_meets_a_queue_and_then_waits_for_that_to_drain() {
+        let sent = sent(8, |tenth| if (3..20).contains(&tenth) && tenth != 5 { ms(6) } else { ms(0) });
+        let [_, _, Some(before), _, Some(during), Some(after), ..] = sent[..] else { panic!("{sent:?}") };
+        assert!(before > 300_000 && during < 30_000 && after > 250_000, "{sent:?}");
+        assert_eq!(sent[20], None, "a queue that stays must not hold it back for good");
+    }
+
+    #[test]
+    fn a_few_desks_are_not_held_back() {
+        assert_eq!(sent(3, |_| ms(6))[0], None);
+    }
+}

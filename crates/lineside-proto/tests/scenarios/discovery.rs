@@ -153,3 +153,16 @@ fn a_stream_starts_though_some_of_its_names_do_not_fit_the_table() {
     assert!(bus.subscriber(desk).0.counters().dropped_table_full > 0);
     bus.assert_got_all(desk, feed, "pair");
 }
+
+#[test]
+fn a_new_subscriber_needs_only_one_heartbeat_to_join_the_lanes() {
+    let (mut bus, _, _) = Bus::pair();
+    let (desk, mut heartbeats) = (bus.start_subscriber("a"), 0);
+    bus.net.lose(move |it| {
+        let is_heartbeat = matches!(Packet::parse(&it.bytes), Ok(Packet { body: Body::Heartbeat(_), .. }));
+        heartbeats += u32::from(is_heartbeat && it.to == desk);
+        is_heartbeat && heartbeats > 1
+    });
+    bus.run(ms(100));
+    assert_eq!(bus.net.groups_of(desk).len(), 2);
+}
