@@ -174,6 +174,10 @@ impl Audience {
         }
     }
 
+    pub fn round_trip_of(&self, peer: SocketAddrV4) -> Duration {
+        self.listeners.get(&peer).map_or(Duration::ZERO, |listener| listener.report.round_trip)
+    }
+
     pub fn is_newcomer(&self, now: Instant, peer: SocketAddrV4) -> bool {
         self.listeners.get(&peer).is_none_or(|listener| now - listener.met_at < NEW_FOR)
     }

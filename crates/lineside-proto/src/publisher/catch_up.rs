@@ -12,7 +12,7 @@ use super::convoy::Convoy;
 use super::crowd::Crowd;
 use super::jam::Jam;
 use super::log::Address;
-use super::rewinds::Rewinds;
+use super::rewinds::{Path, Rewinds};
 use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
@@ -47,7 +47,8 @@ struct Fetch {
     pace: Budget,
     is_sharing: bool,
     is_in_jam: bool,
-    is_history: bool,
+    /// Given if it is for history that must give way.
+    history_path: Option<Path>,
     /// How many messages it asked for, if it is urgent.
     urgent_size: Option<u64>,
     served_at: Instant,
@@ -92,7 +93,7 @@ impl CatchUp {
         now: Instant,
         peer: SocketAddrV4,
         request: &wire::Fetch<'_>,
-        (mut wants, is_history): (Wants, bool),
+        (mut wants, history_path): (Wants, Option<Path>),
         window: &Window,
         jam: &Jam,
     ) -> bool {
@@ -101,7 +102,7 @@ impl CatchUp {
         self.crowd.count_fetches(
             now,
             self.fetches.len(),
-            self.fetches.iter().filter(|fetch| fetch.is_in_jam || fetch.is_history).count(),
+            self.fetches.iter().filter(|fetch| fetch.is_in_jam || fetch.history_path.is_some()).count(),
         );
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
@@ -121,9 +122,9 @@ impl CatchUp {
             pace: Budget::pacer(now, per_second),
             is_sharing,
             is_in_jam: jam.holds(peer),
-            is_history,
+            history_path,
             urgent_size: oldest
-                .filter(|&address| !is_history && now - window.published_at(address) < URGENT)
+                .filter(|&address| history_path.is_none() && now - window.published_at(address) < URGENT)
                 .map(|_| wants.messages(window))
                 .filter(|&messages| messages <= URGENT_MESSAGES),
             served_at: replaced.map_or(now, |fetch| fetch.served_at),
@@ -176,8 +177,8 @@ impl CatchUp {
         if self.fetches[turn].is_in_jam {
             jam.spend(now, transmit.len);
         }
-        if self.fetches[turn].is_history {
-            self.rewinds.spend(now, transmit.len);
+        if let Some(path) = self.fetches[turn].history_path {
+            self.rewinds.spend(now, path, transmit.len);
         }
         Some(transmit)
     }
@@ -232,8 +233,8 @@ impl Fetch {
         if self.oldest.is_some() && self.is_in_jam {
             ready_at = ready_at.max(jam.ready_at(self.urgent_size.is_some()));
         }
-        if self.oldest.is_some() && self.is_history {
-            ready_at = ready_at.max(rewinds.ready_at());
+        if let Some(path) = self.history_path.filter(|_| self.oldest.is_some()) {
+            ready_at = ready_at.max(rewinds.ready_at(path, self.served_at));
         }
         ready_at
     }

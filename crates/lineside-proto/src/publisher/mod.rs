@@ -50,12 +50,13 @@ use self::map::Map;
 use self::repairs::Asker;
 use self::replies::{Replies, Reply};
 use self::rerun::Rerun;
+use self::rewinds::Path;
 use self::right_of_way::{Answer, RightOfWay};
 use self::status::Bulletin;
 use self::wants::Wants;
 use self::window::Window;
 use crate::time::ms;
-use crate::wire::{Body, Heartbeat, List, Locate, Packet, Start, Strain, StreamState, Tag, Welcome};
+use crate::wire::{Body, Fetch, Heartbeat, List, Locate, Packet, Start, Strain, StreamState, Tag, Welcome};
 use crate::{
     Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId, TopicId,
     Transmit, topic,
@@ -310,12 +311,7 @@ impl Publisher {
             Body::Lookup(lookup) if lookup.token == token => {
                 self.replies.push(from, Reply::Catalog { next_topic: lookup.first_topic, pages_sent: 0 })
             }
-            Body::Locate(locate) if locate.token == token => {
-                if let Some(since) = locate.streams.clone().find(|since| since.rewind > Duration::ZERO) {
-                    self.catch_up.rewinds.begin(now, from, self.born_at + since.uptime);
-                }
-                self.replies.push(from, self.locate(now, &locate))
-            }
+            Body::Locate(locate) if locate.token == token => self.handle_locate(now, from, &locate),
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
                 self.hear_of_strain(now, from, nak.strain);
@@ -323,22 +319,7 @@ impl Publisher {
                 self.lanes.handle_nak(now, asker, &nak, &mut self.counters);
                 true
             }
-            Body::Fetch(fetch) if fetch.token == token => {
-                self.counters.fetches_received += 1;
-                self.hear_of_strain(now, from, fetch.strain);
-                let wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
-                let oldest_published_at = wants.oldest().map(|(_, address)| self.window.published_at(address));
-                self.audience.note_fetch(now, from, oldest_published_at, fetch.shared_seen.is_some());
-                let is_history = oldest_published_at.is_some_and(|at| {
-                    self.catch_up.rewinds.hear(now, from, fetch.strain, at) && now - at < self.settings.window / 2
-                });
-                let had_to_share = self.catch_up.must_share(now);
-                let had_room = self.catch_up.accept(now, from, &fetch, (wants, is_history), &self.window, &self.jam);
-                if self.catch_up.must_share(now) && !had_to_share {
-                    self.beacon.hurry();
-                }
-                had_room
-            }
+            Body::Fetch(fetch) if fetch.token == token => self.handle_fetch(now, from, &fetch),
             Body::Inquiry(inquiry) if inquiry.token == token => {
                 let figures = status::figures(now - self.born_at, &self.counters, &self.settings).into();
                 let listeners = self.bulletin.issue(now, &self.audience);
@@ -353,20 +334,45 @@ impl Publisher {
         self.counters.dropped_table_full += u64::from(!had_room);
     }
 
-    fn hear_of_strain(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain) {
-        if self.jam.hear(now, peer, strain, self.audience.is_newcomer(now, peer)) {
-            self.catch_up.reconsider(&self.jam);
+    /// Like the next, it says whether there was room for the request.
+    fn handle_fetch(&mut self, now: Instant, from: SocketAddrV4, fetch: &Fetch<'_>) -> bool {
+        self.counters.fetches_received += 1;
+        self.hear_of_strain(now, from, fetch.strain);
+        let wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
+        let oldest_published_at = wants.oldest().map(|(_, address)| self.window.published_at(address));
+        self.audience.note_fetch(now, from, oldest_published_at, fetch.shared_seen.is_some());
+        let path = Path::of(fetch.strain, self.audience.round_trip_of(from));
+        // What is near the window's edge cannot afford to give way.
+        let can_wait = |&at: &Instant| now - at < self.settings.window / 2;
+        let history =
+            oldest_published_at.filter(can_wait).filter(|&at| self.catch_up.rewinds.hear(now, from, path, at));
+        let had_to_share = self.catch_up.must_share(now);
+        let had_room =
+            self.catch_up.accept(now, from, fetch, (wants, history.and(Some(path))), &self.window, &self.jam);
+        if self.catch_up.must_share(now) && !had_to_share {
+            self.beacon.hurry();
         }
+        had_room
     }
 
-    fn locate(&self, now: Instant, locate: &Locate<'_>) -> Reply {
+    fn handle_locate(&mut self, now: Instant, from: SocketAddrV4, locate: &Locate<'_>) -> bool {
+        let rewind = locate.streams.clone().find(|since| since.rewind > Duration::ZERO);
+        if let Some(since) = rewind.filter(|_| self.audience.is_newcomer(now, from)) {
+            self.catch_up.rewinds.begin(now, from, self.born_at + since.uptime);
+        }
         let known = (locate.streams.clone())
             .filter(|since| self.catalog.was_known_before(since.stream, locate.topics, self.born_at + since.uptime));
         let starts = known.map(|since| Start {
             stream: since.stream,
             seq: self.window.start_for(now, since.stream, self.born_at + since.uptime, since.rewind),
         });
-        Reply::Located { nonce: locate.nonce, starts: starts.collect() }
+        self.replies.push(from, Reply::Located { nonce: locate.nonce, starts: starts.collect() })
+    }
+
+    fn hear_of_strain(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain) {
+        if self.jam.hear(now, peer, strain, self.audience.is_newcomer(now, peer)) {
+            self.catch_up.reconsider(&self.jam);
+        }
     }
 
     /// Tells the control group the names of new topics, and then the state of every stream.

@@ -1,7 +1,7 @@
 //! Keeps the history that many new desks ask for at once from filling a queue.
 //!
 //! A `jam` is noticed only once packets are lost, and by then the desks that are starting cannot get through. History
-//! can wait, so it has a rate of its own, and falls to a trickle while those who asked for it see any queue at all.
+//! can wait, so it has a rate of its own, and all but stops for those who are behind any queue at all.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -14,13 +14,14 @@ use crate::time::ms;
 use crate::wire::Strain;
 
 /// Fewer are left to their own pace.
-const FEWEST: usize = 4;
+const FEWEST: usize = 12;
 
 /// History gives way for this long after its subscription. A queue that lasts any longer is not of its making.
 const YIELDS_FOR: Duration = ms(2000);
 
 /// A desk's word counts for this long. One that started into a queue cannot see it, so a few of them are enough.
 const COUNTS_FOR: Duration = ms(80);
+const FEWEST_TO_SEE: usize = 2;
 const ONE_IN: usize = 5;
 
 /// The rate starts at the feed's own. It grows in each step while it is used, and falls once for each queue.
@@ -30,17 +31,36 @@ const BOLD_STEP: f64 = 1.06;
 const WARY_STEP: f64 = 1.02;
 const STEP_DOWN: f64 = 0.7;
 
-/// As a part of the start.
-const TRICKLE: f64 = 0.25;
+/// No desk waits longer than this for a packet, or it would take the publisher for silent.
+const LONGEST_WAIT: Duration = ms(150);
 
 /// Nothing is lost of the rate if the publisher is polled this often.
 const LATE_WAKE_UP: Duration = ms(2);
+
+/// What the path of a desk that fetches history is like.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Path {
+    Clear,
+    /// It is far away, or has been behind a queue for as long as it has known us.
+    Long,
+    Queued,
+}
+
+impl Path {
+    pub fn of(strain: Strain, round_trip: Duration) -> Self {
+        match (strain.is_queued(), round_trip > Strain::QUEUED) {
+            (true, _) => Self::Queued,
+            (false, true) => Self::Long,
+            (false, false) => Self::Clear,
+        }
+    }
+}
 
 #[derive(Debug, Clone, Copy)]
 struct Rewinder {
     subscribed_at: Instant,
     fetched_at: Instant,
-    sees_queue: bool,
+    path: Path,
 }
 
 #[derive(Debug, Default)]
@@ -63,44 +83,52 @@ impl Rewinds {
         }
     }
 
-    /// A desk has asked where a subscription with a rewind begins.
+    /// A new desk has asked where a subscription with a rewind begins.
     pub fn begin(&mut self, now: Instant, peer: SocketAddrV4, subscribed_at: Instant) {
         if now - subscribed_at < YIELDS_FOR && self.desks.len() < MAX_LISTENERS {
-            let rewinder = Rewinder { subscribed_at, fetched_at: Instant::default(), sees_queue: false };
+            let rewinder =
+                Rewinder { subscribed_at: subscribed_at.min(now), fetched_at: Instant::default(), path: Path::Clear };
             self.desks.entry(peer).or_insert(rewinder);
         }
     }
 
     /// Takes in a fetch whose oldest message was published then, and says whether it must give way.
-    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain, published_at: Instant) -> bool {
+    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, path: Path, published_at: Instant) -> bool {
         let are_many = self.desks.len() >= FEWEST;
         let Some(desk) = self.desks.get_mut(&peer).filter(|desk| are_many && published_at < desk.subscribed_at) else {
             return false;
         };
-        (desk.fetched_at, desk.sees_queue) = (now, strain.is_queued());
+        (desk.fetched_at, desk.path) = (now, path);
         if now - self.stepped_at >= STEP_INTERVAL {
             self.step(now);
         }
         true
     }
 
-    /// When another packet of history may go.
-    pub fn ready_at(&self) -> Instant {
-        self.ready_at
+    /// When a desk that was last served then may have another packet of history.
+    pub fn ready_at(&self, path: Path, served_at: Instant) -> Instant {
+        (served_at + LONGEST_WAIT).min(if self.must_wait(path) { Instant::NEVER } else { self.ready_at })
     }
 
-    pub fn spend(&mut self, now: Instant, bytes: usize) {
-        let bytes_per_second = if self.is_queued { self.start * TRICKLE } else { self.bytes_per_second };
-        let takes = Duration::from_secs_f64(bytes as f64 / bytes_per_second);
-        self.ready_at = self.ready_at.max(now - LATE_WAKE_UP) + takes;
+    pub fn spend(&mut self, now: Instant, path: Path, bytes: usize) {
+        if self.must_wait(path) {
+            return;
+        }
+        let takes = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        self.ready_at = self.ready_at.clamp(now - LATE_WAKE_UP, now + LONGEST_WAIT) + takes;
+    }
+
+    fn must_wait(&self, path: Path) -> bool {
+        self.is_queued && path != Path::Clear
     }
 
     fn step(&mut self, now: Instant) {
         let recent = || self.desks.values().filter(|desk| now - desk.fetched_at < COUNTS_FOR);
-        let is_queued = recent().filter(|desk| desk.sees_queue).count() * ONE_IN >= recent().count();
+        let seeing = recent().filter(|desk| desk.path == Path::Queued).count();
+        let is_queued = seeing >= FEWEST_TO_SEE.max(recent().count() / ONE_IN);
         if is_queued && !self.is_queued {
             self.bytes_per_second = (self.bytes_per_second * STEP_DOWN).max(self.start);
-        } else if !is_queued && self.ready_at > now {
+        } else if self.ready_at > now {
             self.bytes_per_second *= if self.has_met_queue { WARY_STEP } else { BOLD_STEP };
         }
         self.has_met_queue |= is_queued;
@@ -114,40 +142,40 @@ mod tests {
 
     use super::*;
 
-    /// The bytes of history that so many desks are sent in each tenth of a second, if it is held back at all.
-    fn sent(desks: u16, delay: impl Fn(usize) -> Duration) -> Vec<Option<usize>> {
+    /// The packets of history that so many desks are sent in each tenth of a second, if it is held back at all.
+    fn sent(desks: u16, path: impl Fn(u64) -> Path) -> Vec<Option<usize>> {
         let (mut rewinds, start) = (Rewinds::default(), Instant::default() + ms(10_000));
         let peer = |number| SocketAddrV4::new(Ipv4Addr::LOCALHOST, number);
         rewinds.survey(start, 1e6);
         (0..desks).for_each(|number| rewinds.begin(start, peer(number), start));
-        let tenth = |tenth: usize| {
-            let mut bytes = 0;
-            for now in (0..100).map(|millis| start + ms(tenth as u64 * 100 + millis)) {
+        let mut served_at = start;
+        let tenth = |tenth| {
+            let mut packets = 0;
+            for now in (0..100).map(|millis| start + ms(tenth * 100 + millis)) {
                 rewinds.survey(now, 1e6);
-                let strain = Strain { lost_percent: 0, delay: delay(tenth) };
-                if !(0..desks).all(|number| rewinds.hear(now, peer(number), strain, start - ms(1))) {
+                if !(0..desks).all(|number| rewinds.hear(now, peer(number), path(tenth), start - ms(1))) {
                     return None;
                 }
-                while rewinds.ready_at() <= now + ms(1) {
-                    rewinds.spend(now, 1000);
-                    bytes += 1000;
+                while rewinds.ready_at(path(tenth), served_at) <= now + ms(1) {
+                    rewinds.spend(now, path(tenth), 1000);
+                    (packets, served_at) = (packets + 1, now);
                 }
             }
-            Some(bytes)
+            Some(packets)
         };
         (0..21).map(tenth).collect()
     }
 
     #[test]
     fn history_speeds_up_until_it_meets_a_queue_and_then_waits_for_that_to_drain() {
-        let sent = sent(8, |tenth| if (3..20).contains(&tenth) && tenth != 5 { ms(6) } else { ms(0) });
+        let sent = sent(20, |tenth| if tenth < 3 || tenth == 5 { Path::Clear } else { Path::Queued });
         let [_, _, Some(before), _, Some(during), Some(after), ..] = sent[..] else { panic!("{sent:?}") };
-        assert!(before > 300_000 && during < 30_000 && after > 250_000, "{sent:?}");
+        assert!(before > 300 && during == 1 && after > 250, "{sent:?}");
         assert_eq!(sent[20], None, "a queue that stays must not hold it back for good");
     }
 
     #[test]
     fn a_few_desks_are_not_held_back() {
-        assert_eq!(sent(3, |_| ms(6))[0], None);
+        assert_eq!(sent(11, |_| Path::Queued)[0], None);
     }
 }

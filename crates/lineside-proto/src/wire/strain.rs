@@ -9,7 +9,6 @@ use crate::time::ms;
 const FELT_PERCENT: u16 = 10;
 
 const DELAY_WORTH_A_PERCENT: Duration = ms(2);
-const QUEUED: Duration = ms(4);
 
 layout! {
     /// A short queue shows that it is full by losing packets, and a long one by delaying them.
@@ -23,6 +22,9 @@ layout! {
 }
 
 impl Strain {
+    /// More delay than this is taken for a queue.
+    pub(crate) const QUEUED: Duration = ms(4);
+
     /// Loss and delay as one figure, up to 100.
     pub(crate) fn percent(&self) -> u16 {
         self.lost_percent.saturating_add(self.delay.div_duration_f32(DELAY_WORTH_A_PERCENT) as u16).min(100)
@@ -33,6 +35,6 @@ impl Strain {
     }
 
     pub(crate) fn is_queued(&self) -> bool {
-        self.delay > QUEUED
+        self.delay > Self::QUEUED
     }
 }

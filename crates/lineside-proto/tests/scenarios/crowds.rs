@@ -5,7 +5,7 @@ use std::time::Duration;
 use lineside_proto::Purpose;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Node, ms};
+use crate::harness::{Bus, Fate, Node, ms};
 
 const TOPICS: [&str; 6] = ["north.a", "north.b", "north.c", "south.a", "south.b", "south.c"];
 
@@ -125,5 +125,25 @@ fn a_close_does_not_wait_for_a_rerun_and_what_it_skips_is_fetched_or_named() {
     for desk in desks {
         assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"));
         assert_eq!(bus.story(desk).last(), Some(&Closed(feed)));
+    }
+}
+
+/// History gives way to a queue, and at first one slow port was enough to stop everybody's for two seconds.
+#[test]
+fn slow_ports_among_desks_that_rewind_together_do_not_stop_the_others() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.keep_publishing(feed, "a", 240, ms(3));
+    let desks: Vec<_> = (0..20).map(|_| bus.start_subscriber("nothing")).collect();
+    bus.run(ms(2000));
+    let (slow, healthy) = (desks[..5].to_vec(), &desks[5..]);
+    bus.net.filter(move |it, _| if slow.contains(&it.to) { Fate::Late(ms(15)) } else { Fate::Arrives });
+    bus.run(ms(100));
+    desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "a", ms(3000)));
+    bus.stop_publishing();
+    bus.run(ms(1200));
+    healthy.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+    bus.run(ms(1500));
+    for desk in desks {
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, bus.published(feed, "a"))]);
     }
 }
