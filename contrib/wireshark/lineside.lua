@@ -1,4 +1,4 @@
--- A Wireshark dissector for Lineside. Copy it to ~/.local/lib/wireshark/plugins/, or try it with
+-- A Wireshark dissector for Lineside. Copy it to ~/.local/lib/wireshark/plugins/, or try it, not as root, with
 --
 --     tshark -X lua_script:lineside.lua -r bus.pcapng -Y 'lineside.kind == "Nak"'
 --

@@ -23,7 +23,9 @@ fn capture(host: &Namespace, interface: &str, file: &Path) -> Process {
 
 /// These fields of each packet, with commas between the values of one that repeats.
 fn dissect<const N: usize>(file: &Path, fields: [&str; N]) -> Vec<[String; N]> {
-    let mut tshark = mortal("tshark");
+    // Wireshark 4.4 loads no script for root, so it runs as nobody, in a user namespace of its own.
+    let mut tshark = mortal("unshare");
+    tshark.args(["--user", "tshark"]);
     tshark.args(["-n", "-2", "-X", DISSECTOR, "-o", "udp.try_heuristic_first:TRUE", "-T", "fields", "-r"]).arg(file);
     let output = tshark.args(fields.iter().flat_map(|field| ["-e", field])).output().expect("install tshark");
     assert!(!output.stdout.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
