@@ -338,17 +338,19 @@ impl Publisher {
     fn handle_fetch(&mut self, now: Instant, from: SocketAddrV4, fetch: &Fetch<'_>) -> bool {
         self.counters.fetches_received += 1;
         self.hear_of_strain(now, from, fetch.strain);
-        let wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
+        let mut wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
+        let history_until = self.catch_up.rewinds.history_until(from);
+        history_until.inspect(|&until| wants.prefer_streams_current_at(until, &self.window));
         let oldest_published_at = wants.oldest().map(|(_, address)| self.window.published_at(address));
         self.audience.note_fetch(now, from, oldest_published_at, fetch.shared_seen.is_some());
-        let path = Path::of(fetch.strain, self.audience.round_trip_of(from));
         // What is near the window's edge cannot afford to give way.
-        let can_wait = |&at: &Instant| now - at < self.settings.window / 2;
-        let history =
-            oldest_published_at.filter(can_wait).filter(|&at| self.catch_up.rewinds.hear(now, from, path, at));
+        let can_wait = |at| Some(at) < history_until && now - at < self.settings.window / 2;
+        let history_path = oldest_published_at
+            .is_some_and(can_wait)
+            .then(|| Path::of(fetch.strain, self.audience.round_trip_of(from)));
+        history_path.inspect(|&path| self.catch_up.rewinds.hear(now, from, path));
         let had_to_share = self.catch_up.must_share(now);
-        let had_room =
-            self.catch_up.accept(now, from, fetch, (wants, history.and(Some(path))), &self.window, &self.jam);
+        let had_room = self.catch_up.accept(now, from, fetch, (wants, history_path), &self.window, &self.jam);
         if self.catch_up.must_share(now) && !had_to_share {
             self.beacon.hurry();
         }

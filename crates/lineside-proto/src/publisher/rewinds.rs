@@ -92,17 +92,18 @@ impl Rewinds {
         }
     }
 
-    /// Takes in a fetch whose oldest message was published then, and says whether it must give way.
-    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, path: Path, published_at: Instant) -> bool {
-        let are_many = self.desks.len() >= FEWEST;
-        let Some(desk) = self.desks.get_mut(&peer).filter(|desk| are_many && published_at < desk.subscribed_at) else {
-            return false;
-        };
+    /// If this desk's history must give way, the time at which that history ends.
+    pub fn history_until(&self, peer: SocketAddrV4) -> Option<Instant> {
+        self.desks.get(&peer).filter(|_| self.desks.len() >= FEWEST).map(|desk| desk.subscribed_at)
+    }
+
+    /// Takes in a fetch for such history.
+    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, path: Path) {
+        let Some(desk) = self.desks.get_mut(&peer) else { return };
         (desk.fetched_at, desk.path) = (now, path);
         if now - self.stepped_at >= STEP_INTERVAL {
             self.step(now);
         }
-        true
     }
 
     /// When a desk that was last served then may have another packet of history.
@@ -153,9 +154,8 @@ mod tests {
             let mut packets = 0;
             for now in (0..100).map(|millis| start + ms(tenth * 100 + millis)) {
                 rewinds.survey(now, 1e6);
-                if !(0..desks).all(|number| rewinds.hear(now, peer(number), path(tenth), start - ms(1))) {
-                    return None;
-                }
+                rewinds.history_until(peer(0))?;
+                (0..desks).for_each(|number| rewinds.hear(now, peer(number), path(tenth)));
                 while rewinds.ready_at(path(tenth), served_at) <= now + ms(1) {
                     rewinds.spend(now, path(tenth), 1000);
                     (packets, served_at) = (packets + 1, now);

@@ -3,7 +3,7 @@
 use super::log::Address;
 use super::window::Window;
 use crate::wire::Want;
-use crate::{Position, StreamId};
+use crate::{Instant, Position, StreamId};
 
 /// A fetch may name this many holes. The rest are asked for again.
 const MAX_WANTS: usize = 256;
@@ -35,6 +35,20 @@ impl Wants {
     pub fn messages(&self, window: &Window) -> u64 {
         let length = |want: &Want| want.until.seq.min(window.newest(want.stream) + 1).saturating_sub(want.from.seq);
         self.holes.iter().map(|(want, _)| length(want)).sum()
+    }
+
+    /// If any streams lack nothing from before this time, keeps only theirs. The rest will be asked for again.
+    ///
+    /// Holes that reach to the present do not count, since there would always be some.
+    pub fn prefer_streams_current_at(&mut self, time: Instant, window: &Window) {
+        let is_current = |holes: &&[(Want, Address)]| {
+            holes.iter().all(|(want, address)| want.until < Position::END && window.published_at(*address) >= time)
+        };
+        let streams = self.holes.chunk_by(|(a, _), (b, _)| a.stream == b.stream);
+        let preferred: Vec<_> = streams.filter(is_current).flatten().copied().collect();
+        if !preferred.is_empty() {
+            self.holes = preferred;
+        }
     }
 
     /// Whether this stretch would come about when it is needed. Any further ahead, its receiver may not hold it.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lineside_proto::Purpose;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Fate, Node, ms};
+use crate::harness::{Bus, Fate, NOW, Node, ms};
 
 const TOPICS: [&str; 6] = ["north.a", "north.b", "north.c", "south.a", "south.b", "south.c"];
 
@@ -146,4 +146,22 @@ fn slow_ports_among_desks_that_rewind_together_do_not_stop_the_others() {
     for desk in desks {
         assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, bus.published(feed, "a"))]);
     }
+}
+
+#[test]
+fn a_small_hole_does_not_wait_behind_history_that_is_giving_way() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.declare(feed, "live", &["live"]);
+    bus.publish(feed, "a", 300);
+    let desks: Vec<_> = (0..20).map(|_| bus.start_subscriber("nothing")).collect();
+    bus.run(ms(1000));
+    bus.net.filter(move |it, _| if it.from == feed { Fate::Late(ms(15)) } else { Fate::Arrives });
+    bus.run(ms(100));
+    desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "a", ms(3000)));
+    bus.run(ms(200));
+    bus.subscribe(desks[0], "live", NOW);
+    bus.publish(feed, "live", 1);
+    bus.run(ms(400));
+    bus.assert_got_all(desks[0], feed, "live");
+    assert!(bus.settled(desks[0], feed, "a").count() < 300, "the history was not held back");
 }
