@@ -155,6 +155,7 @@ fn a_small_hole_does_not_wait_behind_history_that_is_giving_way() {
     bus.publish(feed, "a", 300);
     let desks: Vec<_> = (0..20).map(|_| bus.start_subscriber("nothing")).collect();
     bus.run(ms(1000));
+    bus.net.lose(|it| matches!(it.purpose, Purpose::Data | Purpose::Parity | Purpose::Repair));
     bus.net.filter(move |it, _| if it.from == feed { Fate::Late(ms(15)) } else { Fate::Arrives });
     bus.run(ms(100));
     desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "a", ms(3000)));
