@@ -34,7 +34,7 @@ Simulated, 160 to 600 desks, seeds 1 to 3, before (36ac451) and after (5511d68).
 
 Letting easy desks out of the ration (below) came later, and costs the second row something: with it, one seed of six lost 11,496 pairs.
 
-The first row is our model of what happened on 200 machines. **Those runs have not been repeated.** The real `jam` scene is in [the audit](audit.md#the-last-runs).
+The first row is our model of what happened on 200 machines. **Those runs have not been repeated.** The real `jam` scene is in [the audit](audit-runs.md).
 
 **What it costs.** After a wide outage the ration starts low even if the path is wide. With 480 desks cut off at full rate, catching up began
 about 0.35 s later. A bolder start saved 0.1 s of that, and was taken out again when the `jam` scene failed badly with it. And when heavy loss strikes everyone at once,

@@ -1,0 +1,84 @@
+# Changes to the judge, and to fault tests
+
+A fault test that fails is cured in the bus. If the test was wrong, its replacement must be as strict, and somebody who did not write it checks that.
+These are the checks made for [the audit](audit.md).
+
+## Where the audit was wrong
+
+Each of these failed a run. The rule was corrected, and the kept record judged again where its format allowed.
+
+| It demanded | Why that was wrong | Now |
+|---|---|---|
+| No legible datagram with a key | It counted those of the stranger that has no key | Strangers' messages carry no watermark. The limit is still 0 |
+| That a notice fit the subscription to each message's own topic | It names numbers of a whole stream, as documented | The oldest subscription to any declared topic of the stream |
+| No `Closed` after an open notice, of a twin | One taken for dead may come back, as documented | It then owes again everything that the notice covered, which is stricter |
+| `Silent` within 500 ms | Open notices had come sooner, and say more | Either, within the same 500 ms |
+| That a backlog be cleared in so much time by the wall | Every other limit leaves out starvation | The same lengths, without it. On an idle machine nothing changes |
+| `Silent` within 500 ms of a cut, at the tapped desk | On a quiet cable, the meddler released a held heartbeat over 200 ms into the cut | It drops what it has held for 40 ms |
+| `has_twin` of the two strangers | With a key, they cannot hear each other | Of members only |
+| That a twin which was taken for dead had had time to say where a subscription starts | It counted time after the notice | Only time before it, and only for a notice that the publisher is gone |
+
+Twice the documents promised too much, and they were changed rather than the bus. A topic added to a stream that is already
+followed starts where that stream has got to, which was once 19 s before the call. And a desk that first meets a publisher in
+its last moments gets open notices before `Closed`, as the protocol's specification already said. Neither loses a message silently.
+
+A second reader checked the changes in 47c4d13, b74a518 and 9aab133. One rule had been loosened too far: any desk that could
+hear a close for under 300 ms was let off ending exactly, even for streams that it had long followed. Since e06c5a1 only
+a stream that it had not met is. 47c4d13 also gave each client its own share of the processors. Less starvation is then
+excused, so limits on time are tighter, but there is also less of the starvation that exposed the silent gap.
+
+`crowd` and `jam` also demanded that some feed rerun its lanes, which nothing promises. On 5511d68 a convoy served them every time, so three runs that broke no
+rule ended as not proven. Since 1d233a8 they demand a convoy instead, and the three records pass. Only `rerun` now reruns on real sockets, with no convoy beside it.
+A second reader found that sound.
+
+The last three rows of the table are 6b848da and d62baa3. A second reader found them sound, and also 28f83a9, which moved the demand that harm strike inside
+a rerun from `crowd`, where reruns had become rarer, to the new scene `rerun`.
+
+## Fault tests that others changed
+
+| Change | Finding |
+|---|---|
+| `top`'s congested desk got a faster port, and either of two states (bd81060, 2e802fe) | Weaker, and needlessly. The first port and the exact state are back (183287e), and passed 6 runs of 6 |
+| The soak lets memory rise with the bus's own high-water mark (c5bf70a, a44cc2e) | Sound. The old rule took a late backlog for a leak. The new floor catches a leak that the bus accounts for, and the allowance shrank |
+| The swarm excuses loss, with notices, when a hold of 64 KiB is under four round trips of the feed (1b9ecb7, 433d8f7) | Accepted, though weaker there: nothing promises no loss with so little memory. Promises are still demanded, and no loss with enough. Of 16,000 seeds, 176 could have used the excuse and none did |
+| A close that leaves a gap now expects `Silent` too (3fd9fd6) | As strict: it still compares the whole story, and the event is newly promised |
+| Larger messages for the distant subscriber (4d62942); the latecomer alone (16c6f29) | Stricter |
+| The isolation tests wait 250 ms before traffic (0cc5eb0); streams move among 16 groups (3fd9fd6) | Sound. The fault still strikes under load with the same 2 ms limit, and the second asserts that something moved |
+
+From 5d5d16d on. None is weaker than what it replaced:
+
+| Change | Finding |
+|---|---|
+| `bottleneck.rs` moved into `crowds.rs` (32e27c7) | The same workload and limits |
+| The test of a rerun was renamed, since a convoy now serves it, and a new one forces a rerun (5ef784a) | The same workload and limits. With reruns switched off, the new one fails |
+| `held_bytes` became 128 MiB by default, so the bound on forged fragments rose from 64 to 256 MiB | Still twice the setting, and it still bites: a victim allowed 400 MiB fails it |
+| New fields in `wire.rs`, `floods.rs`, and the tests of the stream's model and the layout | No expectation was dropped |
+| The desk benchmark pins its desks (6a77654) | An easier workload, but no fault test, and the old one is kept as `desk-unpinned` |
+
+The soak's rules and the swarm's generator and excuses did not change. The swarm's kept seeds only grew in number.
+
+From 36ac451 on. One was weaker:
+
+| Change | Finding |
+|---|---|
+| The test switch queries its hosts once an interface is up again (4c33ae3) | **Weaker:** nothing then showed that a host reports its groups unasked. A new test does, on a port that cannot open late (776b947). It passed 30 runs of 30, and fails if the reports are dropped |
+| Stragglers are caught at the publisher, and handed straight to the desk (538e82b) | As strict: the same assertions, and the desk is handed more |
+| The test of overflow waits until its desks are on the lanes (e27402d); that of sources, until the joins are made (0e485cf) | As strict: the same faults and counts. Neither ever claimed a time |
+| The lab dates a crash from the kill, and does not wait for the kernel to clear up (ca7867c) | Sound. Less is owed, but only for a time when the process was dead, and its successor starts sooner |
+| Every wait, child and step has a limit (cd31037) | Stricter: exits must succeed, and a test that passed on a short stream now demands all 200 messages |
+| A kept seed was renamed; new fields in `wire.rs` and `floods.rs`; a private directory for a file (b3ae8b7); the test beds share their constants (54b3094) | The same workloads, values and expectations |
+
+The judge's rules, the lab's checker and the swarm's excuses did not change.
+
+From 8d88115 to 797cf44. None is weaker:
+
+| Change | Finding |
+|---|---|
+| Scenarios and the command's tests moved to other files (0b105a6, 6ba7b32); the fabric's packets and the workload's timeline too (809bc7f, 498cba0) | Compared line by line: the same workloads, limits and assertions. One test has a new name |
+| The crowds share one workload and one check of the freeze (3d4698a); eight new scenarios, and packets picked by kind rather than by a byte (34c6a76) | The same values |
+| The second twin's messages, and the lab's exit code, are demanded (87dbb3a); three tests of crowds gain a run or an assertion (2e9e638) | Stricter |
+| The unit tests of rewinds have 20 and 11 desks, not 8 and 3, and count packets (797cf44) | They follow the rule's new threshold of 12, and are no fault tests |
+| The lab says when a publisher opened, or a link changed, late (09be093) | As strict: no verdict reads a caveat, and a new test shows that it excuses nothing |
+| The desks of the lab and the simulator drop the notice for `>` (c16dce5) | As strict for every other event, and it excuses nothing. But they do not judge it, so the swarm would not see a false one |
+
+The judge gained a rule for that notice (c830ec3, 9bcacd8), which it would have called not `Genuine`. No other rule or limit changed.

@@ -1,0 +1,88 @@
+# The audit's runs
+
+Newest first, with the failures. [audit.md](audit.md) says what a run is, and what *excused* means.
+
+## One by one
+
+One at a time on 12 cores, while the other 20 were busy. From c16dce5 on, builds shared those 12 at times. The numbers after a rule count its breaches, which are mostly single messages at single desks.
+
+| The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
+|---|---|---|---|---|---|---|
+| 797cf44 | `jam` | 2623394473 | yes | 14% | 178 ms | |
+| | | 1 | no | 2% | 204 ms | |
+| | | 3 | no | 11% | 128 ms | |
+| | | 1465181527 | yes | 13% | 379 ms | `Undisturbed` 35 |
+| | | 3448196928 | yes | 12% | 75 ms | `SilenceTrue` 1 |
+| | | 234897836 | no | 4% | 167 ms | |
+| c16dce5 | `medley` | 2623394473, fresh | no, yes | 36%, 46% | 105, 99 ms | |
+| | `crowd` | 2623394473, fresh | no, yes | 16%, 18% | 121, 87 ms | |
+| | `rerun` | 2623394473, fresh | no, yes | 45%, 39% | 98, 66 ms | |
+| | `jam` | 2623394473, fresh | no, yes | 12%, 11% | 160, 267 ms | With a key: `SilenceTrue` 6, `Undisturbed` 1 |
+| | | 1 | no | 2% | 133 ms | |
+| | | 3 | no | 6% | 211 ms | |
+| | | 1465181527 | yes | 18% | 166 ms | |
+| | | 3448196928 | yes | 35% | 99 ms | |
+| | | 234897836 | no | 26% | 68 ms | |
+| | `rerun` | 3959738547 | no | 34% | 77 ms | |
+| 74fc3ff | `medley` | 3959738547, fresh | no, yes | 2%, 1% | 152, 110 ms | |
+| | `crowd` | 3959738547, fresh | no, yes | 1%, 1% | 113, 152 ms | |
+| | `rerun` | 3959738547, fresh | no, yes | 14%, 13% | 128, 121 ms | None, but not proven without a key |
+| d5de3eb | `medley` | 2622791228, fresh | no | 1% | 122 ms | |
+| | | 2622791228, fresh | yes | 1% | 148 ms | |
+| | `crowd` | 2622791228, fresh | no | 2% | 114 ms | |
+| | | 2622791228, fresh | yes | 2% | 107 ms | |
+| | `rerun` | 2622791228, fresh | no | 5% | 123 ms | |
+| | | 2622791228, fresh | yes | 4% | 164 ms | |
+| | `jam` | 1 | no | 1% | 176 ms | |
+| 9fc0a7d | `medley` | 391515179, fresh | no | 4% | 98 ms | |
+| | | 391515179, fresh | yes | 3% | 101 ms | |
+| | `crowd` | 391515179, fresh | no | 2% | 148 ms | |
+| | | 391515179, fresh | yes | 3% | 117 ms | |
+| | `rerun` | 391515179, fresh | no | 11% | 111 ms | |
+| | | 391515179, fresh | yes | 11% | 108 ms | |
+| | `jam` | 1 | no | 1% | 656 ms | `SilenceTrue` 1, `Undisturbed` 28 |
+| | | 3 | no | 1% | 816 ms | `SilenceTrue` 4, `Undisturbed` 433 |
+| | | 1465181527, fresh | yes | 2% | 407 ms | `Undisturbed` 86 |
+| | | 3448196928, fresh | yes | 2% | 336 ms | `SilenceTrue` 2, `Undisturbed` 25 |
+| | `medley` | 2215715794 | no | 1% | 152 ms | |
+| | | 89146 | no | 1% | 109 ms | |
+| | | 7008 | no | 1% | 158 ms | |
+| | | 9102 | yes | 1% | 143 ms | |
+| | | 7005 | yes | 1% | 100 ms | |
+| | | 9101 | yes | 1% | 94 ms | |
+| | | 7003 | no | 5% | 121 ms | |
+| | | 2081229406 | no | 4% | 134 ms | |
+| | `jam` | 234897836, fresh | no | 1% | 362 ms | `Undisturbed` 40 |
+| | `medley` | 1202726650, fresh | no | 13% | 141 ms | |
+
+The rows with one fresh seed for every scene are one whole `make audit`, which until c830ec3 left out `jam`. The other runs from c16dce5 on have the seeds that had failed
+before. d5de3eb changes only when a desk is let out of a jam's ration. The medleys that are not fresh were chosen because they had failed on 17bc7d5.
+
+None of the 33 runs from 9fc0a7d to 74fc3ff shows a wrong message, a duplicate, a silent gap, an early expiry or mixed epochs. But `jam` broke rules on speed in
+5 runs of 6, and its one pass did not show a cure. Every late message that was printed is from the first 2 s, when all desks start and half of them rewind. Not every
+breach is printed. On 74fc3ff only two feeds of the three reran after most cuts, so in one `rerun` no feed was closed while it reran. It was not run again on that version.
+
+## Before 9fc0a7d
+
+**On 17bc7d5,** no run of 17 gave a wrong answer, but 8 medleys of 12 broke `Undisturbed`, by up to 2,027 ms, and four of them `Repaired`. Every breach that was printed
+was of the busiest feed, whose publisher had no idle moments. `jam` was 1,361 ms late. On 36ac451, with 16 cores, the four medleys that were tried all failed again
+(9102 with a key; 2215715794, 7008 and 89146 without), and `jam` was 1,834 ms late. On 5511d68 the slowest medley took 133 ms, and `jam` 125 to 1,303 ms.
+
+**The earlier runs,** as passed of run, and the share of time excused. Down to 20e843a they were on 5 to 9 cores, except its last three medleys.
+
+| The bus of | `medley` | `crowd` | `rerun` | `jam` |
+|---|---|---|---|---|
+| b74a518 to b465baf | 25 of 26, mostly half or more | | | |
+| 749e1cc | 4 of 8 | | | |
+| f81c78a | 5 of 9 | | | |
+| cbfb2a2 | 5 of 5, 39-46% | | | 0 of 1, 18% |
+| Just before dab5c84 | | 0 of 2, 8-29%: one was the audit's mistake | | |
+| dab5c84 | | 4 of 5, 6-9%: one never applied a rule | | 0 of 1, 17% |
+| 6b848da | 1 of 4, 39-44%: two were the audit's mistakes | 8 of 8, 10-31% | | |
+| d62baa3 | 7 of 8, 40-47% | | | |
+| 15796b4 | 6 of 10, 20-30% | 8 of 8, 19-38% | 4 of 4, 40-61% | 0 of 2, 20-25% |
+| 8bdfa0e | 4 of 4, 27-30% | 2 of 2, 15-17% | 2 of 2, 33-35% | 0 of 2, 13-24% |
+| 20e843a | 5 of 9, 7-38% | 4 of 4, 14-23% | 4 of 4, 37-40% | 0 of 2, 15-18% |
+| 17bc7d5 | 4 of 12, 4-19% | 2 of 2, 1% | 2 of 2, 6-18% | 0 of 1, 2% |
+| 36ac451 | 0 of 4, 1-2% | | | 0 of 1, 1-2% |
+| 5511d68 | 10 of 10, 1-10% | 2 of 2, 2-3%, judged again | 2 of 2, 15% | 1 of 4, 1-3%, judged again |
