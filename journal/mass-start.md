@@ -21,7 +21,7 @@ seeds 1 to 12. [The audit](audit.md) runs it whole.
 | | Runs over 250 ms | Slowest, ms | |
 |---|---|---|---|
 | As it was | 9 of 12 | 992 | |
-| Each desk halves its pace while it sees a queue (c01e3f0, removed in e06f151) | 4 | 743 | Each newcomer starts fast and blind. Four runs had a false `Silent` |
+| Each desk halves its pace while it sees a queue (9a1474a, removed in 56d39e3) | 4 | 743 | Each newcomer starts fast and blind. Four runs had a false `Silent` |
 | The publisher gives history a second ration like the jam's | 5 | 452 | It falls too slowly, and the queue stands |
 | The same, cut steeply in every step | 7 | 1,229 | The others are now on time, but the link idles and the history is late |
 | History pauses during a queue, resumes at 0.7 of its rate, and counts towards a convoy | 2 | 320 | |

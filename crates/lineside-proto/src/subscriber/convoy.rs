@@ -15,9 +15,6 @@ const JOIN_TIME: Duration = ms(20);
 const WORTH_A_JOIN: f64 = 32.0;
 const WORTH_STAYING: f64 = 2.0;
 
-/// The whole rates of the feeds in whose convoys a desk can be at once. Convoys go two or three times as fast as that.
-const AFFORDABLE_PACKETS_PER_SECOND: f64 = 130_000.0;
-
 /// Feeds that are still on their lanes get only the room that the others leave.
 const WORTH_ON_LANES: f64 = 1e-6;
 
@@ -50,7 +47,7 @@ impl Convoy {
         // Going back to the lanes leaves one more hole, and the same one at every desk of the convoy.
         let is_in_crowd = (self.must_share || self.joined.is_some()) && (has_backlog || lag.has_just_returned(now));
         let worth = self.worth(now, lag, wanted_share, &desk.strain);
-        let is_affordable = self.must_share && worth.is_some_and(|worth| worth >= desk.least_convoy_worth);
+        let is_affordable = self.must_share && worth.is_some_and(|worth| worth >= desk.appetite.least_worth);
         let has_need = is_affordable
             || if lag.is_behind() { is_broad } else { is_in_crowd && (is_broad || self.joined.is_some()) };
         // When the jam is everyone's, it slows every pace, and those who left for that would only add to it.
@@ -92,37 +89,5 @@ impl Convoy {
         let sent = number.saturating_sub(self.seen);
         (self.seen, self.unheard_since) = (self.seen.max(number), None);
         (std::mem::replace(&mut self.is_in_step, true) && (1..=LONGEST_GAP).contains(&sent)).then_some(sent as u32)
-    }
-}
-
-/// Given the worth of each feed's convoy and the feed's whole packet rate, the least worth that earns a place.
-///
-/// In all of them at once a desk would get the whole bus, and gain on none. So it joins those that bring the least
-/// waste, and the others as these finish.
-pub(super) fn least_worth(feeds: impl Iterator<Item = (f64, f64)>) -> f64 {
-    let mut feeds: Vec<_> = feeds.collect();
-    feeds.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let mut room = AFFORDABLE_PACKETS_PER_SECOND;
-    let last = feeds.windows(2).find(|pair| {
-        room -= pair[0].1;
-        pair[1].1 > room
-    });
-    // Shares waver between one review and the next.
-    last.map_or(0.0, |pair| pair[0].0 * 0.95)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn convoys_are_joined_least_waste_first_while_a_core_can_take_them() {
-        let joined = |feeds: &[(f64, f64)]| {
-            let least = least_worth(feeds.iter().copied());
-            feeds.iter().map(|(share, _)| *share >= least).collect::<Vec<_>>()
-        };
-        assert_eq!(joined(&[(0.01, 50e3), (0.7, 50e3), (0.1, 50e3)]), [false, true, true]);
-        assert_eq!(joined(&[(0.01, 5e3), (0.7, 5e3), (0.1, 5e3)]), [true; 3]);
-        assert_eq!(joined(&[(0.01, 500e3)]), [true]);
     }
 }

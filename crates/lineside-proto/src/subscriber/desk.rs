@@ -2,6 +2,7 @@
 
 use rand_chacha::ChaCha12Rng;
 
+use super::appetite::Appetite;
 use super::groups::Groups;
 use super::hold::Hold;
 use super::inbox::Inbox;
@@ -20,8 +21,7 @@ pub(super) struct Desk {
     pub groups: Groups,
     pub pace: Pace,
     pub strain: StrainMeter,
-    /// A catch-up group is affordable if it is worth at least this much to the subscriber.
-    pub least_convoy_worth: f64,
+    pub appetite: Appetite,
     /// How many more topic names may be remembered, over all publishers.
     pub topic_room: usize,
     /// How many bytes of messages a packet holds, if publishers have our settings.

@@ -3,6 +3,7 @@
 //! There is a `feed` for each epoch heard. A feed's `lanes` mend lost packets, its `streams` put messages in order,
 //! and its `fetcher` asks for whatever is still missing. What comes out waits in the `inbox`.
 
+mod appetite;
 mod background;
 mod backoff;
 mod chart;
@@ -43,6 +44,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use rustc_hash::FxHashMap;
 
+use self::appetite::Appetite;
 use self::desk::Desk;
 use self::feed::{Feed, Standing};
 use self::groups::Groups;
@@ -108,7 +110,7 @@ impl Subscriber {
                 groups: Groups::new(settings.groups),
                 pace: Pace::new(now),
                 strain: StrainMeter::default(),
-                least_convoy_worth: 0.0,
+                appetite: Appetite::new(),
                 topic_room: MAX_KNOWN_TOPICS,
                 packet_bytes: wire::payload_room(settings.max_datagram) as f64,
                 rng: ChaCha12Rng::from_seed(seed),
@@ -259,8 +261,8 @@ impl Subscriber {
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
         self.desk.pace.backlog_packets = live().map(Feed::claim_on_pace).sum();
-        self.desk.least_convoy_worth =
-            convoy::least_worth(live().filter_map(|feed| feed.convoy_worth(now, &self.desk.strain)));
+        let convoys = live().filter_map(|feed| feed.convoy_worth(now, &self.desk.strain));
+        self.desk.appetite.review(listened, self.desk.counters.packets_received, convoys);
         if !live().any(|feed| feed.lag.is_slipping(now)) {
             self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());
         }
