@@ -12,7 +12,7 @@ use super::convoy::Convoy;
 use super::crowd::Crowd;
 use super::jam::Jam;
 use super::log::Address;
-use super::rewinds::{Path, Rewinds};
+use super::rewinds::{History, Rewinds};
 use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
@@ -37,6 +37,9 @@ const URGENT_MESSAGES: u64 = 256;
 /// One packet in this many goes to whoever has waited longest, so that no desk can starve another of this budget.
 const FAIR_TURN: u64 = 8;
 
+/// A desk that is sent nothing takes the publisher for silent. After this long it gets one record, whatever is rationed.
+const LONGEST_WAIT: Duration = ms(150);
+
 #[derive(Debug)]
 struct Fetch {
     peer: SocketAddrV4,
@@ -48,7 +51,7 @@ struct Fetch {
     is_sharing: bool,
     is_in_jam: bool,
     /// Given if it is for history that must give way.
-    history_path: Option<Path>,
+    history: Option<History>,
     /// How many messages it asked for, if it is urgent.
     urgent_size: Option<u64>,
     served_at: Instant,
@@ -93,7 +96,7 @@ impl CatchUp {
         now: Instant,
         peer: SocketAddrV4,
         request: &wire::Fetch<'_>,
-        (mut wants, history_path): (Wants, Option<Path>),
+        (mut wants, history): (Wants, Option<History>),
         window: &Window,
         jam: &Jam,
     ) -> bool {
@@ -102,7 +105,7 @@ impl CatchUp {
         self.crowd.count_fetches(
             now,
             self.fetches.len(),
-            self.fetches.iter().filter(|fetch| fetch.is_in_jam || fetch.history_path.is_some()).count(),
+            self.fetches.iter().filter(|fetch| fetch.is_in_jam || fetch.history.is_some()).count(),
         );
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
@@ -122,9 +125,9 @@ impl CatchUp {
             pace: Budget::pacer(now, per_second),
             is_sharing,
             is_in_jam: jam.holds(peer),
-            history_path,
+            history,
             urgent_size: oldest
-                .filter(|&address| history_path.is_none() && now - window.published_at(address) < URGENT)
+                .filter(|&address| history.is_none() && now - window.published_at(address) < URGENT)
                 .map(|_| wants.messages(window))
                 .filter(|&messages| messages <= URGENT_MESSAGES),
             served_at: replaced.map_or(now, |fetch| fetch.served_at),
@@ -156,8 +159,12 @@ impl CatchUp {
             return None;
         }
         let Some(turn) = self.whose_turn(now, only_urgent, jam) else {
-            self.ready_at =
-                self.fetches.iter().map(|fetch| fetch.ready_at(jam, &self.rewinds)).min().unwrap_or(Instant::NEVER);
+            self.ready_at = self
+                .fetches
+                .iter()
+                .map(|fetch| self.starves_at(fetch).min(fetch.ready_at(jam, &self.rewinds)))
+                .min()
+                .unwrap_or(Instant::NEVER);
             return None;
         };
         self.budget.spend(now);
@@ -169,6 +176,9 @@ impl CatchUp {
                 .finish();
             return Some(Transmit::unicast(peer, len, Purpose::CatchUp));
         };
+        if now >= self.starves_at(fetch) {
+            return Some(self.fetches[turn].send_morsel(now, self.epoch, want, window, buffer));
+        }
         let is_urgent = fetch.urgent_size.is_some();
         let shared = group
             .filter(|_| fetch.is_sharing)
@@ -177,13 +187,22 @@ impl CatchUp {
         if self.fetches[turn].is_in_jam {
             jam.spend(now, transmit.len);
         }
-        if let Some(path) = self.fetches[turn].history_path {
-            self.rewinds.spend(now, path, transmit.len);
+        if self.fetches[turn].history.is_some() {
+            self.rewinds.spend(now, transmit.len);
         }
         Some(transmit)
     }
 
+    /// Any packet on the catch-up group shows its members that the publisher is answering.
+    fn starves_at(&self, fetch: &Fetch) -> Instant {
+        let fed_at = if fetch.is_sharing { fetch.served_at.max(self.convoy.sent_at()) } else { fetch.served_at };
+        fetch.pace.ready_at().max(fed_at + LONGEST_WAIT)
+    }
+
     fn whose_turn(&mut self, now: Instant, only_urgent: bool, jam: &Jam) -> Option<usize> {
+        if let Some(starving) = self.fetches.iter().position(|fetch| now >= self.starves_at(fetch)) {
+            return Some(starving);
+        }
         let may_go =
             |fetch: &Fetch| fetch.ready_at(jam, &self.rewinds) <= now && (!only_urgent || fetch.urgent_size.is_some());
         let ready = self.fetches.iter().enumerate().filter(|(_, fetch)| may_go(fetch));
@@ -233,14 +252,14 @@ impl Fetch {
         if self.oldest.is_some() && self.is_in_jam {
             ready_at = ready_at.max(jam.ready_at(self.urgent_size.is_some()));
         }
-        if let Some(path) = self.history_path.filter(|_| self.oldest.is_some()) {
-            ready_at = ready_at.max(rewinds.ready_at(path, self.served_at));
+        if let Some(history) = self.history.filter(|_| self.oldest.is_some()) {
+            ready_at = ready_at.max(rewinds.ready_at(history));
         }
         ready_at
     }
 
     fn send_alone(&mut self, now: Instant, epoch: Epoch, window: &Window, buffer: &mut [u8]) -> Transmit {
-        let mut writer = Body::Replay(Replay { number: self.id.into(), records: List::default() }).start(epoch, buffer);
+        let mut writer = self.start_replay(epoch, buffer);
         while let Some((want, _)) = self.wants.oldest() {
             let sent = write_run(&mut writer, want, window);
             if sent.from < sent.until && self.wants.remove(sent, window) {
@@ -251,6 +270,24 @@ impl Fetch {
             }
             self.wants.skip(want, window);
         }
+        self.finish_replay(now, writer)
+    }
+
+    /// Sends only the first record of a want.
+    fn send_morsel(&mut self, now: Instant, epoch: Epoch, want: Want, window: &Window, buffer: &mut [u8]) -> Transmit {
+        let Some(record) = window.record(want.stream, want.from) else {
+            return self.send_alone(now, epoch, window, buffer);
+        };
+        let mut writer = self.start_replay(epoch, buffer);
+        self.wants.remove(write_run(&mut writer, Want { until: record.end(), ..want }, window), window);
+        self.finish_replay(now, writer)
+    }
+
+    fn start_replay<'a>(&self, epoch: Epoch, buffer: &'a mut [u8]) -> Writer<'a> {
+        Body::Replay(Replay { number: self.id.into(), records: List::default() }).start(epoch, buffer)
+    }
+
+    fn finish_replay(&mut self, now: Instant, writer: Writer<'_>) -> Transmit {
         self.sent_alone += 1;
         self.charge(now);
         Transmit::unicast(self.peer, writer.finish(), Purpose::CatchUp)

@@ -31,6 +31,10 @@ impl Convoy {
         self.sent + 1
     }
 
+    pub fn sent_at(&self) -> Instant {
+        self.latest.back().map_or(Instant::default(), |(at, _)| *at)
+    }
+
     /// Whether a convoy is moving, and has yet to come near what was published then.
     pub fn is_far_behind(&self, now: Instant, published_at: Instant) -> bool {
         now - self.moved_at < GONE_AFTER && published_at > self.reached + LENGTH

@@ -340,17 +340,19 @@ impl Publisher {
         self.hear_of_strain(now, from, fetch.strain);
         let mut wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
         let history_until = self.catch_up.rewinds.history_until(from);
-        history_until.inspect(|&until| wants.prefer_streams_current_at(until, &self.window));
-        let oldest_published_at = wants.oldest().map(|(_, address)| self.window.published_at(address));
-        self.audience.note_fetch(now, from, oldest_published_at, fetch.shared_seen.is_some());
+        let oldest = |wants: &Wants| wants.oldest().map(|(_, address)| self.window.published_at(address));
         // What is near the window's edge cannot afford to give way.
-        let can_wait = |at| Some(at) < history_until && now - at < self.settings.window / 2;
-        let history_path = oldest_published_at
-            .is_some_and(can_wait)
-            .then(|| Path::of(fetch.strain, self.audience.round_trip_of(from)));
-        history_path.inspect(|&path| self.catch_up.rewinds.hear(now, from, path));
+        let can_wait = |wants: &Wants| {
+            oldest(wants).is_some_and(|at| Some(at) < history_until && now - at < self.settings.window / 2)
+        };
+        if let Some(until) = history_until.filter(|_| can_wait(&wants)) {
+            wants.prefer_streams_current_at(until, &self.window);
+        }
+        self.audience.note_fetch(now, from, oldest(&wants), fetch.shared_seen.is_some());
+        let history = (history_until.is_some() && can_wait(&wants))
+            .then(|| self.catch_up.rewinds.hear(now, from, Path::of(fetch.strain, self.audience.round_trip_of(from))));
         let had_to_share = self.catch_up.must_share(now);
-        let had_room = self.catch_up.accept(now, from, fetch, (wants, history_path), &self.window, &self.jam);
+        let had_room = self.catch_up.accept(now, from, fetch, (wants, history), &self.window, &self.jam);
         if self.catch_up.must_share(now) && !had_to_share {
             self.beacon.hurry();
         }

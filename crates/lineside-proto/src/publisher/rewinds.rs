@@ -16,8 +16,11 @@ use crate::wire::Strain;
 /// Fewer are left to their own pace.
 const FEWEST: usize = 12;
 
-/// History gives way for this long after its subscription. A queue that lasts any longer is not of its making.
-const YIELDS_FOR: Duration = ms(2000);
+/// History pauses only for this long after its subscription. A queue that lasts any longer is not of its making.
+const PAUSES_FOR: Duration = ms(2000);
+
+/// After that it still keeps to the rate, or all that had been held back would go at once, until none is asked for.
+const FINISHED_AFTER: Duration = ms(500);
 
 /// A desk's word counts for this long. One that started into a queue cannot see it, so a few of them are enough.
 const COUNTS_FOR: Duration = ms(80);
@@ -31,11 +34,17 @@ const BOLD_STEP: f64 = 1.06;
 const WARY_STEP: f64 = 1.02;
 const STEP_DOWN: f64 = 0.7;
 
-/// No desk waits longer than this for a packet, or it would take the publisher for silent.
-const LONGEST_WAIT: Duration = ms(150);
-
 /// Nothing is lost of the rate if the publisher is polled this often.
 const LATE_WAKE_UP: Duration = ms(2);
+
+/// How a fetch for history gives way.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum History {
+    /// It keeps to the rate.
+    Paced,
+    /// It also stops while there is a queue.
+    Pausing,
+}
 
 /// What the path of a desk that fetches history is like.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -66,6 +75,7 @@ struct Rewinder {
 #[derive(Debug, Default)]
 pub(super) struct Rewinds {
     desks: FxHashMap<SocketAddrV4, Rewinder>,
+    are_many: bool,
     start: f64,
     bytes_per_second: f64,
     has_met_queue: bool,
@@ -76,51 +86,48 @@ pub(super) struct Rewinds {
 
 impl Rewinds {
     pub fn survey(&mut self, now: Instant, feed_bytes_per_second: f64) {
-        self.desks.retain(|_, desk| now - desk.subscribed_at < YIELDS_FOR);
+        self.desks.retain(|_, desk| now - desk.subscribed_at < PAUSES_FOR || now - desk.fetched_at < FINISHED_AFTER);
+        self.are_many &= !self.desks.is_empty();
         self.start = feed_bytes_per_second.max(LEAST_START_BYTES_PER_SECOND);
-        if self.desks.len() < FEWEST {
+        if !self.are_many {
             (self.bytes_per_second, self.has_met_queue, self.is_queued) = (self.start, false, false);
         }
     }
 
     /// A new desk has asked where a subscription with a rewind begins.
     pub fn begin(&mut self, now: Instant, peer: SocketAddrV4, subscribed_at: Instant) {
-        if now - subscribed_at < YIELDS_FOR && self.desks.len() < MAX_LISTENERS {
+        if now - subscribed_at < PAUSES_FOR && self.desks.len() < MAX_LISTENERS {
             let rewinder =
                 Rewinder { subscribed_at: subscribed_at.min(now), fetched_at: Instant::default(), path: Path::Clear };
             self.desks.entry(peer).or_insert(rewinder);
+            self.are_many |= self.desks.len() >= FEWEST;
         }
     }
 
     /// If this desk's history must give way, the time at which that history ends.
     pub fn history_until(&self, peer: SocketAddrV4) -> Option<Instant> {
-        self.desks.get(&peer).filter(|_| self.desks.len() >= FEWEST).map(|desk| desk.subscribed_at)
+        self.desks.get(&peer).filter(|_| self.are_many).map(|desk| desk.subscribed_at)
     }
 
-    /// Takes in a fetch for such history.
-    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, path: Path) {
-        let Some(desk) = self.desks.get_mut(&peer) else { return };
+    /// Takes in a fetch for such history, and says whether it is to pause while there is a queue.
+    pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, path: Path) -> History {
+        let Some(desk) = self.desks.get_mut(&peer) else { return History::Paced };
         (desk.fetched_at, desk.path) = (now, path);
+        let pauses = path != Path::Clear && now - desk.subscribed_at < PAUSES_FOR;
         if now - self.stepped_at >= STEP_INTERVAL {
             self.step(now);
         }
+        if pauses { History::Pausing } else { History::Paced }
     }
 
-    /// When a desk that was last served then may have another packet of history.
-    pub fn ready_at(&self, path: Path, served_at: Instant) -> Instant {
-        (served_at + LONGEST_WAIT).min(if self.must_wait(path) { Instant::NEVER } else { self.ready_at })
+    /// When another packet of history may go.
+    pub fn ready_at(&self, history: History) -> Instant {
+        if self.is_queued && history == History::Pausing { Instant::NEVER } else { self.ready_at }
     }
 
-    pub fn spend(&mut self, now: Instant, path: Path, bytes: usize) {
-        if self.must_wait(path) {
-            return;
-        }
+    pub fn spend(&mut self, now: Instant, bytes: usize) {
         let takes = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
-        self.ready_at = self.ready_at.clamp(now - LATE_WAKE_UP, now + LONGEST_WAIT) + takes;
-    }
-
-    fn must_wait(&self, path: Path) -> bool {
-        self.is_queued && path != Path::Clear
+        self.ready_at = self.ready_at.max(now - LATE_WAKE_UP) + takes;
     }
 
     fn step(&mut self, now: Instant) {
@@ -149,16 +156,15 @@ mod tests {
         let peer = |number| SocketAddrV4::new(Ipv4Addr::LOCALHOST, number);
         rewinds.survey(start, 1e6);
         (0..desks).for_each(|number| rewinds.begin(start, peer(number), start));
-        let mut served_at = start;
         let tenth = |tenth| {
             let mut packets = 0;
             for now in (0..100).map(|millis| start + ms(tenth * 100 + millis)) {
                 rewinds.survey(now, 1e6);
                 rewinds.history_until(peer(0))?;
-                (0..desks).for_each(|number| rewinds.hear(now, peer(number), path(tenth)));
-                while rewinds.ready_at(path(tenth), served_at) <= now + ms(1) {
-                    rewinds.spend(now, path(tenth), 1000);
-                    (packets, served_at) = (packets + 1, now);
+                let history = (0..desks).fold(History::Paced, |_, number| rewinds.hear(now, peer(number), path(tenth)));
+                while rewinds.ready_at(history) <= now + ms(1) {
+                    rewinds.spend(now, 1000);
+                    packets += 1;
                 }
             }
             Some(packets)
@@ -170,8 +176,8 @@ mod tests {
     fn history_speeds_up_until_it_meets_a_queue_and_then_waits_for_that_to_drain() {
         let sent = sent(20, |tenth| if tenth < 3 || tenth == 5 { Path::Clear } else { Path::Queued });
         let [_, _, Some(before), _, Some(during), Some(after), ..] = sent[..] else { panic!("{sent:?}") };
-        assert!(before > 300 && during == 1 && after > 250, "{sent:?}");
-        assert_eq!(sent[20], None, "a queue that stays must not hold it back for good");
+        assert!(before > 300 && during == 0 && after > 250, "{sent:?}");
+        assert!(sent[19] == Some(0) && sent[20] > Some(250), "a queue that stays must not stop it for good");
     }
 
     #[test]
