@@ -13,6 +13,15 @@ stayed deaf until the next general query, which may be two minutes away.
 `cargo test -p lineside --test api forgotten` deletes a host's entries from a Linux bridge. Both of its subscribers hear again, and the whole
 test took 5 s. With the time away set to nothing, neither had heard after 30 s.
 
-**The price** is that a publisher which appears in those 80 ms is found that much later, or [never](hanging-test.md#the-last-four-failures) if it is gone before
-the kernel allows the join. It does not help a host that also runs a
-publisher, or a paused subscriber, since those go on holding the group.
+**The price** was that a publisher which appeared in those 80 ms was found that much later, or [never](hanging-test.md#the-last-four-failures) if it had gone before
+the kernel allowed the join. That was a silent gap of our own making, which we first wrote down as a limit.
+
+| To close it | |
+|---|---|
+| Rejoin only after a known publisher has fallen silent | A subscriber that starts during a cut would stay deaf. Not built. |
+| Two control groups, left in turn | Twice the heartbeats, at every desk, for good. Not built. |
+| **Wait in group 1 meanwhile, where new publishers repeat themselves for 3 s** | Chosen. The kernel makes the changes in order, so the subscriber is always in one of the two. |
+
+`cargo test -p lineside --test held_up kept_out` never lets the subscriber back in. It gets a new publisher's message, and without the repeats it does not.
+
+Rejoining does not help a host that also runs a publisher, or a paused subscriber, since those go on holding the group.

@@ -63,10 +63,27 @@ Most of the work was in telling a full link from things that look like one. Each
   fetch lost messages on paths that reorder, in 274 draws of 300, so fetches allow for it only in a crowd.
 - **A new desk's rewind began with a burst** as large as that link's whole queue. It now starts at 400 packets a second. We could not show that this alone helped.
 
-## Left: half the desks at once, on a wide network
+## Half the desks at once, on a wide network
 
 With 480 desks cut off for 2 s at full rate, each can afford only some publishers' convoys, and publishers spend their budget on the rest, singly. How fast they gain
-depends on the draw. With seed 1 the backlog falls by about 40% in a second. With seed 501 **it hardly falls at all**, before this change or after.
+depends on the draw. With seed 1 the backlog falls by about 40% in a second. With seed 501 **it hardly fell at all**, before this change or after.
 
 We tried sending convoys first, at three times the feed's rate (78629a5, removed in ecef8e3). Seed 501's backlog then nearly halved in a second, and then almost stopped falling. Seed 1 lost its
 storm of socket overflows, but was left with a scattered tail that had not cleared 3 s later. Neither was a clear gain, and we did not find why the tail forms no second convoy.
+
+**The cause** showed in the cores. The busiest publishers were full, while the desks that were behind used 0.4 of a core. A publisher serves the oldest want first, so its convoy
+goes no faster than those it serves singly, and that was just the feed's own rate. Desks had budgeted for convoys at two or three times that rate, and waited for those to
+finish before joining others. So each side waited for the other. A desk now goes by the packets that it really receives (`subscriber/appetite.rs`).
+
+Simulated at full size, seed 501, one run each. The backlog starts at about 520 million messages.
+
+| A desk joins convoys worth | Backlog 4 s after the cut | Then |
+|---|---|---|
+| 130,000 packets a second, always | 487 million | We stopped the run |
+| Up to twice that, while it has room¹ | 144 million | **A storm.** As desks went back to their lanes, the last convoys sped up and overflowed them: 2 million repairs a second |
+| The same, and fewer above 300,000 received¹ | 250 million | No storm, but slow |
+| **The same, at 340,000** | 150 million | Current after 7.4 s, with nothing lost and no storm |
+
+¹ With the cut moved to 0.3 s.
+
+That is a cure for standing still, and not for lateness: 4 s are allowed. The last three seconds go to a few publishers whose cores are full. `core-outage` is unchanged, at 4.5 s.

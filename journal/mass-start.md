@@ -40,9 +40,10 @@ The version in the last row passed the scene, and the audit's reading then showe
 | Found | Now |
 |---|---|
 | One slow port among four running desks that rewound froze the others' live topics for 2 s | Only new desks are held back, and only from 12 on. Those whose own path is clear do not pause |
-| The pause starved healthy desks into calling the publisher silent | Each gets a packet every 150 ms |
+| The pause starved healthy desks into calling the publisher silent | Any fetch that has had nothing for 150 ms gets one record. |
 | A Locate dated in the future was never forgotten | It is dated now at the latest |
 | A topic added without a rewind waited behind the history, and failed a whole `jam` run by 17 ms | Streams without history are answered first |
+| When the 2 s of giving way were up, all that was left went at once, and filled the link | History keeps to the rate until it is finished |
 
 Our first guess was that the ration started too low, and our second that NAKs were repeated into the queue. We tried allowing for the delay before a repair is sent again, and
 took that out, having shown no gain.

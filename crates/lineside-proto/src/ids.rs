@@ -29,6 +29,9 @@ pub struct Group(pub u16);
 impl Group {
     /// The group that everyone joins. It carries heartbeats and the names of new topics.
     pub const CONTROL: Self = Self(0);
+
+    /// Where a subscriber listens for new publishers while it is out of the control group. Lanes use it too.
+    pub const SPARE: Self = Self(1);
 }
 
 /// A topic's number within one epoch, from 0 in order of declaration.

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use lineside_proto::{Group, Instant, Membership};
+use lineside_proto::Instant;
 
 /// Every interval is this one times a power of two, so that a longer one ends together with all the shorter.
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -17,7 +17,7 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(32);
 /// The interval is about this fraction of the silence so far.
 const BACKOFF: u32 = 20;
 
-/// A subscriber wakes every 25 ms, and a publisher that appears meanwhile is found that much later.
+/// A subscriber wakes every 25 ms.
 const AWAY_FOR: Duration = Duration::from_millis(80);
 const AWAY_EVERY: Duration = Duration::from_secs(2);
 
@@ -32,13 +32,13 @@ impl Deafness {
         Self { heard_at: now, left_at: now, back_at: None }
     }
 
-    /// Call it until it has no more to say.
-    pub(crate) fn poll(&mut self, now: Instant, hears_a_publisher: bool) -> Option<Membership> {
+    /// Says whether to be away from the control group, when that changes. Call it until it has no more to say.
+    pub(crate) fn poll(&mut self, now: Instant, hears_a_publisher: bool) -> Option<bool> {
         if hears_a_publisher {
             self.heard_at = now;
         }
         if self.back_at.is_some() {
-            return self.back_at.take_if(|at| now >= *at).map(|_| Membership::Join(Group::CONTROL));
+            return self.back_at.take_if(|at| now >= *at).map(|_| false);
         }
         let steps = ((now - self.heard_at) / BACKOFF).div_duration_f32(SHORTEST_INTERVAL) as u32;
         let interval = (SHORTEST_INTERVAL * (1 << steps.max(1).ilog2())).min(LONGEST_INTERVAL);
@@ -47,7 +47,7 @@ impl Deafness {
             return None;
         }
         (self.left_at, self.back_at) = (now, Some(latest_multiple(AWAY_EVERY, now) + AWAY_FOR));
-        Some(Membership::Leave(Group::CONTROL))
+        Some(true)
     }
 }
 

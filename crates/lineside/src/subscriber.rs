@@ -84,7 +84,7 @@ impl Subscriber {
         self.take_back_events();
         let now = clock::now();
         let existed = self.protocol.unsubscribe(now, id);
-        self.update_memberships(None);
+        self.update_memberships();
         self.descriptor.wake_at(|| now);
         Ok(existed)
     }
@@ -163,20 +163,20 @@ impl Subscriber {
                 self.link.send();
             }
         }
-        // Joins go first, since a request may be answered on the group just joined.
-        self.update_memberships(None);
-        while let Some(change) = self.deafness.poll(now, self.protocol.counters().publishers > 0) {
-            self.update_memberships(Some(change));
+        while let Some(is_away) = self.deafness.poll(now, self.protocol.counters().publishers > 0) {
+            self.protocol.set_away(is_away);
         }
+        // Joins go first, since a request may be answered on the group just joined.
+        self.update_memberships();
         self.link.send();
         self.link.tend(now);
         self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
     }
 
     /// Makes the changes that the protocol asks for, and then one more if it is given.
-    fn update_memberships(&mut self, more: Option<Membership>) {
+    fn update_memberships(&mut self) {
         let (mut changed, mut failure) = (false, None);
-        for change in std::iter::from_fn(|| self.protocol.poll_membership()).chain(more) {
+        while let Some(change) = self.protocol.poll_membership() {
             changed = true;
             failure = failure.or(self.link.transport.change_soon(change).err());
         }

@@ -1,13 +1,15 @@
-//! A process may be stopped at any instruction, such as between reading one socket and the other.
+//! A process may be stopped at any instruction, such as between reading one socket and the other, or in a join.
 
 use std::io;
 use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lineside::transport::{Datagram, Group, Multicast, Transport};
 use lineside::{Config, Event, Publisher, Seq, Subscriber};
-use lineside_testnet::Namespace;
+use lineside_testnet::{HostPlan, Namespace, Network, Plan};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -16,6 +18,14 @@ struct HeldUp {
     delay: Duration,
     /// Whether a batch has begun before the delay.
     is_within_batch: bool,
+    /// If given, it is set when the control group has been left, and from then on the kernel never gets to another change.
+    is_locked_out: Option<Arc<AtomicBool>>,
+}
+
+impl HeldUp {
+    fn is_stuck(&self) -> bool {
+        self.is_locked_out.as_ref().is_some_and(|flag| flag.load(Relaxed))
+    }
 }
 
 impl AsFd for HeldUp {
@@ -46,11 +56,15 @@ impl Transport for HeldUp {
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {
-        self.sockets.join(group)
+        if self.is_stuck() { Ok(()) } else { self.sockets.join(group) }
     }
 
     fn leave(&mut self, group: Group) -> io::Result<()> {
-        self.sockets.leave(group)
+        if !self.is_stuck() {
+            self.sockets.leave(group)?;
+            self.is_locked_out.iter().for_each(|flag| flag.store(group == Group::CONTROL, Relaxed));
+        }
+        Ok(())
     }
 
     fn settle(&mut self) {
@@ -67,6 +81,7 @@ fn a_subscriber_that_is_held_up_within_a_batch_does_not_start_late() {
             sockets: Multicast::open(&config).unwrap(),
             delay: Duration::from_millis(millis),
             is_within_batch,
+            is_locked_out: None,
         };
         let publisher = Publisher::with_transport(&config, "box", held_up(10, false)).unwrap();
         let mut subscriber = Subscriber::with_transport(&config, held_up(50, true)).unwrap();
@@ -89,4 +104,30 @@ fn a_subscriber_that_is_held_up_within_a_batch_does_not_start_late() {
             assert_eq!(first_delivered, Seq(1), "on {name}");
         }
     });
+}
+
+/// It leaves the control group because it hears nobody. It used to miss a publisher that came and went before it was back.
+#[test]
+fn a_subscriber_that_is_kept_out_of_the_control_group_still_meets_a_new_publisher() {
+    let hosts = vec![HostPlan { rack: 0, leaf: false }; 2];
+    let network = Network::build(&Plan { hosts, ..Plan::default() }).unwrap();
+    let (config, is_locked_out) = (Config::default(), Arc::new(AtomicBool::new(false)));
+    let mut subscriber = network.host(0).run(|| {
+        let (sockets, is_locked_out) = (Multicast::open(&config).unwrap(), Some(is_locked_out.clone()));
+        let held_up = HeldUp { sockets, delay: Duration::from_millis(1), is_within_batch: false, is_locked_out };
+        let mut subscriber = Subscriber::with_transport(&config, held_up).unwrap();
+        subscriber.subscribe("brief").unwrap();
+        subscriber
+    });
+    let started = Instant::now();
+    let mut poll = |what| {
+        assert!(started.elapsed() < PATIENCE, "the subscriber never {what}");
+        subscriber.poll(Duration::ZERO).unwrap().any(|event| matches!(event, Event::Message(_)))
+    };
+    while !is_locked_out.load(Relaxed) {
+        poll("left");
+    }
+    let publisher = network.host(1).run(|| Publisher::open(&config, "box").unwrap());
+    publisher.publish(publisher.declare("brief").unwrap(), b"owed").unwrap();
+    while !poll("got the message") {}
 }

@@ -9,11 +9,12 @@ pub(super) struct Groups {
     limit: u16,
     users: BTreeMap<Group, u32>,
     changes: VecDeque<Membership>,
+    is_away: bool,
 }
 
 impl Groups {
     pub fn new(limit: u16) -> Self {
-        let mut groups = Self { limit, users: BTreeMap::new(), changes: VecDeque::new() };
+        let mut groups = Self { limit, users: BTreeMap::new(), changes: VecDeque::new(), is_away: false };
         groups.acquire(Group::CONTROL);
         groups
     }
@@ -41,6 +42,14 @@ impl Groups {
         if *users == 0 {
             self.users.remove(&group);
             self.changes.push_back(Membership::Leave(group));
+        }
+    }
+
+    pub fn set_away(&mut self, is_away: bool) {
+        if std::mem::replace(&mut self.is_away, is_away) != is_away {
+            let (from, to) = if is_away { (Group::CONTROL, Group::SPARE) } else { (Group::SPARE, Group::CONTROL) };
+            self.acquire(to);
+            self.release(from);
         }
     }
 

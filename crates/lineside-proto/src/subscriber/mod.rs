@@ -189,6 +189,13 @@ impl Subscriber {
         self.desk.groups.poll()
     }
 
+    /// Leaves the control group, or joins it again, which reminds the switches of it.
+    ///
+    /// Meanwhile the subscriber is in the [spare](crate::Group::SPARE) group, which it joins first and leaves last.
+    pub fn set_away(&mut self, is_away: bool) {
+        self.desk.groups.set_away(is_away);
+    }
+
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
     pub fn next_deadline(&self) -> Instant {
         self.timers.earliest().min(self.reviewed_at + REVIEW_INTERVAL)

@@ -1,6 +1,7 @@
 //! The publisher as an application sees it. Its messages pass through the `intake` to the `engine`.
 
 mod engine;
+mod herald;
 mod intake;
 mod rhythm;
 
