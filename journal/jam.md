@@ -79,10 +79,10 @@ Simulated at full size, seed 501, one run each. The backlog starts at about 520 
 
 | A desk joins convoys worth | Backlog 4 s after the cut | Then |
 |---|---|---|
-| 130,000 packets a second, always | 487 million | We stopped the run |
+| 130,000 packets a second, always | 488 million | We stopped the run |
 | Up to twice that, while it has room¹ | 144 million | **A storm.** As desks went back to their lanes, the last convoys sped up and overflowed them: 2 million repairs a second |
-| The same, and fewer above 300,000 received¹ | 250 million | No storm, but slow |
-| **The same, at 340,000** | 150 million | Current after 7.4 s, with nothing lost and no storm |
+| The same, and fewer above 300,000 received¹ | 249 million | No storm, but slow |
+| **The same, at 340,000** | 146 million | Current after 7.4 s, with nothing lost and no storm |
 
 ¹ With the cut moved to 0.3 s.
 
