@@ -70,14 +70,15 @@ From 36ac451 on. One was weaker:
 
 The judge's rules, the lab's checker and the swarm's excuses did not change.
 
-From 8d88115 to 797cf44. None is weaker:
+From 8d88115 to d8b1a82. None is weaker:
 
 | Change | Finding |
 |---|---|
 | Scenarios and the command's tests moved to other files (0b105a6, 6ba7b32); the fabric's packets and the workload's timeline too (809bc7f, 498cba0) | Compared line by line: the same workloads, limits and assertions. One test has a new name |
 | The crowds share one workload and one check of the freeze (3d4698a); eight new scenarios, and packets picked by kind rather than by a byte (34c6a76) | The same values |
 | The second twin's messages, and the lab's exit code, are demanded (87dbb3a); three tests of crowds gain a run or an assertion (2e9e638) | Stricter |
-| The unit tests of rewinds have 20 and 11 desks, not 8 and 3, and count packets (797cf44) | They follow the rule's new threshold of 12, and are no fault tests |
+| The unit tests of rewinds have 20 and 11 desks, not 8 and 3, and count packets (797cf44, d8b1a82) | They follow the rule as it changed, and are no fault tests |
+| The dissector's tests run `tshark` as nobody (e5fab92) | The same assertions |
 | The lab says when a publisher opened, or a link changed, late (09be093) | As strict: no verdict reads a caveat, and a new test shows that it excuses nothing |
 | The desks of the lab and the simulator drop the notice for `>` (c16dce5) | As strict for every other event, and it excuses nothing. But they do not judge it, so the swarm would not see a false one |
 

@@ -8,6 +8,23 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 on, builds
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| d8b1a82 | `medley` | 1921948036, fresh | no, yes | 1%, 8% | 143, 109 ms | |
+| | `crowd` | 1921948036, fresh | no, yes | 4%, 2% | 153, 132 ms | |
+| | `rerun` | 1921948036, fresh | no, yes | 8%, 8% | 123, 119 ms | |
+| | `jam` | 1921948036, fresh | no, yes | 1%, 5% | 173, 163 ms | |
+| | | 2623394473 | yes | 2% | 243 ms | |
+| | | 1465181527 | yes | 1% | 103 ms | |
+| | | 3448196928 | yes | 1% | 99 ms | |
+| | | 3094930699 | yes | 1% | 126 ms | |
+| | | 1 | no | 1% | 177 ms | |
+| | | 3 | no | 1% | 230 ms | |
+| | | 234897836 | no | 1% | 170 ms | |
+| | `rerun` | 3959738547 | no | 4% | 104 ms | |
+| e124629 | `medley` | 3094930699, fresh | no, yes | 8%, 2% | 98, 110 ms | |
+| | `crowd` | 3094930699, fresh | no, yes | 2%, 8% | 89, 161 ms | |
+| | `rerun` | 3094930699, fresh | no, yes | 8%, 8% | 138, 107 ms | |
+| | `jam` | 3094930699, fresh | no, yes | 1%, 2% | 103, 217 ms | With a key: `SilenceTrue` 9 |
+| | | 2623394473 | yes | 4% | 305 ms | `Undisturbed` 7 |
 | 797cf44 | `jam` | 2623394473 | yes | 14% | 178 ms | |
 | | | 1 | no | 2% | 204 ms | |
 | | | 3 | no | 11% | 128 ms | |

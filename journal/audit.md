@@ -11,20 +11,21 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 53 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs |
-| The last `make audit` | **Failed,** on the bus of c16dce5 (seed 2623394473). Seven runs passed. `jam` with a key broke `SilenceTrue` 6 times, and `Undisturbed` once, at 267 ms. 11 to 46% of the time was excused |
-| Since then | `jam` alone, on 797cf44: **2 runs of 6 failed,** one at 379 ms and one with a false `Silent`. 2 to 14% was excused |
+| Wrong answers | None in the 78 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs |
+| The last `make audit` | **Passed,** all eight runs, on d8b1a82 (seed 1921948036). 1 to 8% of the time was excused, and the slowest message with no fault took 173 ms of 250 |
+| The two before it | Failed on speed, each in `jam` with a key (c16dce5, e124629) |
+| Seeds that had failed | Seven of `jam` and one of `rerun` pass on d8b1a82, once each. The slowest took 243 ms |
 
 No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **On a link with under twice the room that live traffic needs** (`jam`), healthy desks are still sometimes late, or call a live publisher silent
-  for a moment. [The fourth audit](#the-fourth-audit) has the three ways in which that was seen.
+- **`jam` passes narrowly.** It passed 9 runs of 9 on d8b1a82, but failed 5 of 16 on the three versions just before, and one of those failures has no fix aimed at it.
+- The record that a starving fetch is sent each 150 ms is outside every ration. No scene shows what that costs with 1,000 desks.
 - A desk that catches up while another rack is jammed is rationed at first. It takes up to 0.8 s, where on 36ac451 it took 0.44 (simulated).
 - A publisher whose own link is full keeps a desk that was paused 470 ms late for another, healthy feed (simulated, on 5511d68 and on 36ac451 alike).
-- **Two silent gaps remain, as stated limits** of the second promise, and no scene aims at either. A desk says nothing of a topic whose name never came if it wanted no other
-  topic of that epoch. And one that hears no publisher can miss a very short epoch while it rejoins ([hanging-test.md](hanging-test.md)).
+- **A silent gap remains, as a stated limit** of the second promise, and no scene aims at it. A desk says nothing of a topic whose name never came if it wanted no other
+  topic of that epoch. Nor does any scene aim at a short epoch that passes while a desk rejoins, which 51b2064 is to cure.
 - Joining again tells the switch nothing if the host also runs a publisher or a paused subscriber.
 
 ## Each promise, and its evidence
@@ -175,6 +176,7 @@ With the rounding, the `rerun` that had proved too little passed, with all nine 
 | **One slow port froze healthy desks.** Four running desks rewound, and one had 15 ms of delay of its own. Another, live topic of the other three stood still for 2,020 ms, where before it was 10 | One desk's queue put everybody's history on a trickle, and whatever else they lacked waited behind it | 797cf44: 10 ms again. Twelve or more *new* desks take 0.5 to 0.9 s to be current |
 | Seven false `Silent`s at five healthy new desks, beside two slow ones. Then six in `jam` (2623394473, with a key) | The trickle left some desks with no answer for too long. In `jam` that is inferred | 797cf44: none on the fake clock |
 | A made-up time of subscription would have held a place among the rewinders for good | A time in the future never grew old. Found by reading | 797cf44 |
-| A subscription with no rewind waited 267 ms (the same run of `jam`) | By inference: its desk was still rewinding another, and one fetch asks for both | None. It is now a stated limit, but the judge does not allow it |
-| 35 messages were late, by up to 379 ms, 2.3 s into `jam` (1465181527, with a key, on 797cf44) | By inference: history that had been held for 2 s was let go at once. One feed sent 338 packets of it in 200 ms, and another then got 883 NAKs in as long | None |
-| One false `Silent`, 2.5 s after a cut (3448196928, with a key, on 797cf44) | By inference: in a jam, a desk's turn can take longer to come than its patience lasts | None |
+| A subscription with no rewind waited 267 ms (the same run of `jam`) | By inference: its desk was still rewinding another, and one fetch asks for both | e124629 |
+| 35 messages were late, by up to 379 ms, 2.3 s into `jam` (1465181527, with a key, on 797cf44) | By inference: history that had been held for 2 s was let go at once. One feed sent 338 packets of it in 200 ms, and another then got 883 NAKs in as long | d8b1a82 |
+| One false `Silent`, 2.5 s after a cut (3448196928, with a key, on 797cf44), and nine more on e124629 (3094930699, with a key) | By inference: in a jam, a desk's turn can take longer to come than its patience lasts | d8b1a82 |
+| Seven messages were late, by up to 305 ms, as desks started (2623394473, with a key, on e124629) | Not known. The one that was printed was at a desk with no rewind, which took 149 ms to meet the feed | None aimed at it. The seed took 243 ms on d8b1a82 |
