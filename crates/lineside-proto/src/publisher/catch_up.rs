@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use super::convoy::Convoy;
 use super::crowd::Crowd;
+use super::fetch::{Fetch, write_run};
 use super::jam::Jam;
-use super::log::Address;
 use super::rewinds::{History, Rewinds};
 use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
 use crate::time::ms;
-use crate::wire::{self, Body, Fetched, List, Replay, Want, Writer};
+use crate::wire::{self, Body, Fetched, List, Replay, Want};
 use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
 /// Fetches beyond these are dropped, and their senders ask again. Those on the shared group still hear it meanwhile.
@@ -39,26 +39,6 @@ const FAIR_TURN: u64 = 8;
 
 /// A desk that is sent nothing takes the publisher for silent. After this long it gets one record, whatever is rationed.
 const LONGEST_WAIT: Duration = ms(150);
-
-#[derive(Debug)]
-struct Fetch {
-    peer: SocketAddrV4,
-    id: u32,
-    credit: u16,
-    sent_alone: u16,
-    sent_shared: u16,
-    pace: Budget,
-    is_sharing: bool,
-    is_in_jam: bool,
-    /// Given if it is for history that must give way.
-    history: Option<History>,
-    /// How many messages it asked for, if it is urgent.
-    urgent_size: Option<u64>,
-    served_at: Instant,
-    wants: Wants,
-    /// Of its oldest want. `None` once it is finished, which sorts first.
-    oldest: Option<Address>,
-}
 
 #[derive(Debug)]
 pub(super) struct CatchUp {
@@ -102,11 +82,8 @@ impl CatchUp {
     ) -> bool {
         let replaced = self.fetches.extract_if(.., |fetch| fetch.peer == peer).next();
         let is_sharing = request.shared_seen.is_some();
-        self.crowd.count_fetches(
-            now,
-            self.fetches.len(),
-            self.fetches.iter().filter(|fetch| fetch.is_in_jam || fetch.history.is_some()).count(),
-        );
+        let held_back = self.fetches.iter().filter(|fetch| fetch.is_in_jam || fetch.history.is_some()).count();
+        self.crowd.count_fetches(now, self.fetches.len(), held_back);
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
         }
@@ -114,7 +91,7 @@ impl CatchUp {
             _ = wants.is_ready_for(sent) && wants.remove(sent, window);
         }
         let oldest = wants.oldest().map(|(_, address)| address).filter(|_| request.credit > 0);
-        // However slow its sender, a fetch is over in a second unless a jam holds it, so that none can keep its place for good.
+        // However slow its sender, a fetch is over in a second unless it is rationed, so none keeps its place for good.
         let per_second = request.pace.max(request.credit.into());
         self.fetches.push(Fetch {
             peer,
@@ -159,12 +136,8 @@ impl CatchUp {
             return None;
         }
         let Some(turn) = self.whose_turn(now, only_urgent, jam) else {
-            self.ready_at = self
-                .fetches
-                .iter()
-                .map(|fetch| self.starves_at(fetch).min(fetch.ready_at(jam, &self.rewinds)))
-                .min()
-                .unwrap_or(Instant::NEVER);
+            let ready_at = |fetch: &Fetch| self.starves_at(fetch).min(fetch.ready_at(jam, &self.rewinds));
+            self.ready_at = self.fetches.iter().map(ready_at).min().unwrap_or(Instant::NEVER);
             return None;
         };
         self.budget.spend(now);
@@ -243,74 +216,4 @@ impl CatchUp {
         self.convoy.record(now, sent, (!is_ahead).then_some(published_at));
         Some(Transmit::multicast(group, writer.finish(), Purpose::CatchUp))
     }
-}
-
-impl Fetch {
-    /// To say that a fetch is finished takes too few bytes to wait for.
-    fn ready_at(&self, jam: &Jam, rewinds: &Rewinds) -> Instant {
-        let mut ready_at = self.pace.ready_at();
-        if self.oldest.is_some() && self.is_in_jam {
-            ready_at = ready_at.max(jam.ready_at(self.urgent_size.is_some()));
-        }
-        if let Some(history) = self.history.filter(|_| self.oldest.is_some()) {
-            ready_at = ready_at.max(rewinds.ready_at(history));
-        }
-        ready_at
-    }
-
-    fn send_alone(&mut self, now: Instant, epoch: Epoch, window: &Window, buffer: &mut [u8]) -> Transmit {
-        let mut writer = self.start_replay(epoch, buffer);
-        while let Some((want, _)) = self.wants.oldest() {
-            let sent = write_run(&mut writer, want, window);
-            if sent.from < sent.until && self.wants.remove(sent, window) {
-                continue;
-            }
-            if sent.from == sent.until && window.record(want.stream, want.from).is_some() {
-                break;
-            }
-            self.wants.skip(want, window);
-        }
-        self.finish_replay(now, writer)
-    }
-
-    /// Sends only the first record of a want.
-    fn send_morsel(&mut self, now: Instant, epoch: Epoch, want: Want, window: &Window, buffer: &mut [u8]) -> Transmit {
-        let Some(record) = window.record(want.stream, want.from) else {
-            return self.send_alone(now, epoch, window, buffer);
-        };
-        let mut writer = self.start_replay(epoch, buffer);
-        self.wants.remove(write_run(&mut writer, Want { until: record.end(), ..want }, window), window);
-        self.finish_replay(now, writer)
-    }
-
-    fn start_replay<'a>(&self, epoch: Epoch, buffer: &'a mut [u8]) -> Writer<'a> {
-        Body::Replay(Replay { number: self.id.into(), records: List::default() }).start(epoch, buffer)
-    }
-
-    fn finish_replay(&mut self, now: Instant, writer: Writer<'_>) -> Transmit {
-        self.sent_alone += 1;
-        self.charge(now);
-        Transmit::unicast(self.peer, writer.finish(), Purpose::CatchUp)
-    }
-
-    fn charge(&mut self, now: Instant) {
-        if self.credit > 0 {
-            self.credit -= 1;
-            self.pace.spend(now);
-        }
-        self.served_at = now;
-        self.oldest = self.wants.oldest().map(|(_, address)| address).filter(|_| self.credit > 0);
-    }
-}
-
-/// Writes as much of a hole as fits, and returns that part.
-fn write_run(writer: &mut Writer<'_>, want: Want, window: &Window) -> Want {
-    let mut next = want.from;
-    while next < want.until
-        && let Some(record) = window.record(want.stream, next)
-        && writer.try_put(&record)
-    {
-        next = record.end();
-    }
-    Want { until: next, ..want }
 }

@@ -9,9 +9,9 @@ use super::audience::{Audience, Listener};
 use crate::Instant;
 use crate::time::ms;
 
-/// This many fetches at once are a crowd. Of those that a jam holds back, far fewer are.
+/// This many fetches at once are a crowd. Of those that are held back, for a jam or as history, far fewer are.
 const MANY: usize = 64;
-const MANY_IN_JAM: usize = 8;
+const MANY_HELD_BACK: usize = 8;
 const LASTS: Duration = ms(500);
 
 /// At twice the feed's rate, a desk is current after as long as it was away. This leaves some margin.
@@ -31,8 +31,8 @@ impl Crowd {
         self.unicast_need = packets_per_second * struggling.take(MANY).map(share_wanted).sum::<f64>();
     }
 
-    pub fn count_fetches(&mut self, now: Instant, waiting: usize, waiting_in_jam: usize) {
-        if waiting >= MANY || waiting_in_jam >= MANY_IN_JAM {
+    pub fn count_fetches(&mut self, now: Instant, waiting: usize, held_back: usize) {
+        if waiting >= MANY || held_back >= MANY_HELD_BACK {
             self.lasts_until = now + LASTS;
         }
     }

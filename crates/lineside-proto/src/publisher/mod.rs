@@ -1,7 +1,7 @@
 //! The publisher, which only connects its parts.
 //!
 //! A message goes into the `window`, and from there onto the `lanes` that the `map` names. The `beacon` times the
-//! heartbeats that describe both. Requests are answered by `lanes` (NAKs), `catch_up` (fetches) and `replies` (the rest).
+//! heartbeats that describe both. Whatever subscribers ask for comes in through `requests`.
 
 mod airtime;
 mod audience;
@@ -13,6 +13,7 @@ mod crowd;
 mod doorman;
 mod draft;
 mod effort;
+mod fetch;
 mod history;
 mod jam;
 mod lane;
@@ -25,6 +26,7 @@ mod protection;
 mod ration;
 mod repairs;
 mod replies;
+mod requests;
 mod rerun;
 mod rewinds;
 mod right_of_way;
@@ -47,16 +49,13 @@ use self::doorman::Doorman;
 use self::jam::Jam;
 use self::lanes::Lanes;
 use self::map::Map;
-use self::repairs::Asker;
-use self::replies::{Replies, Reply};
+use self::replies::Replies;
 use self::rerun::Rerun;
-use self::rewinds::Path;
 use self::right_of_way::{Answer, RightOfWay};
 use self::status::Bulletin;
-use self::wants::Wants;
 use self::window::Window;
 use crate::time::ms;
-use crate::wire::{Body, Fetch, Heartbeat, List, Locate, Packet, Start, Strain, StreamState, Tag, Welcome};
+use crate::wire::{Body, Heartbeat, List, Packet, StreamState, Tag};
 use crate::{
     Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId, TopicId,
     Transmit, topic,
@@ -291,91 +290,6 @@ impl Publisher {
         } else if epoch != self.epoch && beat.leaving_in.is_none() {
             // Just after a restart, it could be a straggler from our own last life.
             self.has_twin |= self.life == Life::Open && now - self.born_at > ms(250);
-        }
-    }
-
-    fn handle_request(&mut self, now: Instant, from: SocketAddrV4, request: Body<'_>) {
-        let token = self.audience.token_for(from);
-        if !self.doorman.admits(now, token, &request) {
-            return self.counters.dropped_too_frequent += 1;
-        }
-        let had_room = match request {
-            Body::Hello(hello) => {
-                if hello.token == token {
-                    self.audience.take_report(now, from, &hello);
-                    hello.lanes.clone().for_each(|group| self.lanes.add_listener(group));
-                }
-                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime: now - self.born_at };
-                self.replies.push(from, Reply::Welcome(welcome))
-            }
-            Body::Lookup(lookup) if lookup.token == token => {
-                self.replies.push(from, Reply::Catalog { next_topic: lookup.first_topic, pages_sent: 0 })
-            }
-            Body::Locate(locate) if locate.token == token => self.handle_locate(now, from, &locate),
-            Body::Nak(nak) if nak.token == token => {
-                self.counters.naks_received += 1;
-                self.hear_of_strain(now, from, nak.strain);
-                let asker = Asker { peer: from, allowance: self.audience.charge_nak(now, from), jam: &mut self.jam };
-                self.lanes.handle_nak(now, asker, &nak, &mut self.counters);
-                true
-            }
-            Body::Fetch(fetch) if fetch.token == token => self.handle_fetch(now, from, &fetch),
-            Body::Inquiry(inquiry) if inquiry.token == token => {
-                let figures = status::figures(now - self.born_at, &self.counters, &self.settings).into();
-                let listeners = self.bulletin.issue(now, &self.audience);
-                let status = listeners.map(|listeners| Reply::Status { nonce: inquiry.nonce, figures, listeners });
-                status.is_some_and(|status| self.replies.push(from, status))
-            }
-            Body::Lookup(_) | Body::Locate(_) | Body::Nak(_) | Body::Fetch(_) | Body::Inquiry(_) => {
-                return self.counters.dropped_bad_token += 1;
-            }
-            _ => return self.counters.dropped_malformed += 1,
-        };
-        self.counters.dropped_table_full += u64::from(!had_room);
-    }
-
-    /// Like the next, it says whether there was room for the request.
-    fn handle_fetch(&mut self, now: Instant, from: SocketAddrV4, fetch: &Fetch<'_>) -> bool {
-        self.counters.fetches_received += 1;
-        self.hear_of_strain(now, from, fetch.strain);
-        let mut wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
-        let history_until = self.catch_up.rewinds.history_until(from);
-        let oldest = |wants: &Wants| wants.oldest().map(|(_, address)| self.window.published_at(address));
-        // What is near the window's edge cannot afford to give way.
-        let can_wait = |wants: &Wants| {
-            oldest(wants).is_some_and(|at| Some(at) < history_until && now - at < self.settings.window / 2)
-        };
-        if let Some(until) = history_until.filter(|_| can_wait(&wants)) {
-            wants.prefer_streams_current_at(until, &self.window);
-        }
-        self.audience.note_fetch(now, from, oldest(&wants), fetch.shared_seen.is_some());
-        let history = (history_until.is_some() && can_wait(&wants))
-            .then(|| self.catch_up.rewinds.hear(now, from, Path::of(fetch.strain, self.audience.round_trip_of(from))));
-        let had_to_share = self.catch_up.must_share(now);
-        let had_room = self.catch_up.accept(now, from, fetch, (wants, history), &self.window, &self.jam);
-        if self.catch_up.must_share(now) && !had_to_share {
-            self.beacon.hurry();
-        }
-        had_room
-    }
-
-    fn handle_locate(&mut self, now: Instant, from: SocketAddrV4, locate: &Locate<'_>) -> bool {
-        let rewind = locate.streams.clone().find(|since| since.rewind > Duration::ZERO);
-        if let Some(since) = rewind.filter(|_| self.audience.is_newcomer(now, from)) {
-            self.catch_up.rewinds.begin(now, from, self.born_at + since.uptime);
-        }
-        let known = (locate.streams.clone())
-            .filter(|since| self.catalog.was_known_before(since.stream, locate.topics, self.born_at + since.uptime));
-        let starts = known.map(|since| Start {
-            stream: since.stream,
-            seq: self.window.start_for(now, since.stream, self.born_at + since.uptime, since.rewind),
-        });
-        self.replies.push(from, Reply::Located { nonce: locate.nonce, starts: starts.collect() })
-    }
-
-    fn hear_of_strain(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain) {
-        if self.jam.hear(now, peer, strain, self.audience.is_newcomer(now, peer)) {
-            self.catch_up.reconsider(&self.jam);
         }
     }
 

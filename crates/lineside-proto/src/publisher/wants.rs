@@ -31,24 +31,30 @@ impl Wants {
         self.holes.iter().min_by_key(|(_, address)| *address).copied()
     }
 
+    pub fn oldest_published_at(&self, window: &Window) -> Option<Instant> {
+        self.oldest().map(|(_, address)| window.published_at(address))
+    }
+
     /// About how many messages the holes amount to.
     pub fn messages(&self, window: &Window) -> u64 {
         let length = |want: &Want| want.until.seq.min(window.newest(want.stream) + 1).saturating_sub(want.from.seq);
         self.holes.iter().map(|(want, _)| length(want)).sum()
     }
 
-    /// If any streams lack nothing from before this time, keeps only theirs. The rest will be asked for again.
+    /// If any streams lack nothing from before this time, keeps only theirs, and says so. The rest will be asked for again.
     ///
     /// Holes that reach to the present do not count, since there would always be some.
-    pub fn prefer_streams_current_at(&mut self, time: Instant, window: &Window) {
+    pub fn prefer_streams_current_at(&mut self, time: Instant, window: &Window) -> bool {
         let is_current = |holes: &&[(Want, Address)]| {
             holes.iter().all(|(want, address)| want.until < Position::END && window.published_at(*address) >= time)
         };
         let streams = self.holes.chunk_by(|(a, _), (b, _)| a.stream == b.stream);
         let preferred: Vec<_> = streams.filter(is_current).flatten().copied().collect();
-        if !preferred.is_empty() {
+        let has_any = !preferred.is_empty();
+        if has_any {
             self.holes = preferred;
         }
+        has_any
     }
 
     /// Whether this stretch would come about when it is needed. Any further ahead, its receiver may not hold it.
