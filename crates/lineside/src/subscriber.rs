@@ -173,7 +173,7 @@ impl Subscriber {
         self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
     }
 
-    /// Makes the changes that the protocol asks for if it is given.
+    /// Makes the changes that the protocol asks for.
     fn update_memberships(&mut self) {
         let (mut changed, mut failure) = (false, None);
         while let Some(change) = self.protocol.poll_membership() {
