@@ -83,3 +83,10 @@ From 8d88115 to d8b1a82. None is weaker:
 | The desks of the lab and the simulator drop the notice for `>` (c16dce5) | As strict for every other event, and it excuses nothing. But they do not judge it, so the swarm would not see a false one |
 
 The judge gained a rule for that notice (c830ec3, 9bcacd8), which it would have called not `Genuine`. No other rule or limit changed.
+
+From d8b1a82 to 9b22dea only `held_up.rs` changed (51b2064), and the judge did not:
+
+| Change | Finding |
+|---|---|
+| Its stand-in for the sockets can be locked out of the control group | As strict. The old test leaves that off, so every join and leave passes as before, with the same delays and assertions |
+| A new test locks it out | **It proves less than its name says.** It passes on a bus that [still has the gap](audit.md#the-fifth-audit), since the socket's filter never learns of the rejoin |

@@ -4,10 +4,18 @@ Newest first, with the failures. [audit.md](audit.md) says what a run is, and wh
 
 ## One by one
 
-One at a time on 12 cores, while the other 20 were busy. From c16dce5 on, builds shared those 12 at times. The numbers after a rule count its breaches, which are mostly single messages at single desks.
+One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82, builds shared those 12 at times. The numbers after a rule count its breaches, which are mostly single messages at single desks.
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| 9b22dea | `medley` | 1978208302, fresh | no, yes | 2%, 3% | 121, 100 ms | |
+| | `crowd` | 1978208302, fresh | no, yes | 2%, 2% | 62, 127 ms | |
+| | `rerun` | 1978208302, fresh | no, yes | 12%, 15% | 86, 146 ms | |
+| | `jam` | 1978208302, fresh | no, yes | 1%, 2% | 65, 232 ms | |
+| | `medley` | 3482960788, fresh | no, yes | 2%, 4% | 122, 159 ms | |
+| | `crowd` | 3482960788, fresh | no, yes | 2%, 2% | 97, 112 ms | |
+| | `rerun` | 3482960788, fresh | no, yes | 9%, 11% | 112, 116 ms | |
+| | `jam` | 3482960788, fresh | no, yes | 1%, 1% | 112, 170 ms | |
 | d8b1a82 | `medley` | 1921948036, fresh | no, yes | 1%, 8% | 143, 109 ms | |
 | | `crowd` | 1921948036, fresh | no, yes | 4%, 2% | 153, 132 ms | |
 | | `rerun` | 1921948036, fresh | no, yes | 8%, 8% | 123, 119 ms | |

@@ -11,21 +11,22 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 78 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs |
-| The last `make audit` | **Passed,** all eight runs, on d8b1a82 (seed 1921948036). 1 to 8% of the time was excused, and the slowest message with no fault took 173 ms of 250 |
-| The two before it | Failed on speed, each in `jam` with a key (c16dce5, e124629) |
-| Seeds that had failed | Seven of `jam` and one of `rerun` pass on d8b1a82, once each. The slowest took 243 ms |
+| Wrong answers | None in the 94 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. But reading found [a silent gap](#the-fifth-audit) that no scene aims at |
+| The last two `make audit`s | **Passed,** all 16 runs, on 9b22dea (fresh seeds 3482960788 and 1978208302, once each). 1 to 15% of the time was excused, and the slowest message with no fault took 232 ms of 250 |
+| The three before them | Passed on d8b1a82. Failed on speed, each in `jam` with a key, on c16dce5 and e124629 |
+| Seeds that had failed | Seven of `jam` and one of `rerun` pass on d8b1a82, once each. The slowest took 243 ms. They were not run on 9b22dea |
 
 No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **`jam` passes narrowly.** It passed 9 runs of 9 on d8b1a82, but failed 5 of 16 on the three versions just before, and one of those failures has no fix aimed at it.
+- **A desk whose kernel is slow to let it rejoin can miss a short epoch, with no notice.** 51b2064 was to cure that, and [does not](#the-fifth-audit).
+- **`jam` passes narrowly.** It passed 13 runs of 13 on d8b1a82 and 9b22dea, three of them at 230 ms or more, but failed 5 of 16 on the three versions just before, and one of those failures has no fix aimed at it.
 - The record that a starving fetch is sent each 150 ms is outside every ration. No scene shows what that costs with 1,000 desks.
 - A desk that catches up while another rack is jammed is rationed at first. It takes up to 0.8 s, where on 36ac451 it took 0.44 (simulated).
 - A publisher whose own link is full keeps a desk that was paused 470 ms late for another, healthy feed (simulated, on 5511d68 and on 36ac451 alike).
-- **A silent gap remains, as a stated limit** of the second promise, and no scene aims at it. A desk says nothing of a topic whose name never came if it wanted no other
-  topic of that epoch. Nor does any scene aim at a short epoch that passes while a desk rejoins, which 51b2064 is to cure.
+- **Another silent gap remains, as a stated limit** of the second promise, and no scene aims at it. A desk says nothing of a topic whose name never came if it wanted no other
+  topic of that epoch.
 - Joining again tells the switch nothing if the host also runs a publisher or a paused subscriber.
 
 ## Each promise, and its evidence
@@ -66,12 +67,12 @@ These rest on the tests that their documents name.
 
 | | |
 |---|---|
-| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch |
+| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares |
 | Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met |
-| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a full table of epochs or names |
+| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
-| Other ways in | Threads that share a publisher, or none that calls it; an application that stops polling while its process runs; foreign event loops and limited batches; C, Python and Java; the operator's tools; running as an ordinary user; the README's two commands |
+| Other ways in | Threads that share a publisher, or none that calls it; an application that stops polling while its process runs; that a subscriber does no work unless polled; foreign event loops and limited batches; C, Python and Java; the operator's tools; running as an ordinary user; the README's two commands |
 
 ## A run
 
@@ -180,3 +181,15 @@ With the rounding, the `rerun` that had proved too little passed, with all nine 
 | 35 messages were late, by up to 379 ms, 2.3 s into `jam` (1465181527, with a key, on 797cf44) | By inference: history that had been held for 2 s was let go at once. One feed sent 338 packets of it in 200 ms, and another then got 883 NAKs in as long | d8b1a82 |
 | One false `Silent`, 2.5 s after a cut (3448196928, with a key, on 797cf44), and nine more on e124629 (3094930699, with a key) | By inference: in a jam, a desk's turn can take longer to come than its patience lasts | d8b1a82 |
 | Seven messages were late, by up to 305 ms, as desks started (2623394473, with a key, on e124629) | Not known. The one that was printed was at a desk with no rewind, which took 149 ms to meet the feed | None aimed at it. The seed took 243 ms on d8b1a82 |
+
+### The fifth audit
+
+It followed the spare group (51b2064) and the new files for requests and fetches (0af14ab). Reading found nothing wrong in the second, nor in how the first counts its groups or repeats its packets.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| **The silent gap that 51b2064 was to close is still there** on 9b22dea. A desk that was kept out of the control group got nothing of a short epoch, and no notice | `Multicast::settle` builds the socket's filter from the groups that are *wanted*, at once, while the join waits on its thread. So the host is in group 1 alone, and the filter passes the control group alone | None yet |
+
+It was found by reading, and shown with `lineside sub` and `lineside pub` in two namespaces. A preloaded `setsockopt` held the subscriber's third join, its return to the control
+group, until 5 s, and one message was published at 2.5 s. It was missed in 2 runs of 3. It came in the run with no hold, and in the run with the hold but no filter. The filter does pass
+group 1 for 80 ms every 2 s, which would explain the third run. The test in `held_up.rs` cannot see this: its stand-in drops the changes before they reach the filter.
