@@ -23,6 +23,7 @@ the kernel allowed the join. That was a silent gap of our own making, which we f
 | **Wait in group 1 meanwhile, where new publishers repeat themselves for 3 s** | Chosen. The kernel makes the changes in order, so the subscriber is always in one of the two. |
 
 `cargo test -p lineside --test held_up kept_out` never lets the subscriber back in. It gets a new publisher's message, and without the repeats it does not.
-**That is not yet a cure:** when it is the kernel that holds up the join, the socket's filter [drops the repeats](audit.md#the-fifth-audit).
+**We first got it only half right.** That test stands in for the kernel above the socket's filter. The filter followed the groups that were *wanted*, so it dropped the one group that
+the host was still in, and [the audit](audit.md#the-fifth-audit) showed the gap again. It now passes both until the kernel has caught up, which a test in `transport/multicast.rs` holds it to.
 
 Rejoining does not help a host that also runs a publisher, or a paused subscriber, since those go on holding the group.

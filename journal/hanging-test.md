@@ -61,4 +61,4 @@ the four from 1.00 s on were silent. We had been wrong to think that both losses
 deaf for as long as the kernel holds up that join. With both publishers opening late, though before the cut, and the desk's rejoin held
 until after it, the desk never heard of the one that died: a silent gap, in 4 runs of 4. With one publisher on time it had no cause to leave, and
 lost nothing in 4 of 4. The starved run heard one publisher and not the other, which this explains only by further coincidences, but its log
-cannot rule that out. A [cure](deaf-hosts.md) has since been tried, and [is not complete](audit.md#the-fifth-audit).
+cannot rule that out. The hole has since been [mended](deaf-hosts.md).

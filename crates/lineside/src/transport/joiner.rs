@@ -38,11 +38,14 @@ struct Shared {
     memberships: Mutex<Memberships>,
     held: AtomicU64,
     failures: AtomicU64,
+    /// Changes that have been asked for and not yet made.
+    waiting: AtomicU64,
 }
 
 impl Joiner {
     pub(super) fn new(memberships: Memberships) -> Self {
-        let shared = Shared { memberships: Mutex::new(memberships), held: 0.into(), failures: 0.into() };
+        let shared =
+            Shared { memberships: Mutex::new(memberships), held: 0.into(), failures: 0.into(), waiting: 0.into() };
         Self { wanted: BTreeSet::new(), shared: Arc::new(shared), queue: None }
     }
 
@@ -58,6 +61,20 @@ impl Joiner {
         self.shared.failures.load(Relaxed)
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.shared.waiting.load(Relaxed) == 0
+    }
+
+    /// Holds up every change, as the kernel's lock can.
+    #[cfg(test)]
+    pub(super) fn stall(&self) -> impl FnOnce(&mut dyn FnMut()) + use<> {
+        let shared = Arc::clone(&self.shared);
+        move |meanwhile| {
+            let _lock = shared.memberships.lock();
+            meanwhile();
+        }
+    }
+
     /// Makes a change at once, unless there is a thread, behind whose changes it must take its turn.
     pub(super) fn change(&mut self, change: Change) -> io::Result<()> {
         match change {
@@ -66,6 +83,7 @@ impl Joiner {
             Change::Retry if self.held() >= self.wanted.len() as u64 => return Ok(()),
             Change::Retry | Change::MoveTo(_) => {}
         }
+        self.shared.waiting.fetch_add(1, Relaxed);
         match &self.queue {
             Some(queue) => queue.send(change).map_err(|_| io::Error::other("the thread that joins groups has died")),
             None => self.shared.apply(change),
@@ -103,6 +121,7 @@ impl Shared {
         };
         self.held.store(memberships.held() as u64, Relaxed);
         self.failures.fetch_add(u64::from(outcome.is_err() && !matches!(change, Change::Leave(_))), Relaxed);
+        self.waiting.fetch_sub(1, Relaxed);
         outcome
     }
 }

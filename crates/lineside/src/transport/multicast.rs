@@ -41,6 +41,8 @@ pub struct Multicast {
     /// Of the same two.
     overflow: [Overflow; 2],
     joiner: Joiner,
+    /// It has left the control group for the spare one, and the kernel may not have let it back yet.
+    may_be_away: bool,
     inbox: Inbox,
     outbox: Outbox,
     counters: SocketCounters,
@@ -74,6 +76,7 @@ impl Multicast {
             worth_reading: [true; 2],
             overflow: Default::default(),
             joiner: Joiner::new(Memberships::new(&from_groups, &interface, &config.sources)),
+            may_be_away: false,
             inbox: Inbox::new(config.max_datagram),
             outbox: Outbox::new(&to_groups),
             multicast_is_failing: false,
@@ -169,6 +172,7 @@ impl Transport for Multicast {
     }
 
     fn change_soon(&mut self, change: Membership) -> io::Result<()> {
+        self.may_be_away |= change == Membership::Leave(Group::CONTROL);
         self.joiner.change_soon(match change {
             Membership::Join(group) => Change::Join(self.addresses.address(group)),
             Membership::Leave(group) => Change::Leave(self.addresses.address(group)),
@@ -177,7 +181,9 @@ impl Transport for Multicast {
 
     /// Compiling a filter is slow, so a run of joins shares one.
     fn settle(&mut self) {
-        if let Err(error) = self.from_groups.attach_filter(&filter::passing(self.joiner.wanted()))
+        let either = [Group::CONTROL, Group::SPARE].map(|group| self.addresses.address(group));
+        let groups = self.joiner.wanted().chain(either.into_iter().filter(|_| self.may_be_away));
+        if let Err(error) = self.from_groups.attach_filter(&filter::passing(groups))
             // The old filter would shut new groups out. With none, the protocol drops what it does not want.
             && self.from_groups.detach_filter().is_ok()
         {
@@ -201,6 +207,11 @@ impl Transport for Multicast {
                 _ = self.joiner.change(Change::MoveTo(index));
                 self.interface = replacement;
             }
+        }
+        let control = self.addresses.address(Group::CONTROL);
+        if self.may_be_away && self.joiner.is_idle() && self.joiner.wanted().any(|group| group == control) {
+            self.may_be_away = false;
+            self.settle();
         }
         _ = self.joiner.change(Change::Retry);
         self.overflow.iter_mut().zip([&self.from_groups, &self.peers]).for_each(|(it, socket)| it.sample(socket));
@@ -280,4 +291,47 @@ fn size_buffers(sockets: [&Socket; 3], wanted: usize) -> io::Result<usize> {
         });
     }
     Ok(granted)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use lineside_testnet::Namespace;
+
+    use super::*;
+    use crate::transport::Purpose;
+
+    /// The filter used to follow what was wanted, and so dropped the only group that the host was really in.
+    #[test]
+    fn the_spare_group_is_heard_while_the_kernel_holds_up_the_way_back() {
+        Namespace::new().unwrap().run(|| {
+            let config = Config { interface: Some("lo".into()), ..Config::default() };
+            let [mut desk, mut feed] = [(); 2].map(|()| Multicast::open(&config).unwrap());
+            let swap = |desk: &mut Multicast, from, to| {
+                desk.change_soon(Membership::Join(to)).unwrap();
+                desk.change_soon(Membership::Leave(from)).unwrap();
+                desk.settle();
+            };
+            let started = Instant::now();
+            let go_on = |what| assert!(started.elapsed() < Duration::from_secs(30), "{what}");
+            desk.join(Group::CONTROL).unwrap();
+            swap(&mut desk, Group::CONTROL, Group::SPARE);
+            while !desk.joiner.is_idle() {
+                go_on("it never left");
+            }
+            desk.joiner.stall()(&mut || {
+                swap(&mut desk, Group::SPARE, Group::CONTROL);
+                desk.tend();
+                feed.send(&[Datagram {
+                    to: Destination::Group(Group::SPARE),
+                    purpose: Purpose::Control,
+                    bytes: b"new",
+                }]);
+                while desk.receive(&mut |_, _| {}).unwrap() == 0 {
+                    go_on("nothing came");
+                }
+            });
+        });
+    }
 }
