@@ -20,7 +20,7 @@ the kernel allowed the join. That was a silent gap of our own making, which we f
 |---|---|
 | Rejoin only after a known publisher has fallen silent | A subscriber that starts during a cut would stay deaf. Not built. |
 | Two control groups, left in turn | Twice the heartbeats, at every desk, for good. Not built. |
-| **Wait in group 1 meanwhile, where new publishers repeat themselves for 3 s** | Chosen. The kernel makes the changes in order, so the subscriber is always in one of the two. |
+| **Wait in group 1 meanwhile, where new publishers repeat themselves for 3 s** | Chosen. The kernel makes the changes in order, so the subscriber is always in one of the two, unless a join is refused outright. |
 
 `cargo test -p lineside --test held_up kept_out` never lets the subscriber back in. It gets a new publisher's message, and without the repeats it does not.
 **We first got it only half right.** That test stands in for the kernel above the socket's filter. The filter followed the groups that were *wanted*, so it dropped the one group that

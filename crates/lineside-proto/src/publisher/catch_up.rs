@@ -107,6 +107,7 @@ impl CatchUp {
                 .filter(|&address| history.is_none() && now - window.published_at(address) < URGENT)
                 .map(|_| wants.messages(window))
                 .filter(|&messages| messages <= URGENT_MESSAGES),
+            asked_at: now,
             served_at: replaced.map_or(now, |fetch| fetch.served_at),
             wants,
             oldest,

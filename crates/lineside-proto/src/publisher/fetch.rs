@@ -1,6 +1,7 @@
 //! One subscriber's fetch while it is being answered, and the packets that are sent for it alone.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use super::jam::Jam;
 use super::log::Address;
@@ -8,8 +9,12 @@ use super::rewinds::{History, Rewinds};
 use super::wants::Wants;
 use super::window::Window;
 use crate::budget::Budget;
+use crate::time::ms;
 use crate::wire::{Body, List, Replay, Want, Writer};
 use crate::{Epoch, Instant, Purpose, Transmit};
+
+/// A fetch for history that gives way is ended after this long, since its sender may have more pressing holes by then.
+const LONGEST_FOR_HISTORY: Duration = ms(40);
 
 #[derive(Debug)]
 pub(super) struct Fetch {
@@ -25,6 +30,7 @@ pub(super) struct Fetch {
     pub history: Option<History>,
     /// How many messages it asked for, if it is urgent.
     pub urgent_size: Option<u64>,
+    pub asked_at: Instant,
     pub served_at: Instant,
     pub wants: Wants,
     /// Of its oldest want. `None` once it is finished, which sorts first.
@@ -90,6 +96,9 @@ impl Fetch {
         if self.credit > 0 {
             self.credit -= 1;
             self.pace.spend(now);
+        }
+        if self.history.is_some() && now - self.asked_at > LONGEST_FOR_HISTORY {
+            self.credit = 0;
         }
         self.served_at = now;
         self.oldest = self.wants.oldest().map(|(_, address)| address).filter(|_| self.credit > 0);

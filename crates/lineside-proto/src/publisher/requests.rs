@@ -9,7 +9,11 @@ use super::rewinds::{History, Path};
 use super::wants::Wants;
 use super::{Publisher, status};
 use crate::Instant;
+use crate::time::ms;
 use crate::wire::{Body, Fetch, Locate, Start, Strain, Welcome};
+
+/// A desk that pulls is sent its live messages when they are this old, however much history it still lacks.
+const OVERDUE: Duration = ms(20);
 
 impl Publisher {
     pub(super) fn handle_request(&mut self, now: Instant, from: SocketAddrV4, request: Body<'_>) {
@@ -92,10 +96,11 @@ impl Publisher {
         let until = self.catch_up.rewinds.history_until(peer)?;
         // What is near the window's edge cannot afford to wait.
         wants.oldest_published_at(&self.window).filter(|&at| at < until && now - at < self.settings.window / 2)?;
-        if wants.prefer_streams_current_at(until, &self.window) {
+        let round_trip = self.audience.round_trip_of(peer);
+        if wants.prefer_streams_current_at(until, now - (OVERDUE + round_trip * 2), &self.window) {
             return None;
         }
-        Some(self.catch_up.rewinds.hear(now, peer, Path::of(strain, self.audience.round_trip_of(peer))))
+        Some(self.catch_up.rewinds.hear(now, peer, Path::of(strain, round_trip)))
     }
 
     fn hear_of_strain(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain) {

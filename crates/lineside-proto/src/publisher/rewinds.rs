@@ -27,12 +27,16 @@ const COUNTS_FOR: Duration = ms(80);
 const FEWEST_TO_SEE: usize = 2;
 const ONE_IN: usize = 5;
 
-/// The rate starts at the feed's own. It grows in each step while it is used, and falls once for each queue.
-const LEAST_START_BYTES_PER_SECOND: f64 = 64_000.0;
+/// The rate is never below the feed's own. It grows in each step while it is used, and falls once for each queue.
+const LEAST_BYTES_PER_SECOND: f64 = 64_000.0;
+const START: f64 = 2.0;
 const STEP_INTERVAL: Duration = ms(10);
-const BOLD_STEP: f64 = 1.06;
-const WARY_STEP: f64 = 1.02;
+const BOLD_STEP: f64 = 1.08;
 const STEP_DOWN: f64 = 0.7;
+
+/// It is wary until it is this far beyond where it last met a queue, which may only have been desks short of a core.
+const WARY_STEP: f64 = 1.02;
+const WARY_BEYOND: f64 = 1.1;
 
 /// Nothing is lost of the rate if the publisher is polled this often.
 const LATE_WAKE_UP: Duration = ms(2);
@@ -76,9 +80,9 @@ struct Rewinder {
 pub(super) struct Rewinds {
     desks: FxHashMap<SocketAddrV4, Rewinder>,
     are_many: bool,
-    start: f64,
+    least: f64,
     bytes_per_second: f64,
-    has_met_queue: bool,
+    wary_below: f64,
     is_queued: bool,
     ready_at: Instant,
     stepped_at: Instant,
@@ -88,10 +92,13 @@ impl Rewinds {
     pub fn survey(&mut self, now: Instant, feed_bytes_per_second: f64) {
         self.desks.retain(|_, desk| now - desk.subscribed_at < PAUSES_FOR || now - desk.fetched_at < FINISHED_AFTER);
         self.are_many &= !self.desks.is_empty();
-        self.start = feed_bytes_per_second.max(LEAST_START_BYTES_PER_SECOND);
+        self.least = feed_bytes_per_second.max(LEAST_BYTES_PER_SECOND);
         if !self.are_many {
-            (self.bytes_per_second, self.has_met_queue, self.is_queued) = (self.start, false, false);
+            (self.bytes_per_second, self.wary_below, self.is_queued) = (0.0, 0.0, false);
         }
+        // A young feed's rate is only just becoming known.
+        let floor = if self.wary_below == 0.0 { self.least * START } else { self.least };
+        self.bytes_per_second = self.bytes_per_second.max(floor);
     }
 
     /// A new desk has asked where a subscription with a rewind begins.
@@ -114,9 +121,7 @@ impl Rewinds {
         let Some(desk) = self.desks.get_mut(&peer) else { return History::Paced };
         (desk.fetched_at, desk.path) = (now, path);
         let pauses = path != Path::Clear && now - desk.subscribed_at < PAUSES_FOR;
-        if now - self.stepped_at >= STEP_INTERVAL {
-            self.step(now);
-        }
+        self.step_if_due(now);
         if pauses { History::Pausing } else { History::Paced }
     }
 
@@ -128,18 +133,22 @@ impl Rewinds {
     pub fn spend(&mut self, now: Instant, bytes: usize) {
         let takes = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
         self.ready_at = self.ready_at.max(now - LATE_WAKE_UP) + takes;
+        self.step_if_due(now);
     }
 
-    fn step(&mut self, now: Instant) {
+    fn step_if_due(&mut self, now: Instant) {
+        if now - self.stepped_at < STEP_INTERVAL {
+            return;
+        }
         let recent = || self.desks.values().filter(|desk| now - desk.fetched_at < COUNTS_FOR);
         let seeing = recent().filter(|desk| desk.path == Path::Queued).count();
         let is_queued = seeing >= FEWEST_TO_SEE.max(recent().count() / ONE_IN);
         if is_queued && !self.is_queued {
-            self.bytes_per_second = (self.bytes_per_second * STEP_DOWN).max(self.start);
+            self.wary_below = self.bytes_per_second * WARY_BEYOND;
+            self.bytes_per_second = (self.bytes_per_second * STEP_DOWN).max(self.least);
         } else if self.ready_at > now {
-            self.bytes_per_second *= if self.has_met_queue { WARY_STEP } else { BOLD_STEP };
+            self.bytes_per_second *= if self.bytes_per_second < self.wary_below { WARY_STEP } else { BOLD_STEP };
         }
-        self.has_met_queue |= is_queued;
         (self.is_queued, self.stepped_at) = (is_queued, now);
     }
 }
@@ -178,6 +187,17 @@ mod tests {
         let [_, _, Some(before), _, Some(during), Some(after), ..] = sent[..] else { panic!("{sent:?}") };
         assert!(before > 300 && during == 0 && after > 250, "{sent:?}");
         assert!(sent[19] == Some(0) && sent[20] > Some(250), "a queue that stays must not stop it for good");
+    }
+
+    /// It used to stay where it began, far below the feed, so that desks which rewound fell further behind.
+    #[test]
+    fn the_rate_follows_a_feed_that_turns_out_to_be_busy() {
+        let (mut rewinds, now) = (Rewinds::default(), Instant::default() + ms(10_000));
+        rewinds.survey(now, 0.0);
+        (0..20).for_each(|number| rewinds.begin(now, SocketAddrV4::new(Ipv4Addr::LOCALHOST, number), now));
+        rewinds.survey(now, 1e6);
+        rewinds.spend(now, 100_000);
+        assert!(rewinds.ready_at(History::Paced) < now + ms(100));
     }
 
     #[test]

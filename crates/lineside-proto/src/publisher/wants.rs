@@ -43,14 +43,13 @@ impl Wants {
 
     /// If any streams lack nothing from before this time, keeps only theirs, and says so. The rest will be asked for again.
     ///
-    /// Holes that reach to the present do not count, since there would always be some.
-    pub fn prefer_streams_current_at(&mut self, time: Instant, window: &Window) -> bool {
-        let is_current = |holes: &&[(Want, Address)]| {
-            holes.iter().all(|(want, address)| want.until < Position::END && window.published_at(*address) >= time)
-        };
+    /// Streams that are wanted up to the present always lack something, so they count only once that is `overdue`.
+    pub fn prefer_streams_current_at(&mut self, time: Instant, overdue: Instant, window: &Window) -> bool {
+        let is_current = |holes: &&[(Want, Address)]| holes.iter().all(|(_, at)| window.published_at(*at) >= time);
         let streams = self.holes.chunk_by(|(a, _), (b, _)| a.stream == b.stream);
         let preferred: Vec<_> = streams.filter(is_current).flatten().copied().collect();
-        let has_any = !preferred.is_empty();
+        let has_any =
+            preferred.iter().any(|(want, at)| want.until < Position::END || window.published_at(*at) < overdue);
         if has_any {
             self.holes = preferred;
         }
