@@ -45,6 +45,7 @@ The version in the last row passed the scene, and the audit's reading then showe
 | A topic added without a rewind waited behind the history, and failed a whole `jam` run by 17 ms | Streams without history are answered first |
 | When the 2 s of giving way were up, all that was left went at once, and filled the link | History keeps to the rate until it is finished |
 | On a wide network, a feed that had just started set the rate far below its own, and it grew only as fetches came. A topic added meanwhile was 646 ms late, in a `medley` | The rate follows the feed, starts at twice it, and is wary only near where it met a queue. A desk that pulls gets its live topics first too. That seed's first 4 s: 643 ms before, 67 after |
+| After a cut, a rationed convoy sent ten packets a second. Each counted as feeding every member, so when the link dropped a few, 45 desks called the publisher silent | An idle convoy is sent a record every 35 ms |
 
 Our first guess was that the ration started too low, and our second that NAKs were repeated into the queue. We tried allowing for the delay before a repair is sent again, and
 took that out, having shown no gain.

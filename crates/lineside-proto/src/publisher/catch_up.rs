@@ -40,6 +40,9 @@ const FAIR_TURN: u64 = 8;
 /// A desk that is sent nothing takes the publisher for silent. After this long it gets one record, whatever is rationed.
 const LONGEST_WAIT: Duration = ms(150);
 
+/// One on the catch-up group serves all its members, and they may all lose it, so there it is sent more often.
+const LONGEST_SHARED_WAIT: Duration = ms(35);
+
 #[derive(Debug)]
 pub(super) struct CatchUp {
     epoch: Epoch,
@@ -151,7 +154,10 @@ impl CatchUp {
             return Some(Transmit::unicast(peer, len, Purpose::CatchUp));
         };
         if now >= self.starves_at(fetch) {
-            return Some(self.fetches[turn].send_morsel(now, self.epoch, want, window, buffer));
+            return Some(match (group.filter(|_| fetch.is_sharing), first_record(want, window)) {
+                (Some(group), Some(first)) => self.send_shared(now, group, (first, None), window, buffer),
+                (_, first) => self.fetches[turn].send_morsel(now, self.epoch, first, window, buffer),
+            });
         }
         let is_urgent = fetch.urgent_size.is_some();
         let shared = group
@@ -169,8 +175,11 @@ impl CatchUp {
 
     /// Any packet on the catch-up group shows its members that the publisher is answering.
     fn starves_at(&self, fetch: &Fetch) -> Instant {
-        let fed_at = if fetch.is_sharing { fetch.served_at.max(self.convoy.sent_at()) } else { fetch.served_at };
-        fetch.pace.ready_at().max(fed_at + LONGEST_WAIT)
+        let starves_at = match fetch.is_sharing {
+            true => fetch.served_at.max(self.convoy.sent_at()) + LONGEST_SHARED_WAIT,
+            false => fetch.served_at + LONGEST_WAIT,
+        };
+        starves_at.max(fetch.pace.ready_at())
     }
 
     fn whose_turn(&mut self, now: Instant, only_urgent: bool, jam: &Jam) -> Option<usize> {
@@ -198,13 +207,25 @@ impl CatchUp {
         window: &Window,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        let first = Want { until: window.record(want.stream, want.from)?.end(), ..want };
+        let first = first_record(want, window)?;
         let published_at = window.published_at(window.address(want.stream, want.from.seq)?);
         let mut ready = self.fetches.iter().filter(|fetch| fetch.is_sharing && fetch.wants.is_ready_for(first));
         let is_ahead = self.convoy.is_far_behind(now, published_at);
         if (is_ahead && !is_urgent) || ready.nth(WORTH_SHARING - 1).is_none() {
             return None;
         }
+        Some(self.send_shared(now, group, (want, (!is_ahead).then_some(published_at)), window, buffer))
+    }
+
+    /// The time is when the want was published, if the packet is to move the convoy there.
+    fn send_shared(
+        &mut self,
+        now: Instant,
+        group: Group,
+        (want, reached): (Want, Option<Instant>),
+        window: &Window,
+        buffer: &mut [u8],
+    ) -> Transmit {
         let replay = Replay { number: self.convoy.next_number(), records: List::default() };
         let mut writer = Body::SharedReplay(replay).start(self.epoch, buffer);
         let sent = write_run(&mut writer, want, window);
@@ -214,7 +235,11 @@ impl CatchUp {
                 fetch.charge(now);
             }
         }
-        self.convoy.record(now, sent, (!is_ahead).then_some(published_at));
-        Some(Transmit::multicast(group, writer.finish(), Purpose::CatchUp))
+        self.convoy.record(now, sent, reached);
+        Transmit::multicast(group, writer.finish(), Purpose::CatchUp)
     }
+}
+
+fn first_record(want: Want, window: &Window) -> Option<Want> {
+    Some(Want { until: window.record(want.stream, want.from)?.end(), ..want })
 }

@@ -65,20 +65,18 @@ impl Fetch {
         self.finish_replay(now, writer)
     }
 
-    /// Sends only the first record of a want.
+    /// Sends only the first record that is wanted, unless that has left the window.
     pub fn send_morsel(
         &mut self,
         now: Instant,
         epoch: Epoch,
-        want: Want,
+        first: Option<Want>,
         window: &Window,
         buffer: &mut [u8],
     ) -> Transmit {
-        let Some(record) = window.record(want.stream, want.from) else {
-            return self.send_alone(now, epoch, window, buffer);
-        };
+        let Some(first) = first else { return self.send_alone(now, epoch, window, buffer) };
         let mut writer = self.start_replay(epoch, buffer);
-        self.wants.remove(write_run(&mut writer, Want { until: record.end(), ..want }, window), window);
+        self.wants.remove(write_run(&mut writer, first, window), window);
         self.finish_replay(now, writer)
     }
 

@@ -166,3 +166,28 @@ fn a_small_hole_does_not_wait_behind_history_that_is_giving_way() {
     bus.assert_got_all(desks[0], feed, "live");
     assert!(bus.settled(desks[0], feed, "a").count() < 300, "the history was not held back");
 }
+
+/// A convoy that is held back used to send so little that one or two losses left all its members with nothing.
+#[test]
+fn a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.keep_publishing(feed, "a", 240, ms(3));
+    let desks: Vec<_> = (0..20).map(|_| bus.start_subscriber("nothing")).collect();
+    bus.run(ms(2000));
+    bus.net.filter(
+        move |it, _| if it.from == feed && it.purpose != Purpose::CatchUp { Fate::Late(ms(15)) } else { Fate::Arrives },
+    );
+    bus.run(ms(100));
+    desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "a", ms(3000)));
+    bus.run(ms(500));
+    let mut packets = std::collections::HashMap::new();
+    bus.net.lose(move |it| {
+        let count = packets.entry(it.to).or_insert(0);
+        *count += u32::from(it.purpose == Purpose::CatchUp && it.bytes.len() > 100);
+        it.purpose == Purpose::CatchUp && it.bytes.len() > 100 && *count % 3 != 0
+    });
+    bus.run(ms(1200));
+    for desk in desks {
+        assert!(!bus.story(desk).contains(&Silent(feed)), "{:?}", bus.story(desk));
+    }
+}
