@@ -89,4 +89,12 @@ From d8b1a82 to 9b22dea only `held_up.rs` changed (51b2064), and the judge did n
 | Change | Finding |
 |---|---|
 | Its stand-in for the sockets can be locked out of the control group | As strict. The old test leaves that off, so every join and leave passes as before, with the same delays and assertions |
-| A new test locks it out | **It proves less than its name says.** It passes on a bus that [still has the gap](audit.md#the-fifth-audit), since the socket's filter never learns of the rejoin |
+| A new test locks it out | **It proves less than its name says.** It passes on a bus that [still had the gap](audit.md#the-fifth-audit), since the socket's filter never learns of the rejoin |
+
+From 9b22dea to ef2adbf tests were only added. No existing test changed, nor the judge, its scenes or the lab:
+
+| Change | Finding |
+|---|---|
+| A test holds up the kernel beneath the socket's filter (443ee38) | It covers what the test above missed |
+| A unit test of history's rate (b32ec59) | It covers the rate's floor. That live topics go first at a desk that pulls (`wants.rs`), and that a fetch for history ends after 40 ms, **have no test of their own** |
+| A convoy that is held back loses two packets in three (ef2adbf) | It fails on b32ec59 and passes on ef2adbf. It has no desk that is [deaf to the group](audit.md#the-sixth-audit) |

@@ -8,6 +8,25 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| ef2adbf | `medley` | 1985201903, fresh | no, yes | 1%, 2% | 48, 153 ms | |
+| | `crowd` | 1985201903, fresh | no, yes | 2%, 3% | 108, 113 ms | |
+| | `rerun` | 1985201903, fresh | no, yes | 12%, 15% | 110, 119 ms | |
+| | `jam` | 1985201903, fresh | no, yes | 2%, 2% | 111, 101 ms | |
+| | | 4194939428 | no | 1% | 141 ms | |
+| | | 2623394473 | yes | 2% | 191 ms | |
+| | | 3448196928 | yes | 2% | 158 ms | |
+| | | 3094930699 | yes | 2% | 134 ms | |
+| | | 3 | no | 1% | 174 ms | |
+| | `medley` | 4078586786 | yes | 3% | 105 ms | |
+| | `rerun` | 3959738547 | no | 11% | 74 ms | |
+| b32ec59 | `medley` | 4194939428, fresh | no, yes | 8%, 8% | 143, 147 ms | |
+| | `crowd` | 4194939428, fresh | no, yes | 2%, 2% | 123, 123 ms | |
+| | `rerun` | 4194939428, fresh | no, yes | 14%, 15% | 131, 134 ms | |
+| | `jam` | 4194939428, fresh | no, yes | 2%, 2% | 130, 182 ms | Without a key: `SilenceTrue` 46 |
+| 443ee38 | `medley` | 4078586786, fresh | no, yes | 1%, 3% | 118, 646 ms | With a key: `Undisturbed` 97 |
+| | `crowd` | 4078586786, fresh | no, yes | 2%, 1% | 145, 144 ms | |
+| | `rerun` | 4078586786, fresh | no, yes | 5%, 7% | 120, 138 ms | |
+| | `jam` | 4078586786, fresh | no, yes | 1%, 1% | 130, 136 ms | |
 | 9b22dea | `medley` | 1978208302, fresh | no, yes | 2%, 3% | 121, 100 ms | |
 | | `crowd` | 1978208302, fresh | no, yes | 2%, 2% | 62, 127 ms | |
 | | `rerun` | 1978208302, fresh | no, yes | 12%, 15% | 86, 146 ms | |

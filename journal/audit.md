@@ -11,17 +11,21 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 94 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. But reading found [a silent gap](#the-fifth-audit) that no scene aims at |
-| The last two `make audit`s | **Passed,** all 16 runs, on 9b22dea (fresh seeds 3482960788 and 1978208302, once each). 1 to 15% of the time was excused, and the slowest message with no fault took 232 ms of 250 |
-| The three before them | Passed on d8b1a82. Failed on speed, each in `jam` with a key, on c16dce5 and e124629 |
-| Seeds that had failed | Seven of `jam` and one of `rerun` pass on d8b1a82, once each. The slowest took 243 ms. They were not run on 9b22dea |
+| Wrong answers | None in the 125 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
+| The last `make audit` | **Passed,** all 8 runs, on ef2adbf (fresh seed 1985201903, once). 1 to 15% of the time was excused, and the slowest message with no fault took 153 ms of 250 |
+| The two before it | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
+| Seeds that had failed | Those two, four more of `jam` and one of `rerun` pass on ef2adbf, once each. 1 to 11% was excused, and the slowest took 191 ms. The others were not run on it |
 
 No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **A desk whose kernel is slow to let it rejoin can miss a short epoch, with no notice.** 51b2064 was to cure that, and [does not](#the-fifth-audit).
-- **`jam` passes narrowly.** It passed 13 runs of 13 on d8b1a82 and 9b22dea, three of them at 230 ms or more, but failed 5 of 16 on the three versions just before, and one of those failures has no fix aimed at it.
+- **A desk that cannot hear the catch-up group calls its publisher `Silent` while its convoy is held back.** ef2adbf [made that worse](#the-sixth-audit). No scene aims at it.
+- **One pass is thin evidence for speed.** Of the last eight whole audits, four failed. `jam` has failed 1 run of 24 since d8b1a82, and three of the passes took 230 ms or more.
+  It failed 5 of 16 on the three versions before that, and one of those failures has no fix aimed at it.
+- Behind a delay that never drains, new desks that rewind can go on falling behind ([fake clock](#the-sixth-audit)).
+- Two parts of b32ec59 have no test of their own: that a desk which pulls gets its live topics first, and that a fetch for history ends after 40 ms.
+- A desk whose kernel is slow to let it rejoin hears only publishers under 3 s old meanwhile, and none if joins are refused. That is a stated limit of the second promise.
 - The record that a starving fetch is sent each 150 ms is outside every ration. No scene shows what that costs with 1,000 desks.
 - A desk that catches up while another rack is jammed is rationed at first. It takes up to 0.8 s, where on 36ac451 it took 0.44 (simulated).
 - A publisher whose own link is full keeps a desk that was paused 470 ms late for another, healthy feed (simulated, on 5511d68 and on 36ac451 alike).
@@ -51,6 +55,8 @@ From the requirements, the README, [promises.md](../docs/promises.md), the other
 | A desk's trouble is its own | `Undisturbed`, `Survives` | 250 ms for every message between two with no recent fault, a paused desk's host-mate included |
 | There is no server, and nothing to fail over | `Undisturbed` | Only clients run, and the same limit holds while any others die |
 | Desks that start together and rewind do not delay the rest | `Undisturbed`, `SilenceTrue` | The same limits, in the first seconds of `crowd`, `rerun` and `jam`. A subscription is held to the 250 ms once it is as old as its rewind |
+| A desk that pulls gets its live topics ahead of its history | `Undisturbed` | The same limit, for a topic added with no rewind to a desk that is still rewinding. Only some seeds of `medley` deal that out, such as 4078586786 with a key |
+| A desk that is rationed, alone or in a convoy, is sent enough not to call its publisher silent | `SilenceTrue` | No false alarm, in `jam` |
 | A jam is rationed until its link has room, and delays only those behind it | `Undisturbed`, `Repaired`, `SilenceTrue` | The same limits, in `jam` |
 | A publisher with no core to spare still mends holes and backlogs | `Undisturbed`, `Repaired` | The same limits, for the busiest feed of `medley` |
 | A rerun hardly delays those who were current, and delays no `close` | `Undisturbed`, `NeverWaits` | The same limits, in `crowd` and `rerun` |
@@ -67,9 +73,9 @@ These rest on the tests that their documents name.
 
 | | |
 |---|---|
-| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares |
+| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed |
 | Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met |
-| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
+| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
 | Other ways in | Threads that share a publisher, or none that calls it; an application that stops polling while its process runs; that a subscriber does no work unless polled; foreign event loops and limited batches; C, Python and Java; the operator's tools; running as an ordinary user; the README's two commands |
@@ -188,8 +194,34 @@ It followed the spare group (51b2064) and the new files for requests and fetches
 
 | Seen | Cause | Fix |
 |---|---|---|
-| **The silent gap that 51b2064 was to close is still there** on 9b22dea. A desk that was kept out of the control group got nothing of a short epoch, and no notice | `Multicast::settle` builds the socket's filter from the groups that are *wanted*, at once, while the join waits on its thread. So the host is in group 1 alone, and the filter passes the control group alone | None yet |
+| **The silent gap that 51b2064 was to close is still there** on 9b22dea. A desk that was kept out of the control group got nothing of a short epoch, and no notice | `Multicast::settle` builds the socket's filter from the groups that are *wanted*, at once, while the join waits on its thread. So the host is in group 1 alone, and the filter passes the control group alone | 443ee38 |
 
 It was found by reading, and shown with `lineside sub` and `lineside pub` in two namespaces. A preloaded `setsockopt` held the subscriber's third join, its return to the control
 group, until 5 s, and one message was published at 2.5 s. It was missed in 2 runs of 3. It came in the run with no hold, and in the run with the hold but no filter. The filter does pass
 group 1 for 80 ms every 2 s, which would explain the third run. The test in `held_up.rs` cannot see this: its stand-in drops the changes before they reach the filter.
+
+On 443ee38 the same probe delivered the message in 10 runs of 10: five with the return to the control group held up, and five with the join of group 1.
+
+### The sixth audit
+
+It followed that fix, and was repeated after each of the two below. Each whole audit had a fresh seed, and was run once.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| 97 messages were late, by up to 646 ms (`medley`, 4078586786, with a key, on 443ee38). Those printed were of a topic that a rewinding desk had added with no rewind | History's rate stayed far below that of a feed that had just started, and the desk's live topics waited behind its history | b32ec59 |
+| 46 false `Silent`s, after a cut (`jam`, 4194939428, no key, on b32ec59) | A rationed convoy sent so few packets that a few drops starved all its members | ef2adbf |
+| **A desk that hears everything but the catch-up group says `Silent`, and then `Back`** (on ef2adbf, by reading) | The record that feeds a starving member of a convoy used to go by unicast. It now goes only to the group, and the desk finds that it is deaf only as its fetches end | None yet |
+
+Reading ef2adbf found no wrong answer, busy loop or unbounded traffic. The last row was shown on the fake clock, with the workload of
+`a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence`: 20 new desks rewind, and all but catch-up is delayed. In place of that test's losses, some desks lose
+all multicast catch-up, from the moment they subscribe. These are the desks that said `Silent` within 2.5 s:
+
+| Delay | The bus of | None deaf | 1 deaf | 5 deaf | All 20 deaf |
+|---|---|---|---|---|---|
+| 15 ms | b32ec59 | 0 | 0 | 0 | 8 |
+| | ef2adbf | 0 | **1** | **5** | **20** |
+| 40 ms | b32ec59 | 0 | 0 | 5 | 20 |
+| | ef2adbf | 0 | **1** | 5 | 20 |
+
+With 15 ms, every desk had all 2,861 messages after 6.5 s. With 40 ms, both versions were far behind by then: on ef2adbf desks had 531 with none deaf, and at most 154 with five deaf
+(561 and 108 on b32ec59). That delay stays however little is sent, unlike a real queue's. The runs were not followed further.
