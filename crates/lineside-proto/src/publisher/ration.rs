@@ -31,6 +31,7 @@ const EASING: f64 = 0.8;
 
 /// A queue that stays although we send next to nothing may be kept full by publishers that have yet to give way.
 const QUEUE_PATIENCE: Duration = ms(3000);
+const LONGEST_LULL: Duration = ms(1000);
 
 /// Nothing is lost of the ration if the publisher is polled this often.
 const LATE_WAKE_UP: Duration = ms(2);
@@ -123,7 +124,8 @@ impl Ration {
         if level.is_outage() {
             (self.judged_at, self.has_helped) = (now, true);
         }
-        let is_new = now - std::mem::replace(&mut self.strained_at, now) > ECHO;
+        let easy_for = now - std::mem::replace(&mut self.strained_at, now);
+        let is_new = easy_for > ECHO;
         self.peak_percent = self.peak_percent.max(level.percent);
         if now - self.judged_at < ECHO {
             return Finding::MayHelp;
@@ -137,7 +139,9 @@ impl Ration {
         // A short queue empties at once, so if that loss were ours, it would have eased by now.
         let is_chance = !self.has_helped && !level.is_queued;
         let least = self.start * if level.is_queued { LEAST } else { 1.0 };
-        if is_new || self.bytes_per_second > least {
+        // Desks that are starved ask seldom, and the lulls between their requests are no sign that a queue has drained.
+        let was_lull = level.is_queued && easy_for < LONGEST_LULL && self.bytes_per_second * STEP_DOWN < least;
+        if (is_new || self.bytes_per_second > least) && !was_lull {
             self.lowered_at = now;
         }
         let patience = if level.is_queued { QUEUE_PATIENCE } else { ECHO };

@@ -191,3 +191,21 @@ fn a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence() {
         assert!(!bus.story(desk).contains(&Silent(feed)), "{:?}", bus.story(desk));
     }
 }
+
+/// It looks like a queue that never drains. The ration used to stay at its least for good, and every desk lost messages.
+#[test]
+fn a_path_that_has_become_longer_is_not_rationed_for_good() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.keep_publishing(feed, "a", 240, ms(3));
+    let desks: Vec<_> = (0..20).map(|_| bus.start_subscriber("nothing")).collect();
+    bus.run(ms(2000));
+    bus.net.filter(
+        move |it, _| if it.from == feed && it.purpose != Purpose::CatchUp { Fate::Late(ms(40)) } else { Fate::Arrives },
+    );
+    bus.run(ms(100));
+    desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "a", ms(3000)));
+    bus.run(ms(12_000));
+    bus.stop_publishing();
+    bus.run(ms(500));
+    desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+}
