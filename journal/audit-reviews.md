@@ -98,3 +98,6 @@ From 9b22dea to ef2adbf tests were only added. No existing test changed, nor the
 | A test holds up the kernel beneath the socket's filter (443ee38) | It covers what the test above missed |
 | A unit test of history's rate (b32ec59) | It covers the rate's floor. That live topics go first at a desk that pulls (`wants.rs`), and that a fetch for history ends after 40 ms, **have no test of their own** |
 | A convoy that is held back loses two packets in three (ef2adbf) | It fails on b32ec59 and passes on ef2adbf. It has no desk that is [deaf to the group](audit.md#the-sixth-audit) |
+
+From ef2adbf to a3a6885 one test was added, of a path that becomes 40 ms longer. No other test changed, nor the judge, its scenes or the lab.
+**It proves less than its name says:** with 80 or 200 ms in place of 40, [desks still lose messages](audit.md#the-seventh-audit).

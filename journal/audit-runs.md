@@ -8,6 +8,12 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| a3a6885 | `medley` | 1870302551, fresh | no, yes | 3%, 2% | 115, 100 ms | |
+| | `crowd` | 1870302551, fresh | no, yes | 1%, 2% | 115, 119 ms | |
+| | `rerun` | 1870302551, fresh | no, yes | 8%, 9% | 131, 126 ms | |
+| | `jam` | 1870302551, fresh | no, yes | 1%, 2% | 125, 80 ms | |
+| | | 4194939428 | no | 1% | 156 ms | |
+| | `medley` | 4078586786 | yes | 5% | 111 ms | |
 | ef2adbf | `medley` | 1985201903, fresh | no, yes | 1%, 2% | 48, 153 ms | |
 | | `crowd` | 1985201903, fresh | no, yes | 2%, 3% | 108, 113 ms | |
 | | `rerun` | 1985201903, fresh | no, yes | 12%, 15% | 110, 119 ms | |

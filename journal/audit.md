@@ -11,19 +11,20 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 125 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
-| The last `make audit` | **Passed,** all 8 runs, on ef2adbf (fresh seed 1985201903, once). 1 to 15% of the time was excused, and the slowest message with no fault took 153 ms of 250 |
-| The two before it | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
-| Seeds that had failed | Those two, four more of `jam` and one of `rerun` pass on ef2adbf, once each. 1 to 11% was excused, and the slowest took 191 ms. The others were not run on it |
+| Wrong answers | None in the 135 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
+| The last `make audit` | **Passed,** all 8 runs, on a3a6885 (fresh seed 1870302551, once). 1 to 9% of the time was excused, and the slowest message with no fault took 131 ms of 250 |
+| The one before it | Passed on ef2adbf (1985201903), with 1 to 15% excused and 153 ms |
+| The two before that | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
+| Seeds that had failed | Those two pass on a3a6885, once each. 1 and 5% was excused, and the slowest took 156 ms. Four more of `jam` and one of `rerun` passed on ef2adbf. No others were run on either |
 
 No limit has been changed to make a run pass.
 
 **Left open.**
 
+- **Behind a delay that never drains, a crowd that rewinds can still lose messages,** with notices. a3a6885 cures 40 ms, but at 80 and 200 ms all 20 desks lose some ([fake clock](#the-seventh-audit)). No scene aims at it.
 - **A desk that cannot hear the catch-up group calls its publisher `Silent` while its convoy is held back.** ef2adbf [made that worse](#the-sixth-audit). No scene aims at it.
-- **One pass is thin evidence for speed.** Of the last eight whole audits, four failed. `jam` has failed 1 run of 24 since d8b1a82, and three of the passes took 230 ms or more.
+- **Two passes are thin evidence for speed.** Of the last nine whole audits, four failed. `jam` has failed 1 run of 27 since d8b1a82, and three of the passes took 230 ms or more.
   It failed 5 of 16 on the three versions before that, and one of those failures has no fix aimed at it.
-- Behind a delay that never drains, new desks that rewind can go on falling behind ([fake clock](#the-sixth-audit)).
 - Two parts of b32ec59 have no test of their own: that a desk which pulls gets its live topics first, and that a fetch for history ends after 40 ms.
 - A desk whose kernel is slow to let it rejoin hears only publishers under 3 s old meanwhile, and none if joins are refused. That is a stated limit of the second promise.
 - The record that a starving fetch is sent each 150 ms is outside every ration. No scene shows what that costs with 1,000 desks.
@@ -75,7 +76,7 @@ These rest on the tests that their documents name.
 |---|---|
 | Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed |
 | Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met |
-| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
+| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, and that a ration which makes no difference is lifted; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
 | Other ways in | Threads that share a publisher, or none that calls it; an application that stops polling while its process runs; that a subscriber does no work unless polled; foreign event loops and limited batches; C, Python and Java; the operator's tools; running as an ordinary user; the README's two commands |
@@ -225,3 +226,17 @@ all multicast catch-up, from the moment they subscribe. These are the desks that
 
 With 15 ms, every desk had all 2,861 messages after 6.5 s. With 40 ms, both versions were far behind by then: on ef2adbf desks had 531 with none deaf, and at most 154 with five deaf
 (561 and 108 on b32ec59). That delay stays however little is sent, unlike a real queue's. The runs were not followed further.
+
+### The seventh audit
+
+It followed a3a6885, which [lifts the ration](jam.md#what-we-got-wrong) from a path that has only become longer. That changes when a ration ends, and nothing of what is delivered or told.
+Reading found no wrong answer. Its test was then run on the fake clock with other delays, once each. Twenty desks rewind, and 4,700 messages are published in all.
+
+| Delay | Desks that got everything | Desks with notices of expiry | Fewest messages delivered or named |
+|---|---|---|---|
+| 15, 40 or 120 ms | 20 | 0 | 4,700 |
+| 40 ms, with five desks deaf to the catch-up group | 20 | 0 | 4,700 |
+| **80 ms** | 0 | **20** | 1,502 |
+| **200 ms** | 0 | **20** | 1,461 |
+
+So the cure is partial. By reading, a delay of 160 ms or more is a strain of 80% or more, which `jam.rs` never excuses. Why 80 ms fails is not known. These delays were not tried on earlier versions.
