@@ -51,7 +51,7 @@ Most of the work was in telling a full link from things that look like one. Each
 | Reordering (3151006) | The same | A desk that sees packets overtaken reports no strain |
 | A desk back from a cut of its own, while another rack was jammed. The audit found this | It lost 21,790 messages, which broke the fourth promise | A desk that is easy while the others are strained is let out. It now loses nothing, but is current 0.3 s later than if there were no jam |
 | A queue that *other* publishers kept full | The one that had given way took that for proof of innocence, and became the worst | A queue is excused only after 3 s, and an excuse for loss does not cover one |
-| A path that had become 40 ms longer, for 20 desks with a backlog. The audit found this too | Starved desks asked so seldom that each lull restarted those 3 s. The ration was never lifted, and all 20 lost messages (toy network) | A lull of under a second does not count. They lose nothing, and 34 simulated runs of real jams came out exactly as before |
+| A path that had become 40 ms longer, for 20 desks with a backlog. The audit found this too | Starved desks asked so seldom that each lull restarted those 3 s. The ration was never lifted, and all 20 lost messages (toy network) | A lull of under a second does not count. They lose nothing, and 34 simulated runs of real jams came out exactly as before. **With 80 or 200 ms they still lose messages** |
 
 - **Growing by a percentage never evens out.** Three publishers on one link sat at 0.6, 7 and 10 times their feeds. Near a known limit the steps are now equal.
 - **A rerun cut in just as the convoy got going,** and at 1.9 times the lanes' rate it filled the link again. It now leaves a crowd that is in its
