@@ -167,18 +167,24 @@ fn a_small_hole_does_not_wait_behind_history_that_is_giving_way() {
     assert!(bus.settled(desks[0], feed, "a").count() < 300, "the history was not held back");
 }
 
-/// A convoy that is held back used to send so little that one or two losses left all its members with nothing.
-#[test]
-fn a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence() {
+/// Twenty new desks have just rewound, and all but catch-up has begun to reach them so much later.
+fn rewinding_behind_a_delay(delay: Duration) -> (Bus, Node, Vec<Node>) {
     let (mut bus, feed, _) = Bus::pair();
     bus.keep_publishing(feed, "a", 240, ms(3));
     let desks: Vec<_> = (0..20).map(|_| bus.start_subscriber("nothing")).collect();
     bus.run(ms(2000));
     bus.net.filter(
-        move |it, _| if it.from == feed && it.purpose != Purpose::CatchUp { Fate::Late(ms(15)) } else { Fate::Arrives },
+        move |it, _| if it.from == feed && it.purpose != Purpose::CatchUp { Fate::Late(delay) } else { Fate::Arrives },
     );
     bus.run(ms(100));
     desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "a", ms(3000)));
+    (bus, feed, desks)
+}
+
+/// A convoy that is held back used to send so little that one or two losses left all its members with nothing.
+#[test]
+fn a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence() {
+    let (mut bus, feed, desks) = rewinding_behind_a_delay(ms(15));
     bus.run(ms(500));
     let mut packets = std::collections::HashMap::new();
     bus.net.lose(move |it| {
@@ -195,15 +201,7 @@ fn a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence() {
 /// It looks like a queue that never drains. The ration used to stay at its least for good, and every desk lost messages.
 #[test]
 fn a_path_that_has_become_longer_is_not_rationed_for_good() {
-    let (mut bus, feed, _) = Bus::pair();
-    bus.keep_publishing(feed, "a", 240, ms(3));
-    let desks: Vec<_> = (0..20).map(|_| bus.start_subscriber("nothing")).collect();
-    bus.run(ms(2000));
-    bus.net.filter(
-        move |it, _| if it.from == feed && it.purpose != Purpose::CatchUp { Fate::Late(ms(40)) } else { Fate::Arrives },
-    );
-    bus.run(ms(100));
-    desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "a", ms(3000)));
+    let (mut bus, feed, desks) = rewinding_behind_a_delay(ms(40));
     bus.run(ms(12_000));
     bus.stop_publishing();
     bus.run(ms(500));
