@@ -12,7 +12,8 @@ use crate::wire::Want;
 const LENGTH: Duration = ms(200);
 const GONE_AFTER: Duration = ms(20);
 
-/// A shared packet that a subscriber has not seen is taken to be on its way for this long, and then to be lost.
+/// A shared packet that a subscriber has not seen is taken to be on its way for this much longer than its path
+/// should take, and then to be lost.
 const IN_FLIGHT_FOR: Duration = ms(30);
 const MAX_IN_FLIGHT: usize = 2048;
 
@@ -53,9 +54,9 @@ impl Convoy {
     }
 
     /// What is still on its way to a subscriber that has seen the packet with this number.
-    pub fn in_flight_after(&self, now: Instant, seen: u64) -> impl Iterator<Item = Want> {
+    pub fn in_flight_after(&self, now: Instant, seen: u64, takes: Duration) -> impl Iterator<Item = Want> {
         let unseen = self.sent.saturating_sub(seen).min(self.latest.len() as u64) as usize;
         let unseen = self.latest.range(self.latest.len() - unseen..);
-        unseen.filter(move |(at, _)| now - *at < IN_FLIGHT_FOR).map(|(_, stretch)| *stretch)
+        unseen.filter(move |(at, _)| now - *at < IN_FLIGHT_FOR + takes).map(|(_, stretch)| *stretch)
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::ration::{Finding, Level, Ration};
+use super::slack::Slack;
 use crate::Instant;
 use crate::time::ms;
 use crate::wire::Strain;
@@ -25,14 +26,18 @@ const COUNTS_FOR: Duration = ms(80);
 /// Holding back removes the evidence, so it goes on for this long without any.
 const LASTS: Duration = ms(5000);
 
-/// A desk that has been easy for this long while the others are strained is not behind the same link.
-const CLEARED_AFTER: Duration = ms(200);
+/// A desk that has been easy for this long while the others are strained is not behind the same link. Any
+/// sooner, and it may only be the first to see a queue drain.
+const CLEARED_AFTER: Duration = COUNTS_FOR;
+
+/// So many desks whose slack is running out are let off the ration. If there are more, the ration itself must change.
+const MOST_LET_OFF: usize = 4;
 
 const OVERDRAFT: Duration = ms(20);
 
 const STEP_INTERVAL: Duration = ms(10);
 
-/// Strain that holding back did not ease is excused, with a margin and up to a limit, and this fades once it has gone.
+/// Loss that holding back did not ease is excused, with a margin and up to a limit, and this fades once it has gone.
 const EXCUSED_MARGIN: f64 = 1.4;
 const MOST_EXCUSED_PERCENT: f64 = 80.0;
 const EXCUSE_FADES_IN: Duration = ms(1000);
@@ -41,15 +46,16 @@ const EXCUSE_FADES_IN: Duration = ms(1000);
 struct Word {
     at: Instant,
     strain: Strain,
-    /// The jam's `full_for` when the desk last saw any sign of it.
-    full_for: Duration,
+    /// If the desk has since seen no sign of the jam, the jam's `full_for` when it first said so.
+    easy_from: Option<Duration>,
+    slack: Slack,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Jam {
     /// The last word of each desk that has been strained.
     strained: FxHashMap<SocketAddrV4, Word>,
-    excused: Level,
+    excused_percent: f64,
     audience: usize,
     feed_bytes_per_second: f64,
     stepped_at: Instant,
@@ -57,6 +63,7 @@ pub(super) struct Jam {
     /// In all, not counting outages.
     full_for: Duration,
     narrow_until: Instant,
+    bears_delay_until: Instant,
     ration: Option<Ration>,
 }
 
@@ -75,12 +82,15 @@ impl Jam {
         let is_suspect = is_newcomer && self.ration.is_some() && self.strained.len() * 2 >= self.audience;
         if strain.is_felt() || is_suspect {
             if self.strained.len() < MAX_DESKS || self.strained.contains_key(&peer) {
-                self.strained.insert(peer, Word { at: now, strain, full_for: self.full_for });
+                let slack = self.strained.get(&peer).map_or_else(Slack::default, |word| word.slack);
+                self.strained.insert(peer, Word { at: now, strain, easy_from: None, slack });
             }
         } else if let Some(word) = self.strained.get_mut(&peer) {
             if strain.is_queued() {
-                word.full_for = self.full_for;
-            } else if self.full_for - word.full_for > CLEARED_AFTER && now - self.was_full_at < COUNTS_FOR {
+                word.easy_from = None;
+            } else if self.full_for - *word.easy_from.get_or_insert(self.full_for) > CLEARED_AFTER
+                && now - self.was_full_at < COUNTS_FOR
+            {
                 self.strained.remove(&peer);
             }
         }
@@ -93,9 +103,17 @@ impl Jam {
         is_time
     }
 
+    /// Takes in the age of the oldest message that a desk fetches.
+    pub fn hear_of_lag(&mut self, peer: SocketAddrV4, lag: Duration, window: Duration) {
+        if let Some(word) = self.strained.get_mut(&peer) {
+            word.slack.note(lag, window);
+        }
+    }
+
     /// Whether what is sent for this desk comes out of the ration.
     pub fn holds(&self, peer: SocketAddrV4) -> bool {
-        self.ration.is_some() && self.strained.contains_key(&peer)
+        let is_held = |word: &Word| !word.slack.is_running_out() || self.bears_delay();
+        self.ration.is_some() && self.strained.get(&peer).is_some_and(is_held)
     }
 
     /// Whether a queue has lately shown that the path has little room.
@@ -118,25 +136,37 @@ impl Jam {
         (self.audience / 3).clamp(FEWEST, MIDDLING).max(self.audience / 8) / if self.ration.is_some() { 2 } else { 1 }
     }
 
+    /// Whether only loss counts as strain. A delay may be an unsteady path, which no ration will ease.
+    fn bears_delay(&self) -> bool {
+        self.stepped_at < self.bears_delay_until
+    }
+
     /// The strain that many desks have at the least.
     fn level(&self, now: Instant) -> Level {
         let recent = self.strained.values().filter(|word| now - word.at < COUNTS_FOR);
         let mut strains: Vec<_> = recent.map(|word| word.strain).collect();
         let Some(rank) = strains.len().checked_sub(self.many()) else { return Level::default() };
         let is_queued = strains.iter().filter(|strain| strain.is_queued()).count() * 2 > strains.len();
+        if self.bears_delay() {
+            strains.iter_mut().for_each(|strain| *strain = strain.of_loss_alone());
+        }
         Level { percent: strains.select_nth_unstable_by_key(rank, Strain::percent).1.percent().into(), is_queued }
     }
 
     fn step(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
         let level = self.level(now);
-        let surplus = (self.excused.percent - level.percent * EXCUSED_MARGIN).max(0.0);
-        self.excused.percent -= surplus * elapsed.div_duration_f64(EXCUSE_FADES_IN).min(1.0);
-        // Loss that was put down to chance is no excuse for a queue.
-        if level.is_queued && !self.excused.is_queued {
-            self.excused = Level::default();
+        let in_peril = self.strained.values().filter(|word| word.slack.is_running_out());
+        if level.is_queued && (self.bears_delay() || in_peril.count() > MOST_LET_OFF) {
+            self.bears_delay_until = now + LASTS;
         }
-        if level.percent <= self.excused.percent {
+        let surplus = (self.excused_percent - level.percent * EXCUSED_MARGIN).max(0.0);
+        self.excused_percent -= surplus * elapsed.div_duration_f64(EXCUSE_FADES_IN).min(1.0);
+        // Loss that was put down to chance is no excuse for a queue.
+        if level.is_queued {
+            self.excused_percent = 0.0;
+        }
+        if level.percent <= self.excused_percent {
             return self.ration.iter_mut().for_each(|ration| ration.raise(now, elapsed));
         }
         self.was_full_at = now;
@@ -148,8 +178,7 @@ impl Jam {
         }
         let ration = self.ration.get_or_insert_with(|| Ration::new(now, self.feed_bytes_per_second));
         if ration.lower(now, level) == Finding::InVain && level.percent < MOST_EXCUSED_PERCENT {
-            let percent = (level.percent * EXCUSED_MARGIN).min(MOST_EXCUSED_PERCENT);
-            (self.ration, self.excused) = (None, Level { percent, ..level });
+            (self.ration, self.excused_percent) = (None, (level.percent * EXCUSED_MARGIN).min(MOST_EXCUSED_PERCENT));
         }
     }
 }

@@ -30,6 +30,7 @@ mod requests;
 mod rerun;
 mod rewinds;
 mod right_of_way;
+mod slack;
 mod status;
 mod territory;
 mod wants;

@@ -29,10 +29,6 @@ const ECHO: Duration = ms(120);
 /// Strain that has fallen to this part of its peak is on its way down, as a queue drains.
 const EASING: f64 = 0.8;
 
-/// A queue that stays although we send next to nothing may be kept full by publishers that have yet to give way.
-const QUEUE_PATIENCE: Duration = ms(3000);
-const LONGEST_LULL: Duration = ms(1000);
-
 /// Nothing is lost of the ration if the publisher is polled this often.
 const LATE_WAKE_UP: Duration = ms(2);
 
@@ -53,7 +49,7 @@ impl Level {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Finding {
     MayHelp,
-    /// The strain is not of our making.
+    /// The loss is not of our making.
     InVain,
 }
 
@@ -124,8 +120,7 @@ impl Ration {
         if level.is_outage() {
             (self.judged_at, self.has_helped) = (now, true);
         }
-        let easy_for = now - std::mem::replace(&mut self.strained_at, now);
-        let is_new = easy_for > ECHO;
+        let is_new = now - std::mem::replace(&mut self.strained_at, now) > ECHO;
         self.peak_percent = self.peak_percent.max(level.percent);
         if now - self.judged_at < ECHO {
             return Finding::MayHelp;
@@ -136,19 +131,16 @@ impl Ration {
         if is_easing {
             return Finding::MayHelp;
         }
-        // A short queue empties at once, so if that loss were ours, it would have eased by now.
-        let is_chance = !self.has_helped && !level.is_queued;
         let least = self.start * if level.is_queued { LEAST } else { 1.0 };
-        // Desks that are starved ask seldom, and the lulls between their requests are no sign that a queue has drained.
-        let was_lull = level.is_queued && easy_for < LONGEST_LULL && self.bytes_per_second * STEP_DOWN < least;
-        if (is_new || self.bytes_per_second > least) && !was_lull {
+        if is_new || self.bytes_per_second > least {
             self.lowered_at = now;
         }
-        let patience = if level.is_queued { QUEUE_PATIENCE } else { ECHO };
         if self.bytes_per_second > self.start {
             self.wary_until = now + WARY_FOR;
         }
         self.bytes_per_second = (self.bytes_per_second * STEP_DOWN).max(least);
-        if is_chance || now - self.lowered_at >= patience { Finding::InVain } else { Finding::MayHelp }
+        // A short queue empties at once, so if that loss were ours, it would have eased by now.
+        let is_chance = !self.has_helped || now - self.lowered_at >= ECHO;
+        if is_chance && !level.is_queued { Finding::InVain } else { Finding::MayHelp }
     }
 }

@@ -62,7 +62,13 @@ impl Publisher {
         self.hear_of_strain(now, from, fetch.strain);
         let mut wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
         let history = self.sort_out_history(now, from, fetch.strain, &mut wants);
-        self.audience.note_fetch(now, from, wants.oldest_published_at(&self.window), fetch.shared_seen.is_some());
+        let oldest_at = wants.oldest_published_at(&self.window);
+        self.jam.hear_of_lag(from, oldest_at.map_or(Duration::ZERO, |at| now - at), self.settings.window);
+        self.audience.note_fetch(now, from, oldest_at, fetch.shared_seen.is_some());
+        if let Some(seen) = fetch.shared_seen {
+            let takes = self.audience.round_trip_of(from).max(fetch.strain.delay);
+            self.catch_up.discount(now, &mut wants, (seen, takes), &self.window);
+        }
         let had_to_share = self.catch_up.must_share(now);
         let had_room = self.catch_up.accept(now, from, fetch, (wants, history), &self.window, &self.jam);
         if self.catch_up.must_share(now) && !had_to_share {

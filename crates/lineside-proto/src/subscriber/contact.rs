@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
+use super::baseline::Baseline;
 use super::retry::Retry;
 use crate::Instant;
 use crate::time::{ms, us};
@@ -34,8 +35,9 @@ pub(super) struct Contact {
     stagger: Duration,
     round_trip: Duration,
     samples: [Duration; 3],
-    /// How much longer the latest uptime took to come than the quickest.
+    /// How much longer the latest uptime took to come than the quickest of late.
     delay: Duration,
+    baseline: Baseline,
     /// The latest uptime that the publisher has stated, and when we heard it.
     uptime: Duration,
     heard_at: Instant,
@@ -58,6 +60,7 @@ impl Contact {
             round_trip: Duration::ZERO,
             samples: [STALE_AFTER; 3],
             delay: Duration::ZERO,
+            baseline: Baseline::default(),
             uptime: Duration::ZERO,
             heard_at: now,
             clock: (now, Duration::ZERO),
@@ -121,7 +124,8 @@ impl Contact {
         }
         let is_new = uptime > self.uptime;
         if is_new {
-            (self.uptime, self.heard_at, self.delay) = (uptime, now, self.uptime_at(now).saturating_sub(uptime));
+            self.delay = self.baseline.excess(self.uptime_at(now).saturating_sub(uptime), now - self.heard_at);
+            (self.uptime, self.heard_at) = (uptime, now);
         }
         is_new
     }

@@ -14,7 +14,7 @@ use crate::wire::{Body, Fetch, Fetched, List, Strain, Tag, Want};
 use crate::{Epoch, Instant, Position, StreamId};
 
 /// A slow application or a full queue makes round trips look like seconds, even for a while after it has recovered.
-/// That must not put off the next try of a fetch.
+/// That must not put off the next try of a fetch, so a longer one is believed only just after an answer has taken as long.
 const LONGEST_ROUND_TRIP: Duration = ms(75);
 
 /// With a few round trips added, how much sending one fetch asks for.
@@ -69,6 +69,8 @@ pub(super) struct Fetcher {
     spacing: Duration,
     /// How long the last answer took to begin. After a queue has drained, this says so long before a hello does.
     answered_in: Duration,
+    /// How long the last fetch took to end, or any length if we had given up on it. It counts for one request.
+    borne_out: Duration,
 }
 
 impl Fetcher {
@@ -83,6 +85,7 @@ impl Fetcher {
             overdue: Overdue::default(),
             spacing: Duration::ZERO,
             answered_in: Duration::MAX,
+            borne_out: Duration::ZERO,
         }
     }
 
@@ -132,6 +135,7 @@ impl Fetcher {
 
     pub fn handle_fetched(&mut self, now: Instant, fetched: &Fetched, desk: &mut Desk) {
         self.reordering.finish(fetched.id);
+        self.borne_out = if fetched.id == self.id { now - self.asked_at } else { Duration::MAX };
         if fetched.id == self.id && self.request.is_waiting() {
             let sent = u32::from(fetched.packets);
             let received = self.received + self.reordering.excuse(sent.saturating_sub(self.received));
@@ -168,7 +172,9 @@ impl Fetcher {
         let pace = terms.packets_per_second.max(MIN_CREDIT * 4.0);
         (self.id, self.asked_at, self.received) = (self.id.wrapping_add(1), now, 0);
         let answer_time = if self.reordering.has_been_seen() { terms.round_trip } else { terms.answer_time };
-        self.spacing = answer_time.min(LONGEST_ROUND_TRIP) + Duration::from_secs_f64(1.0 / pace);
+        let delay = if self.reordering.has_been_seen() { Duration::ZERO } else { terms.strain.delay };
+        let borne_out = std::mem::take(&mut self.borne_out).min(terms.round_trip + delay);
+        self.spacing = answer_time.min(LONGEST_ROUND_TRIP).max(borne_out) + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
 
         let (Terms { token, shared_seen, strain, .. }, id) = (terms, self.id);

@@ -6,6 +6,7 @@
 mod appetite;
 mod background;
 mod backoff;
+mod baseline;
 mod chart;
 mod contact;
 mod convoy;

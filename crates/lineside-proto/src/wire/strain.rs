@@ -16,7 +16,7 @@ layout! {
     pub struct Strain {
         /// The share lost of what all publishers have lately sent it, beyond what it usually loses. An outage is 100.
         pub lost_percent: u16,
-        /// How much longer the latest heartbeat took than the quickest.
+        /// How much longer the latest heartbeat took than the quickest of the last two seconds.
         pub delay: Duration,
     }
 }
@@ -28,6 +28,11 @@ impl Strain {
     /// Loss and delay as one figure, up to 100.
     pub(crate) fn percent(&self) -> u16 {
         self.lost_percent.saturating_add(self.delay.div_duration_f32(DELAY_WORTH_A_PERCENT) as u16).min(100)
+    }
+
+    /// What its sender would have felt without the delay.
+    pub(crate) fn of_loss_alone(self) -> Self {
+        Some(Self { delay: Duration::ZERO, ..self }).filter(Self::is_felt).unwrap_or_default()
     }
 
     pub(crate) fn is_felt(&self) -> bool {

@@ -198,12 +198,39 @@ fn a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence() {
     }
 }
 
+/// Eighteen desks of 24 are cut off for 3 s, and then have so long to catch up. From the start of the cut, the
+/// publisher's packets are delayed by an amount that is given for each millisecond.
+fn back_from_a_cut(mut delay_at: impl FnMut(u64) -> Duration, millis: u64) -> (Bus, Node, Vec<Node>) {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.keep_publishing(feed, "a", 240, ms(3));
+    let desks: Vec<_> = (0..24).map(|_| bus.start_subscriber("a")).collect();
+    bus.run(ms(2000));
+    for time in 0..3000 + millis {
+        let (delay, cut_off) = (delay_at(time), desks[..if time < 3000 { 18 } else { 0 }].to_vec());
+        bus.net.heal();
+        bus.net.lose(move |it| cut_off.contains(&it.to));
+        bus.net.filter(move |it, _| if it.from == feed { Fate::Late(delay) } else { Fate::Arrives });
+        bus.run(ms(1));
+    }
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    (bus, feed, desks)
+}
+
 /// It looks like a queue that never drains. The ration used to stay at its least for good, and every desk lost messages.
 #[test]
 fn a_path_that_has_become_longer_is_not_rationed_for_good() {
-    let (mut bus, feed, desks) = rewinding_behind_a_delay(ms(40));
-    bus.run(ms(12_000));
-    bus.stop_publishing();
-    bus.run(ms(500));
-    desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+    for (delay, caught_up_in) in [(40, 2500), (80, 6000), (200, 7000), (400, 9000)] {
+        let (bus, feed, desks) = back_from_a_cut(|_| ms(delay), caught_up_in);
+        desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+    }
+}
+
+/// It looks like a queue that fills again each time it has drained.
+#[test]
+fn a_delay_that_comes_and_goes_costs_time_but_no_messages() {
+    for most in [120, 200] {
+        let (bus, feed, desks) = back_from_a_cut(|time| ms((time % 900).abs_diff(450) * most / 450), 20_000);
+        desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+    }
 }
