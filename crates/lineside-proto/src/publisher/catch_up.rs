@@ -115,7 +115,10 @@ impl CatchUp {
                 .map(|_| wants.messages(window))
                 .filter(|&messages| messages <= URGENT_MESSAGES),
             asked_at: now,
-            served_at: replaced.map_or(now, |fetch| fetch.served_at),
+            served_at: match request.credit {
+                wire::Fetch::BEGGING => now - LONGEST_WAIT,
+                _ => replaced.map_or(now, |fetch| fetch.served_at),
+            },
             wants,
             oldest,
         });

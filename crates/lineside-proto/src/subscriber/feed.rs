@@ -252,6 +252,10 @@ impl Feed {
         let is_fetching = self.is_fetching && self.streams.all().iter().any(Stream::has_hole);
         let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
         self.hunger.review(is_asking, listened, self.pulse.quiet());
+        if is_fetching && self.hunger.should_beg(self.contact.round_trip().max(self.contact.delay())) {
+            self.fetcher.beg(now);
+            self.wake_at = now;
+        }
         if self.hunger.is_starved() && !desk.hold.can_assemble() {
             self.streams.abandon_stuck_assemblies(desk);
         }

@@ -63,6 +63,7 @@ pub(super) struct Fetcher {
     received: u32,
     /// Rises when a fetch brings nothing. Its answer may only be in a long queue, so the next asks for half as much.
     caution: u8,
+    is_begging: bool,
     reordering: Reordering,
     overdue: Overdue,
     /// How long the publisher may reasonably take between packets of its answer.
@@ -81,6 +82,7 @@ impl Fetcher {
             asked_at: Instant::default(),
             received: 0,
             caution: 0,
+            is_begging: false,
             reordering: Reordering::default(),
             overdue: Overdue::default(),
             spacing: Duration::ZERO,
@@ -111,6 +113,12 @@ impl Fetcher {
     /// Live records have been dropped for want of room, which makes them overdue.
     pub fn handle_overflow(&mut self, now: Instant) {
         self.request.request_by(now);
+    }
+
+    /// Asks at once for one record, which no ration holds back.
+    pub fn beg(&mut self, now: Instant) {
+        self.is_begging = true;
+        self.request.repeat_at(now);
     }
 
     pub fn handle_replay(&mut self, now: Instant, number: u64) {
@@ -149,6 +157,7 @@ impl Fetcher {
 
     /// Writes a fetch if one is needed, and returns its length. Call it at the deadline.
     pub fn poll(&mut self, now: Instant, streams: &[Stream], terms: Terms, buffer: &mut [u8]) -> Option<usize> {
+        let is_begging = std::mem::take(&mut self.is_begging);
         self.overdue.review(now, streams, terms.round_trip);
         if self.request.is_waiting() {
             self.overdue.lose_patience();
@@ -178,7 +187,8 @@ impl Fetcher {
         self.request.sent(now, self.spacing);
 
         let (Terms { token, shared_seen, strain, .. }, id) = (terms, self.id);
-        let (credit, pace) = (credit as u16, pace as u32);
+        let (credit, shared_seen) = if is_begging { (Fetch::BEGGING, None) } else { (credit as u16, shared_seen) };
+        let pace = pace as u32;
         let reach = (terms.room_packets * SURE_ROOM / terms.packets_per_message).max(1.0) as u16;
         let fetch = Fetch { token, id, credit, pace, shared_seen, reach, strain, wants: List::default() };
         let mut writer = Body::Fetch(fetch).start(terms.epoch, buffer);

@@ -11,14 +11,25 @@ use crate::time::ms;
 /// With the time it takes to find a hole and ask, this is under half a second.
 const STARVED_AFTER: Duration = ms(350);
 
+/// A publisher that is holding back sends something sooner than this, but perhaps on a group that we cannot hear.
+const BEGS_AFTER: [Duration; 2] = [ms(200), ms(275)];
+
 #[derive(Debug, Default)]
 pub(super) struct Hunger {
     unfed: Duration,
+    times_begged: usize,
 }
 
 impl Hunger {
     pub fn is_starved(&self) -> bool {
         self.unfed >= STARVED_AFTER
+    }
+
+    /// Whether it is time to ask for a single record, on a path where answers take so long.
+    pub fn should_beg(&mut self, answer_time: Duration) -> bool {
+        let is_time = BEGS_AFTER.get(self.times_begged).is_some_and(|&after| self.unfed >= after.max(answer_time * 2));
+        self.times_begged += usize::from(is_time);
+        is_time
     }
 
     /// Something that was asked for has come. Says whether that ends starvation.
@@ -29,7 +40,7 @@ impl Hunger {
     /// Time counts only while we were running and the publisher, `quiet` for so long, was being heard.
     pub fn review(&mut self, is_asking: bool, listened: Duration, quiet: Duration) {
         if !is_asking {
-            self.unfed = Duration::ZERO;
+            *self = Self::default();
         } else if quiet < HEARTBEAT_INTERVAL * 2 {
             self.unfed += listened.min(HEARTBEAT_INTERVAL);
         }

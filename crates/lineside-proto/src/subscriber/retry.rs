@@ -39,6 +39,11 @@ impl Retry {
         }
     }
 
+    /// Brings the request forward, even if it is already out.
+    pub fn repeat_at(&mut self, at: Instant) {
+        self.due_at = at;
+    }
+
     /// The path works after all, so the next try is followed by a short wait again.
     pub fn stop_backing_off(&mut self) {
         self.attempts = self.attempts.min(1);

@@ -60,3 +60,8 @@ layout! {
         pub shared: u16,
     }
 }
+
+impl Fetch<'_> {
+    /// The credit of a desk that is about to take the publisher for silent. It is sent one record at once.
+    pub(crate) const BEGGING: u16 = 1;
+}

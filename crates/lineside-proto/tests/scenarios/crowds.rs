@@ -198,6 +198,18 @@ fn a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence() {
     }
 }
 
+/// What is sent to keep it from seeming silent goes to the group, which a switch may not be passing on.
+#[test]
+fn a_convoy_that_is_held_back_is_not_taken_for_silence_by_those_who_cannot_hear_it() {
+    let (mut bus, feed, desks) = rewinding_behind_a_delay(ms(15));
+    let deaf = desks[..5].to_vec();
+    bus.net.lose(move |it| it.purpose == Purpose::CatchUp && it.is_multicast && deaf.contains(&it.to));
+    bus.run(ms(2500));
+    for desk in desks {
+        assert!(!bus.story(desk).contains(&Silent(feed)), "{:?}", bus.story(desk));
+    }
+}
+
 /// Eighteen desks of 24 are cut off for 3 s, and then have so long to catch up. From the start of the cut, the
 /// publisher's packets are delayed by an amount that is given for each millisecond.
 fn back_from_a_cut(mut delay_at: impl FnMut(u64) -> Duration, millis: u64) -> (Bus, Node, Vec<Node>) {
