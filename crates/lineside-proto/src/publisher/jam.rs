@@ -123,12 +123,12 @@ impl Jam {
 
     /// When the ration will have room for another packet. A pressing one may overdraw it, and so goes first.
     pub fn ready_at(&self, is_pressing: bool) -> Instant {
-        let ready_at = self.ration.as_ref().map_or(Instant::default(), Ration::ready_at);
+        let ready_at = self.ration.as_ref().map_or(Instant::default(), |ration| ration.rate.ready_at());
         if is_pressing { ready_at - OVERDRAFT } else { ready_at }
     }
 
     pub fn spend(&mut self, now: Instant, bytes: usize) {
-        self.ration.iter_mut().for_each(|ration| ration.spend(now, bytes));
+        self.ration.iter_mut().for_each(|ration| ration.rate.spend(now, bytes));
     }
 
     /// Desks that are held back ask less often, so it takes fewer to show that a jam goes on.

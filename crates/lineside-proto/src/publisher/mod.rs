@@ -6,6 +6,7 @@
 mod airtime;
 mod audience;
 mod beacon;
+mod byte_rate;
 mod catalog;
 mod catch_up;
 mod convoy;

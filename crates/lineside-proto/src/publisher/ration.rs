@@ -5,10 +5,9 @@
 
 use std::time::Duration;
 
+use super::byte_rate::{ByteRate, LEAST_BYTES_PER_SECOND};
 use crate::Instant;
 use crate::time::ms;
-
-const LEAST_START_BYTES_PER_SECOND: f64 = 64_000.0;
 
 /// To drain a long queue it may fall to this part of where it started. Loss alone could be chance, and never takes it
 /// below the start.
@@ -28,9 +27,6 @@ const ECHO: Duration = ms(120);
 
 /// Strain that has fallen to this part of its peak is on its way down, as a queue drains.
 const EASING: f64 = 0.8;
-
-/// Nothing is lost of the ration if the publisher is polled this often.
-const LATE_WAKE_UP: Duration = ms(2);
 
 /// How strained the desks are.
 #[derive(Debug, Clone, Copy, Default)]
@@ -55,11 +51,8 @@ pub(super) enum Finding {
 
 #[derive(Debug)]
 pub(super) struct Ration {
-    bytes_per_second: f64,
+    pub rate: ByteRate,
     start: f64,
-    ready_at: Instant,
-    /// When some of it was last found to have gone unused.
-    had_spare_at: Instant,
     wary_until: Instant,
     judged_at: Instant,
     strained_at: Instant,
@@ -72,12 +65,10 @@ pub(super) struct Ration {
 
 impl Ration {
     pub fn new(now: Instant, feed_bytes_per_second: f64) -> Self {
-        let start = feed_bytes_per_second.max(LEAST_START_BYTES_PER_SECOND);
+        let start = feed_bytes_per_second.max(LEAST_BYTES_PER_SECOND);
         Self {
-            bytes_per_second: start,
+            rate: ByteRate::new(now, start),
             start,
-            ready_at: now,
-            had_spare_at: now,
             wary_until: now,
             judged_at: now,
             strained_at: now,
@@ -90,26 +81,14 @@ impl Ration {
     /// A feed that has grown busier has more to mend.
     pub fn follow_feed(&mut self, feed_bytes_per_second: f64) {
         self.start = self.start.max(feed_bytes_per_second);
-        self.bytes_per_second = self.bytes_per_second.max(self.start * LEAST);
-    }
-
-    pub fn ready_at(&self) -> Instant {
-        self.ready_at
-    }
-
-    pub fn spend(&mut self, now: Instant, bytes: usize) {
-        let takes = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
-        if self.ready_at < now - LATE_WAKE_UP {
-            (self.ready_at, self.had_spare_at) = (now - LATE_WAKE_UP, now);
-        }
-        self.ready_at += takes;
+        self.rate.per_second = self.rate.per_second.max(self.start * LEAST);
     }
 
     /// The desks have been easy for a step of this length. Only a ration that is used grows.
     pub fn raise(&mut self, now: Instant, step: Duration) {
-        if self.ready_at > now - LATE_WAKE_UP && now - self.had_spare_at > step {
-            self.bytes_per_second +=
-                if now < self.wary_until { self.start * WARY_STEP } else { self.bytes_per_second * BOLD_STEP };
+        if self.rate.has_been_used_up_for(now, step) {
+            self.rate.per_second +=
+                if now < self.wary_until { self.start * WARY_STEP } else { self.rate.per_second * BOLD_STEP };
         }
         self.has_helped = true;
     }
@@ -132,13 +111,13 @@ impl Ration {
             return Finding::MayHelp;
         }
         let least = self.start * if level.is_queued { LEAST } else { 1.0 };
-        if is_new || self.bytes_per_second > least {
+        if is_new || self.rate.per_second > least {
             self.lowered_at = now;
         }
-        if self.bytes_per_second > self.start {
+        if self.rate.per_second > self.start {
             self.wary_until = now + WARY_FOR;
         }
-        self.bytes_per_second = (self.bytes_per_second * STEP_DOWN).max(least);
+        self.rate.per_second = (self.rate.per_second * STEP_DOWN).max(least);
         // A short queue empties at once, so if that loss were ours, it would have eased by now.
         let is_chance = !self.has_helped || now - self.lowered_at >= ECHO;
         if is_chance && !level.is_queued { Finding::InVain } else { Finding::MayHelp }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::audience::MAX_LISTENERS;
+use super::byte_rate::{ByteRate, LEAST_BYTES_PER_SECOND};
 use crate::Instant;
 use crate::time::ms;
 use crate::wire::Strain;
@@ -28,7 +29,6 @@ const FEWEST_TO_SEE: usize = 2;
 const ONE_IN: usize = 5;
 
 /// The rate is never below the feed's own. It grows in each step while it is used, and falls once for each queue.
-const LEAST_BYTES_PER_SECOND: f64 = 64_000.0;
 const START: f64 = 2.0;
 const STEP_INTERVAL: Duration = ms(10);
 const BOLD_STEP: f64 = 1.08;
@@ -37,9 +37,6 @@ const STEP_DOWN: f64 = 0.7;
 /// It is wary until it is this far beyond where it last met a queue, which may only have been desks short of a core.
 const WARY_STEP: f64 = 1.02;
 const WARY_BEYOND: f64 = 1.1;
-
-/// Nothing is lost of the rate if the publisher is polled this often.
-const LATE_WAKE_UP: Duration = ms(2);
 
 /// How a fetch for history gives way.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -81,10 +78,9 @@ pub(super) struct Rewinds {
     desks: FxHashMap<SocketAddrV4, Rewinder>,
     are_many: bool,
     least: f64,
-    bytes_per_second: f64,
+    rate: ByteRate,
     wary_below: f64,
     is_queued: bool,
-    ready_at: Instant,
     stepped_at: Instant,
 }
 
@@ -94,11 +90,11 @@ impl Rewinds {
         self.are_many &= !self.desks.is_empty();
         self.least = feed_bytes_per_second.max(LEAST_BYTES_PER_SECOND);
         if !self.are_many {
-            (self.bytes_per_second, self.wary_below, self.is_queued) = (0.0, 0.0, false);
+            (self.rate.per_second, self.wary_below, self.is_queued) = (0.0, 0.0, false);
         }
         // A young feed's rate is only just becoming known.
         let floor = if self.wary_below == 0.0 { self.least * START } else { self.least };
-        self.bytes_per_second = self.bytes_per_second.max(floor);
+        self.rate.per_second = self.rate.per_second.max(floor);
     }
 
     /// A new desk has asked where a subscription with a rewind begins.
@@ -127,12 +123,11 @@ impl Rewinds {
 
     /// When another packet of history may go.
     pub fn ready_at(&self, history: History) -> Instant {
-        if self.is_queued && history == History::Pausing { Instant::NEVER } else { self.ready_at }
+        if self.is_queued && history == History::Pausing { Instant::NEVER } else { self.rate.ready_at() }
     }
 
     pub fn spend(&mut self, now: Instant, bytes: usize) {
-        let takes = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
-        self.ready_at = self.ready_at.max(now - LATE_WAKE_UP) + takes;
+        self.rate.spend(now, bytes);
         self.step_if_due(now);
     }
 
@@ -144,10 +139,10 @@ impl Rewinds {
         let seeing = recent().filter(|desk| desk.path == Path::Queued).count();
         let is_queued = seeing >= FEWEST_TO_SEE.max(recent().count() / ONE_IN);
         if is_queued && !self.is_queued {
-            self.wary_below = self.bytes_per_second * WARY_BEYOND;
-            self.bytes_per_second = (self.bytes_per_second * STEP_DOWN).max(self.least);
-        } else if self.ready_at > now {
-            self.bytes_per_second *= if self.bytes_per_second < self.wary_below { WARY_STEP } else { BOLD_STEP };
+            self.wary_below = self.rate.per_second * WARY_BEYOND;
+            self.rate.per_second = (self.rate.per_second * STEP_DOWN).max(self.least);
+        } else if self.rate.ready_at() > now {
+            self.rate.per_second *= if self.rate.per_second < self.wary_below { WARY_STEP } else { BOLD_STEP };
         }
         (self.is_queued, self.stepped_at) = (is_queued, now);
     }
