@@ -175,7 +175,9 @@ fn desks_behind_a_nearly_full_link_get_over_a_stall() {
 /// The publisher's link has little more room than its lanes need, and a queue that hides that for a quarter of a second.
 #[test]
 fn a_long_queue_on_a_narrow_link_loses_nobody_anything() {
-    run(&CROWD_BEHIND_ONE_LINK.replace("host_gbit = 0.5, buffer_kib = 16384", "host_gbit = 0.13, buffer_kib = 4096"));
+    let text =
+        CROWD_BEHIND_ONE_LINK.replace("host_gbit = 0.5, buffer_kib = 16384", "host_gbit = 0.13, buffer_kib = 4096");
+    assert_freeze_below(&run(&text), 1200.0);
 }
 
 /// It looks like a jam, but mending it takes ten times the feed's rate, and the links have room for that.

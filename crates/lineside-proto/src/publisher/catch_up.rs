@@ -98,7 +98,7 @@ impl CatchUp {
             return false;
         }
         let oldest = wants.oldest().map(|(_, address)| address).filter(|_| request.credit > 0);
-        // However slow its sender, a fetch is over in a second unless it is rationed, so none keeps its place for good.
+        // However slow its sender, a fetch is over in about a second, so none keeps its place for good.
         let per_second = request.pace.max(request.credit.into());
         self.fetches.push(Fetch {
             peer,

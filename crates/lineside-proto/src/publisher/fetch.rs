@@ -16,6 +16,9 @@ use crate::{Epoch, Instant, Purpose, Transmit};
 /// A fetch for history that gives way is ended after this long, since its sender may have more pressing holes by then.
 const LONGEST_FOR_HISTORY: Duration = ms(40);
 
+/// One that is rationed is ended too, since only the next shows how far behind its sender has fallen meanwhile.
+const LONGEST_IN_JAM: Duration = ms(500);
+
 #[derive(Debug)]
 pub(super) struct Fetch {
     pub peer: SocketAddrV4,
@@ -95,7 +98,8 @@ impl Fetch {
             self.credit -= 1;
             self.pace.spend(now);
         }
-        if self.history.is_some() && now - self.asked_at > LONGEST_FOR_HISTORY {
+        let age = now - self.asked_at;
+        if (self.history.is_some() && age > LONGEST_FOR_HISTORY) || (self.is_in_jam && age > LONGEST_IN_JAM) {
             self.credit = 0;
         }
         self.served_at = now;

@@ -104,9 +104,9 @@ impl Jam {
     }
 
     /// Takes in the age of the oldest message that a desk fetches.
-    pub fn hear_of_lag(&mut self, peer: SocketAddrV4, lag: Duration, window: Duration) {
+    pub fn hear_of_lag(&mut self, now: Instant, peer: SocketAddrV4, lag: Duration, window: Duration) {
         if let Some(word) = self.strained.get_mut(&peer) {
-            word.slack.note(lag, window);
+            word.slack.note(now, lag, window);
         }
     }
 

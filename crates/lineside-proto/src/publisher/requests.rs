@@ -63,7 +63,7 @@ impl Publisher {
         let mut wants = Wants::new(fetch.wants.clone(), fetch.reach, &self.window);
         let history = self.sort_out_history(now, from, fetch.strain, &mut wants);
         let oldest_at = wants.oldest_published_at(&self.window);
-        self.jam.hear_of_lag(from, oldest_at.map_or(Duration::ZERO, |at| now - at), self.settings.window);
+        self.jam.hear_of_lag(now, from, oldest_at.map_or(Duration::ZERO, |at| now - at), self.settings.window);
         self.audience.note_fetch(now, from, oldest_at, fetch.shared_seen.is_some());
         if let Some(seen) = fetch.shared_seen {
             let takes = self.audience.round_trip_of(from).max(fetch.strain.delay);

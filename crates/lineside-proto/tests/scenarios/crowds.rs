@@ -210,31 +210,42 @@ fn a_convoy_that_is_held_back_is_not_taken_for_silence_by_those_who_cannot_hear_
     }
 }
 
-/// Eighteen desks of 24 are cut off for 3 s, and then have so long to catch up. From the start of the cut, the
+/// Some desks are cut off for 3 s, and then have so many milliseconds to catch up. From the start of the cut, the
 /// publisher's packets are delayed by an amount that is given for each millisecond.
-fn back_from_a_cut(mut delay_at: impl FnMut(u64) -> Duration, millis: u64) -> (Bus, Node, Vec<Node>) {
+fn back_from_a_cut(
+    (cut_off, audience): (usize, usize),
+    loss: f64,
+    delay_at: impl Fn(u64) -> Duration,
+    millis: u64,
+) -> (Bus, Vec<Node>) {
     let (mut bus, feed, _) = Bus::pair();
     bus.keep_publishing(feed, "a", 240, ms(3));
-    let desks: Vec<_> = (0..24).map(|_| bus.start_subscriber("a")).collect();
+    let desks: Vec<_> = (0..audience).map(|_| bus.start_subscriber("a")).collect();
     bus.run(ms(2000));
     for time in 0..3000 + millis {
-        let (delay, cut_off) = (delay_at(time), desks[..if time < 3000 { 18 } else { 0 }].to_vec());
+        let (delay, cut_off) = (delay_at(time), desks[..if time < 3000 { cut_off } else { 0 }].to_vec());
         bus.net.heal();
+        bus.net.lose_at_random(loss);
         bus.net.lose(move |it| cut_off.contains(&it.to));
         bus.net.filter(move |it, _| if it.from == feed { Fate::Late(delay) } else { Fate::Arrives });
         bus.run(ms(1));
     }
     bus.stop_publishing();
     bus.run(ms(1000));
-    (bus, feed, desks)
+    desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+    (bus, desks)
+}
+
+/// Rises from the least to the most and falls back, once in each period. All are in milliseconds.
+fn swinging(least: u64, most: u64, period: u64) -> impl Fn(u64) -> Duration {
+    move |time| ms(most - (most - least) * (time % period * 2).abs_diff(period) / period)
 }
 
 /// It looks like a queue that never drains. The ration used to stay at its least for good, and every desk lost messages.
 #[test]
 fn a_path_that_has_become_longer_is_not_rationed_for_good() {
     for (delay, caught_up_in) in [(40, 2500), (80, 6000), (200, 7000), (400, 9000)] {
-        let (bus, feed, desks) = back_from_a_cut(|_| ms(delay), caught_up_in);
-        desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+        back_from_a_cut((18, 24), 0.0, |_| ms(delay), caught_up_in);
     }
 }
 
@@ -242,7 +253,19 @@ fn a_path_that_has_become_longer_is_not_rationed_for_good() {
 #[test]
 fn a_delay_that_comes_and_goes_costs_time_but_no_messages() {
     for most in [120, 200] {
-        let (bus, feed, desks) = back_from_a_cut(|time| ms((time % 900).abs_diff(450) * most / 450), 20_000);
-        desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+        back_from_a_cut((18, 24), 0.0, swinging(0, most, 900), 8000);
     }
+}
+
+/// The others keep the jam going with their NAKs, and have no backlog that would call it into question.
+#[test]
+fn a_few_desks_with_a_backlog_are_not_starved_by_a_delay_that_many_feel() {
+    back_from_a_cut((3, 150), 0.03, swinging(100, 200, 700), 14_000);
+}
+
+#[test]
+fn a_convoy_does_not_send_again_what_is_only_on_a_long_way() {
+    let (mut bus, desks) = back_from_a_cut((18, 24), 0.0, |_| ms(120), 8000);
+    let duplicates = bus.subscriber(desks[0]).0.counters().records_duplicate;
+    assert!(duplicates < 100, "{duplicates}");
 }
