@@ -30,9 +30,6 @@ const LASTS: Duration = ms(5000);
 /// sooner, and it may only be the first to see a queue drain.
 const CLEARED_AFTER: Duration = COUNTS_FOR;
 
-/// So many desks whose slack is running out are let off the ration. If there are more, the ration itself must change.
-const MOST_LET_OFF: usize = 4;
-
 const OVERDRAFT: Duration = ms(20);
 
 const STEP_INTERVAL: Duration = ms(10);
@@ -64,6 +61,8 @@ pub(super) struct Jam {
     full_for: Duration,
     narrow_until: Instant,
     bears_delay_until: Instant,
+    /// After bearing it proved a mistake.
+    heeds_delay_until: Instant,
     ration: Option<Ration>,
 }
 
@@ -112,8 +111,7 @@ impl Jam {
 
     /// Whether what is sent for this desk comes out of the ration.
     pub fn holds(&self, peer: SocketAddrV4) -> bool {
-        let is_held = |word: &Word| !word.slack.is_running_out() || self.bears_delay();
-        self.ration.is_some() && self.strained.get(&peer).is_some_and(is_held)
+        self.ration.is_some() && self.strained.contains_key(&peer)
     }
 
     /// Whether a queue has lately shown that the path has little room.
@@ -153,13 +151,23 @@ impl Jam {
         Level { percent: strains.select_nth_unstable_by_key(rank, Strain::percent).1.percent().into(), is_queued }
     }
 
+    /// Begins to bear delay if the ration is starving a desk. If it has been ample, the path is doing all that it can.
+    fn reconsider_delay(&mut self, now: Instant, elapsed: Duration, level: Level) {
+        self.ration.iter_mut().for_each(|ration| ration.pass(elapsed));
+        let is_starving = self.ration.as_ref().is_some_and(Ration::is_meagre)
+            && self.strained.values().any(|word| word.slack.is_running_out());
+        if self.bears_delay() && level.is_queued && level.percent > 0.0 {
+            // It was a queue after all, and now it overflows.
+            (self.bears_delay_until, self.heeds_delay_until) = (now, now + LASTS);
+        } else if level.is_queued && (self.bears_delay() || is_starving) && now >= self.heeds_delay_until {
+            self.bears_delay_until = now + LASTS;
+        }
+    }
+
     fn step(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
         let level = self.level(now);
-        let in_peril = self.strained.values().filter(|word| word.slack.is_running_out());
-        if level.is_queued && (self.bears_delay() || in_peril.count() > MOST_LET_OFF) {
-            self.bears_delay_until = now + LASTS;
-        }
+        self.reconsider_delay(now, elapsed, level);
         let surplus = (self.excused_percent - level.percent * EXCUSED_MARGIN).max(0.0);
         self.excused_percent -= surplus * elapsed.div_duration_f64(EXCUSE_FADES_IN).min(1.0);
         // Loss that was put down to chance is no excuse for a queue.

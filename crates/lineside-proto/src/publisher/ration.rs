@@ -28,6 +28,12 @@ const ECHO: Duration = ms(120);
 /// Strain that has fallen to this part of its peak is on its way down, as a queue drains.
 const EASING: f64 = 0.8;
 
+/// With less than this multiple of the start, even a convoy hardly gains on the feed. A new ration is taken
+/// to have been ample, since it begins in the trough of a queue that it has yet to master.
+const MEAGRE: f64 = 1.3;
+const AMPLE: f64 = 2.0;
+const MEAN_OVER: Duration = ms(3000);
+
 /// How strained the desks are.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Level {
@@ -53,6 +59,8 @@ pub(super) enum Finding {
 pub(super) struct Ration {
     pub rate: ByteRate,
     start: f64,
+    /// Over the last few seconds, as a multiple of the start.
+    mean: f64,
     wary_until: Instant,
     judged_at: Instant,
     strained_at: Instant,
@@ -69,6 +77,7 @@ impl Ration {
         Self {
             rate: ByteRate::new(now, start),
             start,
+            mean: AMPLE,
             wary_until: now,
             judged_at: now,
             strained_at: now,
@@ -82,6 +91,15 @@ impl Ration {
     pub fn follow_feed(&mut self, feed_bytes_per_second: f64) {
         self.start = self.start.max(feed_bytes_per_second);
         self.rate.per_second = self.rate.per_second.max(self.start * LEAST);
+    }
+
+    /// It has stood at its present rate for this long.
+    pub fn pass(&mut self, time: Duration) {
+        self.mean += (self.rate.per_second / self.start - self.mean) * time.div_duration_f64(MEAN_OVER).min(1.0);
+    }
+
+    pub fn is_meagre(&self) -> bool {
+        self.mean < MEAGRE
     }
 
     /// The desks have been easy for a step of this length. Only a ration that is used grows.
