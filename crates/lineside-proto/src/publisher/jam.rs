@@ -28,7 +28,13 @@ const LASTS: Duration = ms(5000);
 
 /// A desk that has been easy for this long while the others are strained is not behind the same link. Any
 /// sooner, and it may only be the first to see a queue drain.
-const CLEARED_AFTER: Duration = COUNTS_FOR;
+const CLEARED_AFTER: Duration = ms(200);
+
+/// A queue shows itself to everyone behind it at once, as loss does not.
+const CLEARED_OF_QUEUE_AFTER: Duration = COUNTS_FOR;
+
+/// While a delay is borne, the ration stays within this multiple of the feed's rate, in case it is a queue after all.
+const MOST_BEHIND_A_DELAY: f64 = 4.0;
 
 const OVERDRAFT: Duration = ms(20);
 
@@ -69,7 +75,7 @@ pub(super) struct Jam {
 impl Jam {
     pub fn survey(&mut self, now: Instant, feed_bytes_per_second: f64, audience: usize) {
         (self.feed_bytes_per_second, self.audience) = (feed_bytes_per_second, audience);
-        self.ration.take_if(|_| now - self.was_full_at > LASTS);
+        self.ration.take_if(|_| now - self.was_full_at > LASTS && now >= self.bears_delay_until);
         self.ration.iter_mut().for_each(|ration| ration.follow_feed(feed_bytes_per_second));
         let kept_for = if self.ration.is_some() { LASTS } else { COUNTS_FOR };
         self.strained.retain(|_, word| now - word.at < kept_for);
@@ -79,6 +85,8 @@ impl Jam {
     pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain, is_newcomer: bool) -> bool {
         // If most desks are in the jam, a newcomer probably is too, before it can know.
         let is_suspect = is_newcomer && self.ration.is_some() && self.strained.len() * 2 >= self.audience;
+        let were_few = self.strained.len() < self.many();
+        let cleared_after = if self.is_narrow(now) { CLEARED_OF_QUEUE_AFTER } else { CLEARED_AFTER };
         if strain.is_felt() || is_suspect {
             if self.strained.len() < MAX_DESKS || self.strained.contains_key(&peer) {
                 let slack = self.strained.get(&peer).map_or_else(Slack::default, |word| word.slack);
@@ -87,15 +95,16 @@ impl Jam {
         } else if let Some(word) = self.strained.get_mut(&peer) {
             if strain.is_queued() {
                 word.easy_from = None;
-            } else if self.full_for - *word.easy_from.get_or_insert(self.full_for) > CLEARED_AFTER
+            } else if self.full_for - *word.easy_from.get_or_insert(self.full_for) > cleared_after
                 && now - self.was_full_at < COUNTS_FOR
             {
                 self.strained.remove(&peer);
             }
         }
-        // The first answers to a crowd can fill a queue in a few milliseconds.
+        // The first answers to a crowd can fill a queue within a millisecond.
         let may_begin = self.ration.is_none() && self.strained.len() >= self.many();
-        let is_time = now - self.stepped_at >= if may_begin { STEP_INTERVAL / 10 } else { STEP_INTERVAL };
+        let interval = if may_begin { STEP_INTERVAL / 10 } else { STEP_INTERVAL };
+        let is_time = (may_begin && were_few) || now - self.stepped_at >= interval;
         if is_time {
             self.step(now);
         }
@@ -175,7 +184,8 @@ impl Jam {
             self.excused_percent = 0.0;
         }
         if level.percent <= self.excused_percent {
-            return self.ration.iter_mut().for_each(|ration| ration.raise(now, elapsed));
+            let most = if self.bears_delay() && level.is_queued { MOST_BEHIND_A_DELAY } else { f64::INFINITY };
+            return self.ration.iter_mut().for_each(|ration| ration.raise(now, elapsed, most));
         }
         self.was_full_at = now;
         if !level.is_outage() {

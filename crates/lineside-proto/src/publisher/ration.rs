@@ -102,9 +102,10 @@ impl Ration {
         self.mean < MEAGRE
     }
 
-    /// The desks have been easy for a step of this length. Only a ration that is used grows.
-    pub fn raise(&mut self, now: Instant, step: Duration) {
-        if self.rate.has_been_used_up_for(now, step) {
+    /// The desks have been easy for a step of this length. Only a ration that is used grows, and only up to the
+    /// given multiple of its start.
+    pub fn raise(&mut self, now: Instant, step: Duration, most: f64) {
+        if self.rate.has_been_used_up_for(now, step) && self.rate.per_second < self.start * most {
             self.rate.per_second +=
                 if now < self.wary_until { self.start * WARY_STEP } else { self.rate.per_second * BOLD_STEP };
         }

@@ -22,6 +22,8 @@ const STRAINED_PATIENCE: Duration = ms(2);
 pub(super) struct Backoff {
     /// The subscriber's own, so that one distant desk cannot slow the rest, as it does in NORM.
     pub round_trip: Duration,
+    /// Of the publisher's latest heartbeat.
+    pub delay: Duration,
     /// From 0, if the publisher finds that desks lose different packets, to 1 if they lose the same.
     pub spread: f64,
 }

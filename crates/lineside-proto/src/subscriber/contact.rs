@@ -35,7 +35,7 @@ pub(super) struct Contact {
     stagger: Duration,
     round_trip: Duration,
     samples: [Duration; 3],
-    /// How much longer the latest uptime took to come than the quickest of late.
+    /// How much longer the latest uptime took to come than the path should take.
     delay: Duration,
     baseline: Baseline,
     /// The latest uptime that the publisher has stated, and when we heard it.

@@ -353,7 +353,7 @@ impl Feed {
         self.tell(desk);
         if !self.is_over() {
             self.topics_declared = self.topics_declared.max(beat.topics);
-            desk.strain.delay = self.contact.delay();
+            (desk.strain.delay, self.lanes.backoff.delay) = (self.contact.delay(), self.contact.delay());
             self.lanes.loss.typical_ppm = beat.typical_loss_ppm;
             self.lanes.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
             (self.convoy.offered, self.convoy.must_share) = (beat.catch_up_group, beat.must_share);
@@ -480,7 +480,7 @@ impl Feed {
             packets_per_message: self.lag.packets_per_message,
             is_off_lanes,
             shared_seen,
-            strain: desk.strain.read(now),
+            strain: desk.strain.read_for(now, self.contact.delay()),
         };
         let fetch = self.fetcher.poll(now, self.streams.all(), terms, buffer);
         self.is_fetching = fetch.is_some();

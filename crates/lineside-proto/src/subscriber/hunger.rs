@@ -12,12 +12,17 @@ use crate::time::ms;
 const STARVED_AFTER: Duration = ms(350);
 
 /// A publisher that is holding back sends something sooner than this, but perhaps on a group that we cannot hear.
-const BEGS_AFTER: [Duration; 2] = [ms(200), ms(275)];
+const BEGS_AFTER: Duration = ms(200);
+const BEGS_AGAIN_AFTER: Duration = ms(75);
+const MOST_BEGS: u32 = 2;
+
+/// On a long path it begs sooner, so that the answer comes this long before it would be starved.
+const MARGIN: Duration = ms(40);
 
 #[derive(Debug, Default)]
 pub(super) struct Hunger {
     unfed: Duration,
-    times_begged: usize,
+    times_begged: u32,
 }
 
 impl Hunger {
@@ -27,8 +32,10 @@ impl Hunger {
 
     /// Whether it is time to ask for a single record, on a path where answers take so long.
     pub fn should_beg(&mut self, answer_time: Duration) -> bool {
-        let is_time = BEGS_AFTER.get(self.times_begged).is_some_and(|&after| self.unfed >= after.max(answer_time * 2));
-        self.times_begged += usize::from(is_time);
+        let first_at = BEGS_AFTER.min((STARVED_AFTER - MARGIN).saturating_sub(answer_time));
+        let is_in_time = first_at > answer_time && self.times_begged < MOST_BEGS;
+        let is_time = is_in_time && self.unfed >= first_at + BEGS_AGAIN_AFTER * self.times_begged;
+        self.times_begged += u32::from(is_time);
         is_time
     }
 

@@ -154,8 +154,9 @@ impl Lane {
         }
         let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
         let attempts = due.map(|missing| missing.attempts).max().unwrap_or(0).min(MAX_ATTEMPTS);
-        let retry_at =
-            now + backoff.patience(attempts, desk.strain.read(now)) + backoff.draw(self.listeners, &mut desk.rng);
+        let retry_at = now
+            + backoff.patience(attempts, desk.strain.read_for(now, backoff.delay))
+            + backoff.draw(self.listeners, &mut desk.rng);
         for missing in self.missing.iter_mut().filter(|missing| is_due(missing, &self.decoder)) {
             list.push(missing.number);
             (missing.nak_at, missing.attempts) = (retry_at, missing.attempts + 1);

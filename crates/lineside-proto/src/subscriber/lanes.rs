@@ -125,7 +125,7 @@ impl Lanes {
             let is_repeat = lane.nak(now, self.backoff, desk, &mut self.nak_list);
             if !self.nak_list.is_empty() {
                 let (group, round_trip) = (lane.group, self.backoff.round_trip);
-                let strain = desk.strain.read(now);
+                let strain = desk.strain.read_for(now, self.backoff.delay);
                 let nak = Nak { token, group, round_trip, is_repeat, strain, missing: List::default() };
                 let mut writer = Body::Nak(nak).start(epoch, buffer);
                 _ = self.nak_list.iter().all(|number| writer.try_put(number));

@@ -33,7 +33,7 @@ pub(super) struct StrainMeter {
     lost: f32,
     overtaken: f32,
     usual_loss: f32,
-    /// Of the latest heartbeat.
+    /// Of the latest heartbeat from any publisher.
     pub delay: Duration,
     outage_until: Instant,
     felt_until: Instant,
@@ -67,14 +67,19 @@ impl StrainMeter {
         }
     }
 
-    pub fn read(&self, now: Instant) -> Strain {
+    fn read(&self, now: Instant) -> Strain {
+        self.read_for(now, self.delay)
+    }
+
+    /// The reading for a publisher whose heartbeats have this delay. Its own link may be the one that is full.
+    pub fn read_for(&self, now: Instant, delay: Duration) -> Strain {
         let packets = (self.heard + self.lost).max(FEWEST_PACKETS);
         if self.overtaken > packets * REORDERS {
             return Strain::default();
         }
         let chance = 2.0 * (self.usual_loss / packets).sqrt();
         let lost = if now < self.outage_until { 1.0 } else { self.lost / packets - self.usual_loss - chance };
-        Strain { lost_percent: (lost * 100.0) as u16, delay: self.delay }
+        Strain { lost_percent: (lost * 100.0) as u16, delay }
     }
 
     pub fn was_felt_lately(&self, now: Instant) -> bool {

@@ -16,7 +16,7 @@ layout! {
     pub struct Strain {
         /// The share lost of what all publishers have lately sent it, beyond what it usually loses. An outage is 100.
         pub lost_percent: u16,
-        /// How much longer the latest heartbeat took than the quickest of the last two seconds.
+        /// How much longer this publisher's latest heartbeat took than its path should.
         pub delay: Duration,
     }
 }

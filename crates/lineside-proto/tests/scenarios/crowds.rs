@@ -210,6 +210,17 @@ fn a_convoy_that_is_held_back_is_not_taken_for_silence_by_those_who_cannot_hear_
     }
 }
 
+#[test]
+fn desks_that_rewind_just_as_their_path_becomes_longer_lose_nothing() {
+    for delay in [40, 80, 200] {
+        let (mut bus, feed, desks) = rewinding_behind_a_delay(ms(delay));
+        bus.run(ms(12_000));
+        bus.stop_publishing();
+        bus.run(ms(500));
+        desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+    }
+}
+
 /// Some desks are cut off for 3 s, and then have so many milliseconds to catch up. From the start of the cut, the
 /// publisher's packets are delayed by an amount that is given for each millisecond.
 fn back_from_a_cut(
