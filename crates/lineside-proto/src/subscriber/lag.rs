@@ -50,6 +50,8 @@ pub(super) struct Lag {
     changed_at: Option<Instant>,
     severe_since: Option<Instant>,
     late_since: Option<Instant>,
+    /// When the backlog was last seen to shrink, and its messages then.
+    mended: Option<(Instant, f64)>,
     /// How long to keep pulling, even if current, before trying the lanes again.
     stay: Duration,
     pub backlog: Backlog,
@@ -117,18 +119,19 @@ impl Lag {
     }
 
     /// Says whether `is_behind` has changed.
-    pub fn review(&mut self, now: Instant, backlog: Backlog) -> bool {
+    pub fn review(&mut self, now: Instant, backlog: Backlog, may_stay: bool) -> bool {
         self.backlog = backlog;
         let severity = self.backlog_packets() / (self.live_packets_per_second() * BEHIND_SECONDS).max(BEHIND_PACKETS);
         self.severe_since = (severity > 1.0).then(|| self.severe_since.unwrap_or(now));
         let is_late = backlog.messages as f64 > (backlog.wanted_per_second * LATE.as_secs_f64()).max(LATE_MESSAGES);
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let has_lasted = self.severe_since.is_some_and(|since| now - since >= PERSISTENCE);
+        let is_mending = self.is_mending(now);
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
         let changes = match (self.rerun, self.is_behind) {
             (Some(Rerun::Leads), is_behind) => !is_behind,
             (_, true) => severity < NEAR_ENOUGH && since_change >= self.stay,
-            (_, false) => has_lasted,
+            (_, false) => has_lasted && !(may_stay && is_mending),
         };
         if changes {
             (self.is_behind, self.changed_at) = (!self.is_behind, Some(now));
@@ -137,6 +140,17 @@ impl Lag {
             }
         }
         changes
+    }
+
+    /// Whether a severe backlog is new, or has lately shrunk.
+    fn is_mending(&mut self, now: Instant) -> bool {
+        let messages = self.backlog.messages as f64;
+        self.mended.take_if(|(_, then)| self.severe_since.is_none() || messages < *then * 0.9);
+        let is_settling = self.severe_since.is_some_and(|since| now - since < PERSISTENCE * 2);
+        if is_settling {
+            self.mended = None;
+        }
+        now - self.mended.get_or_insert((now, messages)).0 < ms(1500)
     }
 
     fn unassembled_packets(&self) -> f64 {
