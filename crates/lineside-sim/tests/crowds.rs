@@ -180,6 +180,43 @@ fn a_long_queue_on_a_narrow_link_loses_nobody_anything() {
     assert_freeze_below(&run(&text), 1200.0);
 }
 
+/// The cut leaves each desk just about as far behind as makes it leave the lanes. Some did, and the link never recovered.
+#[test]
+fn a_site_on_a_narrow_link_gets_over_a_blink() {
+    let text = r#"
+        duration_s = 14
+        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 16, rate = 4000 }]
+        desks = [{ name = "site", count = 40, racks = [1, 1], topics = 12, interest = "uniform" }]
+        fault = [
+            { kind = "link", on = "racks", pick = [1, 1], dir = "both", loss = 1, at_s = 2, for_s = 0.3 },
+            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.03, buffer_kib = 1024 },
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+        ]
+    "#;
+    let report = judged(text);
+    assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 3.0), "{report}");
+}
+
+/// Each publisher's own link is full in turn, with over a second of queue. The other's prompt heartbeats used to hide that.
+#[test]
+fn a_very_deep_queue_at_each_publisher_loses_nobody_anything() {
+    let text = r#"
+        duration_s = 20
+        network = { delay_us = 100, host_gbit = 0.025, buffer_kib = 4096 }
+        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 16, rate = 4000 }]
+        desks = [
+            { name = "crowd", count = 40, racks = [1, 2], topics = 12, interest = "uniform" },
+            { name = "healthy", count = 6, racks = [4, 4], topics = 12, interest = "uniform" },
+        ]
+        fault = [
+            { kind = "link", on = "racks", pick = [1, 2], dir = "both", loss = 1, at_s = 1, for_s = 6 },
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+        ]
+    "#;
+    let report = run(text);
+    assert!(report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 9.0), "{report}");
+}
+
 /// It looks like a jam, but mending it takes ten times the feed's rate, and the links have room for that.
 #[test]
 fn heavy_loss_everywhere_is_mended_within_a_short_window() {

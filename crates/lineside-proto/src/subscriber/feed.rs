@@ -260,7 +260,8 @@ impl Feed {
             self.streams.abandon_stuck_assemblies(desk);
         }
         let has_resumed = desk.hold.can_assemble() && self.streams.resume_parked();
-        let lag_changed = self.lag.review(now, self.streams.backlog(), self.convoy.must_share);
+        let is_in_jam = self.convoy.must_share && desk.strain.was_felt_lately(now);
+        let lag_changed = self.lag.review(now, self.streams.backlog(), is_in_jam);
         if lag_changed && self.lag.is_behind() {
             desk.counters.fell_behind += 1;
             self.lanes.leave_all(desk);

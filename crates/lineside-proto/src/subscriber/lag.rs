@@ -13,6 +13,10 @@ use crate::time::ms;
 const BEHIND_SECONDS: f64 = 0.2;
 const BEHIND_PACKETS: f64 = 64.0;
 
+/// In a jam this part of that is enough. Desks that missed the same must all leave, for if a few stayed, their link would
+/// have to carry the lanes and, for all the others, everything again.
+const BEHIND_IN_JAM: f64 = 0.25;
+
 /// It goes back to the lanes with this part of that left. Any sooner, and a crowd leaves its convoy with much to fetch singly.
 const NEAR_ENOUGH: f64 = 0.125;
 
@@ -50,8 +54,6 @@ pub(super) struct Lag {
     changed_at: Option<Instant>,
     severe_since: Option<Instant>,
     late_since: Option<Instant>,
-    /// When the backlog was last seen to shrink, and its messages then.
-    mended: Option<(Instant, f64)>,
     /// How long to keep pulling, even if current, before trying the lanes again.
     stay: Duration,
     pub backlog: Backlog,
@@ -119,19 +121,19 @@ impl Lag {
     }
 
     /// Says whether `is_behind` has changed.
-    pub fn review(&mut self, now: Instant, backlog: Backlog, may_stay: bool) -> bool {
+    pub fn review(&mut self, now: Instant, backlog: Backlog, is_in_jam: bool) -> bool {
         self.backlog = backlog;
         let severity = self.backlog_packets() / (self.live_packets_per_second() * BEHIND_SECONDS).max(BEHIND_PACKETS);
-        self.severe_since = (severity > 1.0).then(|| self.severe_since.unwrap_or(now));
+        self.severe_since =
+            (severity > if is_in_jam { BEHIND_IN_JAM } else { 1.0 }).then(|| self.severe_since.unwrap_or(now));
         let is_late = backlog.messages as f64 > (backlog.wanted_per_second * LATE.as_secs_f64()).max(LATE_MESSAGES);
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let has_lasted = self.severe_since.is_some_and(|since| now - since >= PERSISTENCE);
-        let is_mending = self.is_mending(now);
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
         let changes = match (self.rerun, self.is_behind) {
             (Some(Rerun::Leads), is_behind) => !is_behind,
             (_, true) => severity < NEAR_ENOUGH && since_change >= self.stay,
-            (_, false) => has_lasted && !(may_stay && is_mending),
+            (_, false) => has_lasted,
         };
         if changes {
             (self.is_behind, self.changed_at) = (!self.is_behind, Some(now));
@@ -140,17 +142,6 @@ impl Lag {
             }
         }
         changes
-    }
-
-    /// Whether a severe backlog is new, or has lately shrunk.
-    fn is_mending(&mut self, now: Instant) -> bool {
-        let messages = self.backlog.messages as f64;
-        self.mended.take_if(|(_, then)| self.severe_since.is_none() || messages < *then * 0.9);
-        let is_settling = self.severe_since.is_some_and(|since| now - since < PERSISTENCE * 2);
-        if is_settling {
-            self.mended = None;
-        }
-        now - self.mended.get_or_insert((now, messages)).0 < ms(1500)
     }
 
     fn unassembled_packets(&self) -> f64 {
