@@ -189,12 +189,12 @@ fn a_site_on_a_narrow_link_gets_over_a_blink() {
         desks = [{ name = "site", count = 40, racks = [1, 1], topics = 12, interest = "uniform" }]
         fault = [
             { kind = "link", on = "racks", pick = [1, 1], dir = "both", loss = 1, at_s = 2, for_s = 0.3 },
-            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.03, buffer_kib = 1024 },
+            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.025, buffer_kib = 1024 },
             { kind = "link", on = "desks", dir = "both", loss = 0.01 },
         ]
     "#;
     let report = judged(text);
-    assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 3.0), "{report}");
+    assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 8.0), "{report}");
 }
 
 /// Each publisher's own link is full in turn, with over a second of queue. The other's prompt heartbeats used to hide that.

@@ -200,3 +200,23 @@ impl Jam {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    /// They learn of their loss from the same packet. A millisecond of answering them all used to fill a queue of 300 ms.
+    #[test]
+    fn a_crowd_that_asks_all_at_once_is_rationed_at_once() {
+        let (mut jam, now) = (Jam::default(), Instant::default() + ms(10_000));
+        let peer = |number| SocketAddrV4::new(Ipv4Addr::LOCALHOST, number);
+        jam.survey(now, 1e6, 40);
+        for number in 0..FEWEST as u16 {
+            assert!(!jam.holds(peer(0)));
+            jam.hear(now, peer(number), Strain { lost_percent: 100, delay: Duration::ZERO }, false);
+        }
+        assert!(jam.holds(peer(0)));
+    }
+}
