@@ -32,7 +32,7 @@ Simulated, 160 to 600 desks, seeds 1 to 3, before (36ac451) and after (5511d68).
 | An uplink that seven publishers share | none; 15 to 1,631 ms; 2.2 to 4.4 s | none; 19 to 25 ms; 0.8 to 1.2 s |
 | A copy of the `jam` scene | none; 14 to 214 ms; 4.9 to 5.4 s | none; 15 ms; 2.4 to 2.9 s |
 
-Letting easy desks out of the ration (below) came later, and costs the second row something: with it, one seed of six lost 11,496 pairs.
+Letting easy desks out of the ration (below) came later, and costs the second row something: with it, one seed of six lost 11,496 pairs. That has [since been mended](narrow-links.md).
 
 The first row is our model of what happened on 200 machines. **Those runs have not been repeated.** The real `jam` scene is in [the audit](audit-runs.md).
 
@@ -50,8 +50,8 @@ Most of the work was in telling a full link from things that look like one. Each
 | 10% shared loss, hovering at the threshold (swarm seed 2083639) | The ration was lowered again and again; healthy desks lost messages | Desks report only loss above their usual, and loss alone never takes the ration below the feed's rate |
 | Reordering (3151006) | The same | A desk that sees packets overtaken reports no strain |
 | A desk back from a cut of its own, while another rack was jammed. The audit found this | It lost 21,790 messages, which broke the fourth promise | A desk that is easy while the others are strained is let out. It now loses nothing, but is current 0.3 s later than if there were no jam |
-| A queue that *other* publishers kept full | The one that had given way took that for proof of innocence, and became the worst | A queue is excused only after 3 s, and an excuse for loss does not cover one |
-| A path that had become 40 ms longer, for 20 desks with a backlog. The audit found this too | Starved desks asked so seldom that each lull restarted those 3 s. The ration was never lifted, and all 20 lost messages (toy network) | A lull of under a second does not count. They lose nothing, and 34 simulated runs of real jams came out exactly as before. **With 80 or 200 ms they still lose messages** |
+| A queue that *other* publishers kept full | The one that had given way took that for proof of innocence, and became the worst | An excuse for loss does not cover a queue. One used to be excused after 3 s |
+| A path that had become 40 ms longer, for 20 desks with a backlog. The audit found this too | Starved desks asked so seldom that each lull restarted those 3 s. The ration was never lifted, and all 20 lost messages (toy network) | Our first cure, for lulls alone, left 80 and 200 ms losing. [The second](narrow-links.md) replaced it, and the 3 s with it |
 
 - **Growing by a percentage never evens out.** Three publishers on one link sat at 0.6, 7 and 10 times their feeds. Near a known limit the steps are now equal.
 - **A rerun cut in just as the convoy got going,** and at 1.9 times the lanes' rate it filled the link again. It now leaves a crowd that is in its
