@@ -101,3 +101,12 @@ From 9b22dea to ef2adbf tests were only added. No existing test changed, nor the
 
 From ef2adbf to a3a6885 one test was added, of a path that becomes 40 ms longer. No other test changed, nor the judge, its scenes or the lab.
 **It proves less than its name says:** with 80 or 200 ms in place of 40, [desks still lose messages](audit.md#the-seventh-audit).
+
+From a3a6885 to b2d166b the judge, its scenes, the lab and its checker did not change. These tests did, two of them while they were being written:
+
+| Change | Finding |
+|---|---|
+| The test of a longer path was replaced: everything is now delayed, by 40 to 400 ms, after a cut and not a rewind (7e3966c) | Stricter, but it dropped the rewind. That is back, with three delays, as `desks_that_rewind_just_as_their_path_becomes_longer_lose_nothing` (509eac6) |
+| The last wait of `back_from_a_cut` went from 500 to 1,000 ms, after 400 ms of delay had failed it (before 7e3966c) | **A time allowance was loosened after a failure,** where the rule is to cure the bus. It is sound as a test of loss: no promise names that time, every message is still demanded, and b5ed16a meets none of the four delays. But 500 ms was not impossible, since desks that are current need 400. These are still catching up and need 970, so the old form still fails, and the new one has 30 ms to spare. It does not check `Silent`, which is told 204 times there, 18 of them for the cut. b5ed16a told it 42 times, and lost messages |
+| `a_site_on_a_narrow_link_gets_over_a_blink` went from 30 Mbit/s and 3 s to 25 Mbit/s and 8 s (b2d166b) | Sound. The bus passed the first form (1.4 s), and so did one without the rule that it tests (1.9 s). The second takes 3.9 s, and without the rule never recovers. But nothing now holds 30 Mbit/s to 3 s, which b5ed16a failed. **It proves less than its name says:** it fails with 3 seeds of the first 6, and [a shorter blink](audit.md#the-eighth-audit) is worse than before the rule |
+| `a_long_queue_on_a_narrow_link_loses_nobody_anything` also limits the freeze (72b306b) | Stricter |

@@ -8,6 +8,18 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| b2d166b | `medley` | 1609824458, fresh | no, yes | 5%, 6% | 141, 115 ms | |
+| | `crowd` | 1609824458, fresh | no, yes | 2%, 2% | 147, 207 ms | |
+| | `rerun` | 1609824458, fresh | no, yes | 11%, 19% | 133, 122 ms | |
+| | `jam` | 1609824458, fresh | no, yes | 2%, 2% | 122, 208 ms | |
+| | `medley` | 3139433432, fresh | no, yes | 5%, 6% | 138, 108 ms | |
+| | `crowd` | 3139433432, fresh | no, yes | 3%, 3% | 101, 109 ms | |
+| | `rerun` | 3139433432, fresh | no, yes | 16%, 20% | 146, 115 ms | |
+| | `jam` | 3139433432, fresh | no, yes | 2%, 2% | 103, 245 ms | |
+| 4a4da90 | `medley` | 443275638, fresh | no, yes | 1%, 1% | 113, 149 ms | |
+| | `crowd` | 443275638, fresh | no, yes | 1%, 1% | 104, 118 ms | |
+| | `rerun` | 443275638, fresh | no, yes | 8%, 9% | 126, 117 ms | |
+| | `jam` | 443275638, fresh | no, yes | 1%, 1% | 98, 171 ms | |
 | a3a6885 | `medley` | 1870302551, fresh | no, yes | 3%, 2% | 115, 100 ms | |
 | | `crowd` | 1870302551, fresh | no, yes | 1%, 2% | 115, 119 ms | |
 | | `rerun` | 1870302551, fresh | no, yes | 8%, 9% | 131, 126 ms | |

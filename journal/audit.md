@@ -11,23 +11,25 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 135 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
-| The last `make audit` | **Passed,** all 8 runs, on a3a6885 (fresh seed 1870302551, once). 1 to 9% of the time was excused, and the slowest message with no fault took 131 ms of 250 |
-| The one before it | Passed on ef2adbf (1985201903), with 1 to 15% excused and 153 ms |
-| The two before that | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
-| Seeds that had failed | Those two pass on a3a6885, once each. 1 and 5% was excused, and the slowest took 156 ms. Four more of `jam` and one of `rerun` passed on ef2adbf. No others were run on either |
+| Wrong answers | None in the 159 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
+| The last two of `make audit` | **Passed,** all 16 runs, on b2d166b (fresh seeds 3139433432 and 1609824458, once each). 2 to 20% of the time was excused, and the slowest message with no fault took **245 ms of 250** with the first seed, and 208 with the second |
+| The three before them | Passed on 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
+| The two before those | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
+| Seeds that had failed | Those two pass on a3a6885, once each. 1 and 5% was excused, and the slowest took 156 ms. Four more of `jam` and one of `rerun` passed on ef2adbf. None has been run since |
 
 No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **Behind a delay that never drains, a crowd that rewinds can still lose messages,** with notices. a3a6885 cures 40 ms, but at 80 and 200 ms all 20 desks lose some ([fake clock](#the-seventh-audit)). No scene aims at it.
-- **A desk that cannot hear the catch-up group calls its publisher `Silent` while its convoy is held back.** ef2adbf [made that worse](#the-sixth-audit). No scene aims at it.
-- **Two passes are thin evidence for speed.** Of the last nine whole audits, four failed. `jam` has failed 1 run of 27 since d8b1a82, and three of the passes took 230 ms or more.
+- **Since ac18672, a cut of 0.1 or 0.2 s can collapse a narrow link that used to recover at once.** Desks lose messages, with notices, and if the link is the publisher's, so do desks that were never cut off.
+  That breaks the fourth promise, on a link with twice the room that its live traffic needs ([simulated](#the-eighth-audit)). No scene aims at it.
+- **A crowd behind a nearly full link may never get over a cut,** as [before](narrow-links.md). Behind 4 MiB of queue at a publisher's link of 15 Mbit/s or less, messages or notices can also come after their deadline (simulated).
+- A crowd that comes back from a cut of 7 or 8 s, on a path that is 80 or 100 ms longer, loses up to 382 messages a desk, with notices. Behind 400 ms, desks that catch up say `Silent` again and again (fake clock).
+- **Five passes are thin evidence for speed.** Of the last twelve whole audits, four failed. `jam` has failed 1 run of 33 since d8b1a82, and four of the passes took 230 ms or more.
   It failed 5 of 16 on the three versions before that, and one of those failures has no fix aimed at it.
 - Two parts of b32ec59 have no test of their own: that a desk which pulls gets its live topics first, and that a fetch for history ends after 40 ms.
 - A desk whose kernel is slow to let it rejoin hears only publishers under 3 s old meanwhile, and none if joins are refused. That is a stated limit of the second promise.
-- The record that a starving fetch is sent each 150 ms is outside every ration. No scene shows what that costs with 1,000 desks.
+- The record that a starving fetch is sent each 150 ms is outside every ration, and so is one that a desk begs for. No scene shows what that costs with 1,000 desks.
 - A desk that catches up while another rack is jammed is rationed at first. It takes up to 0.8 s, where on 36ac451 it took 0.44 (simulated).
 - A publisher whose own link is full keeps a desk that was paused 470 ms late for another, healthy feed (simulated, on 5511d68 and on 36ac451 alike).
 - **Another silent gap remains, as a stated limit** of the second promise, and no scene aims at it. A desk says nothing of a topic whose name never came if it wanted no other
@@ -74,9 +76,9 @@ These rest on the tests that their documents name.
 
 | | |
 |---|---|
-| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed |
+| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed, and the 200 after which a desk begs; the 1.5 s after which a delay is the path's length; the half second of a rationed fetch |
 | Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met |
-| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, and that a ration which makes no difference is lifted; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
+| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; a publisher's own link that is full; a cut of under a second behind a narrow link, and that 1.6 times or twice the room is enough; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
 | Other ways in | Threads that share a publisher, or none that calls it; an application that stops polling while its process runs; that a subscriber does no work unless polled; foreign event loops and limited batches; C, Python and Java; the operator's tools; running as an ordinary user; the README's two commands |
@@ -211,7 +213,7 @@ It followed that fix, and was repeated after each of the two below. Each whole a
 |---|---|---|
 | 97 messages were late, by up to 646 ms (`medley`, 4078586786, with a key, on 443ee38). Those printed were of a topic that a rewinding desk had added with no rewind | History's rate stayed far below that of a feed that had just started, and the desk's live topics waited behind its history | b32ec59 |
 | 46 false `Silent`s, after a cut (`jam`, 4194939428, no key, on b32ec59) | A rationed convoy sent so few packets that a few drops starved all its members | ef2adbf |
-| **A desk that hears everything but the catch-up group says `Silent`, and then `Back`** (on ef2adbf, by reading) | The record that feeds a starving member of a convoy used to go by unicast. It now goes only to the group, and the desk finds that it is deaf only as its fetches end | None yet |
+| **A desk that hears everything but the catch-up group says `Silent`, and then `Back`** (on ef2adbf, by reading) | The record that feeds a starving member of a convoy used to go by unicast. It now goes only to the group, and the desk finds that it is deaf only as its fetches end | 28f7709 |
 
 Reading ef2adbf found no wrong answer, busy loop or unbounded traffic. The last row was shown on the fake clock, with the workload of
 `a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence`: 20 new desks rewind, and all but catch-up is delayed. In place of that test's losses, some desks lose
@@ -240,3 +242,57 @@ Reading found no wrong answer. Its test was then run on the fake clock with othe
 | **200 ms** | 0 | **20** | 1,461 |
 
 So the cure is partial. By reading, a delay of 160 ms or more is a strain of 80% or more, which `jam.rs` never excuses. Why 80 ms fails is not known. These delays were not tried on earlier versions.
+
+### The eighth audit
+
+It followed the changes for [long paths and narrow links](narrow-links.md). One reader checked them half way, on 4a4da90, and another on b2d166b. Reading found no wrong answer, and nor did
+any run below, or 110,000 new seeds of the swarm on b2d166b. The table is simulated, or from the fake clock where it says so. A simulated run *loses* if over 2,000 pairs are
+lost, not counting desks on slow ports.
+
+| Found on 4a4da90 | b5ed16a, before the changes | 4a4da90 | b2d166b |
+|---|---|---|---|
+| A deep queue at each publisher, and a cut of 6 s: runs of 12 that lose | 8 | 7 | **0** |
+| A site of 40 behind 25 Mbit/s, with five slow ports on another rack, and a cut of 2 s | 9 | 12 | 5 |
+| The same with a cut of 0.3 s | 12 | 12 | 4 |
+| A path 120 or 150 ms longer, with 1% loss: runs of 24 with a false `Silent` (fake clock) | 1 | 18 | **0** |
+| A cut of 7 s, a delay that swings to 80 ms, and five desks deaf to the catch-up group: the most that a desk lost in 6 runs (fake clock) | 7,704 | 21 | 382 |
+| A cut of 8 s, and 100 ms more each way (the same) | 7,627 | 0 | 361 |
+
+With no slow ports and a cut of 2 s, the site loses in 5 runs of 12, and on b5ed16a in 4. What [the seventh audit](#the-seventh-audit) found is cured: no desk loses anything at 15, 40, 80, 120 or 200 ms.
+So is the last row of [the sixth](#the-sixth-audit): none says `Silent`, with 1, 5 or 20 deaf.
+
+**Random scenes, on both versions.** In 394 simulations of a crowd that is cut off behind a narrow link, both b5ed16a and b2d166b lost in 56, b5ed16a alone in 30, and b2d166b alone in 5. The checker
+found `Late` in 10 and 7 of them, and nothing else. In 200 cases on the fake clock, both lost in 21, b5ed16a alone in 13, and b2d166b alone in one (ten messages a desk at most, after a cut of 9.5 s).
+Those 5 were then run with 12 seeds each. Three lose on both versions. **Two are new:**
+
+| Runs of 12 that lose | Room | b5ed16a | b2d166b | b2d166b, with `BEHIND_IN_JAM` at 1 |
+|---|---|---|---|---|
+| 64 desks behind 25 Mbit/s, cut off for 0.1 s | 1.5 times | 0, current after 0.3 s at most | **11** | 0 |
+| Four publishers on 15 Mbit/s each, and 64 desks cut off for 0.2 s | Twice | 0, current after 0.7 s at most | **7**, at healthy desks too | 0 |
+
+Room is the link's rate over what the busiest publisher sends with no cut. The cause is the rule of ac18672, that in a jam a quarter of the usual backlog takes a desk off the lanes. It cures a cut
+that is near the old threshold, and by inference makes the same trouble near the new one. At 30 Mbit/s the first still loses in 1 run of 6. At 40 it does not, nor the second at 20.
+`narrow-site.toml` at 30 Mbit/s also loses, with one of seeds 1 to 20 (10), and at 40 with none. For `lineside-lab sim`, the second row is:
+
+```toml
+seed=2
+duration_s=25
+network={delay_us=100,host_gbit=0.015,buffer_kib=256}
+feed=[{name="position",publishers=4,racks=[0,0],topics=16,rate=4000}]
+desks=[{name="site",count=64,racks=[1,1],topics=12,interest="uniform"},{name="sick",count=1,racks=[3,3],topics=16},{name="healthy",count=6,racks=[4,4],topics=12,interest="uniform"}]
+fault=[{kind="link",on="desks",dir="both",loss=0.001},
+{kind="link",on="sick",gbit=0.002,buffer_kib=64,at_s=0.2},
+{kind="link",on="racks",pick=[1,1],dir="both",loss=1,at_s=3,for_s=0.2}]
+```
+
+And the first:
+
+```toml
+seed=2
+duration_s=25
+feed=[{name="position",publishers=1,racks=[0,0],topics=16,rate=4000}]
+desks=[{name="site",count=64,racks=[1,1],topics=12,interest="uniform"},{name="sick",count=1,racks=[3,3],topics=16},{name="healthy",count=6,racks=[4,4],topics=12,interest="uniform"}]
+fault=[{kind="link",on="desks",dir="both",loss=0.01},
+{kind="link",on="racks",pick=[1,1],gbit=0.025,buffer_kib=64},
+{kind="link",on="racks",pick=[1,1],dir="both",loss=1,at_s=3,for_s=0.1}]
+```
