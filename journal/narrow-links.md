@@ -3,7 +3,7 @@
 **The problem.** The audit found that 20 desks lost messages when their path became 80 ms longer. [The jam](jam.md) took that for a queue, and held
 its ration at a quarter of the feed for good. We had patched one delay and left the others. So this time we first drew the whole map, on the fake clock: 24 desks,
 a rewind or a cut of 3 s, seven delays from 8 to 400 ms, and six shapes of step, ramp and swing. **Desks lost messages in 57 cases of 168.** With the jam switched off,
-10 still did, so there was more than one bug.
+9 still did, so there was more than one bug.
 
 On b2d166b none of those loses anything, with 24 desks or with 80. In 5 of the 336, desks are still late after 15 s. One case of each kind is
 in `lineside-proto/tests/scenarios/crowds.rs`. All other figures here are simulated.
@@ -40,7 +40,7 @@ Every rule that rescues desks behind a false queue harms desks behind a real one
 | Ignore delay once a backlog is half a window old | 6 runs of 10 lost messages, against none without it |
 | Let a desk off the ration when it is not gaining, or all of them | Millions of pairs lost |
 | Let off up to four, and ignore delay if there are more (72b306b, removed in 859fe27) | Those four were enough to fill the link |
-| Ignore delay only if the ration has also averaged under 1.3 times the feed | Harmless down to the narrowest link, where 2 runs of 8 collapsed |
+| Ignore delay only if the ration has also averaged under 1.3 times the feed | All but harmless down to the narrowest link, where 2 runs of 8 collapsed |
 | **The same, and think again if the queue then overflows** | None of those 8 lost anything |
 
 With a window of 3 s on that narrowest link, it is still worse than never ignoring delay, in 3 runs of 8.
