@@ -193,8 +193,12 @@ fn a_site_on_a_narrow_link_gets_over_a_blink() {
             { kind = "link", on = "desks", dir = "both", loss = 0.01 },
         ]
     "#;
-    let report = judged(text);
-    assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 8.0), "{report}");
+    // The first cure, to leave them sooner, only moved the trouble to a shorter cut.
+    let shorter = text.replace("for_s = 0.3", "for_s = 0.1").replace("count = 40", "count = 64");
+    for text in [text, &shorter.replace("publishers = 2", "publishers = 1").replace("kib = 1024", "kib = 64")] {
+        let report = judged(text);
+        assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 8.0), "{report}");
+    }
 }
 
 /// Each publisher's own link is full in turn, with over a second of queue. The other's prompt heartbeats used to hide that.

@@ -26,6 +26,8 @@ pub(super) struct Desk {
     pub topic_room: usize,
     /// How many bytes of messages a packet holds, if publishers have our settings.
     pub packet_bytes: f64,
+    /// Whether the hold has room for many seconds of all that is wanted.
+    pub is_light: bool,
     pub rng: ChaCha12Rng,
     pub counters: SubscriberCounters,
 }

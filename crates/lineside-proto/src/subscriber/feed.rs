@@ -13,7 +13,7 @@ use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
 use super::hunger::Hunger;
 use super::inbox::Happening;
-use super::lag::Lag;
+use super::lag::{Company, Lag};
 use super::lanes::Lanes;
 use super::locator::Locator;
 use super::narrator::{Facts, Narrator};
@@ -260,8 +260,7 @@ impl Feed {
             self.streams.abandon_stuck_assemblies(desk);
         }
         let has_resumed = desk.hold.can_assemble() && self.streams.resume_parked();
-        let is_in_jam = self.convoy.must_share && desk.strain.was_felt_lately(now);
-        let lag_changed = self.lag.review(now, self.streams.backlog(), is_in_jam);
+        let lag_changed = self.lag.review(now, self.streams.backlog(), self.company(now, desk));
         if lag_changed && self.lag.is_behind() {
             desk.counters.fell_behind += 1;
             self.lanes.leave_all(desk);
@@ -405,6 +404,15 @@ impl Feed {
         self.locator.reconsider(now, &self.streams);
         if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
             self.fetcher.wake(now);
+        }
+    }
+
+    /// A heavy desk cannot hold the lanes for long, so it decides alone whether to leave them.
+    fn company(&self, now: Instant, desk: &Desk) -> Company {
+        match self.convoy.must_share && desk.is_light {
+            false => Company::Few,
+            true if desk.strain.was_felt_lately(now) => Company::Jam,
+            true => Company::Crowd,
         }
     }
 

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::mending::Mending;
 use super::streams::Backlog;
 use crate::Instant;
 use crate::time::ms;
@@ -13,8 +14,9 @@ use crate::time::ms;
 const BEHIND_SECONDS: f64 = 0.2;
 const BEHIND_PACKETS: f64 = 64.0;
 
-/// In a jam this part of that is enough. Desks that missed the same must all leave, for if a few stayed, their link would
-/// have to carry the lanes and, for all the others, everything again.
+/// Desks that missed the same should all stay or all leave, or else their link has to carry the lanes and everything again.
+/// So in a crowd they stay with up to this multiple of that, while it is mending. In a jam, if it is not, a part is enough to leave.
+const MOST_TO_STAY_WITH: f64 = 7.0;
 const BEHIND_IN_JAM: f64 = 0.25;
 
 /// It goes back to the lanes with this part of that left. Any sooner, and a crowd leaves its convoy with much to fetch singly.
@@ -38,6 +40,15 @@ const ASSEMBLY_SECONDS: f64 = 0.02;
 /// The next fault may come at any time, so a backlog is worth fetching at a pace that would clear it this soon.
 const BACKLOG_SECONDS: f64 = 0.25;
 
+/// Who else is fetching from the publisher.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Company {
+    Few,
+    Crowd,
+    /// A crowd, and our own path is strained.
+    Jam,
+}
+
 /// What a subscriber does while the publisher's lanes are resending the past.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Rerun {
@@ -54,6 +65,7 @@ pub(super) struct Lag {
     changed_at: Option<Instant>,
     severe_since: Option<Instant>,
     late_since: Option<Instant>,
+    mending: Mending,
     /// How long to keep pulling, even if current, before trying the lanes again.
     stay: Duration,
     pub backlog: Backlog,
@@ -121,19 +133,21 @@ impl Lag {
     }
 
     /// Says whether `is_behind` has changed.
-    pub fn review(&mut self, now: Instant, backlog: Backlog, is_in_jam: bool) -> bool {
+    pub fn review(&mut self, now: Instant, backlog: Backlog, company: Company) -> bool {
         self.backlog = backlog;
         let severity = self.backlog_packets() / (self.live_packets_per_second() * BEHIND_SECONDS).max(BEHIND_PACKETS);
-        self.severe_since =
-            (severity > if is_in_jam { BEHIND_IN_JAM } else { 1.0 }).then(|| self.severe_since.unwrap_or(now));
+        self.severe_since = (severity > if company == Company::Jam { BEHIND_IN_JAM } else { 1.0 })
+            .then(|| self.severe_since.unwrap_or(now));
         let is_late = backlog.messages as f64 > (backlog.wanted_per_second * LATE.as_secs_f64()).max(LATE_MESSAGES);
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
-        let has_lasted = self.severe_since.is_some_and(|since| now - since >= PERSISTENCE);
+        let severe_for = self.severe_since.map_or(Duration::ZERO, |since| now - since);
+        let is_mending = self.mending.review(now, backlog.messages, severe_for);
+        let stays = company != Company::Few && is_mending && severity < MOST_TO_STAY_WITH;
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
         let changes = match (self.rerun, self.is_behind) {
             (Some(Rerun::Leads), is_behind) => !is_behind,
             (_, true) => severity < NEAR_ENOUGH && since_change >= self.stay,
-            (_, false) => has_lasted,
+            (_, false) => severe_for >= PERSISTENCE && !stays,
         };
         if changes {
             (self.is_behind, self.changed_at) = (!self.is_behind, Some(now));

@@ -24,6 +24,7 @@ mod lane;
 mod lanes;
 mod locator;
 mod loss_meter;
+mod mending;
 mod narrator;
 mod overdue;
 mod pace;
@@ -70,6 +71,9 @@ const MAX_KNOWN_TOPICS: usize = 1 << 18;
 
 const REVIEW_INTERVAL: Duration = ms(25);
 
+/// A desk is light if it could hold this long a stretch of all that it wants.
+const LIGHT_DESK_HOLDS: Duration = ms(10_000);
+
 /// A longer break between reviews means that we were not running, which says nothing about any publisher.
 const LONGEST_LISTEN: Duration = ms(200);
 
@@ -111,6 +115,7 @@ impl Subscriber {
                 groups: Groups::new(settings.groups),
                 pace: Pace::new(now),
                 strain: StrainMeter::default(),
+                is_light: false,
                 appetite: Appetite::new(),
                 topic_room: MAX_KNOWN_TOPICS,
                 packet_bytes: wire::payload_room(settings.max_datagram) as f64,
@@ -271,8 +276,11 @@ impl Subscriber {
         self.desk.pace.backlog_packets = live().map(Feed::claim_on_pace).sum();
         let convoys = live().filter_map(|feed| feed.convoy_worth(now, &self.desk.strain));
         self.desk.appetite.review(listened, self.desk.counters.packets_received, convoys);
+        let packets_per_second: f64 = live().map(|feed| feed.lag.live_packets_per_second()).sum();
+        let held_if_stuck = packets_per_second * self.desk.packet_bytes * LIGHT_DESK_HOLDS.as_secs_f64();
+        self.desk.is_light = held_if_stuck < self.desk.hold.limit_bytes() as f64;
         if !live().any(|feed| feed.lag.is_slipping(now)) {
-            self.desk.pace.keeps_up_with(now, live().map(|feed| feed.lag.live_packets_per_second()).sum());
+            self.desk.pace.keeps_up_with(now, packets_per_second);
         }
         self.is_hurried = live().any(|feed| feed.is_hurried);
         let counters = &mut self.desk.counters;
