@@ -201,6 +201,27 @@ fn a_site_on_a_narrow_link_gets_over_a_blink() {
     }
 }
 
+/// Desks used to be quicker to leave the lanes in a jam, even with a hole that was mending. Nobody was ever current again.
+#[test]
+fn a_site_on_a_narrow_link_stays_on_the_lanes_through_a_short_hole() {
+    let text = r#"
+        seed = 2
+        duration_s = 10
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 16, rate = 4000 }]
+        desks = [
+            { name = "site", count = 64, racks = [1, 1], topics = 12, interest = "uniform" },
+            { name = "centre", count = 7, racks = [2, 2], topics = 12, interest = "uniform" },
+        ]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.025, buffer_kib = 64 },
+            { kind = "link", on = "racks", pick = [1, 1], dir = "both", loss = 1, at_s = 3, for_s = 0.1 },
+        ]
+    "#;
+    let report = judged(text);
+    assert!(report.passed() && report.faults[1].catch_up_s.is_some_and(|seconds| seconds < 2.0), "{report}");
+}
+
 /// Each publisher's own link is full in turn, with over a second of queue. The other's prompt heartbeats used to hide that.
 #[test]
 fn a_very_deep_queue_at_each_publisher_loses_nobody_anything() {

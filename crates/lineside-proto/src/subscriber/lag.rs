@@ -162,3 +162,28 @@ impl Lag {
         self.backlog.unassembled_bytes as f64 / self.packet_bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a desk leaves the lanes, given how many milliseconds of the feed it lacks at each time.
+    fn leaves_at(company: Company, lacks: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut lag = Lag { packets_per_message: 1.0, ..Lag::new(1400.0) };
+        (0..2000).step_by(25).find(|&time| {
+            let backlog = Backlog { messages: lacks(time), wanted_per_second: 1000.0, ..Backlog::default() };
+            lag.review(Instant::default() + ms(time), backlog, company)
+        })
+    }
+
+    #[test]
+    fn a_crowd_stays_with_a_short_hole_only_while_that_is_mending() {
+        let mending = |time: u64| 600u64.saturating_sub(time / 3);
+        assert_eq!(leaves_at(Company::Few, mending), Some(75));
+        assert_eq!(leaves_at(Company::Crowd, mending), None);
+        assert_eq!(leaves_at(Company::Crowd, |_| 3000), Some(75));
+        assert_eq!(leaves_at(Company::Crowd, |_| 600), Some(1125));
+        assert_eq!(leaves_at(Company::Crowd, |_| 100), None);
+        assert_eq!(leaves_at(Company::Jam, |_| 100), Some(1125));
+    }
+}
