@@ -110,3 +110,10 @@ From a3a6885 to b2d166b the judge, its scenes, the lab and its checker did not c
 | The last wait of `back_from_a_cut` went from 500 to 1,000 ms, after 400 ms of delay had failed it (before 7e3966c) | **A time allowance was loosened after a failure,** where the rule is to cure the bus. It is sound as a test of loss: no promise names that time, every message is still demanded, and b5ed16a meets none of the four delays. But 500 ms was not impossible, since desks that are current need 400. These are still catching up and need 970, so the old form still fails, and the new one has 30 ms to spare. It does not check `Silent`, which is told 204 times there, 18 of them for the cut. b5ed16a told it 42 times, and lost messages |
 | `a_site_on_a_narrow_link_gets_over_a_blink` went from 30 Mbit/s and 3 s to 25 Mbit/s and 8 s (b2d166b) | Sound. The bus passed the first form (1.4 s), and so did one without the rule that it tests (1.9 s). The second takes 3.9 s, and without the rule never recovers. But nothing now holds 30 Mbit/s to 3 s, which b5ed16a failed. **It proves less than its name says:** it fails with 3 seeds of the first 6, and [a shorter blink](audit.md#the-eighth-audit) is worse than before the rule |
 | `a_long_queue_on_a_narrow_link_loses_nobody_anything` also limits the freeze (72b306b) | Stricter |
+
+From b2d166b to ba36af8 tests were only added. The judge, its scenes, the lab and its checker did not change. The workloads were run with `lineside-lab sim`, on both versions:
+
+| Change | Finding |
+|---|---|
+| `a_site_on_a_narrow_link_gets_over_a_blink` gains a case with a cut of 0.1 s (8a9975e) | No weaker: the first case and both limits are as they were. **But the new case does not guard the cure.** It passes on b2d166b too, in 2.0 s of the 8 allowed, and so do 5 seeds of the first 6. The first case still fails on 8a9975e with 1 seed of those 6 |
+| `a_site_on_a_narrow_link_stays_on_the_lanes_through_a_short_hole` (ba36af8) | Sound, and it does guard it. With its own seed and five others, b2d166b never recovers, and 8a9975e is current in 0.2 s. No test has [a cut of 1.4 s](audit.md#the-ninth-audit) |

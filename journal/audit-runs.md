@@ -8,6 +8,14 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| 8a9975e | `medley` | 340742393, fresh | no, yes | 4%, 5% | 116, 106 ms | |
+| | `crowd` | 340742393, fresh | no, yes | 2%, 2% | 142, 138 ms | |
+| | `rerun` | 340742393, fresh | no, yes | 12%, 22% | 129, 117 ms | |
+| | `jam` | 340742393, fresh | no, yes | 2%, 2% | 181, 170 ms | |
+| | `medley` | 3640294212, fresh | no, yes | 5%, 6% | 113, 108 ms | |
+| | `crowd` | 3640294212, fresh | no, yes | 3%, 3% | 94, 101 ms | |
+| | `rerun` | 3640294212, fresh | no, yes | 13%, 15% | 83, 122 ms | |
+| | `jam` | 3640294212, fresh | no, yes | 2%, 2% | 165, 188 ms | |
 | b2d166b | `medley` | 1609824458, fresh | no, yes | 5%, 6% | 141, 115 ms | |
 | | `crowd` | 1609824458, fresh | no, yes | 2%, 2% | 147, 207 ms | |
 | | `rerun` | 1609824458, fresh | no, yes | 11%, 19% | 133, 122 ms | |

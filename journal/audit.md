@@ -11,9 +11,9 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 159 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
-| The last two of `make audit` | **Passed,** all 16 runs, on b2d166b (fresh seeds 3139433432 and 1609824458, once each). 2 to 20% of the time was excused, and the slowest message with no fault took **245 ms of 250** with the first seed, and 208 with the second |
-| The three before them | Passed on 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
+| Wrong answers | None in the 175 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
+| The last two of `make audit` | **Passed,** all 16 runs, on 8a9975e (fresh seeds 3640294212 and 340742393, once each). The slowest message with no fault took **188 ms of 250** with the first seed, and 181 with the second. 2 to 15% of the time was excused, but 22% in one `rerun`, which is too much to trust on speed |
+| The five before them | Passed on b2d166b (3139433432, 245 ms, and 1609824458, 208 ms), 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
 | The two before those | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
 | Seeds that had failed | Those two pass on a3a6885, once each. 1 and 5% was excused, and the slowest took 156 ms. Four more of `jam` and one of `rerun` passed on ef2adbf. None has been run since |
 
@@ -21,11 +21,12 @@ No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **Since ac18672, a cut of 0.1 or 0.2 s can collapse a narrow link that used to recover at once.** Desks lose messages, with notices, and if the link is the publisher's, so do desks that were never cut off.
-  That breaks the fourth promise, on a link with twice the room that its live traffic needs ([simulated](#the-eighth-audit)). No scene aims at it.
-- **A crowd behind a nearly full link may never get over a cut,** as [before](narrow-links.md). Behind 4 MiB of queue at a publisher's link of 15 Mbit/s or less, messages or notices can also come after their deadline (simulated).
+- **Since 8a9975e, a cut of 1.4 s can collapse a narrow link that used to recover in 3 s.** Desks lose messages, with notices, in 8 runs of 12 on a link with 1.5 times the room that its live traffic needs
+  ([simulated](#the-ninth-audit)). The same trouble after a cut of 0.1 or 0.2 s is cured. No scene aims at either.
+- **A crowd behind a nearly full link may never get over a cut,** as [before](narrow-links.md). If every host's link is narrow, desks that were never cut off lose messages too. That breaks the fourth promise,
+  even where a publisher's link has twice the room. Behind 4 MiB of queue on links of 15 Mbit/s or less, messages or notices can also come after their deadline, and [more do](#the-ninth-audit) than on b5ed16a (simulated).
 - A crowd that comes back from a cut of 7 or 8 s, on a path that is 80 or 100 ms longer, loses up to 382 messages a desk, with notices. Behind 400 ms, desks that catch up say `Silent` again and again (fake clock).
-- **Five passes are thin evidence for speed.** Of the last twelve whole audits, four failed. `jam` has failed 1 run of 33 since d8b1a82, and four of the passes took 230 ms or more.
+- **Seven passes are thin evidence for speed.** Of the last fourteen whole audits, four failed. `jam` has failed 1 run of 37 since d8b1a82, and four of the passes took 230 ms or more.
   It failed 5 of 16 on the three versions before that, and one of those failures has no fix aimed at it.
 - Two parts of b32ec59 have no test of their own: that a desk which pulls gets its live topics first, and that a fetch for history ends after 40 ms.
 - A desk whose kernel is slow to let it rejoin hears only publishers under 3 s old meanwhile, and none if joins are refused. That is a stated limit of the second promise.
@@ -296,3 +297,38 @@ fault=[{kind="link",on="desks",dir="both",loss=0.01},
 {kind="link",on="racks",pick=[1,1],gbit=0.025,buffer_kib=64},
 {kind="link",on="racks",pick=[1,1],dir="both",loss=1,at_s=3,for_s=0.1}]
 ```
+
+### The ninth audit
+
+It followed 8a9975e, which keeps a crowd of light desks on the lanes while a short hole is mending. That changes how a desk gets messages, and nothing of what it delivers or tells.
+Reading found no wrong answer, and nor did 20,000 new seeds of the swarm. All that follows is simulated, and *loses* means what it did above.
+
+**Both cases above are cured, but the trouble has moved again,** to a cut of 1.4 s. By inference, that is the new bound on a hole that desks stay with, and some stay while others leave.
+
+| Runs that lose | Cut | b5ed16a | b2d166b | 8a9975e |
+|---|---|---|---|---|
+| 64 desks behind 25 Mbit/s | 0.1 s | 0 of 24 | 23 | **0** |
+| | 0.4, 0.7, 1, 1.2, 1.3, 1.5 or 1.7 s | 0 of 42 | 1 | 0 |
+| | **1.4 s** | 0 of 12 | 1 | **8** |
+| The same at 30 Mbit/s | 1.4 s | 0 of 6 | 0 | 1 |
+| The same at 40 | 1.4 s | 0 of 6 | 0 | 0 |
+| Four publishers, and every host on 15 Mbit/s | 0.2 s | 0 of 24 | 14 | **0**, but one run is late for 25 s |
+| | 0.4 or 0.7 s | 12 of 12 | 11 | 6, at healthy desks too |
+
+To see it, put `for_s=1.4` in the last workload above.
+
+**New random scenes.** The design had been chosen on the eighth audit's scenes, so 200 more were drawn, with cuts of any length from 0.08 to 4 s. Both b5ed16a and 8a9975e lost in 18,
+b5ed16a alone in 8, and 8a9975e alone in 2. Those two were run with 12 more seeds. One loses on both versions, in 8 and 10 runs. The other loses on neither, but is slower:
+current after 3.5 to 7.7 s, where b5ed16a took 2.8 to 4.8. It has 44 desks with 3% loss behind 48 Mbit/s, five slow ports elsewhere, and a cut of 3.3 s.
+
+The checker failed one scene of the 200, on both versions: four publishers, every host on 13.8 Mbit/s with 4 MiB of queue, 3% loss, and a cut of 0.5 s.
+
+| With six more seeds | b5ed16a | b2d166b | 8a9975e |
+|---|---|---|---|
+| `Late`, in each run | 2,032 to 16,297 | 1,209 to 29,605 | **16,683 to 65,176** |
+| Runs with `Unsettled` | 0 | 1 | **3** |
+
+`Unsettled` means that the last messages of a stream were neither delivered nor named when the run ended, 12 s after its feeds did. That is a breach of the second promise as the checker reads it.
+We take it for lateness and not for a gap that is skipped: no run had a `SilentGap`, and when the links were widened after 25 s, everything was delivered or named in 5 runs of 5.
+
+By reading, 8a9975e also takes from heavy desks the rule that a quarter of the usual backlog is enough to leave in a jam. None of these scenes has a heavy desk.
