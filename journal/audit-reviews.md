@@ -117,3 +117,9 @@ From b2d166b to ba36af8 tests were only added. The judge, its scenes, the lab an
 |---|---|
 | `a_site_on_a_narrow_link_gets_over_a_blink` gains a case with a cut of 0.1 s (8a9975e) | No weaker: the first case and both limits are as they were. **But the new case does not guard the cure.** It passes on b2d166b too, in 2.0 s of the 8 allowed, and so do 5 seeds of the first 6. The first case still fails on 8a9975e with 1 seed of those 6 |
 | `a_site_on_a_narrow_link_stays_on_the_lanes_through_a_short_hole` (ba36af8) | Sound, and it does guard it. With its own seed and five others, b2d166b never recovers, and 8a9975e is current in 0.2 s. No test has [a cut of 1.4 s](audit.md#the-ninth-audit) |
+
+From ba36af8 to cd023e9 one assertion of a unit test changed. No fault test did, nor the judge, its scenes, the lab or its checker. It was checked by reading:
+
+| Change | Finding |
+|---|---|
+| A crowd had to leave the lanes at once with a backlog of 3 s. Now it must stay with one that shrinks (cd023e9) | Sound. The old assertion only described the bound that was removed, and the old rule would fail the new one. But nothing now shows that a crowd leaves with a *large* backlog that does not shrink, which takes 1,125 ms where it took 75. No simulated test guards the cure at 1.4 s, or has [the longer cuts that now collapse](audit.md#the-tenth-audit) |

@@ -8,6 +8,10 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| cd023e9 | `medley` | 559041971, fresh | no, yes | 3%, 5% | 154, 249 ms | |
+| | `crowd` | 559041971, fresh | no, yes | 3%, 3% | 124, 116 ms | |
+| | `rerun` | 559041971, fresh | no, yes | 10%, 9% | 122, 167 ms | |
+| | `jam` | 559041971, fresh | no, yes | 2%, 2% | 107, 127 ms | |
 | 8a9975e | `medley` | 340742393, fresh | no, yes | 4%, 5% | 116, 106 ms | |
 | | `crowd` | 340742393, fresh | no, yes | 2%, 2% | 142, 138 ms | |
 | | `rerun` | 340742393, fresh | no, yes | 12%, 22% | 129, 117 ms | |

@@ -11,9 +11,9 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 175 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
-| The last two of `make audit` | **Passed,** all 16 runs, on 8a9975e (fresh seeds 3640294212 and 340742393, once each). The slowest message with no fault took **188 ms of 250** with the first seed, and 181 with the second. 2 to 15% of the time was excused, but 22% in one `rerun`, which is too much to trust on speed |
-| The five before them | Passed on b2d166b (3139433432, 245 ms, and 1609824458, 208 ms), 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
+| Wrong answers | None in the 183 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
+| The last `make audit` | **Passed,** all 8 runs, on cd023e9 (fresh seed 559041971, once). But the slowest message with no fault took **249 ms of 250,** in `medley` with a key, and why is not known. In the other runs it took 167 at most. 2 to 10% of the time was excused |
+| The seven before it | Passed on 8a9975e (3640294212, 188 ms, and 340742393, 181 ms, with too much excused in one `rerun`), b2d166b (3139433432, 245 ms, and 1609824458, 208 ms), 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
 | The two before those | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
 | Seeds that had failed | Those two pass on a3a6885, once each. 1 and 5% was excused, and the slowest took 156 ms. Four more of `jam` and one of `rerun` passed on ef2adbf. None has been run since |
 
@@ -21,12 +21,12 @@ No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **Since 8a9975e, a cut of 1.4 s can collapse a narrow link that used to recover in 3 s.** Desks lose messages, with notices, in 8 runs of 12 on a link with 1.5 times the room that its live traffic needs
-  ([simulated](#the-ninth-audit)). The same trouble after a cut of 0.1 or 0.2 s is cured. No scene aims at either.
+- **Since cd023e9, a cut of 2.5 to 4 s can collapse a narrow link that used to recover in 4 to 6 s.** Desks lose messages, with notices, in 10 runs of 36 on a link with 1.5 times the room that its live traffic needs,
+  where on 8a9975e they did in 1 ([simulated](#the-tenth-audit)). The same trouble after a cut of 0.1, 0.2 or 1.4 s is cured. No scene aims at any of these.
 - **A crowd behind a nearly full link may never get over a cut,** as [before](narrow-links.md). If every host's link is narrow, desks that were never cut off lose messages too. That breaks the fourth promise,
   even where a publisher's link has twice the room. Behind 4 MiB of queue on links of 15 Mbit/s or less, messages or notices can also come after their deadline, and [more do](#the-ninth-audit) than on b5ed16a (simulated).
 - A crowd that comes back from a cut of 7 or 8 s, on a path that is 80 or 100 ms longer, loses up to 382 messages a desk, with notices. Behind 400 ms, desks that catch up say `Silent` again and again (fake clock).
-- **Seven passes are thin evidence for speed.** Of the last fourteen whole audits, four failed. `jam` has failed 1 run of 37 since d8b1a82, and four of the passes took 230 ms or more.
+- **Eight passes are thin evidence for speed,** and the last had 1 ms to spare. Of the last fifteen whole audits, four failed. `jam` has failed 1 run of 39 since d8b1a82, and four of the passes took 230 ms or more.
   It failed 5 of 16 on the three versions before that, and one of those failures has no fix aimed at it.
 - Two parts of b32ec59 have no test of their own: that a desk which pulls gets its live topics first, and that a fetch for history ends after 40 ms.
 - A desk whose kernel is slow to let it rejoin hears only publishers under 3 s old meanwhile, and none if joins are refused. That is a stated limit of the second promise.
@@ -79,7 +79,7 @@ These rest on the tests that their documents name.
 |---|---|
 | Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed, and the 200 after which a desk begs; the 1.5 s after which a delay is the path's length; the half second of a rationed fetch |
 | Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met |
-| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; a publisher's own link that is full; a cut of under a second behind a narrow link, and that 1.6 times or twice the room is enough; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
+| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; a publisher's own link that is full; a cut of under a second behind a narrow link, that twice the room is enough, and that a light crowd stays on the lanes while it mends; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
 | Other ways in | Threads that share a publisher, or none that calls it; an application that stops polling while its process runs; that a subscriber does no work unless polled; foreign event loops and limited batches; C, Python and Java; the operator's tools; running as an ordinary user; the README's two commands |
@@ -332,3 +332,26 @@ The checker failed one scene of the 200, on both versions: four publishers, ever
 We take it for lateness and not for a gap that is skipped: no run had a `SilentGap`, and when the links were widened after 25 s, everything was delivered or named in 5 runs of 5.
 
 By reading, 8a9975e also takes from heavy desks the rule that a quarter of the usual backlog is enough to leave in a jam. None of these scenes has a heavy desk.
+
+### The tenth audit
+
+It followed cd023e9, which lets such a crowd stay with a backlog of any size. Reading found no wrong answer, and the checker found no breach in the runs below.
+They are simulated, on the last workload above with other values of `for_s`. Seeds count from 1.
+
+**The cut of 1.4 s is cured, but the trouble has moved a third time,** to longer cuts, and to a wider range of them.
+
+| Cut | Runs that lose on 8a9975e | On cd023e9 | The others are current after, on 8a9975e | On cd023e9 |
+|---|---|---|---|---|
+| 0.1 or 0.7 s | Not run again | 0 of 24 | | 0.2 to 1.7 s |
+| 1.4 s | 8 of 12 | **0**, and 0 of 12 new seeds | 2.7 to 3.0 s | 2.6 to 3.1 s |
+| 1.7 or 2 s | 0 of 18 | 0 | 2.9 to 4.0 s | 2.9 to 5.2 s |
+| **2.5 s** | 0 of 12 | **4** | 3.7 to 4.0 s | 4.2 to 6.2 s |
+| **3 s** | 0 of 12 | **2** | 4.3 to 4.9 s | 5.0 to 7.8 s |
+| **3.5 s** | 0 of 6 | **3** | 4.9 to 5.3 s | 5.8 to 6.5 s |
+| 4 s | 1 of 6 | 1 | 5.7 to 5.8 s | 6.8 to 7.3 s |
+| 5 or 7 s | 0 of 12 | 0 | 6.6 to 9.8 s | 8.0 to 11.5 s |
+
+Those ten runs lose 62,000 to 1.9 million pairs, none of them at a healthy desk. To see one, put `seed=11` and `for_s=3` in that workload.
+By inference, a bound on size remains: a backlog is *mending* only if it shrinks by a fifth each second, which a given link can do only up to some size. Near that size some desks stay and others leave.
+
+With four publishers on 15 Mbit/s each, and a cut of 0.2 or 2 s, the two versions give the same results in 12 runs of 12. None loses, but after the longer cut desks are late for 22 or 23 s.
