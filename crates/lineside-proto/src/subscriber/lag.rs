@@ -15,7 +15,8 @@ const BEHIND_SECONDS: f64 = 0.2;
 const BEHIND_PACKETS: f64 = 64.0;
 
 /// Desks that missed the same should all stay or all leave, or else their link has to carry the lanes and everything again.
-/// So in a crowd they stay while a backlog of any size is mending. If it is not, in a jam this part is enough to leave.
+/// So in a crowd they stay with up to this multiple of that, while it is mending. In a jam, if it is not, a part is enough to leave.
+const MOST_TO_STAY_WITH: f64 = 7.0;
 const BEHIND_IN_JAM: f64 = 0.25;
 
 /// It goes back to the lanes with this part of that left. Any sooner, and a crowd leaves its convoy with much to fetch singly.
@@ -141,7 +142,7 @@ impl Lag {
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let severe_for = self.severe_since.map_or(Duration::ZERO, |since| now - since);
         let is_mending = self.mending.review(now, backlog.messages, severe_for);
-        let stays = company != Company::Few && is_mending;
+        let stays = company != Company::Few && is_mending && severity < MOST_TO_STAY_WITH;
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
         let changes = match (self.rerun, self.is_behind) {
             (Some(Rerun::Leads), is_behind) => !is_behind,
@@ -176,11 +177,11 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_stays_with_a_hole_only_while_that_is_mending() {
+    fn a_crowd_stays_with_a_short_hole_only_while_that_is_mending() {
         let mending = |time: u64| 600u64.saturating_sub(time / 3);
         assert_eq!(leaves_at(Company::Few, mending), Some(75));
         assert_eq!(leaves_at(Company::Crowd, mending), None);
-        assert_eq!(leaves_at(Company::Crowd, |time| 3000 - time), None);
+        assert_eq!(leaves_at(Company::Crowd, |_| 3000), Some(75));
         assert_eq!(leaves_at(Company::Crowd, |_| 600), Some(1125));
         assert_eq!(leaves_at(Company::Crowd, |_| 100), None);
         assert_eq!(leaves_at(Company::Jam, |_| 100), Some(1125));
