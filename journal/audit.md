@@ -21,8 +21,8 @@ No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **Since cd023e9, a cut of 2.5 to 4 s can collapse a narrow link that used to recover in 4 to 6 s.** Desks lose messages, with notices, in 10 runs of 36 on a link with 1.5 times the room that its live traffic needs,
-  where on 8a9975e they did in 1 ([simulated](#the-tenth-audit)). The same trouble after a cut of 0.1, 0.2 or 1.4 s is cured. No scene aims at any of these.
+- **A cut of just 1.4 s can collapse a narrow link that used to recover.** Desks lose messages, with notices, in 8 runs of 12 on a link with 1.5 times the room that its live traffic needs
+  ([simulated](#the-ninth-audit)). cd023e9 [moved that to cuts of 2.5 to 4 s](#the-tenth-audit), and was taken back in 6483f8f. No scene aims at it.
 - **A crowd behind a nearly full link may never get over a cut,** as [before](narrow-links.md). If every host's link is narrow, desks that were never cut off lose messages too. That breaks the fourth promise,
   even where a publisher's link has twice the room. Behind 4 MiB of queue on links of 15 Mbit/s or less, messages or notices can also come after their deadline, and [more do](#the-ninth-audit) than on b5ed16a (simulated).
 - A crowd that comes back from a cut of 7 or 8 s, on a path that is 80 or 100 ms longer, loses up to 382 messages a desk, with notices. Behind 400 ms, desks that catch up say `Silent` again and again (fake clock).

@@ -33,7 +33,7 @@ The steps, each added to those above it. The second row is the new [pace](pace.m
 **They do not reach zero, and cannot.** The first path scatters some 76 KB over the time that a packet may be late, which is more than
 the hold. On the second, a message lost 250 ms before its publisher dies needs a request that may take 360 ms to arrive.
 The three seeds pass, and their workloads are in `crates/lineside-sim/tests/found/`, but with other luck they would not.
-Four later seeds fail, on a3a6885 and cd023e9 alike, and are not cured: 24024839, 24116047, 24127031 and 24327943. Each has a hold of 64 KiB and messages of up to 20 or 300 KB,
+Four later seeds fail, on a3a6885 and 8a9975e alike, and are not cured: 24024839, 24116047, 24127031 and 24327943. Each has a hold of 64 KiB and messages of up to 20 or 300 KB,
 and loses 12 to 170 messages.
 
 ## What the cures broke

@@ -5,12 +5,12 @@ its ration at a quarter of the feed for good. We had patched one delay and left 
 a rewind or a cut of 3 s, seven delays from 8 to 400 ms, and six shapes of step, ramp and swing. **Desks lost messages in 57 cases of 168.** With the jam switched off,
 9 still did, so there was more than one bug.
 
-On cd023e9 none of those loses anything, with 24 desks or with 80. In 3 of the 336, desks are still late after 15 s. One case of each kind is
+On 8a9975e none of those loses anything, with 24 desks or with 80. In 3 of the 336, desks are still late after 15 s. One case of each kind is
 in `lineside-proto/tests/scenarios/crowds.rs`. All other figures here are simulated.
 
-| Seeds 101 to 120 | a3a6885 | b2d166b | cd023e9 |
+| Seeds 101 to 120 | a3a6885 | b2d166b | 8a9975e |
 |---|---|---|---|
-| `deep-queue.toml`: runs that collapse | 17 | 0 | **0**, and current after 5.5 to 16 s |
+| `deep-queue.toml`: runs that collapse | 17 | 0 | **0**, and current after 4.1 to 7.0 s |
 | 160 desks behind a publisher's link with 1.3 times the room, and a window of 3 s¹: runs that lose messages | 7 | 0 | **4** |
 | `narrow-site.toml`: runs that lose messages² | 20 | 8 | **5**, of which 4 do so with no cut at all |
 | The same at 30 Mbit/s | 18 | 0, but 6 are late for 9 s or more | 0. One stays late, and the rest are current within 1 s |
@@ -58,8 +58,8 @@ the convoy alone. But a cut of 0.3 s is near the threshold, so some did each. Th
 | All stay, while their holes shrink (0e64fae, removed in ac18672) | Much the best after a short cut: about 1 s. But it lost messages in 11 runs of 42 over seven scenes, where no rule lost in 16 |
 | All leave: in a jam, a quarter of the usual backlog is enough (ac18672) | Lost in 2 of the 42. It is slow, since desks that finish early bring the lanes back |
 | The same, and none returns until the jam is over | Worse nearly everywhere |
-| Stay with a hole of up to 1.4 s while it is mending, and otherwise all leave (8a9975e) | Better on `narrow-site`, and worse on two other narrow links |
-| **The same, with a hole of any size** (cd023e9) | See below |
+| **Stay with a hole of up to 1.4 s while it is mending, and otherwise all leave** (8a9975e) | Better on `narrow-site`, and worse on two other narrow links |
+| The same, with a hole of any size (cd023e9, removed in 6483f8f) | See below |
 
 **We chose wrongly at first.** On our own few scenes the second looked best, and we kept it. The audit then drew 400 scenes at random, and found that it had only moved the threshold.
 Now a cut of 0.1 s split the desks, on links that used to cope. So we ran every design on those scenes:
@@ -69,10 +69,11 @@ Now a cut of 0.1 s split the desks, on links that used to cope. So we ran every 
 | No rule | 73 | | 21 |
 | All stay | 73 | 11 | 25 |
 | All leave | 65 | 6 | 20 |
-| Stay up to 1.4 s, and otherwise leave | **61** | 3 | **17** |
+| **Stay up to 1.4 s, and otherwise leave** | **61** | 3 | **17** |
 
-The next audit found the same collapse at a cut of just 1.4 s. **Any bound on size splits some crowd,** so now there is none. Over 600 scenes, 80 lose where 81 did, and no new one does.
-The price is time: `deep-queue` was current after 7 s at the worst, and now after 16. The rule is only for desks whose hold could take 10 s of their traffic,
+The next audit found the same collapse at a cut of just 1.4 s, in 8 runs of 12 on a link with 1.5 times the room, where a3a6885 had none. At 1.3 and 1.5 s it found none. So we took the bound away, and over 600
+scenes 80 lost where 81 had. But a backlog that must shrink by a fifth each second is bounded too: cuts of 2.5 to 4 s now lost in 10 runs of 36, against 1. We put the bound back, since its
+band is the narrowest. **Each rule has moved the band, and none has removed it.** The rule is only for desks whose hold could take 10 s of their traffic,
 so a control centre's full desks decide as before.
 
 That is a gain and not a cure. Each desk decides alone, and what is needed is that all behind one link decide alike.
