@@ -8,6 +8,10 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| 6483f8f | `medley` | 2269216586, fresh | no, yes | 1%, 1% | 116, 119 ms | |
+| | `crowd` | 2269216586, fresh | no, yes | 1%, 2% | 115, 141 ms | |
+| | `rerun` | 2269216586, fresh | no, yes | 9%, 10% | 123, 156 ms | |
+| | `jam` | 2269216586, fresh | no, yes | 1%, 1% | 113, **348** ms | `Undisturbed` 16, with a key |
 | cd023e9 | `medley` | 559041971, fresh | no, yes | 3%, 5% | 154, 249 ms | |
 | | `crowd` | 559041971, fresh | no, yes | 3%, 3% | 124, 116 ms | |
 | | `rerun` | 559041971, fresh | no, yes | 10%, 9% | 122, 167 ms | |

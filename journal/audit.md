@@ -11,9 +11,10 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 183 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
-| The last `make audit` | **Passed,** all 8 runs, on cd023e9 (fresh seed 559041971, once). But the slowest message with no fault took **249 ms of 250,** in `medley` with a key, and why is not known. In the other runs it took 167 at most. 2 to 10% of the time was excused |
-| The seven before it | Passed on 8a9975e (3640294212, 188 ms, and 340742393, 181 ms, with too much excused in one `rerun`), b2d166b (3139433432, 245 ms, and 1609824458, 208 ms), 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
+| Wrong answers | None in the 191 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
+| The last `make audit` | **Failed,** in one run of 8, on 6483f8f, whose bus is that of 8a9975e (fresh seed 2269216586, once). In `jam` with a key, 16 deliveries were late, by up to **348 ms** where 250 are allowed. The two that it named were published 1.7 s into the run. The cause is not known, and nothing has been aimed at it |
+| The one before | Passed, all 8 runs, on cd023e9 (fresh seed 559041971, once). But the slowest message with no fault took **249 ms of 250,** in `medley` with a key, and why is not known. In the other runs it took 167 at most. 2 to 10% of the time was excused |
+| The seven before that | Passed on 8a9975e (3640294212, 188 ms, and 340742393, 181 ms, with too much excused in one `rerun`), b2d166b (3139433432, 245 ms, and 1609824458, 208 ms), 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
 | The two before those | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
 | Seeds that had failed | Those two pass on a3a6885, once each. 1 and 5% was excused, and the slowest took 156 ms. Four more of `jam` and one of `rerun` passed on ef2adbf. None has been run since |
 
@@ -26,7 +27,7 @@ No limit has been changed to make a run pass.
 - **A crowd behind a nearly full link may never get over a cut,** as [before](narrow-links.md). If every host's link is narrow, desks that were never cut off lose messages too. That breaks the fourth promise,
   even where a publisher's link has twice the room. Behind 4 MiB of queue on links of 15 Mbit/s or less, messages or notices can also come after their deadline, and [more do](#the-ninth-audit) than on b5ed16a (simulated).
 - A crowd that comes back from a cut of 7 or 8 s, on a path that is 80 or 100 ms longer, loses up to 382 messages a desk, with notices. Behind 400 ms, desks that catch up say `Silent` again and again (fake clock).
-- **Eight passes are thin evidence for speed,** and the last had 1 ms to spare. Of the last fifteen whole audits, four failed. `jam` has failed 1 run of 39 since d8b1a82, and four of the passes took 230 ms or more.
+- **The audit still fails on speed now and then.** Of the last sixteen whole audits, five failed, the latest among them. `jam` has failed 2 runs of 41 since d8b1a82, and four of the passes took 230 ms or more.
   It failed 5 of 16 on the three versions before that, and one of those failures has no fix aimed at it.
 - Two parts of b32ec59 have no test of their own: that a desk which pulls gets its live topics first, and that a fetch for history ends after 40 ms.
 - A desk whose kernel is slow to let it rejoin hears only publishers under 3 s old meanwhile, and none if joins are refused. That is a stated limit of the second promise.
