@@ -19,6 +19,11 @@ fn run(text: &str) -> Report {
 }
 
 #[track_caller]
+fn assert_current_within(report: &Report, fault: usize, limit_s: f64) {
+    assert!(report.faults[fault].catch_up_s.is_some_and(|seconds| seconds < limit_s), "{report}");
+}
+
+#[track_caller]
 fn assert_freeze_below(report: &Report, limit_ms: f64) {
     assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < limit_ms), "{report}");
 }
@@ -100,7 +105,7 @@ const NEARLY_ALL_CUT_OFF: &str = r#"
 fn a_convoy_stays_together_until_it_is_back_on_the_lanes() {
     let report = run(NEARLY_ALL_CUT_OFF);
     assert_freeze_below(&report, 50.0);
-    assert!(report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.5), "{report}");
+    assert_current_within(&report, 0, 1.5);
 }
 
 /// With so few groups, none is kept for a convoy.
@@ -142,10 +147,10 @@ fn slow_ports_do_not_hold_back_a_desk_that_was_paused() {
         ]
     "#;
     let report = run(text);
-    assert!(report.faults[1].catch_up_s.is_some_and(|seconds| seconds < 1.0), "{report}");
+    assert_current_within(&report, 1, 1.0);
     // Fifteen are too few for a jam. Thirty begin one, from which the paused desk must be let off.
     let report = run(&text.replace("pick = [0, 14]", "pick = [0, 29]"));
-    assert!(report.faults[1].catch_up_s.is_some_and(|seconds| seconds < 1.5), "{report}");
+    assert_current_within(&report, 1, 1.5);
 }
 
 /// A third of the desks are behind a link with little room to spare, which stalls for a moment. The repairs of what
@@ -197,7 +202,8 @@ fn a_site_on_a_narrow_link_gets_over_a_blink() {
     let shorter = text.replace("for_s = 0.3", "for_s = 0.1").replace("count = 40", "count = 64");
     for text in [text, &shorter.replace("publishers = 2", "publishers = 1").replace("kib = 1024", "kib = 64")] {
         let report = judged(text);
-        assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 8.0), "{report}");
+        assert!(report.passed(), "{report}");
+        assert_current_within(&report, 0, 8.0);
     }
 }
 
@@ -219,7 +225,8 @@ fn a_site_on_a_narrow_link_stays_on_the_lanes_through_a_short_hole() {
         ]
     "#;
     let report = judged(text);
-    assert!(report.passed() && report.faults[1].catch_up_s.is_some_and(|seconds| seconds < 2.0), "{report}");
+    assert!(report.passed(), "{report}");
+    assert_current_within(&report, 1, 2.0);
 }
 
 /// Each publisher's own link is full in turn, with over a second of queue. The other's prompt heartbeats used to hide that.
@@ -239,7 +246,7 @@ fn a_very_deep_queue_at_each_publisher_loses_nobody_anything() {
         ]
     "#;
     let report = run(text);
-    assert!(report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 9.0), "{report}");
+    assert_current_within(&report, 0, 9.0);
 }
 
 /// It looks like a jam, but mending it takes ten times the feed's rate, and the links have room for that.
@@ -265,7 +272,7 @@ fn a_light_desk_clears_nearly_a_window_in_about_a_second() {
         fault = [{ kind = "link", on = "dispatch", pick = [0, 0], dir = "both", loss = 1, at_s = 0.5, for_s = 9 }]
     "#;
     let report = run(text);
-    assert!(report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.3), "{report}");
+    assert_current_within(&report, 0, 1.3);
 }
 
 /// Its outage made it look like one of those in the jam, and it shared their ration until its backlog had expired.
@@ -290,7 +297,8 @@ fn a_jam_on_one_rack_does_not_starve_a_desk_on_another() {
     // On the narrower link, the jam's own desks ask so seldom that it seems to come and go.
     for text in [text, &text.replace("gbit = 0.02", "gbit = 0.01")] {
         let report = judged(text);
-        assert!(report.passed() && report.faults[0].catch_up_s.is_some_and(|seconds| seconds < 1.5), "{report}");
+        assert!(report.passed(), "{report}");
+        assert_current_within(&report, 0, 1.5);
         assert_eq!(report.faults[0].impaired_lost, 0);
     }
 }
