@@ -31,6 +31,7 @@ pub struct Settings {
     pub window_bytes: usize,
     /// The cap on what a subscriber holds back behind gaps. At the cap, it drops messages and fetches them later.
     /// To keep up under loss, it needs room for about four round trips of what it subscribes to.
+    /// Large messages are put together in half as much again plus 1 MiB, which should fit one for each busy stream.
     pub held_bytes: usize,
     /// How long a closed publisher stays to repair its last messages.
     pub close_linger: Duration,

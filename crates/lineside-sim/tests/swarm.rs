@@ -37,6 +37,10 @@ found! {
     shared_loss_by_chance_is_no_jam,
     a_path_that_reorders_is_no_jam,
     a_ration_grows_with_a_feed_that_was_quiet,
+    many_streams_of_large_messages_catch_up_with_little_memory,
+    large_messages_on_two_lanes_are_put_together_side_by_side,
+    messages_of_two_pieces_do_not_wait_for_large_ones,
+    one_feed_does_not_keep_the_room_for_large_messages,
 }
 
 #[test]

@@ -256,10 +256,10 @@ impl Feed {
             self.fetcher.beg(now);
             self.wake_at = now;
         }
-        if self.hunger.is_starved() && !desk.hold.can_assemble() {
+        if self.hunger.is_starved() && desk.hold.is_crowded() {
             self.streams.abandon_stuck_assemblies(desk);
         }
-        let has_resumed = desk.hold.can_assemble() && self.streams.resume_parked();
+        let has_resumed = self.streams.resume_parked(desk);
         let lag_changed = self.lag.review(now, self.streams.backlog(), self.company(now, desk));
         if lag_changed && self.lag.is_behind() {
             desk.counters.fell_behind += 1;

@@ -77,18 +77,26 @@ impl Hold {
         self.spare.truncate(self.spare.len() - self.spare.len() / 64);
     }
 
-    pub fn can_assemble(&self) -> bool {
-        self.assembling_bytes < self.limit_bytes / 2
+    /// Large messages share half as much again as the limit, and the room of the largest that there can be.
+    pub fn can_assemble(&self, bytes: u32) -> bool {
+        self.assembling_bytes + bytes as usize <= self.limit_bytes / 2 + MAX_MESSAGE_BYTES
+    }
+
+    /// Whether some large message may have to wait for room.
+    pub fn is_crowded(&self) -> bool {
+        self.assembling_bytes > self.limit_bytes / 2
     }
 
     /// Reserves room for the whole of a large message, so that one that is begun can always be finished.
-    pub fn begin_assembly(&mut self, first_piece: &Record<'_>) -> Option<Vec<u8>> {
-        self.can_assemble().then(|| {
-            let most = usize::from(first_piece.pieces) * first_piece.bytes.len();
-            let message = Vec::with_capacity(most.min(MAX_MESSAGE_BYTES));
-            self.assembling_bytes += message.capacity();
-            message
-        })
+    /// The error is how many bytes it needs.
+    pub fn begin_assembly(&mut self, first_piece: &Record<'_>) -> Result<Vec<u8>, u32> {
+        let bytes = (usize::from(first_piece.pieces) * first_piece.bytes.len()).min(MAX_MESSAGE_BYTES) as u32;
+        if !self.can_assemble(bytes) {
+            return Err(bytes);
+        }
+        let message = Vec::with_capacity(bytes as usize);
+        self.assembling_bytes += message.capacity();
+        Ok(message)
     }
 
     pub fn end_assembly(&mut self, message: Vec<u8>) {

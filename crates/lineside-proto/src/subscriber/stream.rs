@@ -49,8 +49,8 @@ pub(super) struct Stream {
     id: StreamId,
     /// The pieces before `next`, when that is inside a large message.
     assembly: Option<Vec<u8>>,
-    /// The message at `next` is large, and waits for room. Asking for it meanwhile would crowd out those that have some.
-    is_parked: bool,
+    /// The message at `next` is large, and waits for so many bytes. Asking meanwhile would crowd out those that have room.
+    parked_for: Option<u32>,
     /// Records before this have been dropped for want of room. No lane will bring them again.
     dropped_until: Position,
     /// What comes after this is not worth asking for, because a rerun on the lanes is going to bring it.
@@ -70,7 +70,7 @@ impl Stream {
             fresh_from: is_newborn.then_some(1),
             held: Shelf::default(),
             assembly: None,
-            is_parked: false,
+            parked_for: None,
             dropped_until: start,
             horizon: Position::END,
         }
@@ -96,7 +96,7 @@ impl Stream {
     /// Whether something is owed, has not been delivered, and is worth asking for.
     #[inline]
     pub fn has_hole(&self) -> bool {
-        self.next < self.known && self.next < self.horizon && self.interest == Interest::Following && !self.is_parked
+        self.next < self.known && self.next < self.horizon && self.interest == Interest::Following && !self.is_parked()
     }
 
     /// Whether everything known to be owed has been delivered or reported lost.
@@ -116,7 +116,7 @@ impl Stream {
 
     /// The stretches before `until` that have not arrived, in order.
     pub fn holes(&self, until: Position) -> impl Iterator<Item = Range<Position>> {
-        let until = if self.is_parked { self.next } else { until };
+        let until = if self.is_parked() { self.next } else { until };
         let arrived = self.held.positions(..until).map(|(at, pieces)| at..at.after(pieces));
         let between = arrived
             .chain([until..until])
@@ -231,17 +231,21 @@ impl Stream {
         self.held.clear(&mut desk.hold);
     }
 
-    /// Says whether it was parked.
-    pub fn resume(&mut self) -> bool {
-        std::mem::take(&mut self.is_parked)
+    /// Says whether it was parked, and now has room.
+    pub fn resume(&mut self, desk: &Desk) -> bool {
+        self.parked_for.take_if(|bytes| desk.hold.can_assemble(*bytes)).is_some()
     }
 
     /// Gives back the room of a partly assembled message, which becomes a hole again.
     pub fn abandon_assembly(&mut self, desk: &mut Desk) {
-        (self.next.piece, self.is_parked) = (0, false);
+        (self.next.piece, self.parked_for) = (0, None);
         if let Some(message) = self.assembly.take() {
             desk.hold.end_assembly(message);
         }
+    }
+
+    fn is_parked(&self) -> bool {
+        self.parked_for.is_some()
     }
 
     /// For a stream that must start without the publisher's word. It errs early, since a notice too wide is better than
@@ -279,9 +283,11 @@ impl Stream {
 
     fn assemble(&mut self, piece: &Record<'_>, outlet: &mut Outlet<'_>) {
         if piece.position.piece == 0 {
-            self.assembly = outlet.desk.hold.begin_assembly(piece);
-            self.is_parked = self.assembly.is_none();
-            if self.is_parked {
+            (self.assembly, self.parked_for) = match outlet.desk.hold.begin_assembly(piece) {
+                Ok(message) => (Some(message), None),
+                Err(bytes) => (None, Some(bytes)),
+            };
+            if self.is_parked() {
                 outlet.desk.counters.records_unheld += 1;
                 return;
             }

@@ -198,9 +198,9 @@ impl Streams {
         self.streams.iter_mut().filter(|stream| stream.has_hole()).for_each(|stream| stream.abandon_assembly(desk));
     }
 
-    /// Lets the streams that waited for room try again, and says whether there were any.
-    pub fn resume_parked(&mut self) -> bool {
-        self.streams.iter_mut().fold(false, |any, stream| stream.resume() | any)
+    /// Lets the streams that have room at last try again, and says whether there were any.
+    pub fn resume_parked(&mut self, desk: &Desk) -> bool {
+        self.streams.iter_mut().fold(false, |any, stream| stream.resume(desk) | any)
     }
 
     pub fn release(&mut self, desk: &mut Desk) {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use lineside_proto::Purpose;
+use lineside_proto::{MAX_MESSAGE_BYTES, Purpose};
 
-use crate::harness::{Bus, ms};
+use crate::harness::{Bus, Node, ms};
 
 #[test]
 fn a_subscriber_that_reads_in_fits_uses_bounded_memory() {
@@ -76,4 +76,43 @@ fn publishers_that_cannot_be_asked_in_mid_message_do_not_starve_the_others() {
     bus.try_publish(sound, "a", 1 << 20).unwrap();
     bus.run(ms(2000));
     bus.assert_got_all(desk, sound, "a");
+}
+
+/// A desk with the least hold, and publishers that each get only the start of a large message through to it.
+fn stuck_in_mid_message(publishers: usize, bytes: usize) -> (Bus, Vec<Node>, Node) {
+    let mut bus = Bus::new();
+    bus.settings.held_bytes = 1 << 16;
+    let stuck: Vec<_> = (0..publishers).map(|index| bus.start_publisher(&format!("stuck-{index}"))).collect();
+    let desk = bus.start_subscriber("a");
+    stuck.iter().for_each(|&feed| bus.declare(feed, "a", &["a"]));
+    bus.run(ms(250));
+    for &feed in &stuck {
+        let mut packets = 0..10;
+        bus.net.lose(move |it| it.from == feed && it.purpose != Purpose::Control && packets.next().is_none());
+        bus.try_publish(feed, "a", bytes).unwrap();
+    }
+    bus.run(ms(10));
+    (bus, stuck, desk)
+}
+
+#[test]
+fn a_large_message_that_is_stuck_does_not_hold_up_others_that_fit_beside_it() {
+    let (mut bus, _, desk) = stuck_in_mid_message(1, 300_000);
+    let sound = bus.start_publisher("sound");
+    for bytes in [2000, 300_000, 2000] {
+        bus.try_publish(sound, "a", bytes).unwrap();
+        bus.run(ms(50));
+    }
+    bus.assert_got_all(desk, sound, "a");
+}
+
+#[test]
+fn large_messages_that_do_not_all_fit_take_turns() {
+    let (mut bus, stuck, desk) = stuck_in_mid_message(12, 300_000);
+    bus.run(ms(50));
+    let bytes = bus.subscriber(desk).0.counters().held_bytes as usize;
+    assert!((900_000..=bus.settings.held_bytes * 3 / 2 + MAX_MESSAGE_BYTES).contains(&bytes), "{bytes}");
+    bus.net.heal();
+    bus.run(ms(2000));
+    stuck.iter().for_each(|&feed| bus.assert_got_all(desk, feed, "a"));
 }
