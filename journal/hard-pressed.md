@@ -33,8 +33,6 @@ The steps, each added to those above it. The second row is the new [pace](pace.m
 **They do not reach zero, and cannot.** The first path scatters some 76 KB over the time that a packet may be late, which is more than
 the hold. On the second, a message lost 250 ms before its publisher dies needs a request that may take 360 ms to arrive.
 The three seeds pass, and their workloads are in `crates/lineside-sim/tests/found/`, but with other luck they would not.
-Four later seeds fail, on a3a6885 and 8a9975e alike, and are not cured: 24024839, 24116047, 24127031 and 24327943. Each has a hold of 64 KiB and messages of up to 20 or 300 KB,
-and loses 12 to 170 messages.
 
 ## What the cures broke
 
@@ -47,6 +45,36 @@ Both were found by running the swarm again.
 
 We first let *any* late answer clear the fetcher's caution. That cured 976105 too, but a late answer is just what a full queue
 gives. A queue keeps its order, so only overtaking counts.
+
+## Room for large messages
+
+Four later seeds of 355,310 lost 10 to 460 messages each at 100678a, all with a hold of 64 KiB and messages of up to 20 or 300 KB.
+A trace of one desk's fetches showed the same thing in each: streams *parked*, waiting for room to put a message together.
+
+A message could be begun only while those in hand came to less than half the hold. So one message of 32 KiB kept every other
+from starting, even one of two pieces. A parked stream's live packets were dropped, and had to be fetched. And a stream that was behind began
+each message as it finished the last, so the others waited until theirs had expired.
+
+Yet the bound on memory was always half the hold *plus the largest message*, 1 MiB, and that mebibyte lay unused.
+**Now a message is begun if it fits within that same bound.** Draws of 40 that fail, with each seed's workload:
+
+| Seed | What waited | Before | Parked streams hold nothing | **It need only fit** | 8 MiB, whatever the hold |
+|---|---|---|---|---|---|
+| 24024839 | Most of 18 streams, after a cut | 40 | 40 | **0** | 0 |
+| 24116047 | The second of two bursts, with no fault at all | 38 | 40 | **0** | 0 |
+| 24127031 | Messages of 1,600 bytes, behind ones of 300 KB | 37 | 23 | **0** | 0 |
+| 24327943 | One feed, for a whole window, behind another | 11 | 0 | **0** | 0 |
+
+The last column would have raised the bound, so we left it. A reduced `bad-day` (`--rate-div 10 --desk-div 5`) prints the same report before and after.
+
+**Not cured: messages near 1 MiB with a small hold,** of which still only one or two fit. The swarm makes none. With sizes up to 1 MB at the same
+bytes a second, the last three workloads failed 82 draws of 120 before, and fail 45 now. Having parked streams hold nothing as well made that 33.
+Setting room aside for one parked stream, so that it gets the next turn, made it 50. Neither was worth a rule: with 8 MiB none of 54 fails, and
+`Settings::held_bytes` states the need. The default gives 65 MiB.
+
+Of 30,222 fresh seeds with the least hold and large messages (among 1.5 million from 40,000,000), two failed before and none does now.
+One of those passes by luck. Like 844895, 40652575 has a path that scatters more than 64 KiB, and desks that are over 250 ms behind when they drop a topic.
+It failed 34 draws of 40 and still fails 11, or none with 128 KiB.
 
 ## The slow start
 
