@@ -16,6 +16,9 @@ pub const MAX_TOPICS: usize = 1 << 16;
 /// How often a publisher describes itself on the control group.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = ms(50);
 
+/// A new publisher multicasts no names before this uptime, since desks take none until it has welcomed them.
+pub(crate) const FIRST_NAMES_AT: Duration = ms(20);
+
 /// What describes a bus and bounds a process's memory.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Settings {

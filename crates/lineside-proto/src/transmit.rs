@@ -41,7 +41,7 @@ pub enum Purpose {
     Data,
     /// A repair sent before anyone asked.
     Parity,
-    /// The answer to a NAK.
+    /// Live messages once more: the answer to a NAK, or the first of a new stream.
     Repair,
     /// Says where a lane has stopped, to expose a lost last packet.
     Probe,

@@ -11,6 +11,7 @@ mod catalog;
 mod catch_up;
 mod convoy;
 mod crowd;
+mod debut;
 mod doorman;
 mod draft;
 mod effort;
@@ -47,6 +48,7 @@ use self::audience::Audience;
 use self::beacon::Beacon;
 use self::catalog::Catalog;
 use self::catch_up::CatchUp;
+use self::debut::Debut;
 use self::doorman::Doorman;
 use self::jam::Jam;
 use self::lanes::Lanes;
@@ -78,8 +80,7 @@ pub struct Publisher {
     born_at: Instant,
     life: Life,
     catalog: Catalog,
-    /// How many topics the control group has been told about.
-    topics_announced: u32,
+    debut: Debut,
     window: Window,
     map: Map,
     lanes: Lanes,
@@ -120,7 +121,7 @@ impl Publisher {
             born_at: now,
             life: Life::Open,
             catalog: Catalog::default(),
-            topics_announced: 0,
+            debut: Debut::new(now, epoch),
             window: Window::new(&settings),
             map: Map::new(now, name, &settings),
             lanes: Lanes::new(&settings, epoch),
@@ -157,7 +158,7 @@ impl Publisher {
             self.window.add_stream();
             self.map.add_stream(&mut self.lanes);
         }
-        if self.topics_announced < self.catalog.topic_count() {
+        if self.debut.has_news(&self.catalog) {
             self.beacon.hurry();
         }
         Ok(ids)
@@ -207,7 +208,7 @@ impl Publisher {
         match Packet::parse(bytes) {
             Err(reason) => self.counters.count_malformed(reason),
             Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, epoch, &beat),
-            Ok(Packet { body: Body::Catalog(_), .. }) => {}
+            Ok(Packet { body: Body::Catalog(_) | Body::Resend(_), .. }) => {}
             Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, from, body),
             Ok(_) => self.counters.dropped_unknown_epoch += 1,
         }
@@ -295,20 +296,17 @@ impl Publisher {
         }
     }
 
-    /// Tells the control group the names of new topics, and then the state of every stream.
+    /// Tells the control group of new topics, and then the state of every stream.
     fn announce(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         if now < self.beacon.deadline() {
             return None;
         }
-        let len = if self.topics_announced < self.catalog.topic_count() {
-            self.catalog.write_page(self.epoch, &mut self.topics_announced, false, buffer)
-        } else {
+        self.debut.poll_transmit(now, &self.catalog, &self.window, &self.lanes.playhead, buffer).or_else(|| {
             if self.beacon.is_between_beats() {
                 self.tidy(now);
             }
-            self.write_heartbeat(now, buffer)
-        };
-        Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control))
+            Some(Transmit::multicast(Group::CONTROL, self.write_heartbeat(now, buffer), Purpose::Control))
+        })
     }
 
     fn tidy(&mut self, now: Instant) {
@@ -342,6 +340,7 @@ impl Publisher {
         let bytes_per_second = messages_per_second * f64::from(self.mean_message_bytes() + 16);
         self.jam.survey(now, bytes_per_second, self.audience.size());
         self.catch_up.rewinds.survey(now, bytes_per_second);
+        self.beacon.is_brisk = self.catch_up.rewinds.is_probing(now);
         let share_wanted = |listener: &_| self.map.share_wanted_by(listener);
         self.catch_up.crowd.survey(bytes_per_second / self.settings.max_datagram as f64, &self.audience, share_wanted);
         let since = self.rerun.consider(
@@ -392,6 +391,9 @@ impl Publisher {
             self.beacon.next_stream += 1;
         }
         self.beacon.page_sent(now, self.window.stream_count());
+        if self.beacon.is_between_beats() {
+            self.debut.end_beat();
+        }
         writer.finish()
     }
 }

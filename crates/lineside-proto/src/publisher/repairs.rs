@@ -89,12 +89,13 @@ impl Repairs {
         let (mut is_refused, is_in_jam) = (false, jam.holds(peer));
         let surely_many = MANY + lane.listeners() / ONE_IN;
         let many = if self.spread > MOSTLY_SHARED { MANY } else { surely_many };
+        let answer_time = nak.round_trip + nak.strain.queueing();
         for number in nak.missing.clone() {
             let Some(demand) = lane.history.demand(number) else { continue };
             is_known = true;
             let [for_all, for_one] = [None, Some(peer)].map(|peer| Resend { lane: index, number, peer });
             let is_on_its_way =
-                demand.multicast_at.is_some_and(|at| now - at <= nak.round_trip) || self.promised.contains(&for_all);
+                demand.multicast_at.is_some_and(|at| now - at <= answer_time) || self.promised.contains(&for_all);
             if std::mem::take(&mut is_first) {
                 let is_echo = is_on_its_way || demand.askers >= surely_many;
                 self.spread = (self.spread + if is_echo { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);

@@ -28,10 +28,11 @@ const COUNTS_FOR: Duration = ms(80);
 const FEWEST_TO_SEE: usize = 2;
 const ONE_IN: usize = 5;
 
-/// The rate is never below the feed's own. It grows in each step while it is used, and falls once for each queue.
+/// The rate is never below the feed's own. It falls once for each queue, and grows in each step while it is used,
+/// unless most are behind that queue.
 const START: f64 = 2.0;
 const STEP_INTERVAL: Duration = ms(10);
-const BOLD_STEP: f64 = 1.08;
+const BOLD_STEP: f64 = 1.05;
 const STEP_DOWN: f64 = 0.7;
 
 /// It is wary until it is this far beyond where it last met a queue, which may only have been desks short of a core.
@@ -121,6 +122,11 @@ impl Rewinds {
         if pauses { History::Pausing } else { History::Paced }
     }
 
+    /// Whether history is being fetched just now, at a rate that hangs on what desks say of a queue.
+    pub fn is_probing(&self, now: Instant) -> bool {
+        self.are_many && now - self.stepped_at < COUNTS_FOR
+    }
+
     /// When another packet of history may go.
     pub fn ready_at(&self, history: History) -> Instant {
         if self.is_queued && history == History::Pausing { Instant::NEVER } else { self.rate.ready_at() }
@@ -136,12 +142,13 @@ impl Rewinds {
             return;
         }
         let recent = || self.desks.values().filter(|desk| now - desk.fetched_at < COUNTS_FOR);
-        let seeing = recent().filter(|desk| desk.path == Path::Queued).count();
+        let count = |path| recent().filter(|desk| desk.path == path).count();
+        let seeing = count(Path::Queued);
         let is_queued = seeing >= FEWEST_TO_SEE.max(recent().count() / ONE_IN);
         if is_queued && !self.is_queued {
             self.wary_below = self.rate.per_second * WARY_BEYOND;
             self.rate.per_second = (self.rate.per_second * STEP_DOWN).max(self.least);
-        } else if self.rate.ready_at() > now {
+        } else if self.rate.ready_at() > now && (!is_queued || count(Path::Clear) > seeing) {
             self.rate.per_second *= if self.rate.per_second < self.wary_below { WARY_STEP } else { BOLD_STEP };
         }
         (self.is_queued, self.stepped_at) = (is_queued, now);

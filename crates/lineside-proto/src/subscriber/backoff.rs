@@ -40,8 +40,8 @@ impl Backoff {
 
     /// How long to wait for the answer to a NAK. It grows, in case the publisher is slow because it is busy.
     pub fn patience(self, attempts: u8, strain: Strain) -> Duration {
-        if strain.is_felt() {
-            return self.round_trip * 5 / 4 + STRAINED_PATIENCE * (1 << attempts);
+        if strain.is_felt() || strain.is_queued() {
+            return self.round_trip * 5 / 4 + strain.queueing() + STRAINED_PATIENCE * (1 << attempts);
         }
         if self.round_trip > Nak::DISTANT && self.spread < SHARED && attempts + 1 < IMPATIENT_NAKS {
             return Nak::DISTANT / 2;

@@ -8,16 +8,20 @@ use rand::Rng;
 use super::baseline::Baseline;
 use super::retry::Retry;
 use crate::Instant;
+use crate::settings::FIRST_NAMES_AT;
 use crate::time::{ms, us};
-use crate::wire::{Hello, List, Report, Tag, Welcome};
+use crate::wire::{Hello, List, Report, Strain, Tag, Welcome};
 
 const REPORT_INTERVAL: Duration = ms(1000);
 
 /// A welcome that took longer than this says too little about the present.
 const STALE_AFTER: Duration = ms(1000);
 
-/// A longer delay is more likely a pause of our own, and over.
-const LONGEST_QUEUE: Duration = ms(30);
+/// Until there is a round trip to go by. A new publisher is greeted by all at once, so its answers may have to queue.
+const FIRST_ANSWER_TIME: Duration = ms(5);
+
+/// A new publisher's names come with the first of its quick heartbeats after they are due.
+const NAMES_WITHIN: Duration = ms(16);
 
 /// Two clocks are assumed to drift apart by less than one part in this many.
 const DRIFT: u32 = 2000;
@@ -82,7 +86,7 @@ impl Contact {
 
     /// How long an answer should take just now. To ask again while it sits in a full queue would add another to it.
     pub fn answer_time(&self) -> Duration {
-        self.round_trip + self.delay.min(LONGEST_QUEUE)
+        self.round_trip + self.delay.min(Strain::LONGEST_QUEUE)
     }
 
     pub fn heard_at(&self) -> Instant {
@@ -103,6 +107,11 @@ impl Contact {
     /// A time of ours by which the publisher had certainly been born.
     pub fn born_by(&self) -> Instant {
         self.clock.0 - (self.clock.1 - self.clock.1 / DRIFT)
+    }
+
+    /// A time of ours by which the publisher has multicast its first names. Before then they are not worth asking for.
+    pub fn named_by(&self) -> Instant {
+        self.clock.0 + (FIRST_NAMES_AT + NAMES_WITHIN) - self.clock.1
     }
 
     /// A time of ours at which the publisher had certainly not yet died.
@@ -171,7 +180,7 @@ impl Contact {
     }
 
     pub fn hello<'a>(&mut self, now: Instant, report: Report, interests: &'a [u8]) -> Hello<'a> {
-        self.hello.sent(now, self.answer_time());
+        self.hello.sent(now, if self.token.is_some() { self.answer_time() } else { FIRST_ANSWER_TIME });
         let (stamp, token) = (Tag(now.as_nanos()), self.token.unwrap_or_default());
         Hello { nonce: self.nonce, stamp, token, report, interests, lanes: List::default() }
     }

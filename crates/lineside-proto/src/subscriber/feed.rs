@@ -393,7 +393,7 @@ impl Feed {
             return;
         }
         if self.lacks_names() && desk.topic_room > 0 {
-            self.lookup.request_by(now);
+            self.lookup.request_by(now.max(self.contact.named_by()));
         } else {
             self.lookup = Retry::IDLE;
         }
@@ -401,6 +401,7 @@ impl Feed {
             return;
         }
         self.tell(desk);
+        self.streams.start_those_owed_everything(&self.contact, desk);
         self.locator.reconsider(now, &self.streams);
         if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
             self.fetcher.wake(now);
@@ -482,6 +483,7 @@ impl Feed {
         let terms = Terms {
             epoch,
             token,
+            window: self.pulse.window(),
             round_trip,
             answer_time: if self.convoy.must_share { self.contact.answer_time() } else { round_trip },
             packets_per_second,

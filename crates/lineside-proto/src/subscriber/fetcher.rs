@@ -23,6 +23,9 @@ const BATCH: Duration = ms(10);
 /// The pace rises one step for each answer, so a round trip left over from a full queue must not make those rare.
 const LONGEST_BATCH: Duration = ms(100);
 
+/// However retries slow down, a hole gets about this many before it leaves the window.
+const TRIES_IN_A_WINDOW: u32 = 32;
+
 const MIN_CREDIT: f64 = 4.0;
 const MAX_CREDIT: f64 = 2048.0;
 const SURE_ROOM: f64 = 0.25;
@@ -33,6 +36,7 @@ const MOST_CAUTION: u8 = 6;
 pub(super) struct Terms {
     pub epoch: Epoch,
     pub token: Tag,
+    pub window: Duration,
     pub round_trip: Duration,
     /// The same with the present delay, if the publisher speaks of a crowd and so makes a queue likely.
     pub answer_time: Duration,
@@ -185,6 +189,7 @@ impl Fetcher {
         let borne_out = std::mem::take(&mut self.borne_out).min(terms.round_trip + delay);
         self.spacing = answer_time.min(LONGEST_ROUND_TRIP).max(borne_out) + Duration::from_secs_f64(1.0 / pace);
         self.request.sent(now, self.spacing);
+        self.request.repeat_at(self.deadline().min(now + self.spacing * 2 + terms.window / TRIES_IN_A_WINDOW));
 
         let (Terms { token, shared_seen, strain, .. }, id) = (terms, self.id);
         let (credit, shared_seen) = if is_begging { (Fetch::BEGGING, None) } else { (credit as u16, shared_seen) };

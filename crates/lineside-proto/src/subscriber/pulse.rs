@@ -37,6 +37,10 @@ impl Pulse {
         self.quiet
     }
 
+    pub fn window(&self) -> Duration {
+        self.window
+    }
+
     #[inline]
     pub fn is_silent(&self) -> bool {
         self.quiet >= SILENT_AFTER

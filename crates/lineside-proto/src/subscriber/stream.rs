@@ -7,6 +7,7 @@
 mod model;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::desk::Desk;
 use super::directory::Directory;
@@ -55,11 +56,13 @@ pub(super) struct Stream {
     dropped_until: Position,
     /// What comes after this is not worth asking for, because a rerun on the lanes is going to bring it.
     pub horizon: Position,
+    /// An uptime of the publisher's before which the stream had no messages.
+    pub born_after: Duration,
 }
 
 impl Stream {
-    /// `is_newborn` if it is known to have been declared after we met the epoch.
-    pub fn new(id: StreamId, is_newborn: bool) -> Self {
+    /// `born_after` is given if it is known to have been declared after we met the epoch.
+    pub fn new(id: StreamId, born_after: Option<Duration>) -> Self {
         let start = Position::start_of(1);
         Self {
             id,
@@ -67,12 +70,13 @@ impl Stream {
             next: start,
             known: start,
             owed_from: 1,
-            fresh_from: is_newborn.then_some(1),
+            fresh_from: born_after.map(|_| 1),
             held: Shelf::default(),
             assembly: None,
             parked_for: None,
             dropped_until: start,
             horizon: Position::END,
+            born_after: born_after.unwrap_or_default(),
         }
     }
 

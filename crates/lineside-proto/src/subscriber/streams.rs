@@ -28,8 +28,8 @@ pub(super) struct Streams {
     pub directory: Directory,
     chart: Chart,
     streams: Vec<Stream>,
-    /// A heartbeat has shown that we had every name, so any stream that comes now is new.
-    has_had_all_names: bool,
+    /// The latest uptime at which a heartbeat showed that we had every name. Any stream that comes now is younger.
+    had_all_names_at: Option<Duration>,
     /// Set when routes or interests change, so that lanes are chosen again.
     pub needs_tuning: bool,
 }
@@ -41,7 +41,7 @@ impl Streams {
             directory: Directory::default(),
             chart: Chart::default(),
             streams: Vec::new(),
-            has_had_all_names: false,
+            had_all_names_at: None,
             needs_tuning: false,
         }
     }
@@ -107,7 +107,7 @@ impl Streams {
             };
             desk.topic_room -= 1;
             if entry.stream.index() == self.streams.len() {
-                self.streams.push(Stream::new(entry.stream, self.has_had_all_names));
+                self.streams.push(Stream::new(entry.stream, self.had_all_names_at));
                 self.chart.add_stream();
             }
             if desk.subscriptions.join_point(entry.topic).is_some() {
@@ -128,7 +128,9 @@ impl Streams {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
         let knows_all_names = beat.topics <= self.directory.topic_count();
         // Names come only after a welcome. Any heartbeat before that could be a recording.
-        self.has_had_all_names |= knows_all_names && !self.streams.is_empty();
+        if knows_all_names && !self.streams.is_empty() {
+            self.had_all_names_at = Some(beat.uptime);
+        }
         if !knows_all_names {
             self.chart.foresee(beat);
         }
@@ -141,6 +143,17 @@ impl Streams {
                 stream.pass_over(state.newest);
             }
             stream.settle_before((state.newest + 1).saturating_sub(state.repairable), Cause::Expired, outlet);
+        }
+    }
+
+    /// There is no need to ask where to begin a stream that is younger than its subscription.
+    pub fn start_those_owed_everything(&mut self, contact: &Contact, desk: &mut Desk) {
+        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+        for stream in &mut self.streams {
+            if matches!(stream.interest(), Interest::Locating(join) if contact.uptime_at(join.since) <= stream.born_after)
+            {
+                stream.start_at(1, outlet);
+            }
         }
     }
 

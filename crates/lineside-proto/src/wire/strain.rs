@@ -25,6 +25,9 @@ impl Strain {
     /// More delay than this is taken for a queue.
     pub(crate) const QUEUED: Duration = ms(4);
 
+    /// A longer delay is more likely a pause of the subscriber's own, and over.
+    pub(crate) const LONGEST_QUEUE: Duration = ms(30);
+
     /// Loss and delay as one figure, up to 100.
     pub(crate) fn percent(&self) -> u16 {
         self.lost_percent.saturating_add(self.delay.div_duration_f32(DELAY_WORTH_A_PERCENT) as u16).min(100)
@@ -37,6 +40,11 @@ impl Strain {
 
     pub(crate) fn is_felt(&self) -> bool {
         self.percent() > FELT_PERCENT
+    }
+
+    /// How much later than its round trip an answer should be expected. To ask or answer again meanwhile adds to the queue.
+    pub(crate) fn queueing(&self) -> Duration {
+        if self.is_queued() { self.delay.min(Self::LONGEST_QUEUE) } else { Duration::ZERO }
     }
 
     pub(crate) fn is_queued(&self) -> bool {

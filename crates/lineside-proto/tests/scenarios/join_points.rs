@@ -205,6 +205,23 @@ fn messages_that_arrived_are_delivered_though_their_publisher_died_before_saying
 }
 
 #[test]
+fn messages_of_an_older_stream_are_delivered_too_though_their_publisher_died_before_saying_where_to_begin() {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber("nothing"), bus.start_publisher("feed"));
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    bus.net.lose(move |datagram| datagram.from == desk);
+    bus.subscribe(desk, "a", NOW);
+    bus.run(ms(100));
+    bus.publish(feed, "a", 2);
+    bus.run(ms(100));
+    assert_eq!(bus.account(desk, feed, "a"), []);
+    bus.crash(feed);
+    bus.run(ms(11_000));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
 fn what_waited_in_the_socket_from_before_a_subscription_is_not_delivered_when_its_publisher_has_gone() {
     for ending in [Bus::close, Bus::crash] {
         let mut bus = Bus::new();

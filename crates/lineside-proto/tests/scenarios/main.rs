@@ -11,6 +11,7 @@ mod epochs;
 mod fetching;
 mod floods;
 mod harness;
+mod herds;
 mod isolation;
 mod join_points;
 mod memory;

@@ -4,7 +4,7 @@ use lineside_proto::wire::Body;
 use lineside_proto::{Error, MAX_MESSAGE_BYTES, Purpose, TopicId};
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, ms};
+use crate::harness::{Bus, NOW, ms};
 
 #[test]
 fn a_cut_just_short_of_the_window_loses_nothing() {
@@ -111,6 +111,21 @@ fn a_gap_is_named_though_its_publisher_died_before_saying_where_the_stream_start
     bus.crash(feed);
     bus.run(ms(10_500));
     assert_eq!(bus.account(desk, feed, "late"), [Expired(feed, 1..=2)]);
+}
+
+#[test]
+fn a_gap_in_a_stream_older_than_its_subscription_is_named_though_the_publisher_never_said_where_to_start() {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber("nothing"), bus.start_publisher("feed"));
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    bus.net.lose(move |datagram| datagram.from == desk || datagram.purpose != Purpose::Control);
+    bus.subscribe(desk, "a", NOW);
+    bus.publish(feed, "a", 2);
+    bus.run(ms(100));
+    bus.crash(feed);
+    bus.run(ms(10_500));
+    assert_eq!(bus.account(desk, feed, "a"), [Expired(feed, 1..=2)]);
 }
 
 #[test]

@@ -129,7 +129,7 @@ proptest! {
         let mut desk = Subscriber::new(Settings::default(), [0; 32], Instant::default()).unwrap().desk;
         let mut directory = Directory::default();
         let topic = directory.add(&CatalogEntry { topic: "a", stream: StreamId(0), stream_name: None }).unwrap();
-        let mut stream = Stream::new(directory.set_wanted(topic, true), true);
+        let mut stream = Stream::new(directory.set_wanted(topic, true), Some(Duration::ZERO));
         stream.want(JoinPoint { since: Instant::default(), rewind: Duration::ZERO });
         let outlet = &mut Outlet { desk: &mut desk, directory: &directory, slot: 0 };
         let mut model = Model::default();

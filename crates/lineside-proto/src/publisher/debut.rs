@@ -1,0 +1,85 @@
+//! Brings new topics before the control group: their names, and then the first messages of their streams.
+//!
+//! Every desk hears of a new topic at the same moment. Whatever one of them has to ask for, a thousand do, and the
+//! answers can fill a link. So what they would all ask for is said once, where they all listen.
+
+use std::time::Duration;
+
+use super::catalog::Catalog;
+use super::fetch::write_run;
+use super::playhead::Playhead;
+use super::window::Window;
+use crate::settings::FIRST_NAMES_AT;
+use crate::time::ms;
+use crate::wire::{Body, Data, LaneHeader, List, Want};
+use crate::{Epoch, Group, Instant, Position, Purpose, StreamId, Transmit};
+
+/// By then those who want a new stream have joined its lane.
+const LASTS: Duration = ms(20);
+
+#[derive(Debug)]
+struct Debutant {
+    stream: StreamId,
+    /// The control group has had everything before this.
+    next: Position,
+    until: Instant,
+}
+
+#[derive(Debug)]
+pub(super) struct Debut {
+    epoch: Epoch,
+    begins_at: Instant,
+    topics_named: u32,
+    streams_named: usize,
+    debutants: Vec<Debutant>,
+    /// Most desks do not want these messages, so each beat has one packet of them at the most.
+    has_had_turn: bool,
+}
+
+impl Debut {
+    pub fn new(now: Instant, epoch: Epoch) -> Self {
+        let begins_at = now + FIRST_NAMES_AT;
+        Self { epoch, begins_at, topics_named: 0, streams_named: 0, debutants: Vec::new(), has_had_turn: false }
+    }
+
+    pub fn has_news(&self, catalog: &Catalog) -> bool {
+        self.topics_named < catalog.topic_count()
+    }
+
+    /// Writes the next packet that must go before a heartbeat.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        window: &Window,
+        playhead: &Playhead,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        if now >= self.begins_at && self.has_news(catalog) {
+            let streams = (self.streams_named..window.stream_count()).map(|index| StreamId(index as u32));
+            let (next, until) = (Position::start_of(1), now + LASTS);
+            self.debutants.extend(streams.map(|stream| Debutant { stream, next, until }));
+            self.streams_named = window.stream_count();
+            let len = catalog.write_page(self.epoch, &mut self.topics_named, false, buffer);
+            return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
+        }
+        if std::mem::replace(&mut self.has_had_turn, true) {
+            return None;
+        }
+        self.debutants.retain(|debutant| now < debutant.until);
+        let lane = LaneHeader { group: Group::CONTROL, number: 0, listeners: 0 };
+        let mut writer =
+            Body::Resend(Data { lane, patience: None, records: List::default() }).start(self.epoch, buffer);
+        let mut has_any = false;
+        for Debutant { stream, next, .. } in &mut self.debutants {
+            let want = Want { stream: *stream, from: *next, until: Position::start_of(playhead.newest(*stream) + 1) };
+            *next = write_run(&mut writer, want, window).until;
+            has_any |= want.from < *next;
+        }
+        has_any.then(|| Transmit::multicast(Group::CONTROL, writer.finish(), Purpose::Repair))
+    }
+
+    pub fn end_beat(&mut self) {
+        self.has_had_turn = false;
+    }
+}
