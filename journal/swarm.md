@@ -74,6 +74,13 @@ Work on [the jam](jam.md) used fresh seeds, which found three faults in it (2083
 65,929 from 5,000,000 at d5de3eb. One failed: 3289503, where messages of up to 300 KB meet a hold of 64 KiB and a window of 0.5 s. Its workload loses messages on 36ac451 too.
 At 74fc3ff, seeds 0 to 690,138 ran, and none failed.
 
+Four of 355,310 seeds from 24,000,000 failed at 100678a, for want of [room for large messages](hard-pressed.md#room-for-large-messages).
+With that cured (01fdd1f) none of them does, nor any of 300,000 from 31,000,000. At 4431091 one of 400,000 from 32,000,000 failed, and is **not cured**:
+
+| Seed | Conditions | Cause |
+|---|---|---|
+| 32126008: 2 lost, with notices | Desks' ports carry 0.4 Mbit/s until 1.1 s before the window's end; 5% loss | The pace takes most of that second to climb from its floor. Then one desk waited 514 ms to repeat a fetch, by a round trip of 313 ms left over from the full queue. Its workload gives notices in 728 draws of 2,000, and in 652 at 01fdd1f |
+
 That is no proof that none can. The workloads of 844895 and 976105 still failed 3 other draws of 100 at 0494e38, where a path scatters more than
 the hold can take, or a repair takes longer than its publisher has to live.
 
