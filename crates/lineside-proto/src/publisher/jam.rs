@@ -36,6 +36,9 @@ const CLEARED_OF_QUEUE_AFTER: Duration = COUNTS_FOR;
 /// While a delay is borne, the ration stays within this multiple of the feed's rate, in case it is a queue after all.
 const MOST_BEHIND_A_DELAY: f64 = 4.0;
 
+/// Thrift costs every desk time, so one hiccup must not call for it.
+const THRIFT_AFTER: Duration = ms(100);
+
 const OVERDRAFT: Duration = ms(20);
 
 const STEP_INTERVAL: Duration = ms(10);
@@ -66,6 +69,8 @@ pub(super) struct Jam {
     /// In all, not counting outages.
     full_for: Duration,
     narrow_until: Instant,
+    /// In all, since the path last came to be narrow.
+    queued_for: Duration,
     bears_delay_until: Instant,
     /// After bearing it proved a mistake.
     heeds_delay_until: Instant,
@@ -126,6 +131,11 @@ impl Jam {
     /// Whether a queue has lately shown that the path has little room.
     pub fn is_narrow(&self, now: Instant) -> bool {
         now < self.narrow_until
+    }
+
+    /// Whether most desks are behind a narrow link, so that the lanes themselves should take less of it.
+    pub fn calls_for_thrift(&self, now: Instant) -> bool {
+        self.is_narrow(now) && self.queued_for >= THRIFT_AFTER && self.strained.len() * 2 >= self.audience
     }
 
     /// When the ration will have room for another packet. A pressing one may overdraw it, and so goes first.
@@ -192,6 +202,8 @@ impl Jam {
             self.full_for += elapsed.min(COUNTS_FOR);
         }
         if level.is_queued {
+            self.queued_for =
+                if self.is_narrow(now) { self.queued_for + elapsed.min(COUNTS_FOR) } else { Duration::ZERO };
             self.narrow_until = now + LASTS;
         }
         let ration = self.ration.get_or_insert_with(|| Ration::new(now, self.feed_bytes_per_second));

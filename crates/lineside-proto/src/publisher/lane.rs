@@ -26,8 +26,8 @@ const QUIET_BLOCK_TIME: Duration = us(200);
 /// If a lane's bursts are closer than this, the next one exposes a loss about as soon as parity would mend it.
 const CLOSE_BURSTS: Duration = us(300);
 
-/// A lane with no known listener is sent for the sake of any that cannot be heard, and waits this long to fill a packet.
-const UNHEARD_LINGER: Duration = ms(10);
+/// How long a frugal lane waits to fill a packet.
+const FRUGAL_LINGER: Duration = ms(10);
 
 /// On a lane this busy the next packet exposes a loss at once, and a NAK is no slower than parity.
 const BUSY_PACKETS_PER_SECOND: f64 = 5000.0;
@@ -46,6 +46,8 @@ pub(super) struct Lane {
     pub airtime: Airtime,
     audience: LaneAudience,
     protection: Protection,
+    /// Parity, probes and small packets can take more room than the messages. On a full link they cause more loss than they mend.
+    is_thrifty: bool,
     rows_sent: u16,
     last_message_at: Instant,
     mean_gap: Duration,
@@ -67,6 +69,7 @@ impl Lane {
             airtime: Airtime::default(),
             audience: LaneAudience::default(),
             protection: Protection::default(),
+            is_thrifty: false,
             rows_sent: 0,
             last_message_at: Instant::default(),
             mean_gap: QUIET_GAP,
@@ -91,13 +94,16 @@ impl Lane {
         self.audience.listeners = self.audience.listeners.max(1);
     }
 
-    pub fn adapt_to(&mut self, uptime: Duration, audience: LaneAudience, lane_rate: f64) {
-        self.audience = audience;
+    pub fn adapt_to(&mut self, uptime: Duration, audience: LaneAudience, lane_rate: f64, is_thrifty: bool) {
+        (self.audience, self.is_thrifty) = (audience, is_thrifty);
         let is_flushed =
             self.flushed_at > Instant::default() && self.last_message_at - self.flushed_at < QUIET_GAP * 10;
         self.packet_rate.observe(uptime, self.history.newest());
         let mends_quickly = is_flushed || self.packet_rate.per_second() > BUSY_PACKETS_PER_SECOND;
         self.protection.adapt_to(audience, lane_rate, mends_quickly);
+        if is_thrifty {
+            self.protection.switch_off();
+        }
     }
 
     /// Adds a record to the draft, unless that has no room for it.
@@ -202,12 +208,17 @@ impl Lane {
     /// Parity exposes a lost packet as well as a first probe would. So does the next packet of a clean, busy lane.
     fn first_probe(&self, has_parity: bool) -> usize {
         match (self.protection.is_on(), has_parity) {
-            _ if !self.has_listeners() => PROBE_GAPS.len() - 1,
+            _ if self.is_frugal() => PROBE_GAPS.len() - 1,
             (true, _) => 1,
             (false, true) => 2,
             (false, false) if self.effort == Effort::Hard => 1,
             (false, false) => usize::from(self.audience.loss() <= CLEAN && !self.is_quiet()),
         }
+    }
+
+    /// Whether room matters more than time. A lane with no known listener is sent only for any that cannot be heard.
+    fn is_frugal(&self) -> bool {
+        self.is_thrifty || !self.has_listeners()
     }
 
     fn is_quiet(&self) -> bool {
@@ -217,7 +228,7 @@ impl Lane {
     #[inline]
     fn linger(&self) -> Duration {
         match (self.is_quiet(), self.protection.is_on()) {
-            _ if !self.has_listeners() => UNHEARD_LINGER,
+            _ if self.is_frugal() => FRUGAL_LINGER,
             (true, _) => QUIET_LINGER,
             (false, true) => self.protection.block_time(),
             (false, false) => LINGER,

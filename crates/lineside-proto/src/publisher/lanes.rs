@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::audience::LaneAudience;
-use super::effort::EffortMeter;
+use super::effort::{Effort, EffortMeter};
 use super::history::Buffers;
 use super::lane::Lane;
 use super::playhead::Playhead;
@@ -45,6 +45,7 @@ pub(super) struct Lanes {
     ready: VecDeque<usize>,
     pub repairs: Repairs,
     opens_at: Instant,
+    is_thrifty: bool,
     flushing: bool,
     /// About what share of the latest drafts were ended by a flush, and not by their time running out.
     flushed_share: f32,
@@ -65,6 +66,7 @@ impl Lanes {
             ready: VecDeque::new(),
             repairs: Repairs::new(),
             opens_at: Instant::NEVER,
+            is_thrifty: false,
             flushing: false,
             flushed_share: 0.0,
             meter: EffortMeter::new(),
@@ -121,13 +123,15 @@ impl Lanes {
         &mut self,
         uptime: Duration,
         messages_per_second: f64,
+        is_thrifty: bool,
         audience_of: impl Fn(Group) -> LaneAudience,
     ) {
+        self.is_thrifty = is_thrifty;
         let expected =
             if messages_per_second > 0.0 { messages_per_second } else { RATE_TO_EXPECT * self.paths.len() as f64 };
         let lane_rate = expected / self.count_heard().max(1) as f64;
         for (index, lane) in self.lanes.iter_mut().enumerate() {
-            lane.adapt_to(uptime, audience_of(lane.group), lane_rate);
+            lane.adapt_to(uptime, audience_of(lane.group), lane_rate, is_thrifty);
             self.timers.set(index, lane.deadline());
         }
     }
@@ -204,7 +208,7 @@ impl Lanes {
 
     fn end_bursts(&mut self, now: Instant) {
         self.flushing = false;
-        let effort = self.meter.effort(now);
+        let effort = if self.is_thrifty { Effort::Hard } else { self.meter.effort(now) };
         for index in 0..self.lanes.len() {
             if self.lanes[index].is_worth_flushing(now, effort) {
                 self.flushed_share += (1.0 - self.flushed_share) / DRAFTS_REMEMBERED;

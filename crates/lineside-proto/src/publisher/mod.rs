@@ -325,7 +325,8 @@ impl Publisher {
             self.beacon.hurry();
         }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
-        self.lanes.adapt_to(now - self.born_at, self.map.messages_per_second(), |group| self.audience.of_lane(group));
+        let (messages_per_second, is_thrifty) = (self.map.messages_per_second(), self.jam.calls_for_thrift(now));
+        self.lanes.adapt_to(now - self.born_at, messages_per_second, is_thrifty, |group| self.audience.of_lane(group));
         self.survey_trouble(now);
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;

@@ -87,6 +87,10 @@ impl Protection {
         self.packet_price = (PACKET_PRICE * stretch * stretch) as usize;
     }
 
+    pub fn switch_off(&mut self) {
+        self.is_on = false;
+    }
+
     #[inline]
     pub fn block_time(&self) -> Duration {
         self.block_time
