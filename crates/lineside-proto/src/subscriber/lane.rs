@@ -20,8 +20,9 @@ const FEW: u64 = 4;
 /// After this many NAKs the lane gives up, and leaves the gap to a fetch.
 const MAX_ATTEMPTS: u8 = 5;
 
-/// If the first that is heard of a lane is a probe or parity, this long after it was joined, the packet before was lost.
-/// If it is data, there was none since we joined: we would have heard a probe for it.
+/// If a lane is first heard long after it was joined, these few packets before may have been lost, and are asked for.
+/// If it is heard at once, they were sent before we joined.
+const LOOK_BACK: u64 = 2;
 const JOIN_TIME: Duration = us(20_000);
 
 /// How late promised parity may be before it is taken for lost.
@@ -194,8 +195,8 @@ impl Lane {
         desk: &mut Desk,
     ) -> bool {
         let previous = self.newest.replace(header.number);
-        let first_owed = || if now - self.joined_at > JOIN_TIME { header.number.max(1) } else { gap_end };
-        let gap = previous.map_or_else(first_owed, |previous| previous + 1)..gap_end;
+        let look_back = || if now - self.joined_at > JOIN_TIME { LOOK_BACK } else { 0 };
+        let gap = previous.unwrap_or_else(|| gap_end.saturating_sub(look_back() + 1)) + 1..gap_end;
         let silence = now - std::mem::replace(&mut self.advanced_at, now);
         self.listeners = header.listeners;
         if gap.is_empty() {
