@@ -302,3 +302,41 @@ fn a_jam_on_one_rack_does_not_starve_a_desk_on_another() {
         assert_eq!(report.faults[0].impaired_lost, 0);
     }
 }
+
+/// Desks used to leave the lanes with a hole of just this length, but not all of them, and those that did never caught up.
+#[test]
+fn a_crowd_behind_a_narrow_link_gets_over_a_cut_of_a_second_or_two() {
+    let text = r#"
+        duration_s = 7
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 16, rate = 4000 }]
+        desks = [{ name = "site", count = 64, racks = [1, 1], topics = 12, interest = "uniform" }]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.025, buffer_kib = 64 },
+            { kind = "link", on = "racks", pick = [1, 1], dir = "both", loss = 1, at_s = 1.5, for_s = 1.4 },
+        ]
+    "#;
+    for seed in 1..=3 {
+        assert_current_within(&run(&format!("seed = {seed}\n{text}")), 1, 3.0);
+    }
+}
+
+/// With parity the lanes alone overflow this link, and the desks in the other rack lost messages too.
+#[test]
+fn lanes_make_room_on_a_publishers_own_full_link() {
+    let text = r#"
+        duration_s = 8
+        window_s = 4
+        network = { host_gbit = 0.015, buffer_kib = 256 }
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 16, rate = 4000 }]
+        desks = [
+            { name = "site", count = 64, racks = [1, 1], topics = 12, interest = "uniform" },
+            { name = "centre", count = 6, racks = [2, 2], topics = 12, interest = "uniform" },
+        ]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.001 },
+            { kind = "link", on = "racks", pick = [1, 1], dir = "both", loss = 1, at_s = 1.5, for_s = 0.7 },
+        ]
+    "#;
+    assert_current_within(&run(text), 0, 5.0);
+}

@@ -36,8 +36,8 @@ const CLEARED_OF_QUEUE_AFTER: Duration = COUNTS_FOR;
 /// While a delay is borne, the ration stays within this multiple of the feed's rate, in case it is a queue after all.
 const MOST_BEHIND_A_DELAY: f64 = 4.0;
 
-/// Thrift costs every desk time, so one hiccup must not call for it.
-const THRIFT_AFTER: Duration = ms(100);
+/// Thrift costs every desk time, so it waits until a queue has stood for this long in all.
+const THRIFT_AFTER: Duration = ms(400);
 
 const OVERDRAFT: Duration = ms(20);
 

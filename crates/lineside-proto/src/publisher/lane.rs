@@ -26,8 +26,8 @@ const QUIET_BLOCK_TIME: Duration = us(200);
 /// If a lane's bursts are closer than this, the next one exposes a loss about as soon as parity would mend it.
 const CLOSE_BURSTS: Duration = us(300);
 
-/// How long a frugal lane waits to fill a packet.
-const FRUGAL_LINGER: Duration = ms(10);
+/// A thrifty lane waits this long to fill a packet. So does one with no known listener, sent for any that cannot be heard.
+const LONG_LINGER: Duration = ms(10);
 
 /// On a lane this busy the next packet exposes a loss at once, and a NAK is no slower than parity.
 const BUSY_PACKETS_PER_SECOND: f64 = 5000.0;
@@ -46,7 +46,7 @@ pub(super) struct Lane {
     pub airtime: Airtime,
     audience: LaneAudience,
     protection: Protection,
-    /// Parity, probes and small packets can take more room than the messages. On a full link they cause more loss than they mend.
+    /// Parity and small packets can take as much room again as the messages, which a full link cannot spare.
     is_thrifty: bool,
     rows_sent: u16,
     last_message_at: Instant,
@@ -208,17 +208,13 @@ impl Lane {
     /// Parity exposes a lost packet as well as a first probe would. So does the next packet of a clean, busy lane.
     fn first_probe(&self, has_parity: bool) -> usize {
         match (self.protection.is_on(), has_parity) {
-            _ if self.is_frugal() => PROBE_GAPS.len() - 1,
+            _ if !self.has_listeners() => PROBE_GAPS.len() - 1,
+            _ if self.is_thrifty => 1,
             (true, _) => 1,
             (false, true) => 2,
             (false, false) if self.effort == Effort::Hard => 1,
             (false, false) => usize::from(self.audience.loss() <= CLEAN && !self.is_quiet()),
         }
-    }
-
-    /// Whether room matters more than time. A lane with no known listener is sent only for any that cannot be heard.
-    fn is_frugal(&self) -> bool {
-        self.is_thrifty || !self.has_listeners()
     }
 
     fn is_quiet(&self) -> bool {
@@ -228,7 +224,7 @@ impl Lane {
     #[inline]
     fn linger(&self) -> Duration {
         match (self.is_quiet(), self.protection.is_on()) {
-            _ if self.is_frugal() => FRUGAL_LINGER,
+            _ if self.is_thrifty || !self.has_listeners() => LONG_LINGER,
             (true, _) => QUIET_LINGER,
             (false, true) => self.protection.block_time(),
             (false, false) => LINGER,

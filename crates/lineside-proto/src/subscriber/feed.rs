@@ -13,7 +13,7 @@ use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
 use super::hunger::Hunger;
 use super::inbox::Happening;
-use super::lag::{Company, Lag};
+use super::lag::Lag;
 use super::lanes::Lanes;
 use super::locator::Locator;
 use super::narrator::{Facts, Narrator};
@@ -260,7 +260,9 @@ impl Feed {
             self.streams.abandon_stuck_assemblies(desk);
         }
         let has_resumed = self.streams.resume_parked(desk);
-        let lag_changed = self.lag.review(now, self.streams.backlog(), self.company(now, desk));
+        // A heavy desk cannot hold the lanes for long, so it decides alone whether to leave them.
+        let is_in_crowd = self.convoy.must_share && desk.is_light;
+        let lag_changed = self.lag.review(now, self.streams.backlog(), is_in_crowd);
         if lag_changed && self.lag.is_behind() {
             desk.counters.fell_behind += 1;
             self.lanes.leave_all(desk);
@@ -405,15 +407,6 @@ impl Feed {
         self.locator.reconsider(now, &self.streams);
         if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
             self.fetcher.wake(now);
-        }
-    }
-
-    /// A heavy desk cannot hold the lanes for long, so it decides alone whether to leave them.
-    fn company(&self, now: Instant, desk: &Desk) -> Company {
-        match self.convoy.must_share && desk.is_light {
-            false => Company::Few,
-            true if desk.strain.was_felt_lately(now) => Company::Jam,
-            true => Company::Crowd,
         }
     }
 

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use super::mending::Mending;
 use super::streams::Backlog;
 use crate::Instant;
 use crate::time::ms;
@@ -14,10 +13,12 @@ use crate::time::ms;
 const BEHIND_SECONDS: f64 = 0.2;
 const BEHIND_PACKETS: f64 = 64.0;
 
-/// Desks that missed the same should all stay or all leave, or else their link has to carry the lanes and everything again.
-/// So in a crowd they stay with up to this multiple of that, while it is mending. In a jam, if it is not, a part is enough to leave.
-const MOST_TO_STAY_WITH: f64 = 7.0;
-const BEHIND_IN_JAM: f64 = 0.25;
+/// Desks that missed the same should all stay, or else their link has to carry the lanes and everything again. So one
+/// in a crowd leaves only if its backlog has grown by this multiple of that, which shows that the lanes do not get through.
+const GROWTH_TO_LEAVE: f64 = 2.0;
+
+/// The whole of a new backlog takes this long to come to light.
+const SETTLES_IN: Duration = ms(140);
 
 /// It goes back to the lanes with this part of that left. Any sooner, and a crowd leaves its convoy with much to fetch singly.
 const NEAR_ENOUGH: f64 = 0.125;
@@ -40,15 +41,6 @@ const ASSEMBLY_SECONDS: f64 = 0.02;
 /// The next fault may come at any time, so a backlog is worth fetching at a pace that would clear it this soon.
 const BACKLOG_SECONDS: f64 = 0.25;
 
-/// Who else is fetching from the publisher.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Company {
-    Few,
-    Crowd,
-    /// A crowd, and our own path is strained.
-    Jam,
-}
-
 /// What a subscriber does while the publisher's lanes are resending the past.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Rerun {
@@ -65,7 +57,8 @@ pub(super) struct Lag {
     changed_at: Option<Instant>,
     severe_since: Option<Instant>,
     late_since: Option<Instant>,
-    mending: Mending,
+    /// Since the backlog came to light.
+    least_severity: f64,
     /// How long to keep pulling, even if current, before trying the lanes again.
     stay: Duration,
     pub backlog: Backlog,
@@ -133,16 +126,15 @@ impl Lag {
     }
 
     /// Says whether `is_behind` has changed.
-    pub fn review(&mut self, now: Instant, backlog: Backlog, company: Company) -> bool {
+    pub fn review(&mut self, now: Instant, backlog: Backlog, is_in_crowd: bool) -> bool {
         self.backlog = backlog;
         let severity = self.backlog_packets() / (self.live_packets_per_second() * BEHIND_SECONDS).max(BEHIND_PACKETS);
-        self.severe_since = (severity > if company == Company::Jam { BEHIND_IN_JAM } else { 1.0 })
-            .then(|| self.severe_since.unwrap_or(now));
+        self.severe_since = (severity > 1.0).then(|| self.severe_since.unwrap_or(now));
         let is_late = backlog.messages as f64 > (backlog.wanted_per_second * LATE.as_secs_f64()).max(LATE_MESSAGES);
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let severe_for = self.severe_since.map_or(Duration::ZERO, |since| now - since);
-        let is_mending = self.mending.review(now, backlog.messages, severe_for);
-        let stays = company != Company::Few && is_mending && severity < MOST_TO_STAY_WITH;
+        self.least_severity = if severe_for < SETTLES_IN { severity } else { self.least_severity.min(severity) };
+        let stays = is_in_crowd && severity < self.least_severity + GROWTH_TO_LEAVE;
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
         let changes = match (self.rerun, self.is_behind) {
             (Some(Rerun::Leads), is_behind) => !is_behind,
@@ -168,22 +160,19 @@ mod tests {
     use super::*;
 
     /// When a desk leaves the lanes, given how many milliseconds of the feed it lacks at each time.
-    fn leaves_at(company: Company, lacks: impl Fn(u64) -> u64) -> Option<u64> {
+    fn leaves_at(is_in_crowd: bool, lacks: impl Fn(u64) -> u64) -> Option<u64> {
         let mut lag = Lag { packets_per_message: 1.0, ..Lag::new(1400.0) };
         (0..2000).step_by(25).find(|&time| {
             let backlog = Backlog { messages: lacks(time), wanted_per_second: 1000.0, ..Backlog::default() };
-            lag.review(Instant::default() + ms(time), backlog, company)
+            lag.review(Instant::default() + ms(time), backlog, is_in_crowd)
         })
     }
 
     #[test]
-    fn a_crowd_stays_with_a_short_hole_only_while_that_is_mending() {
-        let mending = |time: u64| 600u64.saturating_sub(time / 3);
-        assert_eq!(leaves_at(Company::Few, mending), Some(75));
-        assert_eq!(leaves_at(Company::Crowd, mending), None);
-        assert_eq!(leaves_at(Company::Crowd, |_| 3000), Some(75));
-        assert_eq!(leaves_at(Company::Crowd, |_| 600), Some(1125));
-        assert_eq!(leaves_at(Company::Crowd, |_| 100), None);
-        assert_eq!(leaves_at(Company::Jam, |_| 100), Some(1125));
+    fn a_crowd_stays_with_any_hole_unless_that_grows() {
+        assert_eq!(leaves_at(false, |_| 600), Some(75));
+        assert_eq!(leaves_at(true, |_| 600), None);
+        assert_eq!(leaves_at(true, |time| (time * 50).min(5000)), None);
+        assert_eq!(leaves_at(true, |time| 610 + time / 2), Some(925));
     }
 }

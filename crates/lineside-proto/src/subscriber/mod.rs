@@ -24,7 +24,6 @@ mod lane;
 mod lanes;
 mod locator;
 mod loss_meter;
-mod mending;
 mod narrator;
 mod overdue;
 mod pace;
