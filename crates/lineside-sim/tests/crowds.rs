@@ -312,16 +312,16 @@ fn a_crowd_behind_a_narrow_link_gets_over_a_cut_of_a_second_or_two() {
         desks = [{ name = "site", count = 64, racks = [1, 1], topics = 12, interest = "uniform" }]
         fault = [
             { kind = "link", on = "desks", dir = "both", loss = 0.01 },
-            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.025, buffer_kib = 64 },
+            { kind = "link", on = "racks", pick = [1, 1], gbit = 0.025, buffer_kib = 64, at_s = 0, for_s = 6.5 },
             { kind = "link", on = "racks", pick = [1, 1], dir = "both", loss = 1, at_s = 1.5, for_s = 1.4 },
         ]
     "#;
-    for seed in 1..=3 {
+    for seed in 1..=4 {
         assert_current_within(&run(&format!("seed = {seed}\n{text}")), 1, 3.0);
     }
 }
 
-/// With parity the lanes alone overflow this link, and the desks in the other rack lost messages too.
+/// Parity leaves this link no room for the crowd. The desks in the other rack used to lose messages too.
 #[test]
 fn lanes_make_room_on_a_publishers_own_full_link() {
     let text = r#"

@@ -17,6 +17,9 @@ const BEHIND_PACKETS: f64 = 64.0;
 /// in a crowd leaves only if its backlog has grown by this multiple of that, which shows that the lanes do not get through.
 const GROWTH_TO_LEAVE: f64 = 2.0;
 
+/// Word of the crowd may itself be in the queue. A desk that left no longer ago than this, without it, comes back.
+const SECOND_THOUGHTS: Duration = ms(500);
+
 /// The whole of a new backlog takes this long to come to light.
 const SETTLES_IN: Duration = ms(140);
 
@@ -55,6 +58,8 @@ pub(super) struct Lag {
     rerun: Option<Rerun>,
     is_behind: bool,
     changed_at: Option<Instant>,
+    /// Whether it was in a crowd then.
+    knew_of_crowd: bool,
     severe_since: Option<Instant>,
     late_since: Option<Instant>,
     /// Since the backlog came to light.
@@ -138,11 +143,15 @@ impl Lag {
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
         let changes = match (self.rerun, self.is_behind) {
             (Some(Rerun::Leads), is_behind) => !is_behind,
+            (_, true) if is_in_crowd && !self.knew_of_crowd && since_change < SECOND_THOUGHTS => {
+                self.severe_since = None;
+                true
+            }
             (_, true) => severity < NEAR_ENOUGH && since_change >= self.stay,
             (_, false) => severe_for >= PERSISTENCE && !stays,
         };
         if changes {
-            (self.is_behind, self.changed_at) = (!self.is_behind, Some(now));
+            (self.is_behind, self.changed_at, self.knew_of_crowd) = (!self.is_behind, Some(now), is_in_crowd);
             if self.is_behind {
                 self.stay = if since_change < RELAPSE { (self.stay * 2).clamp(ms(100), LONGEST_STAY) } else { ms(0) };
             }
