@@ -73,20 +73,13 @@ impl CatchUp {
         self.crowd.must_share(now, PACKETS_PER_SECOND)
     }
 
-    /// Takes out of the wants what is still on its way to a desk whose path `takes` so long.
-    pub fn discount(&self, now: Instant, wants: &mut Wants, (seen, takes): (u64, Duration), window: &Window) {
-        for sent in self.convoy.in_flight_after(now, seen, takes) {
-            _ = wants.is_ready_for(sent) && wants.remove(sent, window);
-        }
-    }
-
-    /// Says whether there was room for the fetch.
+    /// Says whether there was room for the fetch. The round trip is to its sender.
     pub fn accept(
         &mut self,
         now: Instant,
-        peer: SocketAddrV4,
+        (peer, round_trip): (SocketAddrV4, Duration),
         request: &wire::Fetch<'_>,
-        (wants, history): (Wants, Option<History>),
+        (mut wants, history): (Wants, Option<History>),
         window: &Window,
         jam: &Jam,
     ) -> bool {
@@ -96,6 +89,11 @@ impl CatchUp {
         self.crowd.count_fetches(now, self.fetches.len(), held_back);
         if self.fetches.len() >= if is_sharing { MAX_SHARING } else { MAX_FETCHES } {
             return false;
+        }
+        if let Some(seen) = request.shared_seen {
+            for sent in self.convoy.in_flight_after(now, seen, round_trip.max(request.strain.delay)) {
+                _ = wants.is_ready_for(sent) && wants.remove(sent, window);
+            }
         }
         let oldest = wants.oldest().map(|(_, address)| address).filter(|_| request.credit > 0);
         // However slow its sender, a fetch is over in about a second, so none keeps its place for good.

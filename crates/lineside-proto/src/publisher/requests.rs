@@ -65,12 +65,9 @@ impl Publisher {
         let oldest_at = wants.oldest_published_at(&self.window);
         self.jam.hear_of_lag(now, from, oldest_at.map_or(Duration::ZERO, |at| now - at), self.settings.window);
         self.audience.note_fetch(now, from, oldest_at, fetch.shared_seen.is_some());
-        if let Some(seen) = fetch.shared_seen {
-            let takes = self.audience.round_trip_of(from).max(fetch.strain.delay);
-            self.catch_up.discount(now, &mut wants, (seen, takes), &self.window);
-        }
+        let sender = (from, self.audience.round_trip_of(from));
         let had_to_share = self.catch_up.must_share(now);
-        let had_room = self.catch_up.accept(now, from, fetch, (wants, history), &self.window, &self.jam);
+        let had_room = self.catch_up.accept(now, sender, fetch, (wants, history), &self.window, &self.jam);
         if self.catch_up.must_share(now) && !had_to_share {
             self.beacon.hurry();
         }
