@@ -21,7 +21,8 @@ local layouts = {
     Heartbeat = {
         "bus tag", "name text", "uptime time", "window time", "leaving_in ?time", "topics number",
         "message_bytes number", "typical_loss_ppm number", "spread_percent number", "catch_up_group ?number",
-        "must_share flag", "is_rerun flag", "is_hurried flag", "first_stream number", "stream_state *StreamState",
+        "must_share flag", "is_jammed flag", "is_rerun flag",
+        "is_hurried flag", "first_stream number", "stream_state *StreamState",
     },
     Report = { "loss_ppm number", "round_trip time", "backlog number", "groups number", "is_struggling flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },

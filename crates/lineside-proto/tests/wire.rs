@@ -107,6 +107,7 @@ fn heartbeat() {
         spread_percent: 50,
         catch_up_group: Some(Group(9)),
         must_share: false,
+        is_jammed: true,
         is_rerun: true,
         is_hurried: false,
         first_stream: StreamId(2),
@@ -115,7 +116,7 @@ fn heartbeat() {
             StreamState { newest: 0, repairable: 0, route: on_trunk, next_route: None },
         ]),
     };
-    let fields = "STAMP  04 66 65 65 64  c0 84 3d  80 ad e2 04  01 f4 03  04  64  90 4e  32  01 09  00  01  00  02
+    let fields = "STAMP  04 66 65 65 64  c0 84 3d  80 ad e2 04  01 f4 03  04  64  90 4e  32  01 09  00  01  01  00  02
                   ac 02  14  05 00  01 06 01 07
                   00  00  06 01 07  00";
     is_written_as(Body::Heartbeat(heartbeat), 16, fields);

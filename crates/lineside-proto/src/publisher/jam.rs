@@ -89,7 +89,7 @@ impl Jam {
     /// Takes in what a NAK or a fetch says, and says whether it is time to ask again whom the jam `holds`.
     pub fn hear(&mut self, now: Instant, peer: SocketAddrV4, strain: Strain, is_newcomer: bool) -> bool {
         // If most desks are in the jam, a newcomer probably is too, before it can know.
-        let is_suspect = is_newcomer && self.ration.is_some() && self.strained.len() * 2 >= self.audience;
+        let is_suspect = is_newcomer && self.holds_most();
         let were_few = self.strained.len() < self.many();
         let cleared_after = if self.is_narrow(now) { CLEARED_OF_QUEUE_AFTER } else { CLEARED_AFTER };
         if strain.is_felt() || is_suspect {
@@ -128,6 +128,10 @@ impl Jam {
         self.ration.is_some() && self.strained.contains_key(&peer)
     }
 
+    pub fn holds_most(&self) -> bool {
+        self.ration.is_some() && self.strained.len() * 2 >= self.audience
+    }
+
     /// Whether a queue has lately shown that the path has little room.
     pub fn is_narrow(&self, now: Instant) -> bool {
         now < self.narrow_until
@@ -135,7 +139,7 @@ impl Jam {
 
     /// Whether most desks are behind a narrow link, so that the lanes themselves should take less of it.
     pub fn calls_for_thrift(&self, now: Instant) -> bool {
-        self.is_narrow(now) && self.queued_for >= THRIFT_AFTER && self.strained.len() * 2 >= self.audience
+        self.is_narrow(now) && self.queued_for >= THRIFT_AFTER && self.holds_most()
     }
 
     /// When the ration will have room for another packet. A pressing one may overdraw it, and so goes first.

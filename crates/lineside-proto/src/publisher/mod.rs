@@ -375,6 +375,7 @@ impl Publisher {
             spread_percent: self.lanes.repairs.spread_percent(),
             catch_up_group: self.map.catch_up_group(),
             must_share: self.catch_up.must_share(now),
+            is_jammed: self.jam.holds_most(),
             is_rerun: self.lanes.playhead.is_rerun(),
             is_hurried: self.lanes.is_hurried(),
             first_stream: StreamId(self.beacon.next_stream as u32),

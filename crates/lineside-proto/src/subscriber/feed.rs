@@ -13,7 +13,7 @@ use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
 use super::hunger::Hunger;
 use super::inbox::Happening;
-use super::lag::Lag;
+use super::lag::{Company, Lag};
 use super::lanes::Lanes;
 use super::locator::Locator;
 use super::narrator::{Facts, Narrator};
@@ -56,6 +56,7 @@ pub(super) struct Feed {
     /// Whether we want something of it, and it is in a hurry.
     pub is_hurried: bool,
     pub lag: Lag,
+    company: Company,
     narrator: Narrator,
     topics_declared: u32,
     streams: Streams,
@@ -86,6 +87,7 @@ impl Feed {
             has_twin: false,
             is_hurried: false,
             lag: Lag::new(desk.packet_bytes),
+            company: Company::Few,
             narrator: Narrator::new(slot),
             topics_declared: 0,
             streams: Streams::new(slot),
@@ -261,8 +263,8 @@ impl Feed {
         }
         let has_resumed = self.streams.resume_parked(desk);
         // A heavy desk cannot hold the lanes for long, so it decides alone whether to leave them.
-        let is_in_crowd = self.convoy.must_share && desk.is_light;
-        let lag_changed = self.lag.review(now, self.streams.backlog(), is_in_crowd);
+        let company = if desk.is_light { self.company } else { Company::Few };
+        let lag_changed = self.lag.review(now, self.streams.backlog(), company);
         if lag_changed && self.lag.is_behind() {
             desk.counters.fell_behind += 1;
             self.lanes.leave_all(desk);
@@ -359,6 +361,11 @@ impl Feed {
             self.lanes.loss.typical_ppm = beat.typical_loss_ppm;
             self.lanes.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
             (self.convoy.offered, self.convoy.must_share) = (beat.catch_up_group, beat.must_share);
+            self.company = match (beat.must_share, beat.is_jammed) {
+                (false, _) => Company::Few,
+                (true, false) => Company::Crowd,
+                (true, true) => Company::Most,
+            };
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
             let is_wanted = self.streams.wanted().next().is_some();

@@ -17,6 +17,9 @@ const BEHIND_PACKETS: f64 = 64.0;
 /// in a crowd leaves only if its backlog has grown by this multiple of that, which shows that the lanes do not get through.
 const GROWTH_TO_LEAVE: f64 = 2.0;
 
+/// Where the lanes keep their parity, a hole of more than this multiple is mended sooner without them.
+const MOST_TO_STAY_WITH: f64 = 7.0;
+
 /// Word of the crowd may itself be in the queue. A desk that left no longer ago than this, without it, comes back.
 const SECOND_THOUGHTS: Duration = ms(500);
 
@@ -44,6 +47,16 @@ const ASSEMBLY_SECONDS: f64 = 0.02;
 /// The next fault may come at any time, so a backlog is worth fetching at a pace that would clear it this soon.
 const BACKLOG_SECONDS: f64 = 0.25;
 
+/// Who else is fetching from the publisher.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Company {
+    #[default]
+    Few,
+    Crowd,
+    /// Most of its listeners, for whom the lanes make room.
+    Most,
+}
+
 /// What a subscriber does while the publisher's lanes are resending the past.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Rerun {
@@ -58,8 +71,7 @@ pub(super) struct Lag {
     rerun: Option<Rerun>,
     is_behind: bool,
     changed_at: Option<Instant>,
-    /// Whether it was in a crowd then.
-    knew_of_crowd: bool,
+    company_then: Company,
     severe_since: Option<Instant>,
     late_since: Option<Instant>,
     /// Since the backlog came to light.
@@ -131,7 +143,7 @@ impl Lag {
     }
 
     /// Says whether `is_behind` has changed.
-    pub fn review(&mut self, now: Instant, backlog: Backlog, is_in_crowd: bool) -> bool {
+    pub fn review(&mut self, now: Instant, backlog: Backlog, company: Company) -> bool {
         self.backlog = backlog;
         let severity = self.backlog_packets() / (self.live_packets_per_second() * BEHIND_SECONDS).max(BEHIND_PACKETS);
         self.severe_since = (severity > 1.0).then(|| self.severe_since.unwrap_or(now));
@@ -139,11 +151,12 @@ impl Lag {
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let severe_for = self.severe_since.map_or(Duration::ZERO, |since| now - since);
         self.least_severity = if severe_for < SETTLES_IN { severity } else { self.least_severity.min(severity) };
-        let stays = is_in_crowd && severity < self.least_severity + GROWTH_TO_LEAVE;
+        let may_stay = company == Company::Most || (company == Company::Crowd && severity < MOST_TO_STAY_WITH);
+        let stays = may_stay && severity < self.least_severity + GROWTH_TO_LEAVE;
         let since_change = self.changed_at.map_or(Duration::MAX, |at| now - at);
         let changes = match (self.rerun, self.is_behind) {
             (Some(Rerun::Leads), is_behind) => !is_behind,
-            (_, true) if is_in_crowd && !self.knew_of_crowd && since_change < SECOND_THOUGHTS => {
+            (_, true) if may_stay && company > self.company_then && since_change < SECOND_THOUGHTS => {
                 self.severe_since = None;
                 true
             }
@@ -151,7 +164,7 @@ impl Lag {
             (_, false) => severe_for >= PERSISTENCE && !stays,
         };
         if changes {
-            (self.is_behind, self.changed_at, self.knew_of_crowd) = (!self.is_behind, Some(now), is_in_crowd);
+            (self.is_behind, self.changed_at, self.company_then) = (!self.is_behind, Some(now), company);
             if self.is_behind {
                 self.stay = if since_change < RELAPSE { (self.stay * 2).clamp(ms(100), LONGEST_STAY) } else { ms(0) };
             }
@@ -169,19 +182,21 @@ mod tests {
     use super::*;
 
     /// When a desk leaves the lanes, given how many milliseconds of the feed it lacks at each time.
-    fn leaves_at(is_in_crowd: bool, lacks: impl Fn(u64) -> u64) -> Option<u64> {
+    fn leaves_at(company: Company, lacks: impl Fn(u64) -> u64) -> Option<u64> {
         let mut lag = Lag { packets_per_message: 1.0, ..Lag::new(1400.0) };
         (0..2000).step_by(25).find(|&time| {
             let backlog = Backlog { messages: lacks(time), wanted_per_second: 1000.0, ..Backlog::default() };
-            lag.review(Instant::default() + ms(time), backlog, is_in_crowd)
+            lag.review(Instant::default() + ms(time), backlog, company)
         })
     }
 
     #[test]
-    fn a_crowd_stays_with_any_hole_unless_that_grows() {
-        assert_eq!(leaves_at(false, |_| 600), Some(75));
-        assert_eq!(leaves_at(true, |_| 600), None);
-        assert_eq!(leaves_at(true, |time| (time * 50).min(5000)), None);
-        assert_eq!(leaves_at(true, |time| 610 + time / 2), Some(925));
+    fn a_crowd_stays_with_a_hole_that_does_not_grow_and_with_a_long_one_only_if_the_lanes_make_room() {
+        let long = |time: u64| (time * 50).min(5000);
+        assert_eq!(leaves_at(Company::Few, |_| 600), Some(75));
+        assert_eq!(leaves_at(Company::Crowd, |_| 600), None);
+        assert_eq!(leaves_at(Company::Crowd, long), Some(100));
+        assert_eq!(leaves_at(Company::Most, long), None);
+        assert_eq!(leaves_at(Company::Most, |time| 610 + time / 2), Some(925));
     }
 }

@@ -33,6 +33,8 @@ layout! {
         pub catch_up_group: Option<Group>,
         /// So much is being caught up on that all who are behind should do it together.
         pub must_share: bool,
+        /// Most listeners are in one jam. The lanes will make room if need be, so nobody should leave them for that.
+        pub is_jammed: bool,
         /// The lanes have gone back to resend the past, and `newest` says how far they have come.
         pub is_rerun: bool,
         /// The application flushes what it publishes, so subscribers should not let it wait either.
