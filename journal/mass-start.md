@@ -48,7 +48,7 @@ The version in the last row passed the scene, and the audit's reading then showe
 | After a cut, a rationed convoy sent ten packets a second. Each counted as feeding every member, so when the link dropped a few, 45 desks called the publisher silent | An idle convoy is sent a record every 35 ms |
 
 Our first guess was that the ration started too low, and our second that NAKs were repeated into the queue. We tried allowing for the delay before a repair is sent again, and
-took that out, having shown no gain.
+took that out, having shown no gain. [That was a mistake](herds.md).
 
 **What it costs.** Twelve or more new desks on a wide network now take about 0.5 s over a light history that took 0.05 to 0.2, and about 1 s if some of them have slow ports (toy network, before the last row above).
 

@@ -77,7 +77,7 @@ band is the narrowest. **Each rule has moved the band, and none has removed it.*
 so a control centre's full desks decide as before.
 
 That is a gain and not a cure. Each desk decides alone, and what is needed is that all behind one link decide alike.
-The publisher could decide for them, but it does not know who shares a link. We have not tried that.
+The rule has since been replaced: see [thrift](thrift.md).
 
 ## A link that parity fills
 
