@@ -14,6 +14,9 @@ use crate::record::{Clock, MS, Micros};
 const TICK: Micros = 20 * MS;
 const NEGLIGIBLE: Micros = 2 * MS;
 
+/// A reading fails if a thread ends during it. A partial one will not do: a thread left out would be excused its whole past.
+const FIRST_READINGS: usize = 1000;
+
 pub(crate) struct Witness {
     clock: Clock,
     looked_at: Micros,
@@ -22,7 +25,7 @@ pub(crate) struct Witness {
 
 impl Witness {
     pub fn new(clock: Clock) -> Result<Self> {
-        let waited = waits().context("cannot read the scheduler's statistics")?;
+        let waited = (0..FIRST_READINGS).find_map(|_| waits()).context("cannot read the scheduler's statistics")?;
         Ok(Self { clock, looked_at: clock.now(), waited })
     }
 
@@ -50,4 +53,21 @@ fn waits() -> Option<HashMap<OsString, Micros>> {
             Some((thread.file_name(), statistics.split(' ').nth(1)?.parse::<Micros>().ok()? / 1_000))
         })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn it_starts_while_other_threads_end() {
+        for _ in 0..500 {
+            thread::scope(|scope| {
+                (0..4).for_each(|_| _ = scope.spawn(thread::yield_now));
+                Witness::new(Clock::start()).unwrap();
+            });
+        }
+    }
 }
