@@ -123,3 +123,12 @@ From ba36af8 to cd023e9 one assertion of a unit test changed. No fault test did,
 | Change | Finding |
 |---|---|
 | A crowd had to leave the lanes at once with a backlog of 3 s. Now it must stay with one that shrinks (cd023e9) | Sound. The old assertion only described the bound that was removed, and the old rule would fail the new one. But nothing now shows that a crowd leaves with a *large* backlog that does not shrink, which takes 1,125 ms where it took 75. No simulated test guards the cure at 1.4 s, or has [the longer cuts that now collapse](audit.md#the-tenth-audit) |
+
+From 100678a to 60df21d no fault test was weakened. The judge's rules, its scenes, the lab's checker and the swarm's excuses did not change. It was checked by reading:
+
+| Change | Finding |
+|---|---|
+| The unit test in `lag.rs` was replaced with its rule (0947117, 60df21d) | Sound, and no fault test. A crowd had to leave with a hole that did not shrink, and now must stay unless it grows. Nothing tests that a desk which left comes back on hearing of the crowd (4beb6ad) |
+| A stream that is younger than its subscription no longer asks where to begin (4431091) | Two tests of a publisher that dies before saying so thereby lost their aim. Each gained a twin with an older stream |
+| New scenarios, simulations and kept seeds; a new field in `wire.rs`; a new argument in the stream's model | No expectation was dropped |
+| The audit's first reading of the scheduler is taken again if a thread ends during it | It used to end the run with no verdict. Later readings are as they were, so no more is excused. Its test fails without the change |

@@ -8,6 +8,18 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| 60df21d | `medley` | 4232737523, fresh | no, yes | 7%, 5% | 96, 108 ms | |
+| | `crowd` | 4232737523, fresh | no, yes | 2%, 3% | 118, 131 ms | |
+| | `rerun` | 4232737523, fresh | no, yes | 17%, 22% | 110, 95 ms | |
+| | `jam` | 4232737523, fresh | no, yes | 2%, 1% | 67, 118 ms | |
+| 4beb6ad | `medley` | 3614748099, fresh | no, yes | 7%, 9% | 99, 117 ms | |
+| | `crowd` | 3614748099, fresh | no, yes | 7%, 9% | 95, 117 ms | |
+| | `rerun` | 3614748099, fresh | no, yes | 16%, 25% | 94, 162 ms | |
+| | `jam` | 3614748099, fresh | no, yes | 2%, 1% | 95, 105 ms | |
+| | `medley` | 2269216586, which had failed | no, yes | 7%, 5% | 100, 119 ms | |
+| | `crowd` | 2269216586, which had failed | no, yes | 2%, 3% | 136, 148 ms | |
+| | `rerun` | 2269216586, which had failed | no, yes | 21%, 26% | 86, 103 ms | |
+| | `jam` | 2269216586, which had failed | no, yes | 2%, 2% | 94, 124 ms | |
 | 6483f8f | `medley` | 2269216586, fresh | no, yes | 1%, 1% | 116, 119 ms | |
 | | `crowd` | 2269216586, fresh | no, yes | 1%, 2% | 115, 141 ms | |
 | | `rerun` | 2269216586, fresh | no, yes | 9%, 10% | 123, 156 ms | |

@@ -11,9 +11,11 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 191 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
-| The last `make audit` | **Failed,** in one run of 8, on 6483f8f, whose bus is that of 8a9975e (fresh seed 2269216586, once). In `jam` with a key, 16 deliveries were late, by up to **348 ms** where 250 are allowed. The two that it named were published 1.7 s into the run. The cause is not known, and nothing has been aimed at it |
-| The one before | Passed, all 8 runs, on cd023e9 (fresh seed 559041971, once). But the slowest message with no fault took **249 ms of 250,** in `medley` with a key, and why is not known. In the other runs it took 167 at most. 2 to 10% of the time was excused |
+| Wrong answers | None in the 215 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
+| The last `make audit` | Passed, all 8 runs, on 60df21d (fresh seed 4232737523, once). The slowest message with no fault took 131 ms of 250. Up to 7% of the time was excused, but 17 and 22% in `rerun` |
+| The two before | Passed on 4beb6ad, once each: the seed that had just failed (2269216586, 148 ms, and 124 in the run that failed) and a fresh one (3614748099, 162 ms). Three of their four runs of `rerun` had 21 to 26% excused, which is too much to trust on speed |
+| Before those | **Failed,** in one run of 8, on 6483f8f, whose bus is that of 8a9975e (fresh seed 2269216586, once). In `jam` with a key, 16 deliveries were late, by up to **348 ms** where 250 are allowed. The two that it named were published 1.7 s into the run. A seed does not repeat the timing, so the later pass does not prove a cure |
+| Before that | Passed, all 8 runs, on cd023e9 (fresh seed 559041971, once). But the slowest message with no fault took **249 ms of 250,** in `medley` with a key, and why is not known. In the other runs it took 167 at most. 2 to 10% of the time was excused |
 | The seven before that | Passed on 8a9975e (3640294212, 188 ms, and 340742393, 181 ms, with too much excused in one `rerun`), b2d166b (3139433432, 245 ms, and 1609824458, 208 ms), 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
 | The two before those | **Failed,** each in one run of 8: on 443ee38 by being late in `medley`, and on b32ec59 with false `Silent`s in `jam`. Each led to [a fix](#the-sixth-audit) |
 | Seeds that had failed | Those two pass on a3a6885, once each. 1 and 5% was excused, and the slowest took 156 ms. Four more of `jam` and one of `rerun` passed on ef2adbf. None has been run since |
@@ -22,12 +24,12 @@ No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **A cut of just 1.4 s can collapse a narrow link that used to recover.** Desks lose messages, with notices, in 8 runs of 12 on a link with 1.5 times the room that its live traffic needs
-  ([simulated](#the-ninth-audit)). cd023e9 [moved that to cuts of 2.5 to 4 s](#the-tenth-audit), and was taken back in 6483f8f. No scene aims at it.
+- **A publisher that crashes in its first 24 ms is never announced,** and what it had accepted gets no notice ([fake clock](#the-eleventh-audit)). None of it had been sent.
+- The collapses of a narrow link after [a cut of 1.4 s](#the-ninth-audit) or [longer](#the-tenth-audit) have since been [worked on](thrift.md). No scene aims at them, and the audit's simulations were not repeated, for this item or the next two.
 - **A crowd behind a nearly full link may never get over a cut,** as [before](narrow-links.md). If every host's link is narrow, desks that were never cut off lose messages too. That breaks the fourth promise,
   even where a publisher's link has twice the room. Behind 4 MiB of queue on links of 15 Mbit/s or less, messages or notices can also come after their deadline, and [more do](#the-ninth-audit) than on b5ed16a (simulated).
 - A crowd that comes back from a cut of 7 or 8 s, on a path that is 80 or 100 ms longer, loses up to 382 messages a desk, with notices. Behind 400 ms, desks that catch up say `Silent` again and again (fake clock).
-- **The audit still fails on speed now and then.** Of the last sixteen whole audits, five failed, the latest among them. `jam` has failed 2 runs of 41 since d8b1a82, and four of the passes took 230 ms or more.
+- **The audit still fails on speed now and then.** Of the last nineteen whole audits, five failed. `jam` has failed 2 runs of 47 since d8b1a82, and four of the passes took 230 ms or more.
   It failed 5 of 16 on the three versions before that, and one of those failures has no fix aimed at it.
 - Two parts of b32ec59 have no test of their own: that a desk which pulls gets its live topics first, and that a fetch for history ends after 40 ms.
 - A desk whose kernel is slow to let it rejoin hears only publishers under 3 s old meanwhile, and none if joins are refused. That is a stated limit of the second promise.
@@ -78,9 +80,9 @@ These rest on the tests that their documents name.
 
 | | |
 |---|---|
-| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed, and the 200 after which a desk begs; the 1.5 s after which a delay is the path's length; the half second of a rationed fetch |
-| Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met |
-| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; a publisher's own link that is full; a cut of under a second behind a narrow link, that twice the room is enough, and that a light crowd stays on the lanes while it mends; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
+| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed, and the 200 after which a desk begs; the 1.5 s after which a delay is the path's length; the half second of a rationed fetch; that a new publisher or topic sets off no questions; brisker heartbeats while many fetch history |
+| Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met, such as [one that crashes in its first 24 ms](#the-eleventh-audit) |
+| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; a publisher's own link that is full; a cut of under a second behind a narrow link, that twice the room is enough, that a light crowd stays on the lanes unless its hole grows, and that lanes drop their parity when most desks are behind a queue; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
 | Other ways in | Threads that share a publisher, or none that calls it; an application that stops polling while its process runs; that a subscriber does no work unless polled; foreign event loops and limited batches; C, Python and Java; the operator's tools; running as an ordinary user; the README's two commands |
@@ -356,3 +358,19 @@ Those ten runs lose 62,000 to 1.9 million pairs, none of them at a healthy desk.
 By inference, a bound on size remains: a backlog is *mending* only if it shrinks by a fifth each second, which a given link can do only up to some size. Near that size some desks stay and others leave.
 
 With four publishers on 15 Mbit/s each, and a cut of 0.2 or 2 s, the two versions give the same results in 12 runs of 12. None loses, but after the longer cut desks are late for 22 or 23 s.
+
+### The eleventh audit
+
+It followed the changes from 100678a to 60df21d: new topics on the control group, streams that begin without asking where, room for large messages, thrifty lanes, and crowds that stay on them.
+Reading found no duplicate, no history, no message before its `NewEpoch`, no leak and no unbounded memory. These were tried on the fake clock, on 100678a and 4beb6ad:
+
+| Tried | 100678a | 4beb6ad |
+|---|---|---|
+| 4,000 random orders of a publisher's start, a stream's first message, a subscription and two pauses of the desk, with up to 30% loss | Each stream begins exactly where it is owed | The same |
+| A desk is paused for 0.9 s as it greets a publisher, and subscribes meanwhile (100 timings) | No history | The same |
+| A publisher publishes and closes at once, with a `close_linger` of 0 to 500 ms | All delivered, and `Closed` | The same |
+| A publisher publishes, crashes after 5, 10, 15 or 20 ms, and is restarted | `NewEpoch`, `Silent` and an open notice | **Nothing is told of that life** |
+| The same after 25, 30 or 40 ms | `NewEpoch`, `Silent` and an open notice | The same |
+
+A publisher now keeps its names back until its heartbeat at 24 ms, and desks do not ask for them before 36. So the stated limit of the second promise, that a desk tells only of topics whose names
+have reached it, now also applies on a faultless network. No lane is open that early, so neither version had sent the messages.
