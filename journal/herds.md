@@ -8,7 +8,7 @@ We logged every packet by kind and replayed the log through a model of the link,
 
 | Found | Now |
 |---|---|
-| A publisher that started among 50 desks sent 480 Welcomes, 100 pages of names and 60 answers to Locate in 100 ms. It had multicast its names at birth, before any desk would believe them | It multicasts them after 20 ms, when its lanes are chosen, and desks wait for that. A first Hello is repeated after 16 ms, not 6 |
+| A publisher that started among 50 desks sent 480 Welcomes, 100 pages of names and 60 answers to Locate in 100 ms. It had multicast its names at birth, before any desk would believe them | It multicasts them after 8 ms and again after 20, and desks wait for that. A first Hello is repeated after 16 ms, not 6 |
 | A new topic cost each desk a Locate and a fetch, since its first message left before anyone could join its lane | A stream that is younger than the subscription begins at 1, unasked. Its first messages also go on the control group, in three packets at the most (`publisher/debut.rs`) |
 | Behind a queue of 20 ms, a desk spent its five NAKs in 3 ms, each was answered, and it then fetched a copy as well | Both sides allow for the delay |
 | The rate for history grew by half between two heartbeats, which are how desks see a queue, and went on growing inside one | It grows by 5% a step, not 8%, and not while most are behind a queue. Heartbeats come three times as often meanwhile |
@@ -34,6 +34,7 @@ The first message of a new topic took 20 to 180 ms to reach the slowest desk bef
 - A desk could fetch up to the present as soon as it is told where to begin. That helped the typical run and not the slowest, so we left it out.
 - A desk that first hears a lane long after joining asks for the two packets before. That is mostly waste, a third of the resends here, so we stopped it (4431091). Freezes in another
   scene then rose from 25 ms to 40 or 75, when a stream moved and its first packet was lost. It is back (ae519be).
+- At first names went out only after 20 ms. The audit found that a publisher which crashed sooner was then never announced, where 5 ms of life had been enough.
 
 ## A loss that this turned up
 

@@ -29,6 +29,7 @@ struct Debutant {
 pub(super) struct Debut {
     epoch: Epoch,
     begins_at: Instant,
+    repeats_at: Option<Instant>,
     topics_named: u32,
     streams_named: usize,
     debutants: Vec<Debutant>,
@@ -38,8 +39,16 @@ pub(super) struct Debut {
 
 impl Debut {
     pub fn new(now: Instant, epoch: Epoch) -> Self {
-        let begins_at = now + FIRST_NAMES_AT;
-        Self { epoch, begins_at, topics_named: 0, streams_named: 0, debutants: Vec::new(), has_had_turn: false }
+        let [begins_at, repeats_at] = FIRST_NAMES_AT.map(|uptime| now + uptime);
+        Self {
+            epoch,
+            begins_at,
+            repeats_at: Some(repeats_at),
+            topics_named: 0,
+            streams_named: 0,
+            debutants: Vec::new(),
+            has_had_turn: false,
+        }
     }
 
     pub fn has_news(&self, catalog: &Catalog) -> bool {
@@ -55,6 +64,9 @@ impl Debut {
         playhead: &Playhead,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
+        if self.repeats_at.take_if(|at| now >= *at).is_some() {
+            self.topics_named = 0;
+        }
         if now >= self.begins_at && self.has_news(catalog) {
             let streams = (self.streams_named..window.stream_count()).map(|index| StreamId(index as u32));
             let (next, until) = (Position::start_of(1), now + LASTS);

@@ -111,7 +111,7 @@ impl Contact {
 
     /// A time of ours by which the publisher has multicast its first names. Before then they are not worth asking for.
     pub fn named_by(&self) -> Instant {
-        self.clock.0 + (FIRST_NAMES_AT + NAMES_WITHIN) - self.clock.1
+        self.clock.0 + (FIRST_NAMES_AT[1] + NAMES_WITHIN) - self.clock.1
     }
 
     /// A time of ours at which the publisher had certainly not yet died.

@@ -199,4 +199,17 @@ mod tests {
         assert_eq!(leaves_at(Company::Most, long), None);
         assert_eq!(leaves_at(Company::Most, |time| 610 + time / 2), Some(925));
     }
+
+    #[test]
+    fn a_desk_comes_back_if_it_hears_of_the_crowd_just_after_leaving() {
+        for (heard_at, is_behind) in [(300, false), (700, true)] {
+            let mut lag = Lag { packets_per_message: 1.0, ..Lag::new(1400.0) };
+            for time in (0..1000).step_by(25) {
+                let backlog = Backlog { messages: 600, wanted_per_second: 1000.0, ..Backlog::default() };
+                let company = if time < heard_at { Company::Few } else { Company::Crowd };
+                lag.review(Instant::default() + ms(time), backlog, company);
+            }
+            assert_eq!(lag.is_behind(), is_behind);
+        }
+    }
 }

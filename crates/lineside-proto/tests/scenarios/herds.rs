@@ -3,6 +3,7 @@
 use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
+use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Fate, Node, ms};
 
 fn herd(bus: &mut Bus) -> Vec<Node> {
@@ -24,6 +25,18 @@ fn a_publisher_that_starts_is_only_greeted() {
     bus.run(ms(250));
     desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
     assert_eq!(questions.borrow().len(), 0);
+}
+
+/// When names waited for the last desk to be welcomed, nobody was told of such a life.
+#[test]
+fn a_publisher_that_crashes_before_its_lanes_open_is_still_announced() {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber(">"), bus.start_publisher("feed"));
+    bus.publish(feed, "a", 3);
+    bus.run(ms(10));
+    bus.crash(feed);
+    bus.run(ms(1000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed)]);
 }
 
 #[test]

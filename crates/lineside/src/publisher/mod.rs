@@ -83,7 +83,8 @@ impl Publisher {
 
     /// Sends what has been published, from this thread, without waiting for fuller packets. It is never needed, but
     /// at the end of a burst it saves a little latency and a thread's wake-up. After a flush, messages wait up
-    /// to a millisecond for the next one. So may part-filled packets, beyond 60,000 packets a second.
+    /// to a millisecond for the next one. So may part-filled packets, beyond 60,000 packets a second,
+    /// and for up to 10 ms while most subscribers are behind a full link.
     pub fn flush(&self) {
         self.engine.flush();
     }
