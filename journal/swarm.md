@@ -81,6 +81,12 @@ With that cured (01fdd1f) none of them does, nor any of 300,000 from 31,000,000.
 |---|---|---|
 | 32126008: 2 lost, with notices | Desks' ports carry 0.4 Mbit/s until 1.1 s before the window's end; 5% loss | The pace takes most of that second to climb from its floor. Then one desk waited 514 ms to repeat a fetch, by a round trip of 313 ms left over from the full queue. Its workload gives notices in 728 draws of 2,000, and in 652 at 01fdd1f |
 
+That seed passes by luck now. At 6b9b78c one of 307,615 from 42,000,000 failed, and is not cured either:
+
+| Seed | Conditions | Cause |
+|---|---|---|
+| 42047215: 81 lost at a healthy desk, with notices | 200 Mbit/s of large messages in 576-byte packets, 5% loss, and a hold of 64 KiB | The hold is too small for the feed, so desks fetch most of it until the publisher's link is full. Its workload loses messages in all of 40 draws, as it does at 8a9975e, and in none of 20 with 256 KiB |
+
 That is no proof that none can. The workloads of 844895 and 976105 still failed 3 other draws of 100 at 0494e38, where a path scatters more than
 the hold can take, or a repair takes longer than its publisher has to live.
 
