@@ -132,3 +132,11 @@ From 100678a to 60df21d no fault test was weakened. The judge's rules, its scene
 | A stream that is younger than its subscription no longer asks where to begin (4431091) | Two tests of a publisher that dies before saying so thereby lost their aim. Each gained a twin with an older stream |
 | New scenarios, simulations and kept seeds; a new field in `wire.rs`; a new argument in the stream's model | No expectation was dropped |
 | The audit's first reading of the scheduler is taken again if a thread ends during it | It used to end the run with no verdict. Later readings are as they were, so no more is excused. Its test fails without the change |
+
+From 60df21d to 6b9b78c tests were only added, and the judge changed only as in the last row above. A second reader checked that too:
+
+| Change | Finding |
+|---|---|
+| The first reading of the scheduler is taken again (6931511) | Sound, by reading. It still takes only a whole reading, and still fails if there is none |
+| `a_publisher_that_crashes_before_its_lanes_open_is_still_announced` | It guards the cure: it fails on 60df21d. It has only a near desk with no loss |
+| `a_desk_comes_back_if_it_hears_of_the_crowd_just_after_leaving` | It is the test that was missing above. It was only read |

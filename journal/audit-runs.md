@@ -8,6 +8,10 @@ One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82
 
 | The bus of | Scene | Seed | Key | Excused | Slowest with no fault | Broke |
 |---|---|---|---|---|---|---|
+| 6b9b78c | `medley` | 190236785, fresh | no, yes | 5%, 4% | 92, 125 ms | |
+| | `crowd` | 190236785, fresh | no, yes | 2%, 2% | 104, 113 ms | |
+| | `rerun` | 190236785, fresh | no, yes | 17%, 19% | 95, 89 ms | |
+| | `jam` | 190236785, fresh | no, yes | 1%, 2% | 115, 93 ms | |
 | 60df21d | `medley` | 4232737523, fresh | no, yes | 7%, 5% | 96, 108 ms | |
 | | `crowd` | 4232737523, fresh | no, yes | 2%, 3% | 118, 131 ms | |
 | | `rerun` | 4232737523, fresh | no, yes | 17%, 22% | 110, 95 ms | |

@@ -11,9 +11,9 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 | | |
 |---|---|
-| Wrong answers | None in the 215 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
-| The last `make audit` | Passed, all 8 runs, on 60df21d (fresh seed 4232737523, once). The slowest message with no fault took 131 ms of 250. Up to 7% of the time was excused, but 17 and 22% in `rerun` |
-| The two before | Passed on 4beb6ad, once each: the seed that had just failed (2269216586, 148 ms, and 124 in the run that failed) and a fresh one (3614748099, 162 ms). Three of their four runs of `rerun` had 21 to 26% excused, which is too much to trust on speed |
+| Wrong answers | None in the 223 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
+| The last `make audit` | Passed, all 8 runs, on 6b9b78c (fresh seed 190236785, once). The slowest message with no fault took 125 ms of 250. Up to 5% of the time was excused, but 17 and 19% in `rerun` |
+| The three before | Passed on 60df21d (fresh seed 4232737523, 131 ms) and twice on 4beb6ad, once each: the seed that had just failed (2269216586, 148 ms, and 124 in the run that failed) and a fresh one (3614748099, 162 ms). Four of their six runs of `rerun` had 21 to 26% excused, which is too much to trust on speed |
 | Before those | **Failed,** in one run of 8, on 6483f8f, whose bus is that of 8a9975e (fresh seed 2269216586, once). In `jam` with a key, 16 deliveries were late, by up to **348 ms** where 250 are allowed. The two that it named were published 1.7 s into the run. A seed does not repeat the timing, so the later pass does not prove a cure |
 | Before that | Passed, all 8 runs, on cd023e9 (fresh seed 559041971, once). But the slowest message with no fault took **249 ms of 250,** in `medley` with a key, and why is not known. In the other runs it took 167 at most. 2 to 10% of the time was excused |
 | The seven before that | Passed on 8a9975e (3640294212, 188 ms, and 340742393, 181 ms, with too much excused in one `rerun`), b2d166b (3139433432, 245 ms, and 1609824458, 208 ms), 4a4da90 (443275638, 171 ms), a3a6885 (1870302551, 131 ms) and ef2adbf (1985201903, 153 ms) |
@@ -24,12 +24,12 @@ No limit has been changed to make a run pass.
 
 **Left open.**
 
-- **A publisher that crashes in its first 24 ms is never announced,** and what it had accepted gets no notice ([fake clock](#the-eleventh-audit)). None of it had been sent.
+- **A publisher that crashes in its first 8 ms is never announced,** and what it had accepted gets no notice. It is 24 ms or more at a desk that is 2 ms away or loses a packet ([fake clock](#the-twelfth-audit)).
 - The collapses of a narrow link after [a cut of 1.4 s](#the-ninth-audit) or [longer](#the-tenth-audit) have since been [worked on](thrift.md). No scene aims at them, and the audit's simulations were not repeated, for this item or the next two.
 - **A crowd behind a nearly full link may never get over a cut,** as [before](narrow-links.md). If every host's link is narrow, desks that were never cut off lose messages too. That breaks the fourth promise,
   even where a publisher's link has twice the room. Behind 4 MiB of queue on links of 15 Mbit/s or less, messages or notices can also come after their deadline, and [more do](#the-ninth-audit) than on b5ed16a (simulated).
 - A crowd that comes back from a cut of 7 or 8 s, on a path that is 80 or 100 ms longer, loses up to 382 messages a desk, with notices. Behind 400 ms, desks that catch up say `Silent` again and again (fake clock).
-- **The audit still fails on speed now and then.** Of the last nineteen whole audits, five failed. `jam` has failed 2 runs of 47 since d8b1a82, and four of the passes took 230 ms or more.
+- **The audit still fails on speed now and then.** Of the last twenty whole audits, five failed. `jam` has failed 2 runs of 49 since d8b1a82, and four of the passes took 230 ms or more.
   It failed 5 of 16 on the three versions before that, and one of those failures has no fix aimed at it.
 - Two parts of b32ec59 have no test of their own: that a desk which pulls gets its live topics first, and that a fetch for history ends after 40 ms.
 - A desk whose kernel is slow to let it rejoin hears only publishers under 3 s old meanwhile, and none if joins are refused. That is a stated limit of the second promise.
@@ -80,8 +80,8 @@ These rest on the tests that their documents name.
 
 | | |
 |---|---|
-| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed, and the 200 after which a desk begs; the 1.5 s after which a delay is the path's length; the half second of a rationed fetch; that a new publisher or topic sets off no questions; brisker heartbeats while many fetch history |
-| Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met, such as [one that crashes in its first 24 ms](#the-eleventh-audit) |
+| Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed, and the 200 after which a desk begs; the 1.5 s after which a delay is the path's length; the half second of a rationed fetch; that a new publisher or topic sets off no questions; brisker heartbeats while many fetch history; that lanes which make room add only 10 ms, and only until 5 s after the queue |
+| Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met, such as [one that crashes in its first few milliseconds](#the-twelfth-audit) |
 | Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; a publisher's own link that is full; a cut of under a second behind a narrow link, that twice the room is enough, that a light crowd stays on the lanes unless its hole grows, and that lanes drop their parity when most desks are behind a queue; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
@@ -372,5 +372,24 @@ Reading found no duplicate, no history, no message before its `NewEpoch`, no lea
 | A publisher publishes, crashes after 5, 10, 15 or 20 ms, and is restarted | `NewEpoch`, `Silent` and an open notice | **Nothing is told of that life** |
 | The same after 25, 30 or 40 ms | `NewEpoch`, `Silent` and an open notice | The same |
 
-A publisher now keeps its names back until its heartbeat at 24 ms, and desks do not ask for them before 36. So the stated limit of the second promise, that a desk tells only of topics whose names
-have reached it, now also applies on a faultless network. No lane is open that early, so neither version had sent the messages.
+On 4beb6ad a publisher kept its names back until its heartbeat at 24 ms, and desks did not ask for them before 36. So the stated limit of the second promise, that a desk tells only of topics whose names
+have reached it, also applied on a faultless network. No lane is open that early, so neither version had sent the messages.
+
+### The twelfth audit
+
+It followed 6b9b78c, which sends the names at 8 ms as well. Reading found nothing wrong: a desk skips names that it knows, and no stream makes its debut twice.
+The probes above were repeated. Lives of 10, 15 and 20 ms are told again, one of 5 ms still is not, and the rest hold, with no stream beginning late or over 1 ms early.
+
+**The cure is for near desks.** One that is welcomed after the first names, or loses them, still waits for the second. On the fake clock, with lives of 1 to 100 ms:
+
+| The shortest life that is told | 100678a | 60df21d | 6b9b78c |
+|---|---|---|---|
+| 0.1 ms each way | 6 ms | 24 | **8** |
+| 1.1 ms | 10 | 24 | **8** |
+| 2.1 ms | 14 | 24 | 24 |
+| 5.1 ms | 26 | 24 | 24 |
+| 10.1 ms | 46 | 57 | 57 |
+| 20.1 ms | 86 | 86 | 86 |
+| *With 0.1 ms and 1% loss,* lives of 500 that are not told: of 10, 20 and 25 ms | 14, 0, 0 | 500, 500, 5 | 30, 30, 0 |
+
+Every life that was announced had its messages delivered or named, and an open notice.
