@@ -1,7 +1,7 @@
 # What every desk asks at once
 
 **The problem.** The audit failed in `jam` with a key: a message took 348 ms where 250 are allowed. In that run the desks had started late, just as two
-publishers each declared a topic that all 72 wanted. We cut the scene down to its first 2.9 s, and 3 runs of 24 failed, so it was no accident. We had tuned
+publishers each declared a topic that all 72 wanted. We cut the scene down to its first 2.9 s, and 3 runs of 23 failed, so it was no accident. We had tuned
 [the mass start](mass-start.md) without a key, whose 40 bytes a packet were enough to use up its margin.
 
 We logged every packet by kind and replayed the log through a model of the link, which has about 45 KB to spare in each 50 ms. Four things overflowed it.
@@ -19,11 +19,15 @@ Real processes with a key, on one busy machine, three or four runs at a time. Th
 
 | | Runs over 250 ms | Typical slowest, ms | Slowest, ms |
 |---|---|---|---|
-| As it was | 3 of 23 | 201 | 321 |
+| As it was | 3 of 23 | 193 | 321 |
 | The first two cures | 1 of 22 | 170 | 271 |
-| Those, and no growth in a queue, and a pause that lasts until desks say it has drained | 1 of 24 | 108 | 702 |
+| Those, and no growth in a queue, and a pause that lasts until desks say it has drained | 1 of 24 | 112 | 702 |
 | The first three, without the brisker heartbeats | 1 of 35 | 100 | 250 |
-| **All four (4431091)** | **0 of 58** | **82** | **205** |
+| All four (4431091) | 0 of 58 | 82 | 205 |
+| **What ships (6b9b78c)** | **0 of 61** | **83** | **199** |
+
+The figures are the audit's, which leave out time that a process spent waiting for a core. With that time in, the last row's slowest was 266 ms. The third and fourth rows also
+had the first fetch and the lack of looking back that are described below, and the fifth had the latter.
 
 The first message of a new topic took 20 to 180 ms to reach the slowest desk before, and mostly 5 to 40 ms after. What is left is desks that lose that one packet.
 
