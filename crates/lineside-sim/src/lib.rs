@@ -4,10 +4,12 @@
 //! runs on it in `host` and `process`, and the order in which it all runs in `layout`, `zone` and `world`.
 //! [`swarm`] makes up small workloads to look for broken promises.
 
+mod conditions;
 mod costs;
 mod crew;
 mod host;
 mod layout;
+mod limits;
 mod network;
 mod process;
 pub mod swarm;
@@ -19,11 +21,13 @@ mod zone;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lineside_check::Run;
+use lineside_check::{Breach, Report, Run};
 use lineside_proto::Settings;
-use lineside_workload::{Nanos, Plan};
+use lineside_workload::{Nanos, Plan, seconds};
 
+pub use crate::conditions::Conditions;
 pub use crate::costs::{Costs, Side, Traffic};
+pub use crate::limits::{Limit, Limits, default_memory_cap, peak_memory_bytes};
 pub use crate::process::Charges;
 pub use crate::timeline::Moment;
 use crate::world::World;
@@ -39,11 +43,22 @@ pub struct Options {
     pub held_bytes: Option<usize>,
     /// A sleeping process's timers fire only at multiples of this, as a real one's are late. With 0 they are exact.
     pub timer_tick: Nanos,
+    /// A packet takes as much of a socket's buffer as Linux would allocate for it, and not just its own length.
+    pub kernel_sockets: bool,
+    /// When to give up.
+    pub limits: Limits,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: 1, charges: Charges::default(), held_bytes: None, timer_tick: 0 }
+        Self {
+            threads: 1,
+            charges: Charges::default(),
+            held_bytes: None,
+            timer_tick: 0,
+            kernel_sockets: false,
+            limits: Limits::default(),
+        }
     }
 }
 
@@ -53,6 +68,23 @@ pub struct Outcome {
     pub run: Run,
     /// What it cost.
     pub costs: Costs,
+    /// The limit that cut it short, if one did.
+    pub stopped_by: Option<Limit>,
+}
+
+impl Outcome {
+    /// Judges the run. One that was cut short fails, for want of its end.
+    pub fn report(&self, plan: &Plan) -> Report {
+        let mut report = lineside_check::judge(plan, &self.run);
+        if let Some(limit) = self.stopped_by {
+            let ended_s = seconds(self.run.ended);
+            report.missing = vec![format!("everything after {ended_s:.1} s, when the simulation reached {limit}")];
+            // What was still on its way might yet have been settled in time.
+            report.violations -= report.violations_by_kind.remove(&Breach::Unsettled).unwrap_or(0);
+            report.examples.retain(|example| example.breach != Breach::Unsettled);
+        }
+        report
+    }
 }
 
 /// Runs `plan`, now and then telling `progress` how far it has come.
@@ -69,6 +101,9 @@ pub fn simulate(
     outcome.run.notes.push(format!("Each process has one core, charged {}.", options.charges));
     if options.timer_tick > 0 {
         outcome.run.notes.push(format!("Timers fire at multiples of {} µs.", options.timer_tick as f64 / 1e3));
+    }
+    if options.kernel_sockets {
+        outcome.run.notes.push("Socket buffers are counted as Linux counts them.".to_owned());
     }
     Ok(outcome)
 }

@@ -11,6 +11,7 @@ use crate::costs::{Costs, Meters};
 use crate::crew::Crew;
 use crate::host::Host;
 use crate::layout::{FAR, Layout, NEAR};
+use crate::limits::Watchdog;
 use crate::network::{CoreArrival, PacketStore, Route};
 use crate::process::Process;
 use crate::zone::Zone;
@@ -26,6 +27,7 @@ pub(crate) struct World {
     store: PacketStore,
     crew: Crew,
     reaching_core: Vec<(Nanos, CoreArrival)>,
+    watchdog: Watchdog,
 }
 
 impl World {
@@ -33,7 +35,8 @@ impl World {
         let layout = Layout::new(plan);
         let crew = Crew::new(options.threads.min(plan.hosts.len()));
         let zones = [NEAR, FAR].map(|zone| Zone::new(plan, options, &layout, zone, crew.workers()));
-        Self { plan: plan.clone(), layout, zones, store: PacketStore::default(), crew, reaching_core: Vec::new() }
+        let (store, watchdog) = (PacketStore::default(), Watchdog::new(options.limits));
+        Self { plan: plan.clone(), layout, zones, store, crew, reaching_core: Vec::new(), watchdog }
     }
 
     pub fn run(mut self, mut progress: impl FnMut(Moment)) -> Outcome {
@@ -41,33 +44,37 @@ impl World {
         let timed_from = if warmup < duration { warmup } else { 0 };
         let mut now = START;
         let mut run_to = |world: &mut Self, stop: Nanos| {
-            while now < stop && !(now >= duration && world.is_settled(now)) {
-                now = (now + STRIDE).min(stop);
-                world.run_until(now);
+            while now < stop && world.watchdog.reached.is_none() && !(now >= duration && world.is_settled(now)) {
+                now = world.run_until((now + STRIDE).min(stop));
                 progress(Moment::of(now, world.hosts(), world.uplink_drops()));
             }
             now
         };
         run_to(&mut self, timed_from);
         let before: Vec<Meters> = self.hosts().map(Meters::read).collect();
-        run_to(&mut self, duration);
-        let mut costs = Costs::between(&self.plan, duration - timed_from, before.iter().zip(self.hosts()));
+        let timed = (run_to(&mut self, duration) - timed_from).max(0);
+        let mut costs = Costs::between(&self.plan, timed, before.iter().zip(self.hosts()));
         let ended = run_to(&mut self, end);
 
+        let stopped_by = self.watchdog.reached;
         let run = self.finish(ended, &mut costs);
-        Outcome { run, costs }
+        Outcome { run, costs, stopped_by }
     }
 
-    fn run_until(&mut self, stop: Nanos) {
+    /// Returns the time that both zones have reached, which is `stop` unless a limit came first.
+    fn run_until(&mut self, mut stop: Nanos) -> Nanos {
         let link = self.layout.link_delay;
         loop {
+            if self.watchdog.reached.is_some() {
+                stop = self.zones[NEAR].done_until.max(self.zones[FAR].done_until);
+            }
             // Time in which nothing happens anywhere is skipped.
             let next = self.zones.each_ref().map(|zone| zone.next_time(&self.layout));
             let quiet_until = next[NEAR].min(next[FAR]).min(stop);
             let [near, far] = self.zones.each_ref().map(|zone| zone.done_until.max(quiet_until));
             [self.zones[NEAR].done_until, self.zones[FAR].done_until] = [near, far];
             if near.min(far) >= stop {
-                return;
+                return stop;
             }
 
             let near_limit = (near + 2 * link).min(far + 4 * link).min(stop);
@@ -82,6 +89,7 @@ impl World {
     fn round(&mut self, zone: usize, until: Nanos) {
         self.zones[zone].run(until, &self.layout, &self.store, &mut self.crew);
         self.zones[zone].collect(until, &self.layout, &mut self.store, &mut self.reaching_core);
+        self.watchdog.count(self.zones[zone].packets_in_last_round);
 
         self.reaching_core.sort_by_key(|&(at, _)| at);
         for (at, arrival) in self.reaching_core.drain(..) {

@@ -22,8 +22,8 @@ pub(crate) struct Zone {
     pub core: Agenda<CoreArrival>,
     /// No host here will do anything more before this.
     pub done_until: Nanos,
+    pub packets_in_last_round: usize,
     next_host_time: Nanos,
-    packets_in_last_round: usize,
     due_at_core: Vec<(Nanos, CoreArrival)>,
     /// One for each worker.
     outputs: Vec<CachePadded<Mutex<Output>>>,

@@ -1,10 +1,11 @@
 //! The simulator does what the workload format says, and does it the same way every time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lineside_check::judge;
 use lineside_proto::Purpose;
-use lineside_sim::{Charges, Options, Outcome, simulate, swarm};
+use lineside_sim::{Charges, Limit, Limits, Options, Outcome, simulate, swarm};
 use lineside_workload::{Plan, Process, Scale, Workload};
 
 fn plan(text: &str) -> Arc<Plan> {
@@ -62,7 +63,7 @@ fn a_desk_pays_for_each_packet_and_message() {
          feed = [{ name = 'f', publishers = 1, racks = [0, 0], topics = 8, rate = 20000 }]\n\
          desks = [{ name = 'd', count = 1, racks = [1, 1], topics = 8 }]",
     );
-    let Outcome { run, costs } = run(&plan, Options::default());
+    let Outcome { run, costs, .. } = run(&plan, Options::default());
     // Not the link's count: until a leave takes effect, it carries packets that the kernel drops for nothing.
     let (received, sent) = (costs.desks.counters["packets_received"], costs.desks.counters["packets_sent"]);
     let expected_us = 2.0 * received as f64 + 3.0 * sent as f64 + 0.1 * judge(&plan, &run).healthy_pairs as f64;
@@ -79,6 +80,46 @@ fn a_desk_that_cannot_keep_up_overflows_its_socket() {
     };
     assert_eq!(overflows(2_000.0), 0);
     assert!(overflows(1_000_000.0) > 0);
+}
+
+#[test]
+fn waking_delays_a_lone_message_at_both_ends_and_costs_a_busy_desk_little() {
+    let waking = |wake_ns| Options { charges: Charges { wake_ns, ..Charges::default() }, ..Options::default() };
+    let quiet = centre(20, "");
+    let median_ms = |wake_ns| run(&quiet, waking(wake_ns)).report(&quiet).p50_ms.unwrap();
+    assert!(median_ms(500_000.0) - median_ms(0.0) > 0.5);
+    // Paid for each packet, this would take several cores.
+    let busy = centre(100_000, "");
+    let report = run(&busy, waking(500_000.0)).report(&busy);
+    assert!(report.passed() && report.freeze_ms.unwrap() < 10.0, "{report}");
+}
+
+#[test]
+fn a_kernel_fits_fewer_packets_in_a_socket() {
+    let pause = "network = { socket_kib = 512 }\n[[fault]]\nkind = 'pause'\non = 'desks'\nat_s = 0.1\nfor_s = 0.2";
+    let plan = centre(2000, pause);
+    let overflows = |kernel_sockets| {
+        run(&plan, Options { kernel_sockets, ..Options::default() }).costs.desks.counters["socket_overflows"]
+    };
+    assert_eq!(overflows(false), 0);
+    assert!(overflows(true) > 0);
+}
+
+#[test]
+fn a_run_stops_at_a_limit_and_fails_without_blaming_the_bus() {
+    let plan = centre(200_000, LOSS);
+    let none = Limits::default();
+    for (limits, limit) in [
+        (Limits { memory_bytes: Some(1 << 20), ..none }, Limit::Memory(1 << 20)),
+        (Limits { wall: Some(Duration::ZERO), ..none }, Limit::Wall(Duration::ZERO)),
+        (Limits { packets: Some(150_000), ..none }, Limit::Packets(150_000)),
+    ] {
+        let outcome = run(&plan, Options { limits, ..Options::default() });
+        let report = outcome.report(&plan);
+        assert_eq!(outcome.stopped_by, Some(limit));
+        assert!(report.ended_s < report.duration_s && report.delivered > 0 && report.violations == 0, "{report}");
+        assert!(!report.passed() && report.to_string().contains(&limit.to_string()), "{report}");
+    }
 }
 
 #[test]

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use indicatif::{ProgressBar, ProgressStyle};
-use lineside_check::judge;
-use lineside_sim::{Charges, Moment, Options, Outcome};
+use lineside_sim::{Conditions, Limits, Moment, Options, Outcome};
 use lineside_workload::{Plan, START, Workload, seconds};
 
 use crate::options::RunOptions;
@@ -40,6 +39,12 @@ struct Simulator {
     /// Multiply the CPU charged for repair coding
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR", value_parser = positive)]
     coding_cost: f64,
+    /// Charge an idle process this much CPU each time that it is woken
+    #[arg(long, default_value_t = 0.0, hide_default_value = true, value_name = "US", value_parser = not_negative)]
+    wake_us: f64,
+    /// Count socket buffers as Linux does, where a packet takes 832 bytes or more, and a full one 2,304
+    #[arg(long)]
+    kernel_sockets: bool,
     /// Cap what a subscriber may hold back behind gaps, as some of the swarm's seeds do
     #[arg(long, value_name = "KIB")]
     held_kib: Option<usize>,
@@ -49,15 +54,30 @@ struct Simulator {
     /// Print what everyone did in each tenth of a second, as the run goes
     #[arg(long)]
     timeline: bool,
+    #[command(flatten)]
+    memory: MemoryCap,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct MemoryCap {
+    /// Stop, and report a failure, on using this much memory [default: four fifths of what is free]
+    #[arg(long, value_name = "GIB", value_parser = positive)]
+    pub memory_gib: Option<f64>,
+}
+
+impl MemoryCap {
+    pub fn bytes(self) -> Option<u64> {
+        self.memory_gib.map(|gib| (gib * f64::from(1 << 30)) as u64).or_else(lineside_sim::default_memory_cap)
+    }
 }
 
 pub fn main(Arguments { options, simulator }: Arguments) -> anyhow::Result<ExitCode> {
     let Plan { mut workload, scale, .. } = options.plan()?;
     simulator.shorten(&mut workload);
     let plan = Arc::new(Plan::new(&workload, scale));
-    let Outcome { run, costs } = simulator.simulate(&plan)?;
-    println!("{costs}");
-    options.conclude(&judge(&plan, &run))
+    let outcome = simulator.simulate(&plan)?;
+    println!("{}", outcome.costs);
+    options.conclude(&outcome.report(&plan))
 }
 
 impl Simulator {
@@ -69,20 +89,17 @@ impl Simulator {
     }
 
     fn simulate(&self, plan: &Arc<Plan>) -> anyhow::Result<Outcome> {
-        let stated = Charges::default();
-        let charges = Charges {
-            receive_ns: stated.receive_ns * self.packet_cost,
-            send_ns: stated.send_ns * self.packet_cost,
-            message_ns: stated.message_ns * self.message_cost,
-            coded_byte_ns: stated.coded_byte_ns * self.coding_cost,
-        };
+        let Self { packet_cost, message_cost, coding_cost, wake_us, kernel_sockets, held_kib, timer_tick_us, .. } =
+            *self;
+        let conditions =
+            Conditions { packet_cost, message_cost, coding_cost, wake_us, kernel_sockets, held_kib, timer_tick_us };
         let threads = self.threads.map_or_else(|| useful_threads(plan), NonZero::get);
 
         let bar = ProgressBar::new((plan.duration - START) as u64);
         bar.set_style(ProgressStyle::with_template("simulated {msg} {wide_bar} {elapsed}, about {eta} to go")?);
         let began = Instant::now();
-        let held_bytes = self.held_kib.map(|kib| kib.saturating_mul(1024));
-        let options = Options { threads, charges, held_bytes, timer_tick: i64::from(self.timer_tick_us) * 1000 };
+        let limits = Limits { memory_bytes: self.memory.bytes(), ..Limits::default() };
+        let options = Options { threads, limits, ..conditions.options() };
         let mut last: Option<Moment> = None;
         let mut outcome = lineside_sim::simulate(plan, &options, |now| {
             bar.set_message(format!("{:.1} s of {} s", seconds(now.at), seconds(plan.duration)));
@@ -110,6 +127,10 @@ pub fn cores() -> usize {
 fn useful_threads(plan: &Plan) -> usize {
     let first_desk: f64 = plan.interest(0).first.iter().map(|&topic| plan.topics[topic].rate).sum();
     ((first_desk * plan.subscribers.len() as f64 / DELIVERIES_PER_THREAD) as usize).clamp(1, cores())
+}
+
+fn not_negative(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|value: &f64| value.is_finite() && *value >= 0.0).ok_or("expected a number, 0 or above")
 }
 
 fn positive(text: &str) -> Result<f64, &'static str> {

@@ -18,12 +18,14 @@ pub struct Charges {
     pub message_ns: f64,
     /// For each byte that passes through repair coding.
     pub coded_byte_ns: f64,
+    /// Each time that an idle process is woken, by a packet or a timer. A busy one never pays it.
+    pub wake_ns: f64,
 }
 
 impl Default for Charges {
     /// The cost of coding is that of `lineside-field` with AVX2.
     fn default() -> Self {
-        Self { receive_ns: 2000.0, send_ns: 3000.0, message_ns: 100.0, coded_byte_ns: 0.04 }
+        Self { receive_ns: 2000.0, send_ns: 3000.0, message_ns: 100.0, coded_byte_ns: 0.04, wake_ns: 0.0 }
     }
 }
 
@@ -34,7 +36,11 @@ impl fmt::Display for Charges {
         write!(
             f,
             "{receive} µs a packet received, {send} µs a packet sent, {message} µs a message, {coded} ns a byte coded"
-        )
+        )?;
+        if self.wake_ns > 0.0 {
+            write!(f, ", {} µs to wake", self.wake_ns / 1e3)?;
+        }
+        Ok(())
     }
 }
 
@@ -48,6 +54,7 @@ pub(super) struct Cpu {
     pub receive: Nanos,
     pub send: Nanos,
     pub message: Nanos,
+    pub wake: Nanos,
     coded_byte_ns: f64,
     coded_bytes: u64,
 }
@@ -56,8 +63,8 @@ impl Cpu {
     pub fn new(&Options { charges, timer_tick, .. }: &Options, origin: u64) -> Self {
         let timer_tick = timer_tick.max(0) as u64;
         let [receive, send, message] = [charges.receive_ns, charges.send_ns, charges.message_ns].map(|ns| ns as Nanos);
-        let coded_byte_ns = charges.coded_byte_ns;
-        Self { now: START, busy: 0, origin, timer_tick, receive, send, message, coded_byte_ns, coded_bytes: 0 }
+        let (wake, coded_byte_ns) = (charges.wake_ns as Nanos, charges.coded_byte_ns);
+        Self { now: START, busy: 0, origin, timer_tick, receive, send, message, wake, coded_byte_ns, coded_bytes: 0 }
     }
 
     #[inline]

@@ -85,7 +85,7 @@ impl Process {
             deadline: FOREVER,
             condition: conditions(plan, who),
             cpu: Cpu::new(options, uptime),
-            sockets: Sockets::new((plan.network.socket_kib * 1024.0) as usize),
+            sockets: Sockets::new((plan.network.socket_kib * 1024.0) as usize, options.kernel_sockets),
             address: socket_address(host, 0),
             next_memory_sample: START,
             spins: 0,
@@ -120,11 +120,17 @@ impl Process {
                 return now;
             }
             self.sockets.admit(now + 1);
+            let was_idle = self.cpu.now < now;
             self.cpu.now = self.cpu.now.max(now);
             if change <= turn {
                 self.change_condition(now, outbox);
             } else if self.sockets.is_readable() || self.deadline <= now {
-                self.take_turn(store, outbox);
+                if was_idle && self.cpu.wake > 0 {
+                    // The turn comes next time round, and finds whatever has arrived meanwhile.
+                    self.cpu.charge(self.cpu.wake);
+                } else {
+                    self.take_turn(store, outbox);
+                }
             }
         }
     }

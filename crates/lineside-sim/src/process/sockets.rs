@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use lineside_proto::{Group, Membership};
-use lineside_workload::Nanos;
+use lineside_workload::{Nanos, Network};
 
 use crate::network::{PacketCopy, Route};
 use crate::time::Agenda;
@@ -17,26 +17,40 @@ pub(super) struct Sockets {
     /// Multicast, then unicast.
     pub buffers: [Buffer; 2],
     capacity_bytes: usize,
+    counts_as_kernel: bool,
     pub overflowed: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Buffer {
-    packets: VecDeque<PacketCopy>,
+    /// Each with the room that it takes.
+    packets: VecDeque<(PacketCopy, u32)>,
     bytes: usize,
 }
 
 impl Buffer {
     #[inline]
     pub fn read(&mut self) -> Option<PacketCopy> {
-        self.packets.pop_front().inspect(|copy| self.bytes -= copy.wire_bytes as usize)
+        let (copy, room) = self.packets.pop_front()?;
+        self.bytes -= room as usize;
+        Some(copy)
     }
 }
 
+/// Linux charges a socket for all that it allocated for a packet: a descriptor, and a block of one of a few sizes for
+/// the bytes, their headers and its own notes. These are the steps that `SO_MEMINFO` shows on the loopback device.
+fn true_size(wire_bytes: u32) -> u32 {
+    const DESCRIPTOR: u32 = 256;
+    const HEADERS_AND_NOTES: u32 = 379;
+    const SMALL_BLOCK: u32 = 576;
+    let needed = wire_bytes - Network::WIRE_OVERHEAD_BYTES as u32 + HEADERS_AND_NOTES;
+    DESCRIPTOR + if needed <= SMALL_BLOCK { SMALL_BLOCK } else { needed.next_power_of_two() }
+}
+
 impl Sockets {
-    pub fn new(capacity_bytes: usize) -> Self {
+    pub fn new(capacity_bytes: usize, counts_as_kernel: bool) -> Self {
         let (arriving, buffers) = Default::default();
-        Self { arriving, port: None, joined: Vec::new(), buffers, capacity_bytes, overflowed: 0 }
+        Self { arriving, port: None, joined: Vec::new(), buffers, capacity_bytes, counts_as_kernel, overflowed: 0 }
     }
 
     pub fn open(&mut self, port: u16) {
@@ -74,11 +88,12 @@ impl Sockets {
                 Route::Socket { port, .. } if self.port == Some(port) => &mut self.buffers[1],
                 _ => continue,
             };
-            if buffer.bytes + copy.wire_bytes as usize > self.capacity_bytes {
+            let room = if self.counts_as_kernel { true_size(copy.wire_bytes) } else { copy.wire_bytes };
+            if buffer.bytes + room as usize > self.capacity_bytes {
                 self.overflowed += 1;
             } else {
-                buffer.bytes += copy.wire_bytes as usize;
-                buffer.packets.push_back(copy);
+                buffer.bytes += room as usize;
+                buffer.packets.push_back((copy, room));
             }
         }
     }
@@ -89,6 +104,6 @@ impl Sockets {
     }
 
     pub fn copies(&self) -> impl Iterator<Item = &PacketCopy> {
-        self.arriving.items().chain(self.buffers.iter().flat_map(|buffer| &buffer.packets))
+        self.arriving.items().chain(self.buffers.iter().flat_map(|buffer| &buffer.packets).map(|(copy, _)| copy))
     }
 }
