@@ -22,6 +22,16 @@ def test_an_epoch_comes_first_and_events_are_plain_values(subscriber: Subscriber
     assert publisher.counters()["socket_datagrams_sent"] > 0
 
 
+def test_what_is_kept_still_says_the_same_after_later_polls(subscriber: Subscriber, publisher: Publisher) -> None:
+    kept = []
+    for topic in ["signal.danger", "signal.clear!"]:
+        publisher.publish(topic, topic.encode())
+        (message,) = messages(subscriber, 1)
+        kept.append((topic, message, memoryview(message.payload)))
+    for topic, message, view in kept:
+        assert message.topic == message.payload.decode() == view.tobytes().decode() == topic
+
+
 def test_any_buffer_of_any_size_is_a_payload(subscriber: Subscriber, publisher: Publisher) -> None:
     largest = bytes(range(256)) * (MAX_MESSAGE_BYTES // 256)
     for payload in (b"", bytearray(b"ab"), memoryview(b"abcdef")[::2], largest):

@@ -47,11 +47,14 @@ fn main() {
         command.arg(way);
         command
     };
+    let mut borrowing = java("Desk");
+    borrowing.env("JAVA_TOOL_OPTIONS", "-Dborrow=true");
     let mut desks = vec![
         ("rust", Command::new(env!("CARGO_BIN_EXE_rust-desk"))),
         // Its difference from the first shows the noise.
         ("rust-again", Command::new(env!("CARGO_BIN_EXE_rust-desk"))),
         ("java", java("Desk")),
+        ("java-borrowed", borrowing),
         ("python-batches", script("batches")),
         ("python-iterator", script("iterator")),
         ("python-asyncio", script("asyncio")),

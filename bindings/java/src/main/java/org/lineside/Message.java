@@ -2,26 +2,37 @@ package org.lineside;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A whole message, in its stream's order, for the first and only time.
  *
- * <p>So that nothing is allocated, the handler of {@link Subscriber#poll} is lent the same object every time. Once the
- * handler has returned, the object shows a later message or refuses to be read: keep a {@link #copy} instead. Its
- * strings may be kept.
+ * <p>One from {@link Subscriber#poll} or {@link Subscriber#run} never changes, and may be kept. One from
+ * {@link Subscriber#pollBorrowed} lasts only until the handler returns: keep a {@link #copy} instead. Either way, all
+ * that its methods return may be kept, except for {@link #borrowPayload}.
  */
 public final class Message implements Event {
     /** What all the messages of one topic and epoch share. */
     record Names(String publisher, long epoch, String stream, String topic) {}
 
-    private final ByteBuffer view;
+    private final byte[] bytes;
+    /** Null unless this is the message that a subscriber lends. */
+    private final ByteBuffer lentView;
     private Names names;
     private long seq;
     private int start;
     private int end;
 
-    Message(byte[] bytes) {
-        view = ByteBuffer.wrap(bytes).asReadOnlyBuffer();
+    /** A message to lend, which shows one part of a batch after another. */
+    Message(byte[] batch) {
+        bytes = batch;
+        lentView = ByteBuffer.wrap(batch).asReadOnlyBuffer();
+    }
+
+    private Message(Message original) {
+        bytes = original.payloadBytes();
+        lentView = null;
+        lend(original.names, original.seq, 0, bytes.length);
     }
 
     @Override
@@ -50,25 +61,30 @@ public final class Message implements Event {
         return seq;
     }
 
-    /**
-     * {@return a read-only buffer, lent like the message, with the payload between its position and its limit}
-     * The position is seldom 0. Each call returns the same buffer, set back to the payload's start.
-     */
+    /** {@return the payload, in a new read-only buffer whose bytes never change} */
     public ByteBuffer payload() {
-        requireLent();
-        return view.limit(end).position(start).order(ByteOrder.BIG_ENDIAN);
+        return ByteBuffer.wrap(lentView == null ? bytes : payloadBytes()).asReadOnlyBuffer();
     }
 
     /** {@return the payload, in a new array} */
     public byte[] payloadBytes() {
-        byte[] bytes = new byte[end - start];
-        payload().get(start, bytes);
-        return bytes;
+        requireLent();
+        return Arrays.copyOfRange(bytes, start, end);
+    }
+
+    /**
+     * {@return the payload, between the position and the limit of a buffer that must not be kept} Under
+     * {@link Subscriber#pollBorrowed} this allocates nothing, and once the handler has returned the buffer shows other
+     * messages' bytes. The position is seldom 0.
+     */
+    public ByteBuffer borrowPayload() {
+        requireLent();
+        return lentView == null ? payload() : lentView.limit(end).position(start).order(ByteOrder.BIG_ENDIAN);
     }
 
     /** {@return the same message, to keep} */
     public Message copy() {
-        return new Message(payloadBytes()).lend(names, seq, 0, end - start);
+        return lentView == null ? this : new Message(this);
     }
 
     @Override
@@ -98,7 +114,7 @@ public final class Message implements Event {
 
     private void requireLent() {
         if (names == null) {
-            throw new IllegalStateException("a message lasts only until its handler returns: keep message.copy()");
+            throw new IllegalStateException("a borrowed message lasts until its handler returns: keep message.copy()");
         }
     }
 }

@@ -84,17 +84,33 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
-     * Gives the next batch of events to a handler, on this thread. Nothing is allocated for a message.
+     * Gives the next batch of events to a handler, on this thread.
      *
      * <p>If the handler throws, that event counts as handled, and the next poll begins with the one after it.
      *
      * @param timeout how long to wait for the first event
-     * @param handler takes each event; a {@link Message} is only lent to it
+     * @param handler takes each event, and may keep it
      * @return how many there were: 0 if the time ran out, and -1 if the subscriber has been closed
      * @throws IOException if the sockets fail
      * @throws InterruptedException if the thread is interrupted, in which case no event is lost
      */
     public int poll(Duration timeout, Consumer<? super Event> handler) throws IOException, InterruptedException {
+        Objects.requireNonNull(handler);
+        return pollBorrowed(timeout, event -> handler.accept(event instanceof Message lent ? lent.copy() : event));
+    }
+
+    /**
+     * Like {@link #poll}, but allocates nothing for a message: the handler is lent the same {@link Message} object
+     * every time, and must not keep it. Read its bytes with {@link Message#borrowPayload}.
+     *
+     * @param timeout how long to wait for the first event
+     * @param handler takes each event, and may keep any but a message
+     * @return as for {@link #poll}
+     * @throws IOException if the sockets fail
+     * @throws InterruptedException if the thread is interrupted, in which case no event is lost
+     */
+    public int pollBorrowed(Duration timeout, Consumer<? super Event> handler)
+            throws IOException, InterruptedException {
         Objects.requireNonNull(handler);
         if (!isPolling.compareAndSet(false, true)) {
             throw new IllegalStateException("another call is already polling this subscriber");

@@ -1,5 +1,6 @@
 package org.lineside;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -11,18 +12,55 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class EventsTest extends OnPrivateBus {
     @Test
-    void anEpochComesFirstAndAMessageIsOnlyLent() throws Exception {
+    void whatAHandlerKeepsStillSaysTheSameAfterLaterPolls() throws Exception {
+        Map<String, ByteBuffer> payloads = new HashMap<>();
+        Map<String, Message> messages = new HashMap<>();
+        for (String topic : List.of("signal.danger", "signal.clear!")) {
+            publisher.declare(topic).publish(topic.getBytes(UTF_8));
+            while (!messages.containsKey(topic)) {
+                subscriber.poll(LONG, event -> {
+                    if (event instanceof Message message) {
+                        payloads.put(message.topic(), message.payload());
+                        messages.put(message.topic(), message);
+                    }
+                });
+            }
+        }
+        payloads.forEach((topic, payload) -> assertEquals(topic, UTF_8.decode(payload).toString()));
+        messages.forEach((topic, message) -> assertEquals(topic, UTF_8.decode(message.payload()).toString()));
+    }
+
+    @Test
+    void theOrdinaryPayloadOfABorrowedMessageMayBeKeptToo() throws Exception {
+        List<ByteBuffer> kept = new ArrayList<>();
+        for (byte count = 1; count <= 3; count++) {
+            signal.publish(new byte[] {count});
+            while (kept.size() < count) {
+                subscriber.pollBorrowed(LONG, event -> {
+                    if (event instanceof Message message) {
+                        kept.add(message.payload());
+                    }
+                });
+            }
+        }
+        assertEquals(List.of(1, 2, 3), kept.stream().map(payload -> (int) payload.get()).toList());
+    }
+
+    @Test
+    void anEpochComesFirstAndABorrowedMessageIsTakenBack() throws Exception {
         signal.publish(new byte[] {7});
         List<Event> kept = new ArrayList<>();
         while (kept.size() < 2) {
-            subscriber.poll(LONG, kept::add);
+            subscriber.pollBorrowed(LONG, kept::add);
         }
         assertEquals(new Event.NewEpoch("north", publisher.epoch()), kept.get(0));
         assertThrows(IllegalStateException.class, ((Message) kept.get(1))::payload);
@@ -88,13 +126,13 @@ class EventsTest extends OnPrivateBus {
     }
 
     @Test
-    void nothingIsAllocatedForAMessage() throws Exception {
+    void nothingIsAllocatedForABorrowedMessage() throws Exception {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         ByteBuffer payload = ByteBuffer.allocateDirect(200);
         long[] newest = {0};
         Consumer<Event> handler = event -> {
             if (event instanceof Message message && message.topic().equals("signal.17")) {
-                newest[0] = message.payload().getLong();
+                newest[0] = message.borrowPayload().getLong();
             }
         };
         long allocated = 0;
@@ -105,7 +143,7 @@ class EventsTest extends OnPrivateBus {
             }
             signal.publish(payload.clear().putLong(0, seq));
             while (seq % 100 == 0 && newest[0] < seq) {
-                subscriber.poll(LONG, handler);
+                subscriber.pollBorrowed(LONG, handler);
             }
         }
         allocated += threads.getCurrentThreadAllocatedBytes();

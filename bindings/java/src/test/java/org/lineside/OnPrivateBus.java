@@ -46,7 +46,7 @@ abstract class OnPrivateBus {
         while (messages.size() < count) {
             subscriber.poll(LONG, event -> {
                 if (event instanceof Message message) {
-                    messages.add(message.copy());
+                    messages.add(message);
                 }
             });
         }
