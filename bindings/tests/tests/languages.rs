@@ -1,6 +1,6 @@
 //! Every language against every other, on kernel multicast.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -87,6 +87,19 @@ fn every_language_gets_all_that_every_other_sends_under_loss() {
         assert_eq!(lines[..], farewells, "{subscriber}");
     }
     publishers.iter_mut().for_each(|(publisher, _)| publisher.finish());
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_language_refuses_a_misspelt_variable() {
+    let network = Network::with_hosts(1).unwrap();
+    for language in LANGUAGES {
+        let mut command = peer(language);
+        command.args(["publish", language]).env("LINESIDE_KEYFILE", "k").stdin(Stdio::null()).stderr(Stdio::piped());
+        let mut process = network.host(0).spawn(&mut command).unwrap();
+        let errors = std::io::read_to_string(process.stderr.take().unwrap()).unwrap();
+        assert!(!process.wait().unwrap().success() && errors.contains("LINESIDE_KEY_FILE"), "{language}: {errors}");
+    }
 }
 
 #[test]

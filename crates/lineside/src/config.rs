@@ -1,5 +1,6 @@
 //! Settings: the defaults, then a TOML file, then the environment, then whatever the program sets.
 
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use serde::{Serialize, Serializer};
 use crate::{Addresses, Error, Result};
 
 const SYSTEM_FILE: &str = "/etc/lineside.toml";
+const VARIABLE_PREFIX: &str = "LINESIDE_";
 const FILE_VARIABLE: &str = "LINESIDE_CONFIG";
 
 /// Everything that can be set. The defaults are meant for real load, and most programs change nothing.
@@ -96,7 +98,7 @@ impl Config {
     ];
 
     /// Reads the file named by `LINESIDE_CONFIG`, or `/etc/lineside.toml` if there is one, and then the environment,
-    /// in which `LINESIDE_WINDOW=30s` sets `window`.
+    /// in which `LINESIDE_WINDOW=30s` sets `window`. A `LINESIDE_*` variable that names no setting is an error.
     pub fn load() -> Result<Self> {
         Self::load_from(None)
     }
@@ -111,11 +113,7 @@ impl Config {
             let text = fs::read_to_string(path).map_err(|error| failed(error.to_string()))?;
             config.set_from_toml(&text).map_err(failed)?;
         }
-        for key in Self::KEYS {
-            if let Some(value) = env::var_os(format!("LINESIDE_{}", key.to_uppercase())) {
-                config.set(key, &value.to_string_lossy())?;
-            }
-        }
+        config.set_from_variables(env::vars_os())?;
         Ok(config)
     }
 
@@ -142,7 +140,10 @@ impl Config {
             "held_bytes" => self.held_bytes = size()?,
             "close_linger" => self.close_linger = duration()?,
             "socket_buffer_bytes" => self.socket_buffer_bytes = size()?,
-            _ => return Err(Error::UnknownSetting { key: key.to_owned() }),
+            _ => {
+                let nearest = nearest(key, Self::KEYS.iter().map(|&key| key.to_owned()));
+                return Err(Error::UnknownSetting { key: key.to_owned(), nearest });
+            }
         }
         Ok(())
     }
@@ -191,6 +192,23 @@ impl Config {
         }
     }
 
+    /// A misspelt variable is refused rather than passed over, since it may be the one that turns encryption on.
+    fn set_from_variables(&mut self, variables: impl Iterator<Item = (OsString, OsString)>) -> Result<()> {
+        let variable = |key: &&str| format!("{VARIABLE_PREFIX}{}", key.to_uppercase());
+        for (name, value) in variables {
+            let name = name.to_string_lossy();
+            if !name.starts_with(VARIABLE_PREFIX) || name == FILE_VARIABLE {
+                continue;
+            }
+            let Some(key) = Self::KEYS.iter().find(|key| variable(key) == name) else {
+                let nearest = nearest(&name, Self::KEYS.iter().map(variable).chain([FILE_VARIABLE.to_owned()]));
+                return Err(Error::UnknownVariable { name: name.into_owned(), nearest });
+            };
+            self.set(key, &value.to_string_lossy())?;
+        }
+        Ok(())
+    }
+
     fn set_from_toml(&mut self, text: &str) -> Result<(), String> {
         for (key, value) in text.parse::<toml::Table>().map_err(|error| error.to_string())? {
             let plain = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
@@ -200,6 +218,13 @@ impl Config {
         }
         Ok(())
     }
+}
+
+/// Jaro's measure forgives a name that was cut short, where counting edits would take `KEY` for `BUS`.
+fn nearest(typed: &str, names: impl Iterator<Item = String>) -> String {
+    let bare = |name: &str| name.trim_start_matches(VARIABLE_PREFIX).to_lowercase();
+    let likeness = |name: &str| strsim::jaro_winkler(&bare(typed), &bare(name));
+    names.max_by(|one, other| likeness(one).total_cmp(&likeness(other))).unwrap_or_default()
 }
 
 fn parse<T: FromStr<Err: Display>>(key: &str, value: &str) -> Result<T> {
@@ -249,10 +274,36 @@ mod tests {
         assert_eq!(read("held_bytes = '8MiB'").unwrap().held_bytes, 8 << 20);
     }
 
+    fn read_variables(variables: &[(&str, &str)]) -> Result<Config> {
+        let mut config = Config::default();
+        config.set_from_variables(variables.iter().map(|&(name, value)| (name.into(), value.into())))?;
+        Ok(config)
+    }
+
+    #[test]
+    fn variables_of_other_programs_are_left_alone() {
+        let variables = [("LINESIDE", "1"), ("MY_LINESIDE_X", "1"), ("LINESIDE_CONFIG", "f"), ("LINESIDE_TTL", "4")];
+        assert_eq!(read_variables(&variables).unwrap(), Config { ttl: 4, ..Config::default() });
+    }
+
+    #[test]
+    fn a_misspelt_variable_is_refused_and_the_nearest_named() {
+        for (typed, meant) in [
+            ("LINESIDE_KEYFILE", "LINESIDE_KEY_FILE"),
+            ("LINESIDE_KEY", "LINESIDE_KEY_FILE"),
+            ("LINESIDE_key_file", "LINESIDE_KEY_FILE"),
+            ("LINESIDE_CONF", "LINESIDE_CONFIG"),
+            ("LINESIDE_WINDOWS", "LINESIDE_WINDOW"),
+        ] {
+            let error = read_variables(&[(typed, "k")]).unwrap_err().to_string();
+            assert_eq!(error, format!("unknown environment variable `{typed}` (did you mean `{meant}`?)"));
+        }
+    }
+
     #[test]
     fn mistakes_name_the_setting() {
         for (text, expected) in [
-            ("windw = '10s'", "unknown setting `windw`"),
+            ("windw = '10s'", "unknown setting `windw` (did you mean `window`?)"),
             ("window = 10", "bad value `10` for the setting `window`"),
             ("ttl = 300", "`ttl`"),
             ("port = 0", "`port`"),

@@ -14,10 +14,20 @@ pub enum Error {
     #[error(transparent)]
     Protocol(#[from] lineside_proto::Error),
     /// There is no setting of this name.
-    #[error("unknown setting `{key}`; the settings are {}", crate::Config::KEYS.join(", "))]
+    #[error("unknown setting `{key}` (did you mean `{nearest}`?); the settings are {}", crate::Config::KEYS.join(", "))]
     UnknownSetting {
         /// The name given.
         key: String,
+        /// The setting whose name is most like it.
+        nearest: String,
+    },
+    /// The environment has a `LINESIDE_*` variable that means nothing.
+    #[error("unknown environment variable `{name}` (did you mean `{nearest}`?)")]
+    UnknownVariable {
+        /// Its name.
+        name: String,
+        /// The variable whose name is most like it.
+        nearest: String,
     },
     /// A setting has a value that cannot be used.
     #[error("bad value `{value}` for the setting `{key}`: {problem}")]

@@ -13,15 +13,18 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::interrupt::Interrupt;
 
+/// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
+const NUMBER: &str = "{\x1b[0mn}";
+
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
+#[command(after_help = format!("Examples:
   lineside pub signal.north.017 clear
-  lineside pub train.1A23 'position {n}' --count 1000 --rate 100
-  tail -F track.log | lineside pub track.log --name track-feed")]
+  lineside pub train.1A23 'position {NUMBER}' --count 1000 --rate 100
+  tail -F track.log | lineside pub track.log --name track-feed"))]
 pub struct Arguments {
     /// A dotted topic, such as signal.north.017
     topic: String,
-    /// The message, in which {n} stands for its number [default: each line of standard input]
+    #[arg(help = format!("The message, in which {NUMBER} stands for its number [default: each line of standard input]"))]
     message: Option<String>,
     /// The publisher's name. Keep it across restarts, so that subscribers see a new epoch [default: HOST-PID]
     #[arg(long)]

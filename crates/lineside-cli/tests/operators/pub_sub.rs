@@ -86,6 +86,19 @@ fn failures_are_explained_and_give_exit_code_one() {
 }
 
 #[test]
+fn a_misspelt_variable_does_not_turn_encryption_off() {
+    let host = Namespace::new().unwrap();
+    let (code, _, errors) = finish(host.spawn(lineside("pub a secret").env("LINESIDE_KEYFILE", "k")).unwrap());
+    assert!(code == 1 && errors.contains("`LINESIDE_KEYFILE` (did you mean `LINESIDE_KEY_FILE`?)"), "{code}: {errors}");
+}
+
+#[test]
+fn the_help_shows_the_placeholder_for_a_number() {
+    let (_, help, _) = finish(Namespace::new().unwrap().spawn(&mut lineside("pub --help")).unwrap());
+    assert!(help.contains("in which {n} stands") && help.contains("'position {n}'"), "{help}");
+}
+
+#[test]
 fn flags_override_the_environment_which_overrides_the_file() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("interface.toml");
