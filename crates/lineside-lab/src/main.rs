@@ -1,5 +1,10 @@
 //! `lineside-lab`: runs a workload in the simulator or on real processes, and checks every promise.
 
+// Unlike the standard macros, these do not panic when the reader has left, as `head` does. The run goes on, saves its
+// reports and exits with its verdict.
+#[macro_use(print, println, eprintln)]
+extern crate anstream;
+
 mod commands;
 mod fabric;
 mod multicast;
