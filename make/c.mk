@@ -1,7 +1,8 @@
 # The C API: crates/lineside-c.
 
 C_INCLUDE := crates/lineside-c/include
-C_TEST := $(CC) -std=c11 -D_DEFAULT_SOURCE -Wall -Wextra -Werror -I$(C_INCLUDE) crates/lineside-c/tests/api.c
+C_TEST := $(CC) -std=c11 -D_DEFAULT_SOURCE -Wall -Wextra -Werror crates/lineside-c/tests/api.c
+CHECKOUT_PKG_CONFIG := PKG_CONFIG_PATH=$(CURDIR)/crates/lineside-c pkg-config --define-variable=libdir=$(CURDIR)/target/debug
 STATIC_NEEDS := -lpthread -ldl -lm
 # Runs a command on a network of its own, which has only a loopback interface.
 ALONE := $(AS_ROOT) unshare --net sh -c 'ip link set lo up && exec "$$@"' alone
@@ -13,8 +14,9 @@ header: ## Regenerate lineside.h from the code
 	UPDATE_HEADER=1 $(CARGO) test --locked -p lineside-c
 
 test-c: tools
+	$(call need,pkg-config)
 	$(CARGO) build --locked -p lineside-c
-	$(C_TEST) -o target/debug/api-shared -Ltarget/debug -llineside -Wl,-rpath,'$$ORIGIN'
-	$(C_TEST) -o target/debug/api-static target/debug/liblineside.a $(STATIC_NEEDS)
+	$(C_TEST) -o target/debug/api-shared $$($(CHECKOUT_PKG_CONFIG) --cflags --libs "lineside = $(VERSION)")
+	$(C_TEST) -o target/debug/api-static -I$(C_INCLUDE) target/debug/liblineside.a $(STATIC_NEEDS)
 	$(ALONE) target/debug/api-shared
 	$(ALONE) target/debug/api-static

@@ -7,7 +7,7 @@ import lineside
 
 
 async def show_signals() -> None:
-    with lineside.Subscriber("signal.*.017") as subscriber:
+    async with lineside.Subscriber("signal.*.017") as subscriber:
         async for event in subscriber:
             if isinstance(event, lineside.Message):
                 print(f"{event.topic}: {event.payload.decode()}", flush=True)

@@ -3,6 +3,8 @@
 //! It runs no Python code, not even a dataclass's `__init__`, so no signal handler can raise an exception in the
 //! middle of a batch and lose the rest.
 
+use std::collections::hash_map::Entry;
+
 use lineside::{Cause, Epoch, Event, Loss, Source, TopicId};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyInt, PyModule, PyString};
@@ -30,7 +32,7 @@ impl EventMaker {
 
     pub fn make<'py>(&mut self, py: Python<'py>, event: Event<'_>) -> PyResult<Bound<'py, PyAny>> {
         match event {
-            Event::Message(message) => Ok(Bound::new(py, self.message(py, message))?.into_any()),
+            Event::Message(message) => Ok(Bound::new(py, self.message(py, message)?)?.into_any()),
             Event::Loss(loss) => self.loss(py, loss),
             Event::NewEpoch(source) => {
                 // Starting afresh is the simplest way not to keep the names of dead epochs for ever.
@@ -44,21 +46,24 @@ impl EventMaker {
         }
     }
 
-    fn message(&mut self, py: Python<'_>, message: lineside::Message<'_>) -> Message {
-        let names = self.names.entry((message.source.epoch, message.topic_id)).or_insert_with(|| Names {
-            publisher: PyString::new(py, message.source.publisher).unbind(),
-            epoch: PyInt::new(py, message.source.epoch.0).unbind(),
-            stream: PyString::new(py, message.stream).unbind(),
-            topic: PyString::new(py, message.topic).unbind(),
-        });
-        Message {
+    fn message(&mut self, py: Python<'_>, message: lineside::Message<'_>) -> PyResult<Message> {
+        let names = match self.names.entry((message.source.epoch, message.topic_id)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(Names {
+                publisher: PyString::new(py, message.source.publisher).unbind(),
+                epoch: epoch(self.notices.bind(py), message.source)?.unbind(),
+                stream: PyString::new(py, message.stream).unbind(),
+                topic: PyString::new(py, message.topic).unbind(),
+            }),
+        };
+        Ok(Message {
             topic: names.topic.clone_ref(py),
             payload: PyBytes::new(py, message.payload).unbind(),
             publisher: names.publisher.clone_ref(py),
             epoch: names.epoch.clone_ref(py),
             stream: names.stream.clone_ref(py),
             seq: message.seq.0,
-        }
+        })
     }
 
     fn loss<'py>(&self, py: Python<'py>, loss: Loss<'_>) -> PyResult<Bound<'py, PyAny>> {
@@ -77,9 +82,13 @@ impl EventMaker {
     fn notice<'py>(&self, py: Python<'py>, class: &str, source: Source<'_>) -> PyResult<Bound<'py, PyAny>> {
         let notice = py.get_type::<PyAny>().call_method1("__new__", (self.notices.getattr(py, class)?,))?;
         set_field(&notice, "publisher", source.publisher)?;
-        set_field(&notice, "epoch", source.epoch.0)?;
+        set_field(&notice, "epoch", epoch(self.notices.bind(py), source)?)?;
         Ok(notice)
     }
+}
+
+fn epoch<'py>(events: &Bound<'py, PyModule>, source: Source<'_>) -> PyResult<Bound<'py, PyInt>> {
+    Ok(events.call_method1("Epoch", (source.epoch.0,))?.cast_into()?)
 }
 
 /// `object.__setattr__`, which is also how a frozen dataclass sets its own fields.

@@ -86,6 +86,22 @@ def test_one_task_waits_and_close_ends_its_loop(subscriber: Subscriber) -> None:
     asyncio.run(scenario())
 
 
+def test_async_with_closes_a_publisher_while_other_tasks_run() -> None:
+    async def scenario() -> None:
+        async with Subscriber("signal.>") as subscriber:
+            async with Publisher("north", close_linger="500ms") as publisher:
+                publisher.publish("signal.17", b"clear")
+                while not isinstance(await anext(subscriber), Message):
+                    pass
+                other = asyncio.create_task(asyncio.sleep(0))
+            assert other.done()
+            while not isinstance(await anext(subscriber), Closed):
+                pass
+        assert [event async for event in subscriber] == []
+
+    asyncio.run(scenario())
+
+
 FORKING_PROGRAM = """
 import os, sys, lineside
 publisher = lineside.Publisher("north")

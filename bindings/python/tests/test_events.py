@@ -2,6 +2,7 @@ import itertools
 import pickle
 import select
 from collections.abc import Iterable
+from datetime import timedelta
 
 from lineside import MAX_MESSAGE_BYTES, Event, Message, NameConflict, NewEpoch, Publisher, Subscriber
 
@@ -65,6 +66,22 @@ def test_rewind_reaches_the_past_and_unsubscribe_ends_it(publisher: Publisher) -
         assert [subscriber.unsubscribe(subscription), subscriber.unsubscribe(subscription)] == [True, False]
         publisher.publish("signal.17", b"later")
         assert messages(subscriber.poll(0.1), 1) == []
+
+
+def test_a_length_of_time_may_be_a_timedelta(publisher: Publisher) -> None:
+    publisher.publish("signal.17", b"earlier")
+    with Subscriber() as subscriber:
+        assert messages(subscriber.poll(timedelta(milliseconds=1)), 1) == []
+        subscriber.subscribe("signal.17", rewind=timedelta(minutes=1))
+        assert messages(subscriber, 1)[0].payload == b"earlier"
+
+
+def test_an_epoch_prints_in_hexadecimal(subscriber: Subscriber, publisher: Publisher) -> None:
+    publisher.publish("signal.17", b"")
+    digits = publisher.epoch.to_bytes(8).hex()
+    assert str(publisher.epoch) == f"{publisher.epoch}" == digits
+    for event in pickle.loads(pickle.dumps([next(subscriber), *messages(subscriber, 1)])):
+        assert f"epoch={digits}" in repr(event)
 
 
 def test_the_descriptor_serves_another_event_loop(subscriber: Subscriber, publisher: Publisher) -> None:

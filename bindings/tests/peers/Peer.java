@@ -19,14 +19,14 @@ public class Peer {
         try (Subscriber subscriber = Subscriber.open()) {
             subscriber.subscribe("yard.*");
             System.out.println("ready");
-            subscriber.run(it -> System.out.println(it.publisher() + " " + unsigned(it.epoch()) + " " + describe(it)));
+            subscriber.run(it -> System.out.println(it.publisher() + " " + it.epoch() + " " + describe(it)));
         }
     }
 
     private static void publish(String name) throws Exception {
         try (Publisher publisher = Publisher.open(name)) {
             List<Topic> topics = publisher.declareStream("yard", List.of("yard.up", "yard.down"));
-            System.out.println(unsigned(publisher.epoch()));
+            System.out.println(publisher.epoch());
             BufferedReader input = new BufferedReader(new InputStreamReader(System.in));
             int count = 0;
             for (String line; (line = input.readLine()) != null; count++) {

@@ -21,7 +21,7 @@ static void publish(const char *name) {
     check(lineside_publisher_open(NULL, name, &publisher));
     check(lineside_declare_stream(publisher, "yard", (const char *[]){"yard.up", "yard.down"}, 2, topics));
     check(lineside_publisher_epoch(publisher, &epoch));
-    printf("%" PRIu64 "\n", epoch);
+    printf("%" LINESIDE_PRI_EPOCH "\n", epoch);
 
     char *line = NULL;
     size_t capacity = 0;
@@ -40,7 +40,7 @@ static void show(const lineside_event *event) {
         [LINESIDE_NEW_EPOCH] = "NewEpoch", [LINESIDE_SILENT] = "Silent",              [LINESIDE_BACK] = "Back",
         [LINESIDE_CLOSED] = "Closed",      [LINESIDE_NAME_CONFLICT] = "NameConflict",
     };
-    printf("%.*s %" PRIu64 " ", TEXT(event->publisher), event->epoch);
+    printf("%.*s %" LINESIDE_PRI_EPOCH " ", TEXT(event->publisher), event->epoch);
     if (event->kind == LINESIDE_MESSAGE) {
         printf("message %.*s %" PRIu64 " %.*s ", TEXT(event->stream), event->seq, TEXT(event->topic));
         for (size_t at = 0; at < event->payload_size; at++) printf("%02x", event->payload[at]);

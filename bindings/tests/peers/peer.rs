@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 fn publish(name: &str) -> Result<(), Box<dyn Error>> {
     let publisher = Publisher::open(&Config::load()?, name)?;
     let topics = publisher.declare_stream("yard", &["yard.up", "yard.down"])?;
-    println!("{}", publisher.epoch().0);
+    println!("{}", publisher.epoch());
     for (line, &topic) in io::stdin().lines().zip(topics.iter().cycle()) {
         publisher.publish(topic, &hex::decode(line?)?)?;
     }
@@ -33,7 +33,7 @@ fn subscribe() -> Result<(), Box<dyn Error>> {
     loop {
         for event in subscriber.poll(Duration::MAX)? {
             let (Source { publisher, epoch }, what) = describe(event);
-            println!("{publisher} {} {what}", epoch.0);
+            println!("{publisher} {epoch:?} {what}");
         }
     }
 }

@@ -33,7 +33,9 @@ fn start_publisher(network: &Network, host: usize, language: &str, window: &str)
     let mut command = peer(language);
     command.args(["publish", language]).env("LINESIDE_WINDOW", window).env("LINESIDE_CLOSE_LINGER", "4s");
     let publisher = Program::start(network.host(host), &mut command);
-    let source = format!("{language} {}", publisher.next_line());
+    let epoch = publisher.next_line();
+    assert_eq!(hex::decode(&epoch).map(|bytes| bytes.len()), Ok(8), "{language} prints an epoch as {epoch}");
+    let source = format!("{language} {epoch}");
     (publisher, source)
 }
 

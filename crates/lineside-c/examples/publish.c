@@ -1,5 +1,6 @@
 /* Publishes a signal's aspect once a second, ten times.
- * cc publish.c $(pkg-config --cflags --libs lineside) */
+ * With the package installed:   cc publish.c $(pkg-config --cflags --libs lineside)
+ * In a checkout, after `make`:  cc publish.c $(PKG_CONFIG_PATH=$PWD/.. pkg-config --cflags --libs lineside) */
 
 #include <lineside.h>
 #include <stdio.h>

@@ -1,5 +1,6 @@
 /* Prints the aspects of every signal 017, and every notice about their publishers.
- * cc subscribe.c $(pkg-config --cflags --libs lineside) */
+ * With the package installed:   cc subscribe.c $(pkg-config --cflags --libs lineside)
+ * In a checkout, after `make`:  cc subscribe.c $(PKG_CONFIG_PATH=$PWD/.. pkg-config --cflags --libs lineside) */
 
 #include <lineside.h>
 #include <stdio.h>

@@ -12,8 +12,14 @@
 
 /* Generated from crates/lineside-c by `make header`. Do not edit. */
 
+#include <inttypes.h>
 #include <stddef.h>
 #include <stdint.h>
+
+/**
+ * Prints an epoch as every other language and the command do: printf("%" LINESIDE_PRI_EPOCH, event.epoch).
+ */
+#define LINESIDE_PRI_EPOCH "016" PRIx64
 
 /**
  * The longest message, in bytes.

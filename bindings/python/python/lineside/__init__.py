@@ -13,13 +13,14 @@ from . import _native
 from ._native import MAX_MESSAGE_BYTES
 from ._publisher import Publisher, WindowFullError
 from ._subscriber import Subscriber
-from .events import Back, Closed, Event, Loss, Message, NameConflict, NewEpoch, Notice, Silent
+from .events import Back, Closed, Epoch, Event, Loss, Message, NameConflict, NewEpoch, Notice, Silent
 
 __version__ = _native.VERSION
 __all__ = [
     "MAX_MESSAGE_BYTES",
     "Back",
     "Closed",
+    "Epoch",
     "Event",
     "Loss",
     "Message",

@@ -4,7 +4,7 @@ from datetime import timedelta
 from typing import Self, final
 
 from ._settings import FilePath
-from .events import Event
+from .events import Epoch, Event
 
 __all__ = ["VERSION", "MAX_MESSAGE_BYTES", "Message", "Publisher", "Subscriber", "note_fork"]
 
@@ -19,7 +19,7 @@ class Message:
 
     __match_args__ = ("topic", "payload")
 
-    def __new__(cls, topic: str, payload: bytes, publisher: str, epoch: int, stream: str, seq: int) -> Self: ...
+    def __new__(cls, topic: str, payload: bytes, publisher: str, epoch: Epoch, stream: str, seq: int) -> Self: ...
     def __eq__(self, other: object, /) -> bool: ...
     def __hash__(self) -> int: ...
     @property
@@ -29,7 +29,7 @@ class Message:
     @property
     def publisher(self) -> str: ...
     @property
-    def epoch(self) -> int: ...
+    def epoch(self) -> Epoch: ...
     @property
     def stream(self) -> str: ...
     @property

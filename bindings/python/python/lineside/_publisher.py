@@ -1,9 +1,11 @@
+import asyncio
 import weakref
 from collections.abc import Sequence
 from typing import Self
 
 from . import _native
 from ._settings import FilePath, Setting, as_text
+from .events import Epoch
 
 
 class WindowFullError(BufferError):
@@ -43,9 +45,9 @@ class Publisher:
         self._native.flush()
 
     @property
-    def epoch(self) -> int:
+    def epoch(self) -> Epoch:
         """The epoch that subscribers see in this publisher's events."""
-        return self._native.epoch()
+        return Epoch(self._native.epoch())
 
     def has_twin(self) -> bool:
         """Whether another live process has ever been heard using this name."""
@@ -64,3 +66,10 @@ class Publisher:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        # Closing waits for `close_linger`, and the loop's other tasks must not.
+        await asyncio.to_thread(self.close)

@@ -5,7 +5,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from datetime import timedelta
-from typing import Self
+from typing import Self, TypeAlias
 
 from . import _native
 from ._settings import FilePath, Setting, as_text
@@ -13,6 +13,13 @@ from .events import Event
 
 # A long wait is made of short ones, between which other threads may subscribe or close.
 _LONGEST_WAIT_S = 0.02
+
+Span: TypeAlias = timedelta | float
+"""A length of time. A bare number is of seconds."""
+
+
+def _seconds(span: Span) -> float:
+    return span.total_seconds() if isinstance(span, timedelta) else span
 
 
 class Subscriber:
@@ -35,23 +42,23 @@ class Subscriber:
         for pattern in patterns:
             self.subscribe(pattern)
 
-    def subscribe(self, pattern: str, *, rewind: float = 0) -> int:
-        """Asks for everything published on the matching topics from now on, or from up to `rewind` seconds ago.
+    def subscribe(self, pattern: str, *, rewind: Span = 0) -> int:
+        """Asks for everything published on the matching topics from now on, or from up to `rewind` ago.
 
         In a pattern, `*` stands for one token and a final `>` for one or more. Returns an id for `unsubscribe`.
         """
-        return self._native.subscribe(pattern, timedelta(seconds=rewind))
+        return self._native.subscribe(pattern, timedelta(seconds=_seconds(rewind)))
 
     def unsubscribe(self, subscription: int) -> bool:
         """Ends a subscription, and says whether it existed. A batch that iteration has begun is still finished."""
         return self._native.unsubscribe(subscription)
 
-    def poll(self, timeout: float | None = None) -> list[Event]:
-        """Returns the next events, waiting up to `timeout` seconds for the first, or for ever.
+    def poll(self, timeout: Span | None = None) -> list[Event]:
+        """Returns the next events, waiting up to `timeout` for the first, or for ever.
 
         The list is empty if the time ran out or the subscriber was closed meanwhile. Other threads run while it waits.
         """
-        self._wait(timeout)
+        self._wait(None if timeout is None else _seconds(timeout))
         return self._take_all()
 
     async def poll_async(self) -> list[Event]:
@@ -79,6 +86,12 @@ class Subscriber:
         return self
 
     def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
         self.close()
 
     def __iter__(self) -> Self:

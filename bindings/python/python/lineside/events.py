@@ -6,12 +6,21 @@ from typing import Literal, TypeAlias
 from ._native import Message as Message
 
 
+class Epoch(int):
+    """One life of a publisher: 64 random bits. It prints in hexadecimal, as in every other language and the command."""
+
+    __slots__ = ()
+
+    def __repr__(self) -> str:
+        return f"{self:016x}"
+
+
 @dataclass(frozen=True, slots=True)
 class Notice:
     """Any event but a message. Each is about one life, or epoch, of one publisher."""
 
     publisher: str
-    epoch: int
+    epoch: Epoch
 
 
 @dataclass(frozen=True, slots=True)

@@ -56,7 +56,7 @@ final class Batch {
 
     private Event nextAboutSource(byte tag) {
         String publisher = nextText();
-        long epoch = records.getLong();
+        Epoch epoch = new Epoch(records.getLong());
         return switch (tag) {
             case NAMES -> {
                 slots.add(new Message.Names(publisher, epoch, nextText(), nextText()));

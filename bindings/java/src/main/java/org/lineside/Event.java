@@ -11,8 +11,8 @@ public sealed interface Event
     /** {@return the publisher's name} */
     String publisher();
 
-    /** {@return which of the publisher's lives this is about: 64 random bits} */
-    long epoch();
+    /** {@return which of the publisher's lives this is about} */
+    Epoch epoch();
 
     /**
      * Messages that will not be delivered. It comes where they would have come.
@@ -24,7 +24,7 @@ public sealed interface Event
      * @param last the last, or empty if the publisher died and anything from {@code first} on may have existed
      * @param cause why they cannot be repaired
      */
-    record Loss(String publisher, long epoch, String stream, long first, OptionalLong last, Cause cause)
+    record Loss(String publisher, Epoch epoch, String stream, long first, OptionalLong last, Cause cause)
             implements Event {}
 
     /** Why a gap became a loss. */
@@ -41,7 +41,7 @@ public sealed interface Event
      * @param publisher its name
      * @param epoch its new life
      */
-    record NewEpoch(String publisher, long epoch) implements Event {}
+    record NewEpoch(String publisher, Epoch epoch) implements Event {}
 
     /**
      * A publisher can no longer be heard, so its topics may be stale rather than quiet.
@@ -49,7 +49,7 @@ public sealed interface Event
      * @param publisher its name
      * @param epoch its life
      */
-    record Silent(String publisher, long epoch) implements Event {}
+    record Silent(String publisher, Epoch epoch) implements Event {}
 
     /**
      * A silent publisher is heard again, in the same epoch.
@@ -57,7 +57,7 @@ public sealed interface Event
      * @param publisher its name
      * @param epoch its life
      */
-    record Back(String publisher, long epoch) implements Event {}
+    record Back(String publisher, Epoch epoch) implements Event {}
 
     /**
      * A publisher has closed, and each of its messages has been delivered or reported lost.
@@ -65,7 +65,7 @@ public sealed interface Event
      * @param publisher its name
      * @param epoch the life that ended
      */
-    record Closed(String publisher, long epoch) implements Event {}
+    record Closed(String publisher, Epoch epoch) implements Event {}
 
     /**
      * Two live processes use one name. Their streams are kept apart.
@@ -73,5 +73,5 @@ public sealed interface Event
      * @param publisher the name
      * @param epoch one of the two
      */
-    record NameConflict(String publisher, long epoch) implements Event {}
+    record NameConflict(String publisher, Epoch epoch) implements Event {}
 }

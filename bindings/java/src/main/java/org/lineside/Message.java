@@ -13,7 +13,7 @@ import java.util.Arrays;
  */
 public final class Message implements Event {
     /** What all the messages of one topic and epoch share. */
-    record Names(String publisher, long epoch, String stream, String topic) {}
+    record Names(String publisher, Epoch epoch, String stream, String topic) {}
 
     private final byte[] bytes;
     /** Null unless this is the message that a subscriber lends. */
@@ -41,7 +41,7 @@ public final class Message implements Event {
     }
 
     @Override
-    public long epoch() {
+    public Epoch epoch() {
         return names().epoch();
     }
 

@@ -19,13 +19,13 @@ public final class Publisher implements AutoCloseable {
     public static final int MAX_MESSAGE_BYTES = 1 << 20;
 
     private final Handle handle;
-    private final long epoch;
+    private final Epoch epoch;
     /** For buffers that show no array. The handle guards it. */
     private byte[] scratch = {};
 
     private Publisher(long address) {
         handle = new Handle(this, address, Native::closePublisher, new ReentrantLock());
-        epoch = handle.call(Native::epoch);
+        epoch = new Epoch(handle.call(Native::epoch));
     }
 
     /**
@@ -89,7 +89,7 @@ public final class Publisher implements AutoCloseable {
     }
 
     /** {@return the epoch that subscribers see in this publisher's events} */
-    public long epoch() {
+    public Epoch epoch() {
         return epoch;
     }
 
