@@ -5,8 +5,8 @@ use lineside_testnet::mortal;
 const WORKLOAD: &str = r#"
 duration_s = 1
 warmup_s = 0
-feed = [{ name = "signal", publishers = 1, racks = [0, 0], topics = 4, rate = 100 }]
-desks = [{ name = "dispatch", count = 2, racks = [1, 1], topics = 2 }]
+feed = [{ name = "signal", publishers = 1, racks = [0, 0], topics = 16, rate = 100 }]
+desks = [{ name = "dispatch", count = 2, racks = [1, 1], topics = 8 }]
 "#;
 
 #[test]
