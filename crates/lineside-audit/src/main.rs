@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{fs, io};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use lineside_audit::judge::{Verdict, judge};
 use lineside_audit::record::{self, Run, Scene};
+use lineside_audit::stage::Case;
 use lineside_audit::{clients, stage};
 use rand::TryRngCore;
 
@@ -17,7 +18,7 @@ const RUN_FILE: &str = "run.json";
 /// Checks the bus's promises from outside, on real processes that fail under load
 #[derive(Parser)]
 enum Command {
-    /// Run every scene, each without a key and then with one, about a minute a run. The records of a run that does not pass are kept
+    /// Run every scene, each without a key and then with one, about a minute a run, and then the narrow cases. The records of a run that does not pass are kept
     Run {
         /// Decides the subscriptions, messages and faults. By default, a fresh one
         #[arg(long)]
@@ -28,6 +29,9 @@ enum Command {
         /// Make only the runs of this scene
         #[arg(long)]
         scene: Option<Scene>,
+        /// Make only this case of the narrow scene: uplink, tight, roomy, stop, drawn-1 to drawn-8, or calm
+        #[arg(long, conflicts_with = "scene")]
+        case: Option<String>,
     },
     /// Judge the records that a run kept
     Judge { folder: PathBuf },
@@ -39,7 +43,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let status = match Command::parse() {
-        Command::Run { seed, keyed, scene } => audit(seed, keyed, scene),
+        Command::Run { seed, keyed, scene, case } => audit(seed, keyed, scene, case.as_deref()),
         Command::Judge { folder } => judge_folder(&folder).map(|verdict| report(&verdict)),
         Command::Show { record } => show(&record).map(|()| 0),
         Command::Client { orders } => play(&orders).map(|()| 0),
@@ -50,24 +54,44 @@ fn main() -> ExitCode {
     }))
 }
 
-fn audit(seed: Option<u64>, keyed: Option<bool>, scene: Option<Scene>) -> Result<u8> {
+fn audit(seed: Option<u64>, keyed: Option<bool>, scene: Option<Scene>, case: Option<&str>) -> Result<u8> {
     lineside_testnet::become_root_in_user_namespace()?;
     let seed = seed.map_or_else(|| rand::rngs::OsRng.try_next_u32().map(u64::from), Ok)?;
     let mut statuses = Vec::new();
-    let scenes = scene.map_or(Scene::value_variants().to_vec(), |scene| vec![scene]);
+    let scenes = scene.or(case.map(|_| Scene::Narrow)).map_or(Scene::value_variants().to_vec(), |scene| vec![scene]);
     let runs = scenes.into_iter().flat_map(|scene| [(scene, false), (scene, true)]);
     for (scene, is_keyed) in runs.filter(|&(_, is_keyed)| keyed.is_none_or(|keyed| keyed == is_keyed)) {
-        println!("lineside-audit run --seed {seed} --keyed {is_keyed} --scene {}", format!("{scene:?}").to_lowercase());
-        let folder = tempfile::Builder::new().prefix("lineside-audit-").tempdir()?;
-        let run = stage::perform(scene, seed.wrapping_mul(2) + u64::from(is_keyed), is_keyed, folder.path())?;
-        fs::write(folder.path().join(RUN_FILE), serde_json::to_vec(&run)?)?;
-        let status = report(&judge_folder(folder.path())?);
-        if status != 0 {
-            println!("The records are in {}\n", folder.keep().display());
+        if scene != Scene::Narrow {
+            let name = format!("{scene:?}").to_lowercase();
+            let command = format!("lineside-audit run --seed {seed} --keyed {is_keyed} --scene {name}");
+            let seed = seed.wrapping_mul(2) + u64::from(is_keyed);
+            statuses.push(try_out(command, |folder| stage::perform(scene, seed, is_keyed, folder))?);
+        } else if !is_keyed {
+            for case in
+                case.map_or_else(|| Ok(Case::family(seed)), |name| Case::named(seed, name).map(|one| vec![one]))?
+            {
+                let command = format!("lineside-audit run --seed {seed} --case {}  # {case}", case.name);
+                statuses.push(try_out(command, |folder| stage::perform_case(&case, seed, folder))?);
+            }
         }
-        statuses.push(status);
     }
-    Ok(statuses.into_iter().filter(|&status| status != 0).min().unwrap_or(0))
+    ensure!(!statuses.is_empty(), "the narrow scenes have no runs with a key");
+    for (command, status) in &statuses {
+        println!("{:<10} {command}", ["kept", "BROKEN", "NOT PROVEN"][usize::from(*status)]);
+    }
+    Ok(statuses.into_iter().map(|(_, status)| status).filter(|&status| status != 0).min().unwrap_or(0))
+}
+
+/// Makes and judges one run. Returns the command that repeats it, and its status.
+fn try_out(command: String, perform: impl FnOnce(&Path) -> Result<Run>) -> Result<(String, u8)> {
+    println!("{command}");
+    let folder = tempfile::Builder::new().prefix("lineside-audit-").tempdir()?;
+    fs::write(folder.path().join(RUN_FILE), serde_json::to_vec(&perform(folder.path())?)?)?;
+    let status = report(&judge_folder(folder.path())?);
+    if status != 0 {
+        println!("The records are in {}\n", folder.keep().display());
+    }
+    Ok((command, status))
 }
 
 fn judge_folder(folder: &Path) -> Result<Verdict> {

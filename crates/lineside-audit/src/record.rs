@@ -182,6 +182,26 @@ pub enum Scene {
     Rerun,
     /// The crowd on a link with little room to spare.
     Jam,
+    /// A family of short cases: clients of the C API, one narrow link and one fault.
+    Narrow,
+}
+
+/// The narrow link of [`Scene::Narrow`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bottleneck {
+    /// Its rate, where the feed's wire rate is 100.
+    pub width_percent: i64,
+    /// How long its full queue takes to drain.
+    pub queue: Micros,
+}
+
+impl Bottleneck {
+    /// Twice backlog / spare capacity, and a second, after an outage of this length. `None` if even all the spare
+    /// capacity could not clear the backlog before it left the window.
+    pub fn time_to_be_current(self, outage: Micros) -> Option<Micros> {
+        let least = outage * 100 / (self.width_percent - 100);
+        (least.max(outage) < WINDOW).then_some(2 * least + SECOND)
+    }
 }
 
 /// What the stage did in one run.
@@ -198,6 +218,12 @@ pub struct Run {
     pub faults: Vec<Fault>,
     /// Datagrams on a tapped cable in which a message could be read.
     pub legible_datagrams: u64,
+    /// In a scene that is judged by the width of one link.
+    #[serde(default)]
+    pub bottleneck: Option<Bottleneck>,
+    /// What that link carried, framing included, from when all desks had begun until the feed ended.
+    #[serde(default)]
+    pub carried_bits_per_s: Option<u64>,
 }
 
 /// One process.

@@ -4,13 +4,14 @@ use std::convert::Infallible;
 
 use lineside::Loss;
 use lineside_audit::judge::{Rule, Verdict, judge};
-use lineside_audit::record::{Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Scene, Source};
+use lineside_audit::record::{Bottleneck, Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Scene, Source};
 
 const OLD: Source = Source { publisher: "signals", epoch: 11 };
 const NEW: Source = Source { publisher: "signals", epoch: 22 };
 const TOPIC: &str = "signal.north";
 const SUBSCRIBED: Micros = 1_050 * MS;
 const CUT: (Micros, Micros) = (15_050 * MS, 28_050 * MS);
+const BLINK: (Micros, Micros) = (3_050 * MS, 4_050 * MS);
 const CRASH: Micros = 45_050 * MS;
 const RESTART: Micros = 46 * SECOND;
 const CLOSE: Micros = 50_050 * MS;
@@ -21,6 +22,7 @@ struct Records {
     old: Vec<Line<'static>>,
     new: Vec<Line<'static>>,
     desk: Vec<Line<'static>>,
+    neighbour: Vec<Line<'static>>,
 }
 
 fn line(at: Micros, fact: Fact<'static>) -> Line<'static> {
@@ -98,7 +100,13 @@ impl Records {
         desk.extend((11..=150).map(|seq| line(time_of(seq) + MS, message(OLD, seq))));
         desk.extend((181..=450).map(|seq| line(time_of(seq).max(CUT.1) + MS, message(OLD, seq))));
         desk.extend((1..=40).map(|seq| line(RESTART + time_of(seq) + MS, message(NEW, seq))));
-        Self { run: Run { is_keyed: true, lives, faults, ..Run::default() }, old: feed(OLD, 0, 450), new, desk }
+        Self {
+            run: Run { is_keyed: true, lives, faults, ..Run::default() },
+            old: feed(OLD, 0, 450),
+            new,
+            desk,
+            neighbour: Vec::new(),
+        }
     }
 
     /// The feed also declares a topic just before its crash, and the desk hears of it but never gets its name.
@@ -108,6 +116,36 @@ impl Records {
         records.event(loss(451, None)).at -= 1;
         records.add(RESTART + MS - 1, unnamed(OLD));
         records
+    }
+
+    /// The desk is cut for 1 s on a link of 1.5x, which gives it 5 s, and needs 3. A neighbour hears everything at once.
+    fn honest_behind_a_bottleneck() -> Self {
+        let (close, end) = (20_050 * MS, 23 * SECOND);
+        let lives = vec![
+            life("old", true, close, close + 500 * MS),
+            life("desk", false, end, end),
+            Life { node: "neighbour".into(), ..life("neighbour", false, end, end) },
+        ];
+        let faults = vec![Fault { nodes: vec!["desk".into()], harm: Harm::Cut, at_most: BLINK, at_least: BLINK }];
+        let mut old = feed(OLD, 0, 200);
+        old.extend([line(close, Fact::Closing), line(close + 500 * MS, Fact::Finished)]);
+        let mut neighbour = vec![
+            line(0, Fact::Subscribing { pattern: "signal.*", rewind: 0 }),
+            line(0, Fact::Subscribed),
+            line(0, Fact::Told(News::NewEpoch, OLD)),
+            line(close + MS, Fact::Told(News::Closed, OLD)),
+            line(end, Fact::Finished),
+        ];
+        neighbour.extend((1..=200).map(|seq| line(time_of(seq) + MS, message(OLD, seq))));
+        let mut desk = neighbour.clone();
+        hold_up(&mut desk, BLINK.0, BLINK.1 + 3 * SECOND);
+        desk.extend([
+            line(BLINK.0 + 400 * MS, Fact::Told(News::Silent, OLD)),
+            line(BLINK.1, Fact::Told(News::Back, OLD)),
+        ]);
+        let bottleneck = Some(Bottleneck { width_percent: 150, queue: 20 * MS });
+        let run = Run { scene: Scene::Narrow, lives, faults, bottleneck, ..Run::default() };
+        Self { run, old, new: Vec::new(), desk, neighbour }
     }
 
     fn event(&mut self, fact: Fact<'_>) -> &mut Line<'static> {
@@ -128,10 +166,12 @@ impl Records {
 
     fn verdict(mut self) -> Verdict {
         self.desk.sort_by_key(|line| line.at);
+        self.neighbour.sort_by_key(|line| line.at);
         let record_of = |life: &Life| {
             Ok::<_, Infallible>(match life.record.as_str() {
                 "old" => self.old.clone(),
                 "new" => self.new.clone(),
+                "neighbour" => self.neighbour.clone(),
                 _ => self.desk.clone(),
             })
         };
@@ -238,6 +278,28 @@ const TAMPERINGS_WITH_UNNAMED: &[Tampering] = &[
     }),
 ];
 
+/// Of the records behind a bottleneck.
+const TAMPERINGS_BEHIND_A_BOTTLENECK: &[Tampering] = &[
+    (Rule::Spared, "the neighbour's last message is lost, with a true notice", |r| {
+        let last = r.neighbour.iter_mut().find(|line| line.fact == message(OLD, 200)).unwrap();
+        *last = line(
+            20_050 * MS,
+            Fact::Loss { source: OLD, stream: TOPIC, first: 200, last: Some(200), is_expired: false },
+        );
+    }),
+    (Rule::CaughtUp, "it takes 10 ms too long", |r| hold_up(&mut r.desk, BLINK.0, BLINK.1 + 5_010 * MS)),
+    (Rule::CaughtUp, "it relapses", |r| hold_up(&mut r.desk, 15 * SECOND, 15_300 * MS)),
+    (Rule::CaughtUp, "the neighbour falls behind", |r| hold_up(&mut r.neighbour, 8 * SECOND, 10 * SECOND)),
+    (Rule::Prompt, "the neighbour waits 71 ms", |r| hold_up(&mut r.neighbour, 5 * SECOND, 5_071 * MS)),
+    (Rule::NoSilentGap, "the five promises still bind", |r| r.remove(message(OLD, 35))),
+];
+
+/// What came in this time comes only at its end.
+fn hold_up(lines: &mut [Line<'_>], from: Micros, until: Micros) {
+    let messages = lines.iter_mut().filter(|line| matches!(line.fact, Fact::Message { .. }));
+    messages.filter(|line| (from..until).contains(&line.at)).for_each(|line| line.at = until);
+}
+
 fn freeze(records: &mut Records) {
     (50..54).for_each(|seq| records.event(message(OLD, seq)).at = time_of(54));
 }
@@ -258,6 +320,26 @@ fn a_notice_of_unnamed_topics_must_be_true_and_excuses_nothing() {
     assert_each_breaks_its_rule(TAMPERINGS_WITH_UNNAMED, Records::honest_with_a_late_topic);
 }
 
+#[test]
+fn a_bottleneck_has_limits_of_its_own() {
+    assert_each_breaks_its_rule(TAMPERINGS_BEHIND_A_BOTTLENECK, Records::honest_behind_a_bottleneck);
+
+    let mut records = Records::honest_behind_a_bottleneck();
+    hold_up(&mut records.desk, BLINK.0, BLINK.1 + 5 * SECOND);
+    hold_up(&mut records.neighbour, 5 * SECOND, 5_070 * MS);
+    assert_eq!(records.broken(), [], "just within both limits");
+}
+
+#[test]
+fn a_desk_that_was_starved_until_the_feed_ended_proves_nothing() {
+    let mut records = Records::honest_behind_a_bottleneck();
+    hold_up(&mut records.desk, BLINK.0, 20_050 * MS);
+    records.add(20 * SECOND, Fact::Starved { since: 5 * SECOND });
+    let verdict = records.verdict();
+    assert_eq!(verdict.broken(), []);
+    assert!(verdict.untested().contains(&"enough clear time to catch up in".into()));
+}
+
 fn assert_each_breaks_its_rule(tamperings: &[Tampering], honest: fn() -> Records) {
     for (rule, what, tamper) in tamperings {
         let mut records = honest();
@@ -270,7 +352,8 @@ fn assert_each_breaks_its_rule(tamperings: &[Tampering], honest: fn() -> Records
 #[test]
 fn every_rule_is_tampered_with() {
     for rule in Rule::ALL {
-        assert!(TAMPERINGS.iter().any(|(tampered, ..)| tampered == rule), "nothing shows that {rule:?} can fail");
+        let mut tamperings = TAMPERINGS.iter().chain(TAMPERINGS_BEHIND_A_BOTTLENECK);
+        assert!(tamperings.any(|(tampered, ..)| tampered == rule), "nothing shows that {rule:?} can fail");
     }
 }
 

@@ -16,7 +16,7 @@ pub struct Rate {
 }
 
 /// Preamble, checksum and the gap between frames.
-const FRAMING_BYTES: u32 = 24;
+pub(crate) const FRAMING_BYTES: u32 = 24;
 
 impl Network {
     /// Loses each packet with this probability, in place of whatever that direction lost before.

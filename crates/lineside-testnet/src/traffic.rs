@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::{fs, io};
 
-use crate::faults::chain;
+use crate::faults::{FRAMING_BYTES, chain};
 use crate::{Direction, Link, Network};
 
 /// What a link has carried since it was built.
@@ -26,6 +26,13 @@ pub struct Flow {
     pub dropped: u64,
     /// Packets lost because this machine fell behind with its switching.
     pub overflowed: u64,
+}
+
+impl Flow {
+    /// Its bytes as a [`Rate`](crate::Rate) counts them, with Ethernet's framing.
+    pub fn wire_bytes(self) -> u64 {
+        self.bytes + self.packets * u64::from(FRAMING_BYTES)
+    }
 }
 
 impl Network {

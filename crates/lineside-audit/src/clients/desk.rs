@@ -6,10 +6,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Client, Desk};
+use super::{Client, Desk, POLL_TIMEOUT};
 use crate::record::{Fact, MS, Micros, News, SECOND, Source, duration};
-
-const POLL_TIMEOUT: Micros = 20 * MS;
 
 pub(super) fn run(client: &mut Client, config: &Config, desk: &Desk) -> Result<()> {
     let mut subscriber = Subscriber::open(config)?;
@@ -22,7 +20,7 @@ pub(super) fn run(client: &mut Client, config: &Config, desk: &Desk) -> Result<(
         let batch = subscriber.poll(duration(POLL_TIMEOUT))?;
         let now = client.clock.now();
         batch.for_each(|event| client.recorder.note(now, fact_of(event)));
-        client.note_counters_if_due(|| subscriber.counters().entries());
+        client.note_counters_if_due(|| subscriber.counters().entries().map(|counter| (counter.name, counter.value)));
         if now < change_due {
             continue;
         }

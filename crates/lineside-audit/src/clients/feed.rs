@@ -72,7 +72,7 @@ pub(super) fn run(client: &mut Client, config: &Config, feed: &Feed) -> Result<(
             has_twin = true;
             client.note(Fact::HasTwin);
         }
-        client.note_counters_if_due(|| publisher.counters().entries());
+        client.note_counters_if_due(|| publisher.counters().entries().map(|counter| (counter.name, counter.value)));
         client.clock.sleep_until(now + TICK);
     }
     client.note(Fact::Closing);

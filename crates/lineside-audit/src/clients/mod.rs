@@ -1,5 +1,6 @@
 //! The programs under audit. They know the bus only by its public API.
 
+mod c;
 mod desk;
 mod feed;
 pub(crate) mod witness;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
-use lineside::{Config, Counter};
+use lineside::Config;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use crate::record::{Clock, Fact, MS, Micros, Recorder};
 pub(crate) use feed::{FAMILIES, WATERMARK};
 
 const COUNTERS_EVERY: Micros = 200 * MS;
+const POLL_TIMEOUT: Micros = 20 * MS;
 
 /// All that a client's process is told.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +36,14 @@ pub struct Orders {
 pub(crate) enum Role {
     Feed(Feed),
     Desk(Desk),
+    FeedInC { messages_per_s: i64 },
+    DeskInC,
+}
+
+impl Role {
+    pub fn is_feed(&self) -> bool {
+        matches!(self, Self::Feed(_) | Self::FeedInC { .. })
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,6 +93,8 @@ pub fn run(orders: &Orders) -> Result<()> {
     match &orders.role {
         Role::Feed(feed) => feed::run(&mut client, &config, feed)?,
         Role::Desk(desk) => desk::run(&mut client, &config, desk)?,
+        Role::FeedInC { messages_per_s } => c::feed::run(&mut client, &orders.settings, *messages_per_s)?,
+        Role::DeskInC => c::desk::run(&mut client, &orders.settings)?,
     }
     client.note(Fact::Finished);
     client.recorder.flush();
@@ -106,11 +118,11 @@ impl Client {
         self.recorder.note(self.clock.now(), fact);
     }
 
-    fn note_counters_if_due<I: Iterator<Item = Counter>>(&mut self, counters: impl FnOnce() -> I) {
+    fn note_counters_if_due<I: IntoIterator<Item = (&'static str, u64)>>(&mut self, counters: impl FnOnce() -> I) {
         let now = self.clock.now();
         if now >= self.counters_due {
             self.counters_due = now + COUNTERS_EVERY;
-            for Counter { name, value, .. } in counters() {
+            for (name, value) in counters() {
                 self.recorder.note(now, Fact::Counter { name, value });
             }
         }

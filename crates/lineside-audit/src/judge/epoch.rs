@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::hardship::Hardship;
+use super::limits::TIME_TO_NOTICE;
 use super::spans::{NEVER, Spans};
-use super::tidings::TIME_TO_NOTICE;
 use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Fact, Life, Line, MS, Micros, Run, SECOND, Source, WINDOW};
 

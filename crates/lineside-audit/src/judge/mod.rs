@@ -4,6 +4,8 @@ mod epoch;
 mod exercise;
 mod hardship;
 mod interest;
+mod limits;
+mod narrow;
 mod pair;
 mod spans;
 mod story;
@@ -14,7 +16,7 @@ use std::collections::BTreeMap;
 
 use lineside::MAX_MESSAGE_BYTES;
 
-use crate::record::{Life, Line, Run};
+use crate::record::{Life, Line, Run, Scene};
 use epoch::Epoch;
 use hardship::Hardship;
 use interest::Interest;
@@ -30,8 +32,11 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     if run.is_keyed {
         let legible = run.legible_datagrams;
         verdict.check(Rule::Private, legible == 0, || format!("{legible} datagrams could be read without the key"));
-    } else {
+    } else if run.scene != Scene::Narrow {
         verdict.count("legible datagrams", run.legible_datagrams);
+    }
+    if let Some(bits_per_s) = run.carried_bits_per_s {
+        verdict.add_up("Carried by the narrow link, in kbit/s", bits_per_s / 1_000);
     }
     for life in &run.lives {
         verdict.check(Rule::Survives, life.failure.is_none(), || format!("{}: {:?}", life.record, life.failure));
@@ -98,6 +103,7 @@ fn judge_desk<'a>(
     let members = epochs.values().filter(|epoch| !epoch.life.is_stranger);
     let pairs: Vec<_> = members
         .map(|epoch| Pair {
+            run,
             desk,
             desk_hardship: &hardship,
             desk_end,
@@ -114,9 +120,12 @@ fn judge_desk<'a>(
         for twin in pairs.iter().filter(|other| other.epoch.is_twin_of(pair.epoch)) {
             pair.check_conflict_is_told(twin, verdict);
         }
-        if pair.faulted.iter().next().is_none() {
+        if let Some(link) = run.bottleneck {
+            narrow::check(pair, link, &mut interest, verdict);
+        }
+        if run.bottleneck.is_some() || pair.faulted.iter().next().is_none() {
             let (from, until) = (began.max(pair.epoch.opened), desk_end.min(pair.epoch.life.ending));
-            verdict.weigh_starvation(pair.clear(from, until), (until - from).max(0));
+            verdict.weigh_starvation(pair.clear(from, until), pair.faulted.outside(from, until));
         }
     }
 }

@@ -5,23 +5,21 @@
 use super::epoch::{Epoch, Published, Stream};
 use super::hardship::Hardship;
 use super::interest::{Hold, Interest};
+use super::limits::{CURRENT, TIME_TO_MEET};
 use super::spans::{NEVER, Spans};
 use super::story::{Fate, Story};
 use super::verdict::{Rule, Verdict, seconds};
-use crate::record::{Life, MS, Micros, SECOND, WINDOW};
+use crate::record::{Life, MS, Micros, Run, SECOND, WINDOW};
 
-/// Clear time enough to find a publisher, and learn its topics and where to start.
-pub(super) const TIME_TO_MEET: Micros = 500 * MS;
 /// Clear time enough to fetch the oldest thing that is missing.
 const TIME_TO_REPAIR: Micros = 2 * SECOND;
-/// The greatest latency, in clear time, of a pair that has no trouble of its own.
-const CURRENT: Micros = 250 * MS;
 /// How long after the window a gap may still hold its stream: half a second is promised, and it must first be heard of.
 const LONGEST_STALL: Micros = SECOND;
 /// How early a subscription may start on a network that is well.
 const EARLY_START: Micros = 100 * MS;
 
 pub(super) struct Pair<'a, 'b> {
+    pub run: &'b Run,
     pub desk: &'b Life,
     pub desk_hardship: &'b Hardship,
     /// When the desk's record ends.
@@ -42,6 +40,16 @@ impl<'a> Pair<'a, '_> {
     fn is_untroubled(&self, from: Micros, until: Micros) -> bool {
         let latest_fault = self.faulted.iter().take_while(|(begun, _)| *begun < until).last();
         latest_fault.is_none_or(|(_, lifted)| self.stopped.outside(lifted, from) >= WINDOW)
+    }
+
+    pub fn is_desk_struck(&self) -> bool {
+        self.desk_hardship.faulted.iter().next().is_some()
+    }
+
+    /// Whether its link is too narrow for the desk to fetch what it missed before that leaves the window.
+    fn is_backlog_hopeless(&self) -> bool {
+        let mut outages = self.desk_hardship.faulted.iter().map(|(from, until)| until - from);
+        self.run.bottleneck.is_some_and(|link| outages.any(|outage| link.time_to_be_current(outage).is_none()))
     }
 
     pub fn name(&self) -> String {
@@ -78,7 +86,7 @@ impl<'a> Pair<'a, '_> {
         }
     }
 
-    fn is_owed(&self, hold: &Hold, message: &Published<'_>) -> bool {
+    pub fn is_owed(&self, hold: &Hold, message: &Published<'_>) -> bool {
         // A rewind goes only as far as the window reaches when the publisher is found.
         let is_rewound = || {
             hold.granted - hold.rewind < message.offered
@@ -101,10 +109,11 @@ impl<'a> Pair<'a, '_> {
         let given_up = if matches!(fate, Fate::Gone | Fate::MaybeLost) { at } else { NEVER };
         let knew_where_to_start = self.clear(hold.asked, given_up.min(hold.asked + WINDOW)) >= TIME_TO_MEET;
         if accepted < hold.asked && (fate == Fate::Delivered || knew_where_to_start) {
-            // The start errs early by the network's delay, which a fault or a wait for a processor adds to.
+            // The start errs early by the network's delay, which a queue, a fault or a wait for a processor adds to.
             let stopped = |of: &Hardship| of.stopped.within(hold.asked - TIME_TO_MEET, hold.asked + TIME_TO_MEET);
             let faulted = self.faulted.within(hold.asked - WINDOW, hold.asked + WINDOW);
-            let delay = faulted + stopped(self.desk_hardship) + stopped(&self.epoch.hardship);
+            let queue = self.run.bottleneck.map_or(0, |link| link.queue);
+            let delay = queue + faulted + stopped(self.desk_hardship) + stopped(&self.epoch.hardship);
             let early = hold.asked - hold.rewind - accepted;
             verdict.check(Rule::NoHistory, early <= EARLY_START + delay, || {
                 format!("{}, subscribed at {} with a rewind of {}", case(), seconds(hold.asked), seconds(hold.rewind))
@@ -151,12 +160,13 @@ impl<'a> Pair<'a, '_> {
             self.faulted.within(published - WINDOW, settled)
         };
         let had_time = self.clear(owed_from, expires.min(settled)) >= TIME_TO_REPAIR + backlog;
-        verdict.check(Rule::Repaired, is_delivered || !had_time, case);
+        verdict.check(Rule::Repaired, is_delivered || !had_time || self.is_backlog_hopeless(), case);
 
         // Rewound messages are a backlog too, and so is what waits behind them or behind a predecessor.
         let is_under_way = self.stopped.outside(hold.granted, owed_from) >= hold.rewind
             && owed_from >= self.epoch.opened + TIME_TO_MEET;
-        if is_under_way && self.is_untroubled(published, settled) {
+        // Behind a bottleneck, what a neighbour's fault may cost depends on its width and queue, and has rules of its own.
+        if is_under_way && self.run.bottleneck.is_none() && self.is_untroubled(published, settled) {
             verdict.measure("untroubled latency", waited);
             verdict.check(Rule::Undisturbed, waited <= CURRENT, case);
         }

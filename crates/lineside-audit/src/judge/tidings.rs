@@ -1,7 +1,8 @@
 //! Whether a desk was told in time that a publisher had fallen silent, come back, closed, crashed or got a twin.
 
 use super::interest::Interest;
-use super::pair::{Pair, TIME_TO_MEET};
+use super::limits::{TIME_TO_MEET, TIME_TO_NOTICE};
+use super::pair::Pair;
 use super::spans::{NEVER, Spans};
 use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{MS, Micros, SECOND};
@@ -9,8 +10,6 @@ use crate::record::{MS, Micros, SECOND};
 const SILENT_WITHIN: Micros = 500 * MS;
 /// Four heartbeats. With less trouble than this in the second before, `Silent` is a false alarm.
 const CAUSE_FOR_SILENCE: Micros = 200 * MS;
-/// Clear time in which a client must notice that a publisher is back, or has a twin.
-pub(super) const TIME_TO_NOTICE: Micros = SECOND;
 /// A desk that was held up may still be reading old heartbeats for this long.
 const TIME_TO_DRAIN: Micros = SECOND;
 /// Clear time, out of a linger of 500 ms, in which a close cannot be missed.

@@ -1,6 +1,6 @@
 //! The rules, and how each fared.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::record::{MS, Micros, Scene};
@@ -9,6 +9,12 @@ const EXAMPLES_KEPT: usize = 5;
 
 /// They bind a crowd too, but it has no twins, no full window and no fault that outlasts one.
 const NOT_PROVOKED_BY_CROWD: [Rule; 4] = [Rule::Twins, Rule::RefusedOnlyWhenFull, Rule::FullWindow, Rule::NoStall];
+
+/// Which of these apply depends on the link's width, and on who was struck.
+const ONLY_BEHIND_A_BOTTLENECK: [Rule; 3] = [Rule::Spared, Rule::CaughtUp, Rule::Prompt];
+/// What every case of the narrow family puts to the test. The other rules bind it too.
+const PROVOKED_BY_NARROW: [Rule; 5] =
+    [Rule::Genuine, Rule::InOrder, Rule::NoSilentGap, Rule::NeverWaits, Rule::Bounded];
 
 macro_rules! rules {
     ($($rule:ident: $promise:literal, $text:literal;)*) => {
@@ -43,6 +49,9 @@ rules! {
     RefusedOnlyWhenFull: "3", "publish fails only near the cap on memory";
     NeverWaits: "4", "publish returns at once, and close after its linger";
     Undisturbed: "4", "a desk and a feed with no fault of their own stay current";
+    Spared: "4", "behind a narrow link, a desk with no fault loses nothing";
+    CaughtUp: "4", "behind it, all are current within twice backlog / spare capacity, and 1 s";
+    Prompt: "4", "from 1.5x, a desk with no fault has a p99.9 within 50 ms and the queue";
     Bounded: "4", "no window is held open, and a desk holds no more than it may";
     Survives: "4", "no process fails or hangs";
     Announced: "5", "every life is a new epoch, announced once and before its messages";
@@ -64,6 +73,20 @@ pub struct Verdict {
     /// Of the time that pairs with no faults shared, how much was not excused by starvation.
     counted: Micros,
     shared: Micros,
+    /// The worst desk's.
+    figures: BTreeMap<&'static str, Figure>,
+    totals: BTreeMap<&'static str, u64>,
+    /// What a rule needed in order to decide, and did not get.
+    doubts: BTreeSet<&'static str>,
+}
+
+/// A length of time that was measured.
+#[derive(Clone, Copy)]
+pub(super) struct Figure {
+    /// Less starvation. This is what is judged.
+    pub clear: Micros,
+    pub by_the_clock: Micros,
+    pub limit: Option<Micros>,
 }
 
 #[derive(Default)]
@@ -82,9 +105,14 @@ impl Verdict {
     /// The rules that were never put to the test, and the parts of the bus that never ran.
     pub fn untested(&self) -> Vec<String> {
         let rules = Rule::ALL.iter().filter(|&&rule| self.tallies[rule as usize].checked == 0);
-        let rules = rules.filter(|rule| self.scene == Scene::Medley || !NOT_PROVOKED_BY_CROWD.contains(rule));
-        let parts = self.exercised.iter().filter(|(_, count)| **count == 0);
-        rules.map(|rule| format!("{rule:?}")).chain(parts.map(|(name, _)| name.to_string())).collect()
+        let rules = rules.filter(|rule| match self.scene {
+            Scene::Narrow => PROVOKED_BY_NARROW.contains(rule),
+            _ if ONLY_BEHIND_A_BOTTLENECK.contains(rule) => false,
+            Scene::Medley => true,
+            _ => !NOT_PROVOKED_BY_CROWD.contains(rule),
+        });
+        let parts = self.exercised.iter().filter(|(_, count)| **count == 0).map(|(name, _)| name);
+        rules.map(|rule| format!("{rule:?}")).chain(parts.chain(&self.doubts).map(|name| name.to_string())).collect()
     }
 
     pub(super) fn new(scene: Scene) -> Self {
@@ -108,6 +136,20 @@ impl Verdict {
         *self.exercised.entry(what).or_default() += count;
     }
 
+    pub(super) fn add_up(&mut self, what: &'static str, count: u64) {
+        *self.totals.entry(what).or_default() += count;
+    }
+
+    pub(super) fn compare(&mut self, what: &'static str, figure: Figure) {
+        let worst = self.figures.entry(what).or_insert(figure);
+        worst.clear = worst.clear.max(figure.clear);
+        worst.by_the_clock = worst.by_the_clock.max(figure.by_the_clock);
+    }
+
+    pub(super) fn doubt(&mut self, what: &'static str) {
+        self.doubts.insert(what);
+    }
+
     pub(super) fn weigh_starvation(&mut self, counted: Micros, shared: Micros) {
         self.counted += counted;
         self.shared += shared;
@@ -122,7 +164,7 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "promise    checks  broken  rule")?;
-        for (rule, tally) in Rule::ALL.iter().zip(&self.tallies) {
+        for (rule, tally) in Rule::ALL.iter().zip(&self.tallies).filter(|(_, tally)| tally.checked > 0) {
             let (promise, text) = rule.describe();
             writeln!(f, "{promise:<7} {:>9} {:>7}  {rule:?}: {text}", tally.checked, tally.broken)?;
             tally.examples.iter().try_for_each(|example| writeln!(f, "{:27}! {example}", ""))?;
@@ -135,7 +177,12 @@ impl fmt::Display for Verdict {
             "The machine starved a desk or its feed for {}% of the time",
             100 - 100 * self.counted / self.shared.max(1)
         )?;
-        writeln!(f, "Longest, less faults and starvation: {}", longest.join(", "))
+        writeln!(f, "Longest, less faults and starvation: {}", longest.join(", "))?;
+        for (what, Figure { clear, by_the_clock, limit }) in &self.figures {
+            let limit = limit.map_or("no limit".into(), |limit| format!("limit {}", seconds(limit)));
+            writeln!(f, "{what}: {} ({limit}; {} with nothing excused)", seconds(*clear), seconds(*by_the_clock))?;
+        }
+        self.totals.iter().try_for_each(|(what, total)| writeln!(f, "{what}: {total}"))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Who takes part and what befalls them, drawn from a seed.
 
-use lineside_testnet::Rate;
+use lineside_testnet::{Direction, Link, Rate};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -13,12 +13,16 @@ pub(super) struct Cast {
     pub nodes: Vec<Node>,
     /// The rack of each host.
     pub racks: Vec<usize>,
-    /// The rack whose uplink has mishaps, and perhaps a limit on what leaves by it.
+    /// The rack whose uplink has mishaps.
     pub troubled_rack: usize,
     pub uplink_mishaps: Vec<Mishap>,
-    pub uplink_rate: Option<Rate>,
+    pub narrow_link: Option<(Link, Direction, Rate)>,
+    /// Hosts that are all cut off in the same instant.
+    pub shared_cut: Option<(Vec<usize>, Mishap)>,
+    /// Every host loses a few packets all the time.
+    pub is_lossy: bool,
     /// The host of a desk whose packets are repeated, reordered and played again later.
-    pub tapped_host: usize,
+    pub tapped_host: Option<usize>,
     /// Fewer than there are streams, so that streams share them and have reason to move.
     pub groups: u16,
     pub feeds_end: Micros,
@@ -59,8 +63,10 @@ impl Cast {
             racks: Vec::new(),
             troubled_rack,
             uplink_mishaps: Vec::new(),
-            uplink_rate: None,
-            tapped_host: 0,
+            narrow_link: None,
+            shared_cut: None,
+            is_lossy: true,
+            tapped_host: None,
             groups: 96,
             feeds_end,
             random: ChaCha8Rng::seed_from_u64(seed),

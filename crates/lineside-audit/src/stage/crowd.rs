@@ -3,7 +3,7 @@
 //! A publisher then serves them as a convoy, or reruns its lanes. Meanwhile feeds and desks are killed, paused and closed, and the few
 //! desks on the feeds' side of the link, which missed nothing, must not notice.
 
-use lineside_testnet::Rate;
+use lineside_testnet::{Direction, Link, Rate};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -38,7 +38,7 @@ impl Cast {
         use Harm::*;
         // It ends when the crowd has had time to be held to the limits of desks with no trouble.
         let mut cast = Self::new(seed, FEED_RACK, CUTS[2] + CUT_LASTS + WINDOW + 2 * SECOND);
-        cast.uplink_rate = Some(Rate { bits_per_s, buffer_bytes: 64 << 10 });
+        cast.narrow_link = Some((Link::Rack(FEED_RACK), Direction::Up, Rate { bits_per_s, buffer_bytes: 64 << 10 }));
         cast.uplink_mishaps = CUTS.map(|at| Mishap { harm: Cut, at, lasts: CUT_LASTS }).into();
 
         let mut harms = [Some(Kill), Some(Close), Some(Pause)].repeat(2);
@@ -58,7 +58,7 @@ impl Cast {
             let harm = [Kill, Close, Pause, Pause, Cut, Lossy].get(number).copied();
             cast.add_with_harms(format!("crowd-{number}"), 1 + number % 2, Role::Desk(desk), &[harm; 3]);
         }
-        cast.tapped_host = cast.racks.len() - 1;
+        cast.tapped_host = Some(cast.racks.len() - 1);
 
         // One whose topics are quiet is behind by a long time as soon as it lacks one message.
         let beside = [("broad", "*.joint.*", None), ("paused", "*.c.0", Some(Pause)), ("killed", "*.c.1", Some(Kill))];

@@ -75,7 +75,7 @@ impl Cast {
         let host_mate = self.add_desk("host-mate".into(), 1, false);
         (host_mate.host, host_mate.mishaps) = (steady_host, mishaps);
         self.racks.pop();
-        self.tapped_host = self.add_desk("tapped-desk".into(), 1, false).host;
+        self.tapped_host = Some(self.add_desk("tapped-desk".into(), 1, false).host);
 
         let harms = [Pause, Cut, Deaf, Mute, Kill, Unplugged, Lossy, Congested];
         let mut deck = Vec::new();

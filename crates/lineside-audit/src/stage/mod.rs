@@ -5,6 +5,7 @@ mod crowd;
 mod keys;
 mod meddler;
 mod medley;
+mod narrow;
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -12,19 +13,22 @@ use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::{env, io, thread};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use lineside::Config;
 use lineside_testnet::{Direction, HostPlan, Link, Network, Plan, Process, Rate};
 use parking_lot::Mutex;
 
+use crate::clients::Orders;
 use crate::clients::witness::Witness;
-use crate::clients::{Orders, Role};
 use crate::record::{Clock, Fault, Harm, Life, MS, Micros, Run, SECOND, Scene, duration};
 use cast::{Cast, Mishap, Node, Standing};
 use keys::Keys;
+pub use narrow::Case;
 
 const TIME_TO_EXIT: Micros = 10 * SECOND;
 const SLOW_PORT: Rate = Rate { bits_per_s: 5_000_000, buffer_bytes: 32 << 10 };
+/// Every client has begun by then, and every feed has settled on its lanes.
+const UNDER_WAY: Micros = 2_500 * MS;
 const HEAVY_LOSS: f64 = 0.4;
 const SIGKILL: i32 = signal_hook::consts::SIGKILL;
 
@@ -35,24 +39,42 @@ pub fn perform(scene: Scene, seed: u64, is_keyed: bool, folder: &Path) -> Result
         Scene::Crowd => Cast::crowd(seed, crowd::NARROW),
         Scene::Rerun => Cast { groups: crowd::TOO_FEW_GROUPS, ..Cast::crowd(seed, crowd::NARROW) },
         Scene::Jam => Cast::crowd(seed, crowd::TOO_NARROW),
+        Scene::Narrow => bail!("this scene is performed one case at a time"),
     };
+    perform_with(cast, Run { scene, is_keyed, ..Run::default() }, seed, folder)
+}
+
+/// The same for one case of [`Scene::Narrow`], which takes a quarter of that. Its widths are those of a bus with no key.
+pub fn perform_case(case: &Case, seed: u64, folder: &Path) -> Result<Run> {
+    let run = Run { scene: Scene::Narrow, bottleneck: Some(case.bottleneck()), ..Run::default() };
+    perform_with(case.cast(seed), run, seed, folder)
+}
+
+fn perform_with(cast: Cast, run: Run, seed: u64, folder: &Path) -> Result<Run> {
     let hosts = cast.racks.iter().map(|&rack| HostPlan { rack, leaf: false }).collect();
     let network = Network::build(&Plan { hosts, ..Plan::default() })?;
-    let tap = network.tap(cast.tapped_host)?;
-    let legible_datagrams = meddler::meddle(&tap, seed);
-    let keys = is_keyed.then(|| Keys::generate(folder)).transpose()?;
+    let tap = cast.tapped_host.map(|host| network.tap(host)).transpose()?;
+    let legible_datagrams = tap.as_ref().map(|tap| meddler::meddle(tap, seed)).unwrap_or_default();
+    let keys = run.is_keyed.then(|| Keys::generate(folder)).transpose()?;
     let losses: Vec<_> = (0..cast.racks.len()).flat_map(|host| usual_losses(&cast, Link::Host(host))).collect();
     network.set_losses(&losses)?;
-    if cast.uplink_rate.is_some() {
-        network.set_rate(Link::Rack(cast.troubled_rack), Direction::Up, cast.uplink_rate)?;
+    if let Some((link, direction, rate)) = cast.narrow_link {
+        network.set_rate(link, direction, Some(rate))?;
+    }
+    // Or else the feed's own core makes all 48 copies of each packet, and is narrower than its link.
+    if run.bottleneck.is_some()
+        && let Err(error) = network.spread_racks_over_cpus()
+    {
+        println!("The switches have no cores of their own, which takes real root: {error}");
     }
 
-    let run = Mutex::new(Run { scene, is_keyed, ..Run::default() });
-    let stage = &Stage { cast, network, keys, folder, clock: Clock::start(), run };
+    let stage = &Stage { cast, network, keys, folder, clock: Clock::start(), run: Mutex::new(run) };
     thread::scope(|scope| {
         let mut threads: Vec<_> = stage.cast.nodes.iter().map(|node| scope.spawn(|| stage.play(node))).collect();
         threads.push(scope.spawn(|| stage.trouble_uplink()));
+        threads.push(scope.spawn(|| stage.cut_together()));
         threads.push(scope.spawn(|| stage.watch_tap()));
+        threads.push(scope.spawn(|| stage.meter_bottleneck()));
         threads.extend(stage.keys.as_ref().map(|keys| scope.spawn(|| keys.rotate(stage.clock))));
         threads.into_iter().try_for_each(|thread| thread.join().expect("the stage does not panic"))
     })?;
@@ -62,8 +84,9 @@ pub fn perform(scene: Scene, seed: u64, is_keyed: bool, folder: &Path) -> Result
 
 /// A desk loses 3% of what it is sent, and everybody misses 1% of what a feed sends.
 fn usual_losses(cast: &Cast, link: Link) -> [(Link, Direction, f64); 2] {
-    let is_feed = |host| cast.nodes.iter().any(|node| node.host == host && matches!(node.role, Role::Feed(_)));
+    let is_feed = |host| cast.nodes.iter().any(|node| node.host == host && node.role.is_feed());
     let (down, up) = match link {
+        _ if !cast.is_lossy => (0.0, 0.0),
         Link::Host(host) if is_feed(host) => (0.01, 0.01),
         Link::Host(_) => (0.03, 0.01),
         Link::Rack(_) => (0.0, 0.0),
@@ -102,7 +125,7 @@ impl Stage<'_> {
                 harm => self.inflict(nodes, mishap, |on| self.set_link(Link::Host(node.host), harm, on))?,
             }
         }
-        let is_feed = matches!(node.role, Role::Feed(_));
+        let is_feed = node.role.is_feed();
         self.clock.sleep_until(if is_feed { self.cast.feeds_end } else { self.cast.desks_end() });
         self.end(node, number, process, Harm::Close)
     }
@@ -116,12 +139,36 @@ impl Stage<'_> {
         Ok(())
     }
 
+    fn cut_together(&self) -> Result<()> {
+        let Some((hosts, mishap)) = &self.cast.shared_cut else { return Ok(()) };
+        self.clock.sleep_until(mishap.at);
+        self.inflict(self.names_on(|host| hosts.contains(&host)), *mishap, |on| {
+            let usual = hosts.iter().flat_map(|&host| usual_losses(&self.cast, Link::Host(host)));
+            let losses: Vec<_> = usual.map(|(link, way, usual)| (link, way, if on { 1.0 } else { usual })).collect();
+            self.network.set_losses(&losses)
+        })
+    }
+
+    fn meter_bottleneck(&self) -> Result<()> {
+        let has_bottleneck = self.run.lock().bottleneck.is_some();
+        let Some((link, direction, _)) = self.cast.narrow_link.filter(|_| has_bottleneck) else { return Ok(()) };
+        let read_at = |time| {
+            self.clock.sleep_until(time);
+            let (now, traffic) = (self.clock.now(), self.network.traffic()?[&link]);
+            io::Result::Ok((now, if direction == Direction::Up { traffic.up } else { traffic.down }.wire_bytes()))
+        };
+        let ((from, before), (until, after)) = (read_at(UNDER_WAY)?, read_at(self.cast.feeds_end)?);
+        self.run.lock().carried_bits_per_s = Some((after - before) * 8 * SECOND as u64 / (until - from) as u64);
+        Ok(())
+    }
+
     /// The tapped desk's packets pass through this process, so it is starved whenever we are.
     fn watch_tap(&self) -> Result<()> {
+        let Some(tapped_host) = self.cast.tapped_host else { return Ok(()) };
         let mut witness = Witness::new(self.clock)?;
         while self.clock.now() < self.cast.desks_end() {
             if let Some(span) = witness.watch() {
-                let nodes = self.names_on(|host| host == self.cast.tapped_host);
+                let nodes = self.names_on(|host| host == tapped_host);
                 self.run.lock().faults.push(Fault { nodes, harm: Harm::Starved, at_most: span, at_least: span });
             }
         }
@@ -176,7 +223,7 @@ impl Stage<'_> {
             ("first_group", "239.193.0.0".into()),
             ("port", "24000".into()),
         ];
-        let cap = if matches!(node.role, Role::Feed(_)) { "window_bytes" } else { "held_bytes" };
+        let cap = if node.role.is_feed() { "window_bytes" } else { "held_bytes" };
         settings.extend(node.memory_cap.map(|bytes| (cap, bytes.to_string())));
         match &self.keys {
             Some(keys) => {
@@ -199,7 +246,7 @@ impl Stage<'_> {
         let status = process.wait()?;
         // One that had only just been started may not have been listening for SIGTERM yet.
         let expected_signal = if how == Harm::Kill { SIGKILL } else { signal_hook::consts::SIGTERM };
-        let is_feed = matches!(node.role, Role::Feed(_));
+        let is_feed = node.role.is_feed();
         let defaults = Config::default();
         self.run.lock().lives.push(Life {
             node: node.name.clone(),
