@@ -4,12 +4,14 @@
 //! halves. A [`Checker`] sits in each subscriber, checks every event as it comes, and boils a life down to a
 //! [`SubscriberRecord`] of a few kilobytes. Afterwards [`judge`] holds those records against the publishers'
 //! schedules, which finds what no desk can know alone: messages missing before its first or after its last, and
-//! notices that came too early or too late. The result is a [`Report`].
+//! notices that came too early or too late. The result is a [`Report`]. It sets the run beside
+//! [`Physics`], which works out from the file alone what no bus could beat.
 #![forbid(unsafe_code)]
 
 mod desk;
 mod histogram;
 mod judge;
+mod physics;
 mod record;
 mod report;
 mod usage;
@@ -17,6 +19,7 @@ mod violation;
 
 pub use desk::{Checker, Delivery, Notice, Progress};
 pub use judge::{is_settled, judge};
+pub use physics::{CpuCosts, FaultBounds, Overload, Physics};
 pub use record::{PublisherRecord, Run, SubscriberRecord};
 pub use report::*;
 pub use usage::{Flow, HostTraffic, Purpose, Usage};

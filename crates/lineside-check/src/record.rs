@@ -4,6 +4,7 @@ use lineside_workload::{MILLISECOND, Nanos, Span, Spans};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::{Histogram, Sketch};
+use crate::physics::CpuCosts;
 use crate::usage::{HostTraffic, Usage};
 use crate::violation::Violations;
 
@@ -19,6 +20,8 @@ pub struct Run {
     pub ended: Nanos,
     /// How long it really took.
     pub wall_s: f64,
+    /// What a simulator charged. A real run is scored by the defaults.
+    pub cpu_costs: CpuCosts,
     /// The newest record of each life of each subscriber.
     pub subscribers: Vec<SubscriberRecord>,
     /// The newest record of each life of each publisher.

@@ -98,6 +98,7 @@ pub fn simulate(
 ) -> Result<Outcome, lineside_proto::Error> {
     settings(plan, options).validate()?;
     let mut outcome = World::new(plan, options).run(progress);
+    outcome.run.cpu_costs = options.charges.into();
     outcome.run.notes.push(format!("Each process has one core, charged {}.", options.charges));
     if options.timer_tick > 0 {
         outcome.run.notes.push(format!("Timers fire at multiples of {} µs.", options.timer_tick as f64 / 1e3));

@@ -53,8 +53,8 @@ impl Rhythm {
         }
     }
 
-    pub(crate) fn first_rate(&self, topic: usize) -> f64 {
-        self.rates[0][topic - self.first_topic]
+    pub(crate) fn rate(&self, topic: usize, era: usize) -> f64 {
+        self.rates[era.min(self.rates.len() - 1)][topic - self.first_topic]
     }
 
     /// Squeezes a drawn time into the busy part of its tick.

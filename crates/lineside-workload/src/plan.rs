@@ -198,6 +198,11 @@ impl Plan {
         }
     }
 
+    /// A topic's [`rate`](Topic::rate) in any era of its feed. The last era of the run goes on for ever.
+    pub fn rate_in_era(&self, topic: usize, era: usize) -> f64 {
+        self.rhythms[self.topics[topic].feed].rate(topic, era)
+    }
+
     fn add_feed(&mut self, workload: &Workload, index: usize) {
         let feed = &workload.feeds[index];
         let first_publisher = self.publishers.len();
@@ -222,7 +227,7 @@ impl Plan {
                 own.push(stream);
             }
             let (region, name) = workload.topic_of(feed, q);
-            self.topics.push(Topic { name, feed: index, region, rate: rhythm.first_rate(topic), streams });
+            self.topics.push(Topic { name, feed: index, region, rate: rhythm.rate(topic, 0), streams });
         }
         self.rhythms.push(Arc::new(rhythm));
 

@@ -62,7 +62,8 @@ fn check_values() {
 
 #[test]
 fn every_workload_in_the_project_is_valid() {
-    let files = std::fs::read_dir(workloads()).unwrap().map(|entry| entry.unwrap().path());
+    let files = [workloads(), workloads().join("rough")].map(|folder| std::fs::read_dir(folder).unwrap());
+    let files = files.into_iter().flatten().map(|entry| entry.unwrap().path());
     let files: Vec<_> = files.filter(|path| path.extension().is_some_and(|extension| extension == "toml")).collect();
     assert!(files.len() >= 5);
     for path in files {

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use self::audit::Audit;
 use self::lives::{Life, next_crash};
 use self::score::Scores;
+use crate::physics::Physics;
 use crate::record::{PublisherRecord, Run, SubscriberRecord};
 use crate::report::{ProcessReport, Report};
 use crate::violation::{Breach, Violations};
@@ -61,6 +62,7 @@ pub fn judge(plan: &Plan, run: &Run) -> Report {
     let audits: Vec<Audit> =
         run.subscribers.par_iter().with_min_len(BATCH).map(|record| Audit::new(&world, record)).collect();
 
+    let physics = Physics::new(plan, run.cpu_costs);
     let mut violations = check_publishers(&world, run);
     audits.iter().for_each(|audit| violations.merge(&audit.violations));
     let scores = Scores::new(plan, &audits);
@@ -89,6 +91,9 @@ pub fn judge(plan: &Plan, run: &Run) -> Report {
         duration_s: seconds(plan.duration),
         ended_s: seconds(run.ended),
         wall_s: run.wall_s,
+        fullest: physics.fullest,
+        fullest_resource: physics.fullest_resource.clone(),
+        feasible: physics.feasible,
         violations: violations.total(),
         violations_by_kind: violations.counts,
         examples: violations.examples,
@@ -103,6 +108,7 @@ pub fn judge(plan: &Plan, run: &Run) -> Report {
         let_off: audits.iter().map(|audit| audit.let_off).sum(),
         healthy_pairs: overall.healthy_pairs,
         healthy_lost: overall.healthy_lost,
+        healthy_lost_with_room: audits.iter().map(|audit| score::lost_with_room(&physics, audit)).sum(),
         p50_ms: overall.p50_ms,
         p99_ms: overall.p99_ms,
         p999_ms: overall.p999_ms,
@@ -116,7 +122,7 @@ pub fn judge(plan: &Plan, run: &Run) -> Report {
         longest_publish_ms: longest_ms(&mut run.publishers.iter().map(|record| record.longest_call)),
         longest_publisher_lag_ms: longest_ms(&mut run.publishers.iter().map(|record| record.longest_lag)),
         flooded_groups: run.flooded_groups,
-        faults: recovery::fault_reports(&world, &audits),
+        faults: recovery::fault_reports(&world, &physics, &audits),
         extra: run.extra.clone(),
         tail: scores.all.tail(),
         worst_tail: worst.map_or(Vec::new(), |index| scores.by_subscriber[index].tail()),

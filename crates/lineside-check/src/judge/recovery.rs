@@ -7,6 +7,7 @@ use lineside_workload::{Effect, FOREVER, FaultEntry, MARGIN, Nanos, Plan, Proces
 use super::World;
 use super::audit::Audit;
 use crate::desk::CURRENT;
+use crate::physics::Physics;
 use crate::report::FaultReport;
 
 /// What one `[[fault]]` does to one process.
@@ -24,7 +25,7 @@ struct Toll {
     catch_up: Nanos,
 }
 
-pub(super) fn fault_reports(world: &World, audits: &[Audit]) -> Vec<FaultReport> {
+pub(super) fn fault_reports(world: &World, physics: &Physics, audits: &[Audit]) -> Vec<FaultReport> {
     let plan = world.plan;
     let mut entries: BTreeMap<usize, (Effect, Spans, Toll)> = BTreeMap::new();
     for fault in plan.faults.iter().filter(|fault| plan.impairment_by(fault).is_some()) {
@@ -81,6 +82,8 @@ pub(super) fn fault_reports(world: &World, audits: &[Audit]) -> Vec<FaultReport>
             lost_from_survivors: toll.lost_from_survivors,
             lost_after_end: toll.lost_after_end,
             catch_up_s: recovered.then(|| seconds(toll.catch_up)),
+            bound_s: physics.of_fault(entry).and_then(|bounds| bounds.bound_s),
+            par_s: physics.of_fault(entry).and_then(|bounds| bounds.par_s),
         }
     };
     entries.into_iter().map(report).collect()

@@ -4,7 +4,11 @@ use lineside_workload::{Plan, Span};
 
 use super::audit::Audit;
 use crate::histogram::Histogram;
+use crate::physics::Physics;
 use crate::report::Latency;
+
+/// Only something fuller than this on its path excuses the loss of a healthy pair.
+const OVERFULL: f64 = 0.65;
 
 /// A set of healthy pairs.
 #[derive(Clone, Default)]
@@ -47,6 +51,16 @@ impl Scores {
         let tails = timed.map(|(index, score)| (index, score.timed.quantile_ms(0.999).unwrap_or(f64::INFINITY)));
         tails.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index)
     }
+}
+
+/// The healthy pairs that were lost although their path had room for them.
+pub(super) fn lost_with_room(physics: &Physics, audit: &Audit) -> u64 {
+    let losses = audit.losses.iter();
+    let with_room = losses.filter(|lost| physics.fullest_between(lost.publisher, audit.record.subscriber) <= OVERFULL);
+    let healthy = with_room.flat_map(|lost| {
+        audit.impaired[lost.publisher].gaps_in(lost.scheduled).into_iter().map(|span| lost.count_in(span))
+    });
+    healthy.sum()
 }
 
 fn by_feed(plan: &Plan, audit: &Audit) -> Vec<Score> {

@@ -39,6 +39,16 @@ pub struct Report {
     /// How long it really took.
     pub wall_s: f64,
 
+    /// The greatest load over capacity of any link or core, outside the faults that impair.
+    #[serde(default)]
+    pub fullest: f64,
+    /// Which link or core that is.
+    #[serde(default)]
+    pub fullest_resource: String,
+    /// Whether the workload leaves a bus room enough, in calm and after each fault.
+    #[serde(default)]
+    pub feasible: bool,
+
     /// Broken promises. One gap counts once, however many messages it spans.
     pub violations: u64,
     /// The same, by kind.
@@ -68,6 +78,9 @@ pub struct Report {
     pub healthy_pairs: u64,
     /// Those not delivered.
     pub healthy_lost: u64,
+    /// Those of them with nothing over 0.65 full on their path. Any fails the run.
+    #[serde(default)]
+    pub healthy_lost_with_room: u64,
     /// Median latency of healthy pairs after the warm-up.
     pub p50_ms: Option<f64>,
     /// Their 99th percentile.
@@ -192,6 +205,10 @@ pub struct FaultReport {
     pub lost_after_end: u64,
     /// How long after its end the slowest target was current, with nothing taking over 50 ms. None if one never was.
     pub catch_up_s: Option<f64>,
+    /// The least that any bus could take, with the feeds running on. None if none could.
+    pub bound_s: Option<f64>,
+    /// What a good bus should take. None if there is too little room to ask for any time.
+    pub par_s: Option<f64>,
 }
 
 /// One slice of the run. Latencies are those of the healthy pairs delivered in it.
@@ -245,8 +262,13 @@ pub struct HostLoad {
 
 impl Report {
     /// Whether every promise was kept, with no record missing.
-    pub fn passed(&self) -> bool {
+    pub fn kept_promises(&self) -> bool {
         self.violations == 0 && self.missing.is_empty()
+    }
+
+    /// Whether every promise was kept, and no healthy desk lost what its path had room for.
+    pub fn passed(&self) -> bool {
+        self.kept_promises() && self.healthy_lost_with_room == 0
     }
 
     /// Everything, as one JSON object.

@@ -34,7 +34,17 @@ impl Report {
 
     pub(super) fn verdict(&self) -> String {
         let checked = format!("{} deliveries and {} notices checked", grouped(self.delivered), grouped(self.notices));
+        let lost = grouped(self.healthy_lost);
         match (self.violations, self.missing.len()) {
+            (0, _) if self.healthy_lost_with_room > 0 => {
+                let with_room = grouped(self.healthy_lost_with_room);
+                format!("FAILED: healthy desks lost {lost} messages, {with_room} on paths with room; {checked}")
+            }
+            (0, 0) if self.healthy_lost > 0 => {
+                format!(
+                    "PASSED: every promise kept, but healthy desks lost {lost} messages on overfull paths; {checked}"
+                )
+            }
             (0, 0) => format!("PASSED: every promise kept; {checked}"),
             (0, _) => format!("INCOMPLETE: no promise broken, but records are missing; {checked}"),
             (violations, _) => format!("FAILED: {} violations; {checked}", grouped(violations)),
@@ -49,7 +59,10 @@ impl Report {
     pub(super) fn lists(&self) -> Vec<(&'static str, Vec<String>)> {
         let clock =
             (self.clock_error_ms > 0.0).then(|| format!("clocks may be wrong by {:.2} ms", self.clock_error_ms));
+        let feasible = if self.feasible { "feasible" } else { "NOT feasible" };
+        let physics = format!("{feasible}; the fullest resource is {}, at {:.2}", self.fullest_resource, self.fullest);
         let mut lists = vec![
+            ("Workload", vec![physics]),
             ("Notes", self.notes.iter().cloned().chain(clock).collect::<Vec<_>>()),
             ("Not as the workload says", self.caveats.clone()),
             ("Missing records", self.missing.clone()),
@@ -98,7 +111,17 @@ impl Report {
     }
 
     fn fault_table(&self) -> Rows {
-        let mut table = vec![row!["Fault", "during s", "pairs lost", "from survivors", "after its end", "catch-up s"]];
+        let mut table = vec![row![
+            "Fault",
+            "during s",
+            "pairs lost",
+            "from survivors",
+            "after its end",
+            "catch-up s",
+            "bound s",
+            "par s"
+        ]];
+        let time = |time_s: Option<f64>| time_s.map_or("never".to_owned(), |s| format!("{s:.2}"));
         for fault in &self.faults {
             let (from_s, until_s) = (fault.during_s[0][0], fault.during_s[fault.during_s.len() - 1][1]);
             table.push(row![
@@ -107,7 +130,9 @@ impl Report {
                 grouped(fault.impaired_lost),
                 grouped(fault.lost_from_survivors),
                 grouped(fault.lost_after_end),
-                fault.catch_up_s.map_or("never".to_owned(), |s| format!("{s:.2}")),
+                time(fault.catch_up_s),
+                time(fault.bound_s),
+                time(fault.par_s),
             ]);
         }
         table

@@ -58,7 +58,12 @@ impl Bus {
         let faults: Vec<String> = faults.iter().map(|fault| format!("{{ {fault} }}")).collect();
         let desks = format!("desks = [{{ name = 'desk', count = 2, racks = [1, 1], topics = {topics} }}]");
         let workload = Workload::parse(&format!("{WORKLOAD}{desks}\nfault = [{}]", faults.join(", "))).unwrap();
-        let plan = Arc::new(Plan::new(&workload, Scale::default()));
+        Bus::on(&workload)
+    }
+
+    /// The workload must have two subscribers.
+    pub fn on(workload: &Workload) -> Bus {
+        let plan = Arc::new(Plan::new(workload, Scale::default()));
         let mut publishers = Vec::new();
         for publisher in 0..plan.publishers.len() {
             for (life, span) in (0..).zip(plan.lives(Process::Publisher(publisher))) {

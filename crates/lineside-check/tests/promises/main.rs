@@ -16,7 +16,8 @@ const CHURN: &str = "kind = 'resubscribe', on = 'desk', topics = 2, at_s = 1, re
 fn assert_breaches(bus: &Bus, expected: &[Breach]) {
     let report = bus.report();
     assert_eq!(report.violations_by_kind.keys().copied().collect::<Vec<_>>(), expected, "{report}");
-    assert_eq!(report.passed(), expected.is_empty(), "{report}");
+    assert_eq!(report.kept_promises(), expected.is_empty(), "{report}");
+    assert_eq!(report.passed(), expected.is_empty() && report.healthy_lost == 0, "{report}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The figures of a report, against sums done the slow way.
 
-use lineside_check::{Comparison, Flow, HostTraffic, Purpose, Usage, judge};
-use lineside_workload::{MARGIN, Process, SECOND, nanos};
+use lineside_check::{Comparison, CpuCosts, Flow, HostTraffic, Purpose, Run, Usage, judge};
+use lineside_workload::{DeskGroup, MARGIN, Process, SECOND, nanos};
 
 use crate::bus::{Bus, Event};
 use crate::{CHURN, DESK_CUT, PUBLISHER_CRASH};
@@ -46,6 +46,33 @@ fn a_lost_pair_is_infinite_and_makes_its_desk_the_worst() {
     assert_eq!((report.healthy_lost, report.freeze_ms, report.worst_p999_ms), (lost, None, None));
     assert_eq!(report.worst_subscriber.as_ref().unwrap().name, "desk-0");
     assert!(report.to_json().contains("\"freeze_ms\": null") && report.to_string().contains("infinite"));
+}
+
+#[test]
+fn a_healthy_desk_may_lose_only_on_an_overfull_path() {
+    let mut bus = Bus::with(&[]);
+    let lost = bus.lose(4.0, 4.5, 6.6);
+    // A desk takes 400 messages a second.
+    let with_core_at = |fullness: f64| {
+        let cpu_costs = CpuCosts { receive_ns: 0.0, send_ns: 0.0, message_ns: fullness * 1e9 / 400.0 };
+        judge(&bus.plan, &Run { cpu_costs, ..bus.run() })
+    };
+    let (roomy, overfull) = (with_core_at(0.64), with_core_at(0.66));
+    assert_eq!((roomy.healthy_lost_with_room, roomy.kept_promises(), roomy.passed()), (lost, true, false));
+    assert!(roomy.to_string().contains("FAILED: healthy desks lost"));
+    assert_eq!((overfull.healthy_lost, overfull.passed(), overfull.feasible), (lost, true, false));
+
+    // Another desk's path is no excuse.
+    let mut workload = bus.plan.workload.clone();
+    workload.desks[0].count = 1;
+    workload.desks.push(DeskGroup { name: "light".to_owned(), topics: 4, ..workload.desks[0].clone() });
+    workload.desks[1].always = vec!["feed.north.".to_owned()];
+    workload.desks.swap(0, 1);
+    let mut bus = Bus::on(&workload);
+    bus.lose(4.0, 4.5, 6.6);
+    let cpu_costs = CpuCosts { receive_ns: 0.0, send_ns: 0.0, message_ns: 1e9 / 400.0 };
+    let report = judge(&bus.plan, &Run { cpu_costs, ..bus.run() });
+    assert!(report.fullest > 0.99 && report.kept_promises() && !report.passed(), "{report}");
 }
 
 #[test]

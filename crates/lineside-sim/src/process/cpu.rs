@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use lineside_check::CpuCosts;
 use lineside_proto::Instant;
 use lineside_workload::{Nanos, START};
 
@@ -26,6 +27,12 @@ impl Default for Charges {
     /// The cost of coding is that of `lineside-field` with AVX2.
     fn default() -> Self {
         Self { receive_ns: 2000.0, send_ns: 3000.0, message_ns: 100.0, coded_byte_ns: 0.04, wake_ns: 0.0 }
+    }
+}
+
+impl From<Charges> for CpuCosts {
+    fn from(Charges { receive_ns, send_ns, message_ns, .. }: Charges) -> Self {
+        Self { receive_ns, send_ns, message_ns }
     }
 }
 

@@ -44,7 +44,7 @@ pub fn trial(text: &str) -> Result<Report, Failure> {
         let (options, enough) = (options(plan.seed), bytes_to_hold(&plan));
         let mut report = judged(options)?;
         // With too little memory for the distance a desk must still keep the promises, and with enough, lose nothing.
-        if report.passed() && !lost_nothing(&report) && options.held_bytes.is_some_and(|bytes| bytes < enough) {
+        if report.kept_promises() && !lost_nothing(&report) && options.held_bytes.is_some_and(|bytes| bytes < enough) {
             report = judged(Options { held_bytes: Some(enough), ..options })?;
         }
         let passed = report.passed() && lost_nothing(&report);
