@@ -11,6 +11,7 @@
 mod desk;
 mod histogram;
 mod judge;
+mod path;
 mod physics;
 mod record;
 mod report;
@@ -18,7 +19,7 @@ mod usage;
 mod violation;
 
 pub use desk::{Checker, Delivery, Notice, Progress};
-pub use judge::{is_settled, judge};
+pub use judge::{Hold, is_settled, judge, judge_stability, verdict_time_s};
 pub use physics::{CpuCosts, FaultBounds, Overload, Physics};
 pub use record::{PublisherRecord, Run, SubscriberRecord};
 pub use report::*;

@@ -146,6 +146,8 @@ pub(crate) struct Timing {
     pub(crate) warming: Vec<Histogram>,
     /// Healthy pairs, by the slice of the run in which they were delivered.
     pub(crate) slices: Vec<Sketch>,
+    /// Owed pairs, healthy or not, by the interval in which they were delivered.
+    pub(crate) intervals: Vec<Histogram>,
     /// By publisher: when a message of theirs was on its way that would come too late to count as current.
     pub(crate) behind: Vec<Spans>,
     /// Owed pairs that only an impairment can excuse.

@@ -12,7 +12,7 @@ use lineside_workload::{Nanos, Plan, Stamp};
 use serde::{Deserialize, Serialize};
 
 use self::ledger::Ledger;
-pub(crate) use self::stopwatch::{CURRENT, slice_length};
+pub(crate) use self::stopwatch::{CURRENT, interval_length, slice_length};
 use self::stopwatch::{Class, Stopwatch};
 use crate::record::SubscriberRecord;
 use crate::violation::Breach;
@@ -92,7 +92,7 @@ impl Checker {
             slots: vec![Slot::default(); plan.streams.len()],
             delivered: 0,
             latest_latency: 0,
-            stopwatch: Stopwatch::new(&plan),
+            stopwatch: Stopwatch::new(&plan, subscriber),
             ledger: Box::new(Ledger::new(Arc::clone(&plan), subscriber, now)),
             plan,
         }

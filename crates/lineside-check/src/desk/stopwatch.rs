@@ -2,14 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use lineside_workload::{MILLISECOND, Nanos, Plan, SECOND, START, Span, Spans, Stamp};
+use lineside_workload::{MILLISECOND, Nanos, Plan, Process, SECOND, START, Span, Spans, Stamp};
 
 use crate::histogram::{BUCKETS, Histogram, bucket_of};
+use crate::path::Paths;
 use crate::record::{Overdue, Timing};
 use crate::usage::TICK;
 
 /// A desk is current while nothing takes longer than the longest tolerable freeze.
 pub(crate) const CURRENT: Nanos = 50 * MILLISECOND;
+
+/// Far away it cannot be that quick, and has this many round trips and its longest outage instead.
+const ROUND_TRIPS_WHILE_CURRENT: i64 = 4;
+
+/// The length of the intervals in which stability is judged: half a second, or more ticks in a very long run.
+pub(crate) fn interval_length(plan: &Plan) -> Nanos {
+    (plan.duration / 500 / TICK).max(5) * TICK
+}
 
 /// The length of the slices in which a run is plotted: whole ticks, about a hundred to the feeds' duration.
 pub(crate) fn slice_length(plan: &Plan) -> Nanos {
@@ -34,23 +43,29 @@ impl Class {
 
 #[derive(Clone, Debug)]
 pub(super) struct Stopwatch {
-    /// The present slice's counts: a row of buckets for each healthy class.
+    /// The present tick's counts: a row of buckets for each healthy class, and a last one for impaired pairs.
     counts: Vec<u32>,
     /// The greatest latency in each row, if it has any.
     greatest: Vec<Option<Nanos>>,
-    slice_ends: Nanos,
+    tick_ends: Nanos,
     slice_length: Nanos,
+    interval_length: Nanos,
+    /// The longest that a message may take while this desk is current.
+    current: Nanos,
     overdue: BTreeMap<(usize, Nanos), Overdue>,
     timing: Timing,
 }
 
 impl Stopwatch {
-    pub(super) fn new(plan: &Plan) -> Stopwatch {
+    pub(super) fn new(plan: &Plan, subscriber: usize) -> Stopwatch {
+        let path = Paths::new(plan).worst_of(Process::Subscriber(subscriber));
         let feeds = plan.workload.feeds.len();
         Stopwatch {
-            counts: vec![0; 2 * feeds * BUCKETS],
-            greatest: vec![None; 2 * feeds],
-            slice_ends: START + slice_length(plan),
+            counts: vec![0; (2 * feeds + 1) * BUCKETS],
+            greatest: vec![None; 2 * feeds + 1],
+            tick_ends: START + TICK,
+            interval_length: interval_length(plan),
+            current: CURRENT.max(ROUND_TRIPS_WHILE_CURRENT * path.round_trip + path.outage),
             slice_length: slice_length(plan),
             overdue: BTreeMap::new(),
             timing: Timing {
@@ -67,15 +82,20 @@ impl Stopwatch {
     pub(super) fn delivered(&mut self, plan: &Plan, now: Nanos, stamp: Stamp, class: Class) -> Nanos {
         // An error in the clock's offset can put a delivery before its publication.
         let latency = (now - stamp.at).max(0);
-        if let Class::Healthy(row) = class {
-            if now >= self.slice_ends {
-                self.end_slice(now);
+        let row = match class {
+            Class::Healthy(row) => Some(usize::from(row)),
+            Class::Impaired => Some(self.greatest.len() - 1),
+            Class::NotOwed => None,
+        };
+        if let Some(row) = row {
+            if now >= self.tick_ends {
+                self.end_tick(now);
             }
-            self.counts[usize::from(row) * BUCKETS + bucket_of(latency)] += 1;
-            let greatest = &mut self.greatest[usize::from(row)];
+            self.counts[row * BUCKETS + bucket_of(latency)] += 1;
+            let greatest = &mut self.greatest[row];
             *greatest = (*greatest).max(Some(latency));
         }
-        if latency > CURRENT {
+        if latency > self.current {
             self.delivered_late(plan, now, stamp, class);
         }
         latency
@@ -83,7 +103,7 @@ impl Stopwatch {
 
     pub(super) fn timing(&self) -> Timing {
         let mut all = self.clone();
-        all.end_slice(all.slice_ends);
+        all.end_tick(all.tick_ends);
         Timing { overdue: all.overdue.into_values().collect(), ..all.timing }
     }
 
@@ -99,20 +119,25 @@ impl Stopwatch {
         }
     }
 
-    /// Empties the counts into the histograms, and moves on to the slice that holds `now`.
+    /// Empties the counts into the histograms, and moves on to the tick that holds `now`.
     #[cold]
-    fn end_slice(&mut self, now: Nanos) {
+    fn end_tick(&mut self, now: Nanos) {
         let timing = &mut self.timing;
-        let slice = ((self.slice_ends - START) / self.slice_length) as usize - 1;
+        let [slice, interval] =
+            [self.slice_length, self.interval_length].map(|length| ((self.tick_ends - TICK - START) / length) as usize);
         for (row, (counts, greatest)) in self.counts.chunks_mut(BUCKETS).zip(&mut self.greatest).enumerate() {
             let Some(greatest) = greatest.take() else { continue };
             let counts = &mut counts[..=bucket_of(greatest)];
             let by_feed = if row % 2 == 0 { &mut timing.timed } else { &mut timing.warming };
-            by_feed[row / 2].add_buckets(counts, greatest);
-            timing.slices.resize_with(slice + 1, Default::default);
-            timing.slices[slice].add_buckets(counts, greatest);
+            if let Some(healthy) = by_feed.get_mut(row / 2) {
+                healthy.add_buckets(counts, greatest);
+                timing.slices.resize_with(slice + 1, Default::default);
+                timing.slices[slice].add_buckets(counts, greatest);
+            }
+            timing.intervals.resize_with(interval + 1, Default::default);
+            timing.intervals[interval].add_buckets(counts, greatest);
             counts.fill(0);
         }
-        self.slice_ends = now - (now - START) % self.slice_length + self.slice_length;
+        self.tick_ends = now - (now - START) % TICK + TICK;
     }
 }

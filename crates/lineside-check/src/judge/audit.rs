@@ -37,6 +37,8 @@ pub(super) struct Lost<'a> {
     pub(super) scheduled: Span,
     /// When the subscriber stopped waiting for them.
     pub(super) given_up: Nanos,
+    /// When it dropped their topic or died, if it was still waiting then.
+    pub(super) abandoned: Option<Nanos>,
     timetable: &'a Timetable,
     indices: Range<u64>,
 }
@@ -248,7 +250,8 @@ impl<'a> Audit<'a> {
         let scheduled = Span { from: timetable.time_of(indices.start), until: timetable.time_of(indices.end - 1) + 1 };
         let given_up = given_up.unwrap_or(scheduled.until);
         let orphaned = debt.life.span.until <= given_up.min(self.plan().end);
-        self.losses.push(Lost { publisher, orphaned, scheduled, given_up, timetable, indices });
+        let abandoned = (given_up == debt.held.until && given_up < FOREVER).then_some(given_up);
+        self.losses.push(Lost { publisher, orphaned, scheduled, given_up, abandoned, timetable, indices });
         Some(scheduled)
     }
 

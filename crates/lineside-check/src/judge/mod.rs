@@ -5,6 +5,7 @@ mod lives;
 mod load;
 mod recovery;
 mod score;
+mod stability;
 
 use std::collections::HashSet;
 
@@ -14,6 +15,7 @@ use rayon::prelude::*;
 use self::audit::Audit;
 use self::lives::{Life, next_crash};
 use self::score::Scores;
+pub use self::stability::{Hold, verdict_time_s};
 use crate::physics::Physics;
 use crate::record::{PublisherRecord, Run, SubscriberRecord};
 use crate::report::{ProcessReport, Report};
@@ -43,6 +45,13 @@ impl<'a> World<'a> {
             lives.iter().enumerate().map(|(publisher, known)| known.len() >= planned(publisher)).collect();
         World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment() }
     }
+
+    /// How many messages of a stream were scheduled in a span while their publisher lived.
+    fn published(&self, stream: usize, span: Span) -> u64 {
+        let (lives, timetable) = (&self.lives[self.plan.streams[stream].publisher], self.plan.timetable(stream));
+        let spans = lives.iter().map(|life| life.span.overlap(span)).filter(|span| !span.is_empty());
+        spans.map(|span| timetable.count_before(span.until) - timetable.count_before(span.from)).sum()
+    }
 }
 
 /// Whether a subscriber has nothing more to wait for. Once all have, the run may end.
@@ -56,6 +65,16 @@ pub fn is_settled(plan: &Plan, publishers: &[PublisherRecord], record: &Subscrib
 
 /// Checks a finished run against every promise, and scores it.
 pub fn judge(plan: &Plan, run: &Run) -> Report {
+    report(plan, run, None)
+}
+
+/// Does what [`judge`] does, and holds the run to the rules of stability too. The feeds should have run for
+/// [`verdict_time_s`].
+pub fn judge_stability(plan: &Plan, run: &Run, hold: Hold) -> Report {
+    report(plan, run, Some(hold))
+}
+
+fn report(plan: &Plan, run: &Run, stability_with: Option<Hold>) -> Report {
     // Left to the audits, every thread would queue for the same busy streams' timetables.
     (0..plan.streams.len()).into_par_iter().with_min_len(4 * BATCH).for_each(|stream| _ = plan.timetable(stream));
     let world = World::new(plan, run.ended, &run.publishers, &run.subscribers);
@@ -108,7 +127,10 @@ pub fn judge(plan: &Plan, run: &Run) -> Report {
         let_off: audits.iter().map(|audit| audit.let_off).sum(),
         healthy_pairs: overall.healthy_pairs,
         healthy_lost: overall.healthy_lost,
-        healthy_lost_with_room: audits.iter().map(|audit| score::lost_with_room(&physics, audit)).sum(),
+        // What a run that was stopped had not yet delivered is not known to be lost.
+        healthy_lost_with_room: (audits.iter().filter(|_| run.ended >= plan.duration))
+            .map(|audit| score::lost_with_room(&physics, audit))
+            .sum(),
         p50_ms: overall.p50_ms,
         p99_ms: overall.p99_ms,
         p999_ms: overall.p999_ms,
@@ -131,6 +153,7 @@ pub fn judge(plan: &Plan, run: &Run) -> Report {
     };
     load::add_usage(&mut report, plan, &audits, &usage);
     load::add_traffic(&mut report, &world, &audits, run);
+    report.stability = stability_with.map(|hold| stability::judge(&world, &physics, &audits, run, &report, hold));
     report
 }
 

@@ -100,7 +100,7 @@ fn strikes(plan: &Plan, process: Process) -> BTreeMap<usize, Strikes> {
 }
 
 /// By publisher: when the subscriber was waiting for something that came late, or never.
-fn behind(audit: &Audit) -> Vec<Spans> {
+pub(super) fn behind(audit: &Audit) -> Vec<Spans> {
     let mut behind = audit.record.timing.behind.clone();
     for lost in audit.losses.iter().filter(|lost| lost.given_up - lost.scheduled.from > CURRENT) {
         behind[lost.publisher].insert(Span { from: lost.scheduled.from, until: lost.given_up });
@@ -109,7 +109,7 @@ fn behind(audit: &Audit) -> Vec<Spans> {
 }
 
 /// How long after a fault's end the waiting that it began went on.
-fn catch_up(behind: &Spans, end: Nanos) -> Nanos {
+pub(super) fn catch_up(behind: &Spans, end: Nanos) -> Nanos {
     // A restarted process is owed nothing for the first moments, so its waiting may begin a little after.
     let waits = behind.iter().take_while(|wait| wait.from <= end + MARGIN);
     waits.last().map_or(0, |wait| if wait.until >= FOREVER { FOREVER } else { (wait.until - end).max(0) })

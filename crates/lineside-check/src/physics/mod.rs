@@ -79,8 +79,8 @@ struct PathEnd {
 #[derive(Clone, Copy, Debug, Default)]
 struct Fullness {
     outside_faults: f64,
-    /// A fault that never ends leaves it fuller than is feasible.
-    starved: bool,
+    /// Load or a fault leaves it fuller than is feasible for good.
+    stays_full: bool,
 }
 
 /// What one resource comes to.
@@ -151,6 +151,16 @@ impl Physics {
         self.between(publisher, desk).map(|fullness| fullness.outside_faults).fold(0.0, f64::max)
     }
 
+    /// Whether that path is never fuller than is feasible, except in faults that end.
+    pub(crate) fn has_room_between(&self, publisher: usize, desk: usize) -> bool {
+        self.fullest_between(publisher, desk) <= FEASIBLE_FULLNESS && self.ends_with_room_between(publisher, desk)
+    }
+
+    /// Whether it has room once any overload is over.
+    pub(crate) fn ends_with_room_between(&self, publisher: usize, desk: usize) -> bool {
+        self.between(publisher, desk).all(|fullness| !fullness.stays_full)
+    }
+
     fn between(&self, publisher: usize, desk: usize) -> impl Iterator<Item = Fullness> {
         let (from, to) = (self.publishers[publisher], self.desks[desk]);
         [from.own, to.own, from.uplink, to.uplink].into_iter().take(if from.rack == to.rack { 2 } else { 4 })
@@ -163,12 +173,14 @@ fn examine(scene: &Scene, resource: &Resource, ways_differ: bool) -> Finding {
     let fill = |stretch: &Stretch| stretch.load / stretch.capacity;
     let while_fed = stretches.iter().filter(|stretch| !stretch.throttled && stretch.from < plan.duration);
     let starved = stretches.last().is_some_and(|last| last.throttled && fill(last) > FEASIBLE_FULLNESS);
-    let fullness = Fullness { outside_faults: while_fed.map(fill).fold(0.0, f64::max), starved };
+    let outside_faults = while_fed.map(fill).fold(0.0, f64::max);
     let is_over = |stretch: &Stretch| !stretch.throttled && fill(stretch) > FEASIBLE_FULLNESS;
     let overload = stretches.iter().position(is_over).zip(stretches.iter().rposition(is_over));
     let overload = overload
         .and_then(|(first, last)| Some(Span { from: stretches[first].from, until: stretches.get(last + 1)?.from }))
         .filter(|span| span.until < plan.duration);
+    let fullness =
+        Fullness { outside_faults, stays_full: starved || outside_faults > FEASIBLE_FULLNESS && overload.is_none() };
 
     let ending =
         |cause, fault: &Fault| Ending { at: fault.span.until, began: fault.span.from, cause, entry: Some(fault.entry) };
@@ -182,7 +194,7 @@ fn examine(scene: &Scene, resource: &Resource, ways_differ: bool) -> Finding {
         cause: Cause::Narrowness,
         entry: None,
     }));
-    // Whoever is behind a starved resource never recovers, and must not make that everyone's par.
+    // Whoever is behind a link or core that is too narrow for good never recovers, and must not make that everyone's par.
     endings.retain(|ending| ending.at < FOREVER && !starved);
     endings.sort_unstable();
     endings.dedup();
@@ -214,7 +226,7 @@ fn path_ends(side: Side, parties: &[Party], resources: &[Resource], findings: &[
         for &user in &resource.users {
             let fullness = if resource.kind == Kind::Uplink { &mut ends[user].uplink } else { &mut ends[user].own };
             fullness.outside_faults = fullness.outside_faults.max(finding.fullness.outside_faults);
-            fullness.starved |= finding.fullness.starved;
+            fullness.stays_full |= finding.fullness.stays_full;
         }
     }
     ends

@@ -3,6 +3,7 @@
 mod chart;
 mod comparison;
 mod html;
+mod stability;
 mod summary;
 mod table;
 
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::comparison::Comparison;
+pub use self::stability::{Instability, Rule, Stability};
 use crate::usage::{Flow, Purpose};
 use crate::violation::{Breach, Violation};
 
@@ -133,6 +135,8 @@ pub struct Report {
 
     /// Each `[[fault]]` that impairs.
     pub faults: Vec<FaultReport>,
+    /// The verdict by the rules of stability, if it was asked for.
+    pub stability: Option<Stability>,
     /// Whatever the network that ran it adds.
     pub extra: serde_json::Map<String, serde_json::Value>,
     /// Pairs of n and the latency in milliseconds that one healthy pair in 10^n exceeds.
@@ -266,9 +270,15 @@ impl Report {
         self.violations == 0 && self.missing.is_empty()
     }
 
-    /// Whether every promise was kept, and no healthy desk lost what its path had room for.
+    /// Whether every promise was kept, no healthy desk lost what its path had room for, and no rule of stability
+    /// was found broken.
     pub fn passed(&self) -> bool {
-        self.kept_promises() && self.healthy_lost_with_room == 0
+        self.kept_promises() && self.healthy_lost_with_room == 0 && self.instabilities().is_empty()
+    }
+
+    /// The rules of stability that were found broken.
+    pub fn instabilities(&self) -> &[Instability] {
+        self.stability.as_ref().map_or(&[], |stability| &stability.failures)
     }
 
     /// Everything, as one JSON object.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::table::{Rows, Table, grouped, row};
-use super::{Latency, Rate, Report, Role};
+use super::{Latency, Rate, Report, Role, Stability};
 use crate::usage::Purpose;
 use crate::violation::PROMISES;
 
@@ -40,6 +40,9 @@ impl Report {
                 let with_room = grouped(self.healthy_lost_with_room);
                 format!("FAILED: healthy desks lost {lost} messages, {with_room} on paths with room; {checked}")
             }
+            (0, _) if !self.instabilities().is_empty() => {
+                format!("FAILED: no promise broken, but not stable; {checked}")
+            }
             (0, 0) if self.healthy_lost > 0 => {
                 format!(
                     "PASSED: every promise kept, but healthy desks lost {lost} messages on overfull paths; {checked}"
@@ -63,6 +66,7 @@ impl Report {
         let physics = format!("{feasible}; the fullest resource is {}, at {:.2}", self.fullest_resource, self.fullest);
         let mut lists = vec![
             ("Workload", vec![physics]),
+            ("Stability", self.stability.iter().flat_map(Stability::lines).collect()),
             ("Notes", self.notes.iter().cloned().chain(clock).collect::<Vec<_>>()),
             ("Not as the workload says", self.caveats.clone()),
             ("Missing records", self.missing.clone()),

@@ -2,6 +2,7 @@
 
 mod bus;
 mod scoring;
+mod stability;
 
 use bus::{Bus, Event, Message, epoch_of};
 use lineside_check::Breach::*;

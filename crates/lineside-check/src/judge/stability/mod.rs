@@ -1,0 +1,115 @@
+//! Whether a bus is stable: it gets over each fault in a time set by physics, and leaves healthy desks alone.
+
+mod collapse;
+mod normal;
+mod spells;
+mod terms;
+
+use lineside_workload::{Nanos, nanos, seconds};
+
+use self::spells::Recoveries;
+use self::terms::Terms;
+pub use self::terms::{Hold, verdict_time_s};
+use super::World;
+use super::audit::Audit;
+use crate::path::Path;
+use crate::physics::{FEASIBLE_FULLNESS, Physics};
+use crate::record::Run;
+use crate::report::{FaultReport, Instability, Latency, Report, Rule, Stability};
+
+/// A healthy desk's greatest p99.9, before what its path adds.
+const HEALTHY_TAIL_MS: f64 = 100.0;
+/// And its longest freeze.
+const HEALTHY_FREEZE_MS: f64 = 250.0;
+
+/// `report` has everything else about the run.
+pub(super) fn judge(
+    world: &World,
+    physics: &Physics,
+    audits: &[Audit],
+    run: &Run,
+    report: &Report,
+    hold: Hold,
+) -> Stability {
+    let (plan, terms) = (world.plan, Terms::new(world.plan, physics, hold));
+    let faults = terms.pars.len();
+    if world.ended < plan.duration {
+        return Stability {
+            unjudged: vec!["anything, since the run was stopped".to_owned()],
+            faults,
+            ..Stability::default()
+        };
+    }
+
+    let mut unjudged = beyond_judging(&terms, report);
+    let recoveries = Recoveries::new(&terms, audits);
+    let findings = [
+        (Rule::NothingSavableLost, recoveries.needless_loss(&terms)),
+        (Rule::CurrentInTime, recoveries.lateness(&terms)),
+        (Rule::BackToNormal, normal::judge(&terms, world, audits, run, &mut unjudged)),
+        (Rule::NoCollapse, collapse::judge(&terms, world, audits)),
+        (Rule::HealthyTail, slowest_healthy(&terms, report, HEALTHY_TAIL_MS, |latency| latency.p999_ms)),
+        (Rule::HealthyFreeze, slowest_healthy(&terms, report, HEALTHY_FREEZE_MS, |latency| latency.freeze_ms)),
+    ];
+    Stability {
+        failures: findings
+            .into_iter()
+            .filter_map(|(rule, detail)| Some(Instability { rule, detail: detail? }))
+            .collect(),
+        unjudged,
+        faults,
+        faults_within_par: report.faults.iter().filter(|fault| is_within_par(&terms, fault)).count(),
+    }
+}
+
+fn is_within_par(terms: &Terms, fault: &FaultReport) -> bool {
+    let (Some(&par), Some(catch_up_s)) = (terms.pars.get(&fault.entry), fault.catch_up_s) else { return false };
+    let ended_s = fault.during_s.last().map_or(0.0, |during| during[1]);
+    nanos(catch_up_s) <= par && nanos(ended_s + catch_up_s) <= terms.plan.duration
+}
+
+/// The desk that is furthest over a bound on its healthy pairs, if any is.
+fn slowest_healthy(
+    terms: &Terms,
+    report: &Report,
+    bound_ms: f64,
+    figure: fn(&Latency) -> Option<f64>,
+) -> Option<String> {
+    let desks = report.processes.iter().filter_map(|process| process.latency.as_ref()).enumerate();
+    let over = desks.filter(|&(desk, _)| !is_overfull(terms, desk)).filter_map(|(desk, latency)| {
+        let Path { round_trip, queues, outage } = terms.paths[desk];
+        let allowed_ms = bound_ms + seconds(round_trip + queues + outage) * 1e3;
+        let found_ms = figure(latency).or((latency.healthy_lost > 0).then_some(f64::INFINITY))?;
+        (found_ms > allowed_ms).then_some((&latency.name, found_ms, allowed_ms))
+    });
+    let over: Vec<_> = over.collect();
+    let (name, found_ms, allowed_ms) = over.iter().max_by(|a, b| (a.1 - a.2).total_cmp(&(b.1 - b.2)))?;
+    Some(format!("{} desks were over; {name} had {found_ms:.1} ms, and was allowed {allowed_ms:.1}", over.len()))
+}
+
+fn is_overfull(terms: &Terms, desk: usize) -> bool {
+    (0..terms.plan.publishers.len()).any(|publisher| terms.physics.fullest_between(publisher, desk) > FEASIBLE_FULLNESS)
+}
+
+/// What the workload itself keeps from being judged.
+fn beyond_judging(terms: &Terms, report: &Report) -> Vec<String> {
+    let (plan, physics, mut notes) = (terms.plan, terms.physics, Vec::new());
+    let needed: Nanos = terms.verdict_time();
+    if needed > plan.duration {
+        notes.push(format!(
+            "what is due after the feeds stop; they should run for {:.1} s",
+            (seconds(needed) * 10.0).ceil() / 10.0
+        ));
+    }
+    let is_cramped =
+        |&desk: &usize| (0..plan.publishers.len()).any(|publisher| !physics.has_room_between(publisher, desk));
+    let cramped = (0..plan.subscribers.len()).filter(is_cramped).count();
+    if cramped > 0 {
+        notes
+            .push(format!("losses and delays on paths more than {FEASIBLE_FULLNESS} full, which {cramped} desks have"));
+    }
+    let infeasible =
+        report.faults.iter().filter(|fault| physics.of_fault(fault.entry).is_some_and(|bounds| !bounds.feasible));
+    notes.extend(infeasible.map(|fault| format!("getting over the {}, which is not feasible", fault.what)));
+    notes
+}
