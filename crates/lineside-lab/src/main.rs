@@ -29,7 +29,7 @@ struct Arguments {
 enum Command {
     /// Run a workload in the simulator
     Sim(commands::sim::Arguments),
-    /// Look for broken promises in many small, random simulations
+    /// Look for broken promises and instability in many random simulations
     Swarm(commands::swarm::Arguments),
     /// Run a workload on real processes
     Run(commands::run::Arguments),

@@ -21,7 +21,7 @@ mod zone;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lineside_check::{Breach, Report, Run};
+use lineside_check::{Breach, Hold, Report, Run};
 use lineside_proto::Settings;
 use lineside_workload::{Nanos, Plan, seconds};
 
@@ -75,8 +75,17 @@ pub struct Outcome {
 impl Outcome {
     /// Judges the run. One that was cut short fails, for want of its end.
     pub fn report(&self, plan: &Plan) -> Report {
-        let mut report = lineside_check::judge(plan, &self.run);
+        self.admit_limit(lineside_check::judge(plan, &self.run))
+    }
+
+    /// The same, with the tests of stability.
+    pub fn stability_report(&self, plan: &Plan, hold: Hold) -> Report {
+        self.admit_limit(lineside_check::judge_stability(plan, &self.run, hold))
+    }
+
+    fn admit_limit(&self, mut report: Report) -> Report {
         if let Some(limit) = self.stopped_by {
+            report.gave_up = true;
             let ended_s = seconds(self.run.ended);
             report.missing = vec![format!("everything after {ended_s:.1} s, when the simulation reached {limit}")];
             // What was still on its way might yet have been settled in time.

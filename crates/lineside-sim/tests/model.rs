@@ -118,7 +118,8 @@ fn a_run_stops_at_a_limit_and_fails_without_blaming_the_bus() {
         let report = outcome.report(&plan);
         assert_eq!(outcome.stopped_by, Some(limit));
         assert!(report.ended_s < report.duration_s && report.delivered > 0 && report.violations == 0, "{report}");
-        assert!(!report.passed() && report.to_string().contains(&limit.to_string()), "{report}");
+        let text = report.to_string();
+        assert!(!report.passed() && text.contains("FAILED") && text.contains(&limit.to_string()), "{report}");
     }
 }
 

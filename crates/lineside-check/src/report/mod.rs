@@ -59,6 +59,9 @@ pub struct Report {
     pub examples: Vec<Violation>,
     /// Records that should be there and are not. The verdict says nothing about these.
     pub missing: Vec<String>,
+    /// Whether it used up the memory or time that it was allowed, as a bus that collapses does. `missing` says which.
+    #[serde(default)]
+    pub gave_up: bool,
     /// Where the run departed from the workload.
     pub caveats: Vec<String>,
     /// What else to quote with the result.

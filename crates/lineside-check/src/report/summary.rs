@@ -36,6 +36,7 @@ impl Report {
         let checked = format!("{} deliveries and {} notices checked", grouped(self.delivered), grouped(self.notices));
         let lost = grouped(self.healthy_lost);
         match (self.violations, self.missing.len()) {
+            (0, _) if self.gave_up => format!("FAILED: it had to be stopped at {:.1} s; {checked}", self.ended_s),
             (0, _) if self.healthy_lost_with_room > 0 => {
                 let with_room = grouped(self.healthy_lost_with_room);
                 format!("FAILED: healthy desks lost {lost} messages, {with_room} on paths with room; {checked}")

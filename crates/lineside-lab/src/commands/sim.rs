@@ -54,6 +54,9 @@ struct Simulator {
     /// Print what everyone did in each tenth of a second, as the run goes
     #[arg(long)]
     timeline: bool,
+    /// Judge stability too, as the swarms do
+    #[arg(long)]
+    stability: bool,
     #[command(flatten)]
     memory: MemoryCap,
 }
@@ -77,7 +80,11 @@ pub fn main(Arguments { options, simulator }: Arguments) -> anyhow::Result<ExitC
     let plan = Arc::new(Plan::new(&workload, scale));
     let outcome = simulator.simulate(&plan)?;
     println!("{}", outcome.costs);
-    options.conclude(&outcome.report(&plan))
+    let report = match simulator.stability {
+        true => outcome.stability_report(&plan, simulator.conditions().hold()),
+        false => outcome.report(&plan),
+    };
+    options.conclude(&report)
 }
 
 impl Simulator {
@@ -88,18 +95,20 @@ impl Simulator {
         }
     }
 
-    fn simulate(&self, plan: &Arc<Plan>) -> anyhow::Result<Outcome> {
+    fn conditions(&self) -> Conditions {
         let Self { packet_cost, message_cost, coding_cost, wake_us, kernel_sockets, held_kib, timer_tick_us, .. } =
             *self;
-        let conditions =
-            Conditions { packet_cost, message_cost, coding_cost, wake_us, kernel_sockets, held_kib, timer_tick_us };
+        Conditions { packet_cost, message_cost, coding_cost, wake_us, kernel_sockets, held_kib, timer_tick_us }
+    }
+
+    fn simulate(&self, plan: &Arc<Plan>) -> anyhow::Result<Outcome> {
         let threads = self.threads.map_or_else(|| useful_threads(plan), NonZero::get);
 
         let bar = ProgressBar::new((plan.duration - START) as u64);
         bar.set_style(ProgressStyle::with_template("simulated {msg} {wide_bar} {elapsed}, about {eta} to go")?);
         let began = Instant::now();
         let limits = Limits { memory_bytes: self.memory.bytes(), ..Limits::default() };
-        let options = Options { threads, limits, ..conditions.options() };
+        let options = Options { threads, limits, ..self.conditions().options() };
         let mut last: Option<Moment> = None;
         let mut outcome = lineside_sim::simulate(plan, &options, |now| {
             bar.set_message(format!("{:.1} s of {} s", seconds(now.at), seconds(plan.duration)));

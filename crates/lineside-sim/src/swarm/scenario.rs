@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use fastrand::Rng;
 
-use crate::{Options, chance};
+use crate::{Conditions, chance};
 
 /// The text of the workload file for `seed`.
 pub fn scenario(seed: u64) -> String {
@@ -107,9 +107,7 @@ impl Scenario {
     fn write(&mut self, seed: u64) {
         // TOML's integers are signed.
         put!(self, "seed = {}\nwarmup_s = 0", seed.cast_signed());
-        let Options { held_bytes, timer_tick, .. } = super::options(seed);
-        let held = held_bytes.map_or(String::new(), |bytes| format!(" --held-kib {}", bytes / 1024));
-        put!(self, "# lineside-lab sim THIS_FILE --timer-tick-us {}{held}", timer_tick / 1000);
+        put!(self, "# lineside-lab sim THIS_FILE{}", Conditions::of_small_seed(seed));
         put!(self, "duration_s = {}\nwindow_s = {}", self.duration_s, self.window_s);
         put!(self, "regions = {:?}", &["north", "east", "south", "west"][..self.regions]);
         self.network();

@@ -1,0 +1,162 @@
+//! Small worlds, one to a thread.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use lineside_check::Report;
+use lineside_sim::swarm::{Demands, Failure, narrow, scenario, shrink, stability_trial, trial_of};
+
+#[derive(clap::Args)]
+#[group(id = "small_flags")]
+pub struct Flags {
+    /// Draw crowds and minorities behind a narrow link, which take seconds each
+    #[arg(long)]
+    narrow: bool,
+    /// Demand only that promises are kept and nothing is lost needlessly, and not stability. It is much quicker
+    #[arg(long, conflicts_with = "narrow")]
+    promises_only: bool,
+    /// Start no more seeds after this many seconds
+    #[arg(long, value_name = "S")]
+    time_limit: Option<u64>,
+    /// Start no more seeds after this many have failed
+    #[arg(long, default_value_t = 10, value_name = "N")]
+    max_failures: u64,
+}
+
+/// What the seeds so far have come to.
+#[derive(Default)]
+struct Tally {
+    started: u64,
+    failed: u64,
+    /// In the seeds that passed, as are the rest.
+    faults: usize,
+    faults_within_par: usize,
+    deliveries: u64,
+    notices: u64,
+    /// In milliseconds, with its seed.
+    longest_freeze: (f64, u64),
+    /// For each of the bus's counters, the seeds in which it moved. It shows which paths the swarm reaches.
+    reached: BTreeMap<String, u64>,
+}
+
+impl Flags {
+    pub fn search(&self, seeds: Range<u64>, threads: usize) -> anyhow::Result<bool> {
+        let bar = ProgressBar::new(seeds.end - seeds.start);
+        bar.set_style(ProgressStyle::with_template("{human_pos} seeds {wide_bar} {elapsed}, about {eta} to go")?);
+        let (began, time_limit) = (Instant::now(), self.time_limit.map_or(Duration::MAX, Duration::from_secs));
+        let shared = Mutex::new(Tally::default());
+        let tally = || shared.lock().expect("nothing panics under this lock");
+        let next_seed = || {
+            let mut tally = tally();
+            let goes_on = tally.started < seeds.end - seeds.start && tally.failed < self.max_failures;
+            (goes_on && began.elapsed() < time_limit).then(|| {
+                tally.started += 1;
+                seeds.start + tally.started - 1
+            })
+        };
+        let flag = if self.narrow {
+            " --narrow"
+        } else if self.promises_only {
+            " --promises-only"
+        } else {
+            ""
+        };
+        let work = || {
+            while let Some(seed) = next_seed() {
+                match self.trial(seed) {
+                    Ok(report) => tally().add(seed, report),
+                    Err(failure) => {
+                        tally().failed += 1;
+                        bar.suspend(|| println!("lineside-lab swarm{flag} --replay {seed}  # {failure}"));
+                    }
+                }
+                bar.inc(1);
+            }
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..threads {
+                scope.spawn(work);
+            }
+        });
+        bar.finish_and_clear();
+
+        let Tally {
+            started,
+            failed,
+            faults,
+            faults_within_par,
+            deliveries,
+            notices,
+            longest_freeze: (freeze_ms, seed),
+            reached,
+        } = &*tally();
+        println!("Seeds in which each counter moved:");
+        for row in reached.iter().collect::<Vec<_>>().chunks(3) {
+            println!("{}", row.iter().map(|(name, seeds)| format!("  {name:26}{seeds:>9}")).collect::<String>());
+        }
+        println!("The longest that a healthy desk waited for a message was {freeze_ms:.0} ms, with seed {seed}.");
+        if *faults > 0 {
+            println!("{faults_within_par} of {faults} faults were within par, in the seeds that passed.");
+        }
+        let (from, elapsed_s) = (seeds.start, began.elapsed().as_secs_f64());
+        println!(
+            "{failed} of {started} seeds from {from} failed; the rest had {deliveries} deliveries and {notices} notices ({elapsed_s:.0} s)"
+        );
+        Ok(*failed == 0)
+    }
+
+    pub fn replay(&self, seed: u64) -> bool {
+        let outcome = if self.narrow {
+            let world = narrow(seed);
+            print!("{world}");
+            stability_trial(&world)
+        } else {
+            let text = scenario(seed);
+            let text = if self.trial(seed).is_err() { shrink(&text, self.demands()) } else { text };
+            let outcome = trial_of(&text, self.demands());
+            match &outcome {
+                Err(Failure::Unstable(world, _)) => print!("{world}"),
+                _ => print!("{text}"),
+            }
+            outcome
+        };
+        match &outcome {
+            Ok(report) => eprintln!("\n{report}"),
+            Err(failure @ (Failure::Judged(report) | Failure::Unstable(_, report))) => {
+                eprintln!("\n{report}\nfailed: {failure}");
+            }
+            Err(failure) => eprintln!("\nfailed: {failure}"),
+        }
+        outcome.is_ok()
+    }
+
+    fn trial(&self, seed: u64) -> Result<Report, Failure> {
+        if self.narrow { stability_trial(&narrow(seed)) } else { trial_of(&scenario(seed), self.demands()) }
+    }
+
+    fn demands(&self) -> Demands {
+        if self.promises_only { Demands::Promises } else { Demands::Stability }
+    }
+}
+
+impl Tally {
+    fn add(&mut self, seed: u64, report: Report) {
+        self.deliveries += report.delivered;
+        if let Some(stability) = &report.stability {
+            self.faults += stability.faults;
+            self.faults_within_par += stability.faults_within_par;
+        }
+        self.notices += report.notices;
+        if let Some(freeze_ms) = report.freeze_ms.filter(|&freeze_ms| freeze_ms > self.longest_freeze.0) {
+            self.longest_freeze = (freeze_ms, seed);
+        }
+        let mut counters = report.publishers.counters;
+        report.desks.counters.into_iter().for_each(|(name, value)| *counters.entry(name).or_default() += value);
+        for (name, value) in counters {
+            *self.reached.entry(name).or_default() += u64::from(value > 0);
+        }
+    }
+}
