@@ -6,8 +6,8 @@ tests:
     input_series:
       - { series: 'lineside_subscriber_loss_notices_total{instance="desk7",name="panel"}', values: 0x20 1+1x20 }
       - { series: 'lineside_subscriber_idle_seconds{instance="desk7",name="panel"}', values: 0x20 30+30x20 }
-      - { series: 'lineside_subscriber_backlog_messages{instance="desk7",name="panel"}', values: 40x20 90000x20 }
-      - { series: 'lineside_subscriber_publishers{instance="desk7",name="panel"}', values: 40x20 0x20 }
+      - { series: 'lineside_subscriber_topics_behind{instance="desk7",name="panel"}', values: 0x20 3x20 }
+      - { series: 'lineside_subscriber_deaf{instance="desk7",name="panel"}', values: 0x20 2x20 }
       - { series: 'lineside_subscriber_packets_received_total{instance="desk7",name="panel"}', values: 0+1000x41 }
       - { series: 'lineside_subscriber_packets_missed_total{instance="desk7",name="panel"}', values: 0+10x20 300+100x20 }
       - { series: 'lineside_subscriber_socket_overflow_drops_total{instance="desk7",name="panel"}', values: 0x20 50+50x20 }

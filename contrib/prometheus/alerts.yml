@@ -11,12 +11,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.name }} on {{ $labels.instance }} has stopped reading the bus" }
       - alert: DeskBehind
-        expr: lineside_subscriber_backlog_messages > 1000
+        expr: lineside_subscriber_topics_behind > 0
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is showing stale data" }
       - alert: DeskHearsNoPublisher
-        expr: lineside_subscriber_publishers == 0
+        expr: lineside_subscriber_deaf > 0
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is cut off from the bus" }

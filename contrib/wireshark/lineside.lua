@@ -19,12 +19,12 @@ local layouts = {
     Route = { "branch number", "trunk ?number" },
     StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route" },
     Heartbeat = {
-        "bus tag", "name text", "uptime time", "window time", "leaving_in ?time", "topics number",
+        "bus tag", "name text", "uptime time", "unsent_for time", "window time", "leaving_in ?time", "topics number",
         "message_bytes number", "typical_loss_ppm number", "spread_percent number", "catch_up_group ?number",
         "must_share flag", "is_jammed flag", "is_rerun flag",
         "is_hurried flag", "first_stream number", "stream_state *StreamState",
     },
-    Report = { "loss_ppm number", "round_trip time", "backlog number", "groups number", "is_struggling flag" },
+    Report = { "loss_ppm number", "round_trip time", "backlog number", "groups number", "is_struggling flag", "behind_by ?time" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time" },
     Lookup = { "token tag", "first_topic number" },
@@ -92,7 +92,7 @@ for _, layout in pairs(layouts) do
     end
 end
 for name, type in pairs({
-    version = "number", epoch = "tag", topic_id = "number", pieces = "number", payload = "bytes",
+    version = "number", epoch = "tag", published_ms = "number", topic_id = "number", pieces = "number", payload = "bytes",
     key_id = "number", sender_id = "bytes", channel = "number", counter = "number", sealed = "bytes",
 }) do field(name, type) end
 
@@ -160,10 +160,15 @@ local function add(reader, tree, name, range, value)
     return tree:add(fields[name], range, value)
 end
 
--- A record begins with 1 + 2 * topic id + (1 if it is a piece of a longer message).
+-- A record begins with the step from the stamp before, as 1, 2, 3, 4... for 0, -1, 1, -2... ms.
+-- Then comes 2 * topic id + (1 if it is a piece of a longer message).
 local function read_record(reader, tree)
+    local step_range, step = take_number(reader)
+    local stamp = reader.stamp or UInt64(0)
+    reader.stamp = (step % 2):tonumber() == 1 and stamp + step / 2 or stamp - step / 2
+    add(reader, tree, "published_ms", step_range, reader.stamp)
     local range, head = take_number(reader)
-    local id, is_piece = ((head - 1) / 2):tonumber(), ((head - 1) % 2):tonumber() == 1
+    local id, is_piece = (head / 2):tonumber(), (head % 2):tonumber() == 1
     add(reader, tree, "topic_id", range, UInt64(id))
     if reader.topics[id] then add(reader, tree, "topic", range, reader.topics[id]):set_generated() end
     local seq_range, seq = take_number(reader)

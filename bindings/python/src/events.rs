@@ -30,8 +30,8 @@ impl EventMaker {
         Ok(Self { notices: py.import("lineside.events")?.unbind(), names: FxHashMap::default() })
     }
 
-    pub fn make<'py>(&mut self, py: Python<'py>, event: Event<'_>) -> PyResult<Bound<'py, PyAny>> {
-        match event {
+    pub fn make<'py>(&mut self, py: Python<'py>, event: Event<'_>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let made = match event {
             Event::Message(message) => Ok(Bound::new(py, self.message(py, message)?)?.into_any()),
             Event::Loss(loss) => self.loss(py, loss),
             Event::NewEpoch(source) => {
@@ -43,7 +43,9 @@ impl EventMaker {
             Event::Back(source) => self.notice(py, "Back", source),
             Event::Closed(source) => self.notice(py, "Closed", source),
             Event::NameConflict(source) => self.notice(py, "NameConflict", source),
-        }
+            _ => return Ok(None),
+        };
+        made.map(Some)
     }
 
     fn message(&mut self, py: Python<'_>, message: lineside::Message<'_>) -> PyResult<Message> {
@@ -69,7 +71,7 @@ impl EventMaker {
     fn loss<'py>(&self, py: Python<'py>, loss: Loss<'_>) -> PyResult<Bound<'py, PyAny>> {
         let cause = match loss.cause {
             Cause::Expired => "expired",
-            Cause::PublisherGone => "publisher_gone",
+            _ => "publisher_gone",
         };
         let notice = self.notice(py, "Loss", loss.source)?;
         set_field(&notice, "stream", loss.stream)?;

@@ -46,7 +46,7 @@ impl Subscriber {
         let Open { subscriber, maker } = &mut *self.0.lock(py)?;
         let batch = py.detach(|| subscriber.poll_at_most(MAX_BATCH_EVENTS, timeout)).map_err(exception)?;
         if !batch.is_empty() {
-            let events = batch.map(|event| maker.make(py, event)).collect::<PyResult<Vec<_>>>()?;
+            let events = batch.filter_map(|event| maker.make(py, event).transpose()).collect::<PyResult<Vec<_>>>()?;
             queue.call_method1(intern!(py, "extend"), (events,))?;
         }
         Ok(())

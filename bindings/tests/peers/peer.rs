@@ -31,19 +31,18 @@ fn subscribe() -> Result<(), Box<dyn Error>> {
     subscriber.subscribe("yard.*")?;
     println!("ready");
     loop {
-        for event in subscriber.poll(Duration::MAX)? {
-            let (Source { publisher, epoch }, what) = describe(event);
+        for (Source { publisher, epoch }, what) in subscriber.poll(Duration::MAX)?.filter_map(describe) {
             println!("{publisher} {epoch:?} {what}");
         }
     }
 }
 
-fn describe(event: Event<'_>) -> (Source<'_>, String) {
-    match event {
+fn describe(event: Event<'_>) -> Option<(Source<'_>, String)> {
+    Some(match event {
         Event::Message(Message { source, stream, seq, topic, payload, .. }) => {
             (source, format!("message {stream} {} {topic} {}", seq.0, hex::encode(payload)))
         }
-        Event::Loss(Loss { source, stream, first, last, cause }) => {
+        Event::Loss(Loss { source, stream, first, last, cause, .. }) => {
             let last = last.map_or("open".to_owned(), |last| last.0.to_string());
             let cause = if cause == Cause::Expired { "expired" } else { "publisher_gone" };
             (source, format!("loss {stream} {} {last} {cause}", first.0))
@@ -53,5 +52,6 @@ fn describe(event: Event<'_>) -> (Source<'_>, String) {
         Event::Back(source) => (source, "Back".to_owned()),
         Event::Closed(source) => (source, "Closed".to_owned()),
         Event::NameConflict(source) => (source, "NameConflict".to_owned()),
-    }
+        _ => return None,
+    })
 }

@@ -85,9 +85,10 @@ impl Event {
     }
 }
 
-impl From<bus::Event<'_>> for Event {
-    fn from(event: bus::Event<'_>) -> Self {
-        match event {
+impl Event {
+    /// Absent for a kind that C does not know.
+    pub(crate) fn of(event: bus::Event<'_>) -> Option<Self> {
+        Some(match event {
             bus::Event::Message(message) => Self {
                 stream: message.stream.into(),
                 seq: message.seq.0,
@@ -100,7 +101,7 @@ impl From<bus::Event<'_>> for Event {
             bus::Event::Loss(loss) => Self {
                 cause: match loss.cause {
                     bus::Cause::Expired => Cause::LINESIDE_CAUSE_EXPIRED,
-                    bus::Cause::PublisherGone => Cause::LINESIDE_CAUSE_PUBLISHER_GONE,
+                    _ => Cause::LINESIDE_CAUSE_PUBLISHER_GONE,
                 },
                 stream: loss.stream.into(),
                 seq: loss.first.0,
@@ -112,6 +113,7 @@ impl From<bus::Event<'_>> for Event {
             bus::Event::Back(source) => Self::about(EventKind::LINESIDE_BACK, source),
             bus::Event::Closed(source) => Self::about(EventKind::LINESIDE_CLOSED, source),
             bus::Event::NameConflict(source) => Self::about(EventKind::LINESIDE_NAME_CONFLICT, source),
-        }
+            _ => return None,
+        })
     }
 }

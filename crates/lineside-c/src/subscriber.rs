@@ -76,9 +76,9 @@ pub unsafe extern "C" fn lineside_poll(
         }
         let timeout = u64::try_from(timeout_ns).map_or(Duration::MAX, Duration::from_nanos);
         let batch = required("subscriber", subscriber)?.0.poll_at_most(capacity, timeout)?;
-        *count = batch.len();
-        for (place, event) in places.iter_mut().zip(batch) {
-            place.write(event.into());
+        for (place, event) in places.iter_mut().zip(batch.all_at_once().filter_map(Event::of)) {
+            place.write(event);
+            *count += 1;
         }
         Ok(())
     })

@@ -3,8 +3,10 @@
 use std::io::{self, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lineside::{Cause, Event, Source};
+use lineside::{Cause, Deafness, Event, Loss, Source};
 use serde::Serialize;
+
+use crate::table::span;
 
 #[derive(Clone, Copy)]
 pub enum Format {
@@ -43,6 +45,7 @@ fn describe(event: Event<'_>) -> String {
             let why = match loss.cause {
                 Cause::Expired => "they left the window",
                 Cause::PublisherGone => "the publisher is gone",
+                _ => "they cannot be repaired",
             };
             match loss.last {
                 Some(last) => format!("LOST messages {first} to {} of {stream}: {why}", last.0),
@@ -54,29 +57,45 @@ fn describe(event: Event<'_>) -> String {
         Event::Back(_) => "is back".to_owned(),
         Event::Closed(_) => "has closed".to_owned(),
         Event::NameConflict(_) => "shares its name with another live process".to_owned(),
+        Event::Behind(it) if it.topic == Loss::UNNAMED => "any topic may be BEHIND: some names are missing".to_owned(),
+        Event::Behind(it) => format!("{} is BEHIND, by {}", it.topic, span(it.lag)),
+        Event::Current(it) if it.topic == Loss::UNNAMED => "no names are missing".to_owned(),
+        Event::Current(it) => format!("{} is current", it.topic),
+        Event::Deaf(why) => why.to_string(),
+        Event::Hearing => "a publisher is heard".to_owned(),
+        other => format!("{other:?}"),
     };
-    let (_, source) = kind_and_source(event);
-    format!("# {} (epoch {}) {what}\n", source.publisher, source.epoch)
+    match kind_and_source(event) {
+        (_, Some(source)) => format!("# {} (epoch {}) {what}\n", source.publisher, source.epoch),
+        (_, None) => format!("# {what}\n"),
+    }
 }
 
-fn kind_and_source(event: Event<'_>) -> (&'static str, Source<'_>) {
+fn kind_and_source(event: Event<'_>) -> (&'static str, Option<Source<'_>>) {
     match event {
-        Event::Message(message) => ("message", message.source),
-        Event::Loss(loss) => ("loss", loss.source),
-        Event::NewEpoch(source) => ("new_epoch", source),
-        Event::Silent(source) => ("silent", source),
-        Event::Back(source) => ("back", source),
-        Event::Closed(source) => ("closed", source),
-        Event::NameConflict(source) => ("name_conflict", source),
+        Event::Message(message) => ("message", Some(message.source)),
+        Event::Loss(loss) => ("loss", Some(loss.source)),
+        Event::NewEpoch(source) => ("new_epoch", Some(source)),
+        Event::Silent(source) => ("silent", Some(source)),
+        Event::Back(source) => ("back", Some(source)),
+        Event::Closed(source) => ("closed", Some(source)),
+        Event::NameConflict(source) => ("name_conflict", Some(source)),
+        Event::Behind(_) => ("behind", None),
+        Event::Current(_) => ("current", None),
+        Event::Deaf(_) => ("deaf", None),
+        Event::Hearing => ("hearing", None),
+        _ => ("other", None),
     }
 }
 
 #[derive(Serialize)]
 pub struct Json<'a> {
     event: &'static str,
-    publisher: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    publisher: Option<&'a str>,
     /// In hexadecimal, since many JSON readers round 64-bit numbers.
-    epoch: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    epoch: Option<String>,
     #[serde(flatten)]
     details: Option<Details<'a>>,
 }
@@ -84,21 +103,29 @@ pub struct Json<'a> {
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Details<'a> {
-    Text { topic: &'a str, stream: &'a str, seq: u64, payload: &'a str },
-    Binary { topic: &'a str, stream: &'a str, seq: u64, payload_base64: String },
+    Text { topic: &'a str, stream: &'a str, seq: u64, age_us: u64, payload: &'a str },
+    Binary { topic: &'a str, stream: &'a str, seq: u64, age_us: u64, payload_base64: String },
     Loss { stream: &'a str, first: u64, last: Option<u64>, cause: &'static str },
+    Behind { topic: &'a str, lag_us: u64 },
+    Current { topic: &'a str },
+    Deaf { cause: &'static str },
 }
 
 impl<'a> Json<'a> {
     pub fn of(event: Event<'a>) -> Self {
         let details = match event {
             Event::Message(message) => {
-                let (topic, stream, seq) = (message.topic, message.stream, message.seq.0);
+                let (topic, stream, seq, age_us) =
+                    (message.topic, message.stream, message.seq.0, message.age.as_micros() as u64);
                 Some(match str::from_utf8(message.payload) {
-                    Ok(payload) => Details::Text { topic, stream, seq, payload },
-                    Err(_) => {
-                        Details::Binary { topic, stream, seq, payload_base64: BASE64_STANDARD.encode(message.payload) }
-                    }
+                    Ok(payload) => Details::Text { topic, stream, seq, age_us, payload },
+                    Err(_) => Details::Binary {
+                        topic,
+                        stream,
+                        seq,
+                        age_us,
+                        payload_base64: BASE64_STANDARD.encode(message.payload),
+                    },
                 })
             }
             Event::Loss(loss) => Some(Details::Loss {
@@ -108,32 +135,30 @@ impl<'a> Json<'a> {
                 cause: match loss.cause {
                     Cause::Expired => "expired",
                     Cause::PublisherGone => "publisher_gone",
+                    _ => "other",
                 },
             }),
+            Event::Behind(it) => Some(Details::Behind { topic: it.topic, lag_us: it.lag.as_micros() as u64 }),
+            Event::Current(it) => Some(Details::Current { topic: it.topic }),
+            Event::Deaf(Deafness::OtherKey) => Some(Details::Deaf { cause: "other_key" }),
+            Event::Deaf(_) => Some(Details::Deaf { cause: "no_publisher" }),
             _ => None,
         };
         let (event, source) = kind_and_source(event);
-        Self { event, publisher: source.publisher, epoch: source.epoch.to_string(), details }
+        Self { event, publisher: source.map(|it| it.publisher), epoch: source.map(|it| it.epoch.to_string()), details }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use lineside::{Epoch, Loss, Message, Seq, TopicId};
+    use lineside::{Epoch, Message, Seq};
 
     use super::*;
 
     const SOURCE: Source<'_> = Source { publisher: "north", epoch: Epoch(0xab) };
 
     fn message(payload: &[u8]) -> Event<'_> {
-        Event::Message(Message {
-            source: SOURCE,
-            topic: "a.b",
-            topic_id: TopicId(0),
-            stream: "a",
-            seq: Seq(7),
-            payload,
-        })
+        Event::Message(Message::new(SOURCE, "a.b", "a", Seq(7), payload))
     }
 
     fn written(format: Format, event: Event<'_>) -> String {
@@ -153,9 +178,11 @@ mod tests {
         let head = r#""publisher":"north","epoch":"00000000000000ab""#;
         assert_eq!(
             written(Format::Json, message(b"\xff")).trim_end(),
-            format!(r#"{{"event":"message",{head},"topic":"a.b","stream":"a","seq":7,"payload_base64":"/w=="}}"#)
+            format!(
+                r#"{{"event":"message",{head},"topic":"a.b","stream":"a","seq":7,"age_us":0,"payload_base64":"/w=="}}"#
+            )
         );
-        let loss = Loss { source: SOURCE, stream: "a", first: Seq(8), last: None, cause: Cause::PublisherGone };
+        let loss = Loss::new(SOURCE, "a", Seq(8), None, Cause::PublisherGone);
         assert_eq!(
             written(Format::Json, Event::Loss(loss)).trim_end(),
             format!(r#"{{"event":"loss",{head},"stream":"a","first":8,"last":null,"cause":"publisher_gone"}}"#)

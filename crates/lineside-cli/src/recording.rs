@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lineside::{Cause, Epoch, Event, Loss, Message, Seq, Source, TopicId};
+use lineside::{Behind, Cause, Current, Deafness, Epoch, Event, Loss, Message, Seq, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::event_output::Json;
@@ -77,8 +77,9 @@ impl Recording {
 struct Line<'a> {
     at_us: u64,
     event: &'a str,
-    #[serde(borrow)]
+    #[serde(default, borrow)]
     publisher: Cow<'a, str>,
+    #[serde(default)]
     epoch: &'a str,
     #[serde(default, borrow)]
     topic: Cow<'a, str>,
@@ -89,16 +90,30 @@ struct Line<'a> {
     payload_base64: Option<&'a str>,
     #[serde(default, alias = "first")]
     seq: u64,
+    #[serde(default, alias = "lag_us")]
+    age_us: u64,
     last: Option<u64>,
     cause: Option<&'a str>,
 }
 
 impl Line<'_> {
     fn event<'a>(&'a self, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
+        let age = Duration::from_micros(self.age_us);
+        Ok(match (self.event, self.cause) {
+            ("behind", _) => Event::Behind(Behind::new(&self.topic, age)),
+            ("current", _) => Event::Current(Current::new(&self.topic)),
+            ("deaf", Some("other_key")) => Event::Deaf(Deafness::OtherKey),
+            ("deaf", _) => Event::Deaf(Deafness::NoPublisher),
+            ("hearing", _) => Event::Hearing,
+            _ => self.event_of_publisher(age, decoded)?,
+        })
+    }
+
+    fn event_of_publisher<'a>(&'a self, age: Duration, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
         let source = Source { publisher: &self.publisher, epoch: Epoch(u64::from_str_radix(self.epoch, 16)?) };
         let (stream, seq) = (&*self.stream, Seq(self.seq));
         ensure!(seq.0 > 0 || !matches!(self.event, "message" | "loss"), "it has no message number");
-        let loss = |cause| Event::Loss(Loss { source, stream, first: seq, last: self.last.map(Seq), cause });
+        let loss = |cause| Event::Loss(Loss::new(source, stream, seq, self.last.map(Seq), cause));
         Ok(match (self.event, self.cause) {
             ("message", _) => {
                 decoded.clear();
@@ -106,9 +121,9 @@ impl Line<'_> {
                     Some(text) => BASE64_STANDARD.decode_vec(text, decoded)?,
                     None => decoded.extend(self.payload.as_bytes()),
                 }
-                // Topic ids are not recorded, and nothing that reads a recording uses them.
-                let topic_id = TopicId(0);
-                Event::Message(Message { source, topic: &self.topic, topic_id, stream, seq, payload: decoded })
+                let mut message = Message::new(source, &self.topic, stream, seq, decoded);
+                message.age = age;
+                Event::Message(message)
             }
             ("loss", Some("expired")) => loss(Cause::Expired),
             ("loss", Some("publisher_gone")) => loss(Cause::PublisherGone),

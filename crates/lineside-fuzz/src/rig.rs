@@ -151,7 +151,7 @@ impl Rig {
             self.observer.handle_datagram(self.now, datagram.from, &datagram.bytes);
         }
         self.desks[desk].subscriber.handle_datagram(self.now, datagram.from, &datagram.bytes);
-        self.desks[desk].tend();
+        self.desks[desk].tend(self.now);
     }
 
     pub fn run(&mut self, time: Duration) {
@@ -210,7 +210,7 @@ impl Rig {
             while let Some(transmit) = desk.subscriber.poll_transmit(self.now, &mut buffer) {
                 launch(address(index as u8), None, &transmit, &buffer);
             }
-            desk.tend();
+            desk.tend(self.now);
         }
     }
 }
@@ -222,7 +222,8 @@ impl Desk {
         is_lost
     }
 
-    fn tend(&mut self) {
+    fn tend(&mut self, now: Instant) {
+        self.subscriber.note_drained(now);
         while let Some(change) = self.subscriber.poll_membership() {
             match change {
                 Membership::Join(group) => self.groups.insert(group),
@@ -230,7 +231,7 @@ impl Desk {
             };
         }
         assert!(self.groups.last().is_some_and(|group| group.0 < 16), "{:?} is outside the bus", self.groups);
-        self.subscriber.events().for_each(|event| self.witness.see(event));
+        self.subscriber.events(now).for_each(|event| self.witness.see(event));
         self.subscriber.consume_events(usize::MAX);
         assert!(self.subscriber.memory_bytes() < MAX_DESK_BYTES);
     }

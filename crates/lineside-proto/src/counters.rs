@@ -109,10 +109,14 @@ counters! {
             fetches_sent: "Requests for missing messages.",
             dropped_stale: "Datagrams that came after a long silence, and could have been a recording.",
             fell_behind: "Times it left a publisher's live lanes to catch up.",
+            behind_notices: "Times the application was told that a topic is behind.",
         }
         gauges {
             held_bytes: "Memory that messages behind gaps occupy.",
             backlog_messages: "Messages known to exist that have not arrived.",
+            topics_behind: "Topics of which the application has been told that they are behind.",
+            lag_ms: "How far back the stalest topic is known to have been handed to the application.",
+            deaf: "1 while no publisher is heard, or 2 if there is traffic under another key instead.",
             publishers: "Live publishers known.",
             groups: "Multicast groups joined.",
         }

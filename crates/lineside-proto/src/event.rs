@@ -1,9 +1,14 @@
 //! What a subscribing application sees: one ordered sequence, in which losses cannot be overlooked.
 
+use std::fmt;
+use std::time::Duration;
+
 use crate::{Epoch, Seq, TopicId};
 
-/// The next thing that happened on the bus, as far as this subscriber's topics go.
+/// The next thing that happened on the bus, as far as this subscriber's topics go. Later versions may add
+/// kinds and fields, and an application can skip those that it does not know.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Event<'a> {
     /// A whole message, in its stream's order, for the first and only time.
     Message(Message<'a>),
@@ -19,6 +24,15 @@ pub enum Event<'a> {
     Closed(Source<'a>),
     /// This epoch is alive at the same time as another of the same name. Their streams are kept apart.
     NameConflict(Source<'a>),
+    /// The bus cannot show that the application has been handed everything on a topic up to `behind_after` ago.
+    /// This and the three kinds below are about the present, so they overtake any messages that are waiting.
+    Behind(Behind<'a>),
+    /// A topic is no longer behind. Every topic begins so.
+    Current(Current<'a>),
+    /// No publisher at all has been heard for half a second.
+    Deaf(Deafness),
+    /// A deaf subscriber hears a publisher.
+    Hearing,
 }
 
 /// One life of one publisher.
@@ -32,6 +46,7 @@ pub struct Source<'a> {
 
 /// A delivered message.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Message<'a> {
     /// Who published it.
     pub source: Source<'a>,
@@ -45,10 +60,20 @@ pub struct Message<'a> {
     pub seq: Seq,
     /// What was published.
     pub payload: &'a [u8],
+    /// How long ago it was published, as of being handed over. It errs old, by a millisecond and the network's delay.
+    pub age: Duration,
+}
+
+impl<'a> Message<'a> {
+    /// For tests and recordings. Its other fields are zero.
+    pub fn new(source: Source<'a>, topic: &'a str, stream: &'a str, seq: Seq, payload: &'a [u8]) -> Self {
+        Self { source, topic, topic_id: TopicId(0), stream, seq, payload, age: Duration::ZERO }
+    }
 }
 
 /// A range of one stream that will not be delivered.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Loss<'a> {
     /// Who published the messages.
     pub source: Source<'a>,
@@ -62,17 +87,85 @@ pub struct Loss<'a> {
     pub cause: Cause,
 }
 
-impl Loss<'_> {
+impl<'a> Loss<'a> {
     /// The stream of the open notice for an epoch that ended with topics whose names never arrived. They may have been
     /// wanted. No topic can have this name, since as a pattern it matches them all.
     pub const UNNAMED: &'static str = ">";
+
+    /// For tests and recordings.
+    pub fn new(source: Source<'a>, stream: &'a str, first: Seq, last: Option<Seq>, cause: Cause) -> Self {
+        Self { source, stream, first, last, cause }
+    }
 }
 
 /// Why a gap became a loss.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Cause {
     /// The messages are older than the publisher's window.
     Expired,
     /// The epoch ended, and took its window with it.
     PublisherGone,
+}
+
+/// A topic whose picture may be out of date.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Behind<'a> {
+    /// The topic, whoever publishes it. [`Loss::UNNAMED`] stands for a publisher's topics whose names have not arrived,
+    /// which could be any.
+    pub topic: &'a str,
+    /// The application has been handed everything up to this long ago.
+    pub lag: Duration,
+}
+
+impl<'a> Behind<'a> {
+    /// For tests and recordings.
+    pub fn new(topic: &'a str, lag: Duration) -> Self {
+        Self { topic, lag }
+    }
+}
+
+/// A topic whose picture is live again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Current<'a> {
+    /// As it was named in [`Behind`].
+    pub topic: &'a str,
+}
+
+impl<'a> Current<'a> {
+    /// For tests and recordings.
+    pub fn new(topic: &'a str) -> Self {
+        Self { topic }
+    }
+}
+
+/// How live the picture of a topic is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Freshness {
+    /// Everything published up to this long ago has been handed to the application, or named in a loss notice.
+    pub lag: Duration,
+    /// Whether that is `behind_after` or more.
+    pub is_behind: bool,
+}
+
+/// What a subscriber hears in place of publishers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Deafness {
+    /// Nothing, or no publisher that answers.
+    NoPublisher,
+    /// Traffic under another key. To have no key is to have another.
+    OtherKey,
+}
+
+impl fmt::Display for Deafness {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::NoPublisher => "no publisher is heard; if one is running, try `lineside doctor`",
+            Self::OtherKey => "only traffic under another key is heard; every process needs the same key_file",
+        })
+    }
 }

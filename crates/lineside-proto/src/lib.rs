@@ -31,7 +31,7 @@ pub mod wire;
 
 pub use counters::{Counter, PublisherCounters, SubscriberCounters};
 pub use error::Error;
-pub use event::{Cause, Event, Loss, Message, Source};
+pub use event::{Behind, Cause, Current, Deafness, Event, Freshness, Loss, Message, Source};
 pub use ids::{Epoch, Group, Position, Seq, StreamId, SubscriptionId, TopicId};
 pub use publisher::Publisher;
 pub use settings::{MAX_MESSAGE_BYTES, MAX_TOPICS, Settings};

@@ -39,6 +39,9 @@ pub struct Settings {
     pub held_bytes: usize,
     /// How long a closed publisher stays to repair its last messages.
     pub close_linger: Duration,
+    /// How far a subscriber may lag on a topic before it is told that it is behind. A quiet topic lags by up to 50 ms
+    /// and a round trip, and by 50 ms more for each heartbeat that is lost.
+    pub behind_after: Duration,
 }
 
 impl Default for Settings {
@@ -51,6 +54,7 @@ impl Default for Settings {
             window_bytes: usize::try_from(4u64 << 30).unwrap_or(usize::MAX),
             held_bytes: 128 << 20,
             close_linger: ms(500),
+            behind_after: ms(250),
         }
     }
 }
@@ -70,6 +74,7 @@ impl Settings {
         require((ms(100)..=day).contains(&self.window), "window", "from 100 ms to a day")?;
         require(self.window_bytes >= 1 << 20, "window_bytes", "at least 1 MiB")?;
         require(self.held_bytes >= 1 << 16, "held_bytes", "at least 64 KiB")?;
+        require((ms(100)..=day).contains(&self.behind_after), "behind_after", "from 100 ms to a day")?;
         require(self.close_linger <= day, "close_linger", "at most a day")
     }
 

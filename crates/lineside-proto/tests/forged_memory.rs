@@ -131,6 +131,7 @@ fn numbers_and_fragments_that_never_join_up() -> usize {
                 if rng.random() { (1, 0) } else { (rng.random_range(2..1 << 50), rng.random_range(0..9)) };
             let bytes = &[0; 1400][..[0, 30, 1400][turn % 3]];
             Record {
+                stamp: Default::default(),
                 topic: TopicId(rng.random_range(0..500)),
                 position: Position { seq, piece },
                 pieces: 60_000,

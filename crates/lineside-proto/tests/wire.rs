@@ -15,9 +15,10 @@ const NONCE: Tag = Tag(0xb1);
 const STAMP: Tag = Tag(0xc1c2);
 const LANE: LaneHeader = LaneHeader { group: Group(5), number: 300, listeners: 150 };
 
-const WHOLE: Record<'_> = Record { topic: TopicId(3), position: Position::start_of(9), pieces: 1, bytes: b"hi" };
+const WHOLE: Record<'_> =
+    Record { stamp: Stamp(1000), topic: TopicId(3), position: Position::start_of(9), pieces: 1, bytes: b"hi" };
 const PIECE: Record<'_> =
-    Record { topic: TopicId(0), position: Position { seq: 128, piece: 1 }, pieces: 4, bytes: b"x" };
+    Record { stamp: Stamp(999), topic: TopicId(0), position: Position { seq: 128, piece: 1 }, pieces: 4, bytes: b"x" };
 
 const fn us(micros: u64) -> Duration {
     Duration::from_micros(micros)
@@ -31,8 +32,9 @@ fn bytes(text: &str) -> Vec<u8> {
         "NONCE" => bytes("b1 00 00 00 00 00 00 00"),
         "STAMP" => bytes("c2 c1 00 00 00 00 00 00"),
         "LANE" => bytes("05  ac 02  96 01"),
-        "WHOLE" => bytes("07  09  02 68 69"),
-        "PIECE" => bytes("02  80 01  01 04  01 78"),
+        "WHOLE" => bytes("d1 0f  06  09  02 68 69"),
+        // Without its stamp, which depends on the record before.
+        "PIECE" => bytes("01  80 01  01 04  01 78"),
         _ => vec![u8::from_str_radix(word, 16).unwrap()],
     };
     text.split_whitespace().flat_map(word).collect()
@@ -64,7 +66,7 @@ fn is_written_as(body: Body<'_>, kind: u8, fields: &str) {
 #[test]
 fn data_and_resend() {
     let (patience, records) = (Some(us(700)), list(&[WHOLE, PIECE]));
-    is_written_as(Body::Data(Data { lane: LANE, patience, records }), 1, "LANE  01 bc 05  WHOLE PIECE");
+    is_written_as(Body::Data(Data { lane: LANE, patience, records }), 1, "LANE  01 bc 05  WHOLE  02 PIECE");
     is_written_as(Body::Resend(Data { lane: LANE, patience: None, records: list(&[WHOLE]) }), 2, "LANE  00  WHOLE");
 }
 
@@ -99,6 +101,7 @@ fn heartbeat() {
         bus: STAMP,
         name: "feed",
         uptime: us(1_000_000),
+        unsent_for: us(200),
         window: us(10_000_000),
         leaving_in: Some(us(500)),
         topics: 4,
@@ -116,7 +119,8 @@ fn heartbeat() {
             StreamState { newest: 0, repairable: 0, route: on_trunk, next_route: None },
         ]),
     };
-    let fields = "STAMP  04 66 65 65 64  c0 84 3d  80 ad e2 04  01 f4 03  04  64  90 4e  32  01 09  00  01  01  00  02
+    let fields = "STAMP  04 66 65 65 64  c0 84 3d  c8 01  80 ad e2 04  01 f4 03  04  64  90 4e  32  01 09
+                  00  01  01  00  02
                   ac 02  14  05 00  01 06 01 07
                   00  00  06 01 07  00";
     is_written_as(Body::Heartbeat(heartbeat), 16, fields);
@@ -124,10 +128,17 @@ fn heartbeat() {
 
 #[test]
 fn hello_and_welcome() {
-    let report = Report { loss_ppm: 10_000, round_trip: us(200), backlog: 3, groups: 9, is_struggling: true };
+    let report = Report {
+        loss_ppm: 10_000,
+        round_trip: us(200),
+        backlog: 3,
+        groups: 9,
+        is_struggling: true,
+        behind_by: Some(us(500)),
+    };
     let (nonce, stamp, token, lanes) = (NONCE, STAMP, TOKEN, list(&[Group(5), Group(300)]));
     let hello = Hello { nonce, stamp, token, report, interests: &[0b101], lanes };
-    is_written_as(Body::Hello(hello), 17, "NONCE STAMP TOKEN  90 4e  c8 01  03  09  01  01 05  05  ac 02");
+    is_written_as(Body::Hello(hello), 17, "NONCE STAMP TOKEN  90 4e  c8 01  03  09  01  01 f4 03  01 05  05  ac 02");
     is_written_as(Body::Welcome(Welcome { nonce, stamp, token, uptime: us(500) }), 18, "NONCE STAMP TOKEN  f4 03");
 }
 
@@ -171,7 +182,7 @@ fn fetch_and_its_answers() {
     );
     is_written_as(Body::Replay(Replay { number: 6, records: list(&[WHOLE]) }), 33, "06  WHOLE");
     is_written_as(Body::Fetched(Fetched { id: 6, packets: 40, shared: 3 }), 34, "06  28  03");
-    is_written_as(Body::SharedReplay(Replay { number: 300, records: list(&[PIECE]) }), 35, "ac 02  PIECE");
+    is_written_as(Body::SharedReplay(Replay { number: 300, records: list(&[PIECE]) }), 35, "ac 02  cf 0f PIECE");
 }
 
 #[test]
@@ -194,7 +205,7 @@ fn inquiry_and_status() {
     };
     let (address, report) = ("192.0.2.1:300".parse().unwrap(), Report { backlog: 3, ..Report::default() });
     let listeners = list(&[ListenerState { address, quiet_for: us(200), report, naks_per_second: 6 }]);
-    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c   c0 00 02 01 ac 02  c8 01  00 00 03 00 00  06";
+    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c   c0 00 02 01 ac 02  c8 01  00 00 03 00 00 00  06";
     is_written_as(Body::Status(Status { nonce: NONCE, figures, listeners }), 49, fields);
 }
 
@@ -209,13 +220,14 @@ fn a_bad_datagram_is_refused_whole_and_with_a_reason() {
     let reason = |text| Packet::parse(&bytes(text)).unwrap_err();
     assert_eq!(reason("4d 02 03 EPOCH LANE"), Malformed::Foreign);
     assert_eq!(reason("4c 01 03 EPOCH LANE"), Malformed::Version(1));
-    assert_eq!(reason("4c 02 01 EPOCH LANE 00 WHOLE  07 0a 02 68"), Malformed::Truncated);
+    assert_eq!(reason("4c 02 01 EPOCH LANE 00 WHOLE  01 06 0a 02 68"), Malformed::Truncated);
     for (text, why) in [
         ("4c 02 06 EPOCH", "unknown kind of packet"),
         ("4c 02 03 EPOCH 05  80 80 80 80 80 80 80 80 40  01", "number too large"),
         ("4c 02 03 EPOCH 80 80 04  01  01", "Group out of range"),
         ("4c 02 01 EPOCH LANE 02", "bool out of range"),
-        ("4c 02 21 EPOCH 06  02 01 04 04 00", "piece beyond the end of its message"),
+        ("4c 02 21 EPOCH 06  01 01 01 04 04 00", "piece beyond the end of its message"),
+        ("4c 02 21 EPOCH 06  80 00 06 09 00", "record without a stamp"),
         ("4c 02 14 EPOCH 00 00  01 ff 00 00", "text is not UTF-8"),
     ] {
         assert_eq!(reason(text), Malformed::Invalid(why));

@@ -52,6 +52,9 @@ pub struct Config {
     /// How long a closing publisher stays to answer requests for repair.
     #[serde(serialize_with = "duration_as_text")]
     pub close_linger: Duration,
+    /// How far a subscriber may lag on a topic before it is told that it is behind. A distant one needs more.
+    #[serde(serialize_with = "duration_as_text")]
+    pub behind_after: Duration,
     /// The size asked of the kernel for each socket buffer. It is used only while datagrams wait.
     pub socket_buffer_bytes: usize,
 }
@@ -73,6 +76,7 @@ impl Default for Config {
             window_bytes: protocol.window_bytes,
             held_bytes: protocol.held_bytes,
             close_linger: protocol.close_linger,
+            behind_after: protocol.behind_after,
             socket_buffer_bytes: 16 << 20,
         }
     }
@@ -94,6 +98,7 @@ impl Config {
         "window_bytes",
         "held_bytes",
         "close_linger",
+        "behind_after",
         "socket_buffer_bytes",
     ];
 
@@ -139,6 +144,7 @@ impl Config {
             "window_bytes" => self.window_bytes = size()?,
             "held_bytes" => self.held_bytes = size()?,
             "close_linger" => self.close_linger = duration()?,
+            "behind_after" => self.behind_after = duration()?,
             "socket_buffer_bytes" => self.socket_buffer_bytes = size()?,
             _ => {
                 let nearest = nearest(key, Self::KEYS.iter().map(|&key| key.to_owned()));
@@ -189,6 +195,7 @@ impl Config {
             window_bytes: self.window_bytes,
             held_bytes: self.held_bytes,
             close_linger: self.close_linger,
+            behind_after: self.behind_after,
         }
     }
 
@@ -262,6 +269,7 @@ mod tests {
             window_bytes: 123_456_789,
             held_bytes: 7 << 20,
             close_linger: Duration::from_secs(2),
+            behind_after: Duration::from_millis(400),
             socket_buffer_bytes: 1 << 20,
         };
         let text = toml::to_string(&config).unwrap();

@@ -27,7 +27,8 @@ use crate::sys::SharedWords;
 
 /// The number is that of the layout.
 const FILE_NAME: &str = "lineside-counters-1";
-const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a busy process writes its page.
+pub const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PAGE_BYTES: u64 = 1 << 20;
 
 /// One publisher's or subscriber's counters, as it last wrote them.

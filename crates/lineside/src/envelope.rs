@@ -94,6 +94,11 @@ impl Envelope {
         }
     }
 
+    /// How many datagrams have been dropped for being under another key, or under none.
+    pub(crate) fn under_other_keys(&self) -> u64 {
+        self.tallies.key_missing.count + self.tallies.not_sealed.count + self.tallies.unknown_key.count
+    }
+
     /// Adds the envelope's counts to the transport's.
     pub(crate) fn count(&self, transport: SocketCounters) -> SocketCounters {
         SocketCounters {

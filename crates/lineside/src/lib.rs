@@ -39,6 +39,7 @@ mod error;
 mod link;
 mod load;
 pub mod observer;
+mod portion;
 mod publisher;
 mod subscriber;
 #[allow(unsafe_code)]
@@ -49,8 +50,8 @@ pub use addresses::Addresses;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use lineside_proto::{
-    Cause, Counter, Epoch, Error as ProtocolError, Event, Events, Loss, MAX_MESSAGE_BYTES, Message, PublisherCounters,
-    Seq, Source, SubscriberCounters, SubscriptionId, TopicId,
+    Behind, Cause, Counter, Current, Deafness, Epoch, Error as ProtocolError, Event, Events, Freshness, Loss,
+    MAX_MESSAGE_BYTES, Message, PublisherCounters, Seq, Source, SubscriberCounters, SubscriptionId, TopicId,
 };
 pub use publisher::Publisher;
 pub use subscriber::{Batch, Subscriber};

@@ -60,6 +60,10 @@ impl Link {
         })
     }
 
+    pub(crate) fn under_other_keys(&self) -> u64 {
+        self.envelope.under_other_keys()
+    }
+
     pub(crate) fn counters(&self) -> SocketCounters {
         self.envelope.count(self.transport.counters())
     }

@@ -2,11 +2,12 @@
 
 use std::cell::Cell;
 use std::io::ErrorKind;
-use std::iter::Take;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use lineside_proto::{self as proto, Event, Events, Instant, Membership, SubscriberCounters, SubscriptionId};
+use lineside_proto::{
+    self as proto, Event, Events, Freshness, Instant, Membership, SubscriberCounters, SubscriptionId,
+};
 use nix::sys::epoll::Epoll;
 
 use crate::clock::{self, Alarm};
@@ -15,7 +16,8 @@ use crate::deafness::Deafness;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
-use crate::transport::{Multicast, Transport};
+use crate::portion::Portion;
+use crate::transport::{BATCH, Multicast, Transport};
 use crate::{Config, Result, SocketCounters, sys};
 
 /// Receives one ordered sequence of messages and notices.
@@ -30,6 +32,7 @@ pub struct Subscriber {
     link: Link,
     /// Events that the last batch lent to the application.
     lent: usize,
+    portion: Portion,
     descriptor: Descriptor,
     page: CounterPage,
     load: Load,
@@ -39,7 +42,10 @@ pub struct Subscriber {
 /// The events of one [`Subscriber::poll`], borrowed until the next call. That call discards them, read or not.
 #[derive(Clone)]
 #[must_use = "the next poll discards these events"]
-pub struct Batch<'a>(Take<Events<'a>>);
+pub struct Batch<'a> {
+    events: Events<'a>,
+    left: usize,
+}
 
 impl Subscriber {
     /// Joins the bus.
@@ -60,7 +66,8 @@ impl Subscriber {
         let counters = protocol.counters().entries().chain(link.counters().entries());
         let page = CounterPage::new(&config.bus, None, link.transport.local_address(), counters);
         let now = clock::now();
-        Ok(Self { protocol, link, lent: 0, descriptor, page, load: Load::new(now), deafness: Deafness::new(now) })
+        let (portion, load, deafness) = (Portion::new(), Load::new(now), Deafness::new(now));
+        Ok(Self { protocol, link, lent: 0, portion, descriptor, page, load, deafness })
     }
 
     /// Asks for everything published from now on, by any publisher, on the topics that match `pattern`.
@@ -90,22 +97,33 @@ impl Subscriber {
     }
 
     /// Returns the next events, waiting up to `timeout` for the first. The batch is empty if the time ran out, or if
-    /// a signal arrived.
+    /// a signal arrived. A slow application gets small batches, so that it hears of being behind in good time.
     pub fn poll(&mut self, timeout: Duration) -> Result<Batch<'_>> {
         self.poll_at_most(usize::MAX, timeout)
     }
 
     /// Like [`poll`](Self::poll), but leaves any events beyond `limit` for the next call.
     pub fn poll_at_most(&mut self, limit: usize, timeout: Duration) -> Result<Batch<'_>> {
+        let mut now = clock::now();
+        self.portion.note_return(now, self.lent);
         self.take_back_events();
         // Reading only when the application has taken everything is what bounds the queue of events.
         if self.pending() == 0 {
-            self.work_until_events(timeout)?;
+            now = self.work_until_events(now, timeout)?;
+        } else {
+            self.protocol.check_freshness(now);
+            self.update_page(now);
         }
-        self.lent = self.pending().min(limit);
+        self.lent = self.pending().min(limit).min(self.portion.lend(now));
         let has_more = self.lent < self.pending();
-        self.descriptor.wake_at(|| if has_more { clock::now() } else { self.next_deadline(clock::now()) });
-        Ok(Batch(self.protocol.events().take(self.lent)))
+        self.descriptor.wake_at(|| if has_more { now } else { self.next_deadline(now) });
+        Ok(Batch { events: self.protocol.events(now), left: self.lent })
+    }
+
+    /// How live the application's picture is of a topic, or of the worst that matches a pattern. It is `None` if no
+    /// publisher is known to have such a topic, or none is subscribed to. The lag grows while nobody polls.
+    pub fn freshness(&self, pattern: &str) -> Option<Freshness> {
+        self.protocol.freshness(clock::now(), pattern)
     }
 
     /// What the protocol has done so far.
@@ -124,7 +142,7 @@ impl Subscriber {
     }
 
     fn pending(&self) -> usize {
-        self.protocol.events().len()
+        self.protocol.events(Instant::default()).len()
     }
 
     fn take_back_events(&mut self) {
@@ -135,26 +153,40 @@ impl Subscriber {
         self.protocol.next_deadline().min(now + TEND_INTERVAL)
     }
 
-    fn work_until_events(&mut self, timeout: Duration) -> Result<()> {
-        let start = clock::now();
+    /// Returns the time.
+    fn work_until_events(&mut self, start: Instant, timeout: Duration) -> Result<Instant> {
         let mut now = start;
         loop {
             let patience = timeout.saturating_sub(now - start).min(self.next_deadline(now) - now);
             let nap = self.load.nap(now).min(patience);
             std::thread::sleep(nap);
             match self.link.transport.wait(patience - nap) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
+                Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
                 outcome => outcome.doing("wait for datagrams")?,
             }
             // Datagrams come before timers: what looks overdue may be waiting in the socket.
-            let received = self.link.receive(|now, from, bytes| self.protocol.handle_datagram(now, from, bytes));
+            let received = self.receive(clock::now().min(now + patience))?;
             now = clock::now();
-            self.load.note_read(now, received.doing("receive")?, self.protocol.is_hurried());
+            self.load.note_read(now, received, self.protocol.is_hurried());
             self.respond(now);
             if self.pending() > 0 || now - start >= timeout {
-                return Ok(());
+                return Ok(now);
             }
         }
+    }
+
+    /// Reads one batch, and says how many datagrams it had. The sockets were last looked at no earlier than `looked_at`.
+    fn receive(&mut self, looked_at: Instant) -> Result<usize> {
+        let under_other_keys = self.link.under_other_keys();
+        let received = self.link.receive(|now, from, bytes| self.protocol.handle_datagram(now, from, bytes));
+        let received = received.doing("receive")?;
+        if received < BATCH {
+            self.protocol.note_drained(looked_at);
+        }
+        if self.link.under_other_keys() > under_other_keys {
+            self.protocol.note_other_key();
+        }
+        Ok(received)
     }
 
     fn respond(&mut self, now: Instant) {
@@ -170,6 +202,10 @@ impl Subscriber {
         self.update_memberships();
         self.link.send();
         self.link.tend(now);
+        self.update_page(now);
+    }
+
+    fn update_page(&mut self, now: Instant) {
         self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
     }
 
@@ -207,7 +243,13 @@ impl AsFd for Subscriber {
     }
 }
 
-impl Batch<'_> {
+impl<'a> Batch<'a> {
+    /// The same events, with every age as of this call. It spares a reading of the clock for each message.
+    pub fn all_at_once(mut self) -> impl ExactSizeIterator<Item = Event<'a>> {
+        self.events.set_time(clock::now());
+        self.events.take(self.left)
+    }
+
     /// Whether no events are left.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
@@ -219,11 +261,13 @@ impl<'a> Iterator for Batch<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Event<'a>> {
-        self.0.next()
+        self.left = self.left.checked_sub(1)?;
+        self.events.set_time(clock::now());
+        self.events.next()
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
-        self.0.size_hint()
+        (self.left, Some(self.left))
     }
 }
 

@@ -46,6 +46,7 @@ impl BatchWriter {
             Event::Back(source) => self.begin(Tag::Back, source),
             Event::Closed(source) => self.begin(Tag::Closed, source),
             Event::NameConflict(source) => self.begin(Tag::NameConflict, source),
+            _ => {}
         }
     }
 
@@ -73,7 +74,7 @@ impl BatchWriter {
         self.bytes.extend(loss.last.map_or(0, |last| last.0).to_le_bytes());
         self.bytes.push(match loss.cause {
             Cause::Expired => 0,
-            Cause::PublisherGone => 1,
+            _ => 1,
         });
     }
 

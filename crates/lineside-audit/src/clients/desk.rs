@@ -19,7 +19,7 @@ pub(super) fn run(client: &mut Client, config: &Config, desk: &Desk) -> Result<(
     while client.is_running() {
         let batch = subscriber.poll(duration(POLL_TIMEOUT))?;
         let now = client.clock.now();
-        batch.for_each(|event| client.recorder.note(now, fact_of(event)));
+        batch.filter_map(fact_of).for_each(|fact| client.recorder.note(now, fact));
         client.note_counters_if_due(|| subscriber.counters().entries().map(|counter| (counter.name, counter.value)));
         if now < change_due {
             continue;
@@ -45,11 +45,11 @@ fn subscribe(client: &Client, subscriber: &mut Subscriber, pattern: &str, rewind
     Ok(id)
 }
 
-fn fact_of(event: Event<'_>) -> Fact<'_> {
+fn fact_of(event: Event<'_>) -> Option<Fact<'_>> {
     fn source(source: lineside::Source<'_>) -> Source<'_> {
         Source { publisher: source.publisher, epoch: source.epoch.0 }
     }
-    match event {
+    Some(match event {
         Event::Message(message) => Fact::Message {
             source: source(message.source),
             stream: message.stream,
@@ -69,5 +69,6 @@ fn fact_of(event: Event<'_>) -> Fact<'_> {
         Event::Back(of) => Fact::Told(News::Back, source(of)),
         Event::Closed(of) => Fact::Told(News::Closed, source(of)),
         Event::NameConflict(of) => Fact::Told(News::NameConflict, source(of)),
-    }
+        _ => return None,
+    })
 }

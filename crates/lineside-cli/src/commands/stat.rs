@@ -19,6 +19,7 @@ const STALLED_AFTER: Duration = Duration::from_millis(2500);
     after_help = "It reads shared memory, so it works on a process that hangs, and sends nothing. It sees your own \
 processes, on every bus; as root, everyone's.
 
+A subscriber is BEHIND if its application has been told so of any topic, and LAG is that of its stalest topic.
 OVERFLOW is packets that reached this host and were dropped because the process did not read them in time.
 NETWORK is the rest of the packets found missing: those that never arrived.
 
@@ -68,7 +69,18 @@ fn name(reading: &Reading) -> String {
 }
 
 fn state(reading: &Reading) -> String {
-    if reading.age < STALLED_AFTER { "running".to_owned() } else { format!("STALLED {}", span(reading.age)) }
+    match (reading.get("deaf"), reading.get("topics_behind")) {
+        _ if reading.age >= STALLED_AFTER => format!("STALLED {}", span(reading.age)),
+        (1, _) => "DEAF".to_owned(),
+        (2.., _) => "OTHER KEY".to_owned(),
+        (0, 1..) => "BEHIND".to_owned(),
+        (0, 0) => "running".to_owned(),
+    }
+}
+
+/// An application that has not polled since the counters were written is that much further behind.
+fn lag(reading: &Reading) -> Duration {
+    Duration::from_millis(reading.get("lag_ms")) + reading.age.saturating_sub(counter_page::UPDATE_INTERVAL)
 }
 
 fn summary(readings: &[Reading]) -> String {
@@ -86,7 +98,9 @@ fn summary(readings: &[Reading]) -> String {
         let network = it.get("packets_missed").saturating_sub(overflow);
         let [delivered, backlog, lost, notices] =
             ["messages_delivered", "backlog_messages", "messages_lost", "loss_notices"].map(|name| it.get(name));
-        row(it, &[delivered, backlog, lost, notices, network, overflow])
+        let mut cells: Vec<_> = row(it, &[delivered, backlog, lost, notices, network, overflow]);
+        cells.insert(5, span(lag(it)));
+        cells
     });
     #[rustfmt::skip]
     let tables = [
@@ -98,7 +112,7 @@ fn summary(readings: &[Reading]) -> String {
         },
         Table {
             heading: &["SUBSCRIBER", "PID", "BUS", "ADDRESS", "STATE",
-                       "MESSAGES", "BACKLOG", "LOST", "NOTICES", "NETWORK", "OVERFLOW"],
+                       "LAG", "MESSAGES", "BACKLOG", "LOST", "NOTICES", "NETWORK", "OVERFLOW"],
             name_columns: 5,
             rows: subscribers.collect(),
         },

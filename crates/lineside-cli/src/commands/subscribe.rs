@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use lineside::{Config, Event, Subscriber};
+use lineside::{Config, Deafness, Event, Subscriber};
 
 use crate::event_output::Format;
 use crate::interrupt::Interrupt;
@@ -13,7 +13,8 @@ use crate::interrupt::Interrupt;
 #[derive(clap::Args)]
 #[command(
     after_help = "Messages go to standard output and notices to standard error; with --json, both go to standard \
-output, in order. The exit code is 3 if there was a loss notice, and otherwise 1 if the time ran out before --count.
+output, in order. The exit code is 3 if there was a loss notice, and otherwise 1 if the time ran out before --count or \
+no publisher was ever heard. A notice says when a topic is BEHIND, and when it is current again.
 
 Examples:
   lineside sub 'signal.*.017' 'position.>'
@@ -52,9 +53,9 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         (_, true) => Format::Raw,
         _ => Format::Text,
     };
-    let mut tally = Tally { messages: 0, wanted: arguments.count.unwrap_or(u64::MAX), saw_loss: false };
+    let mut tally = Tally { messages: 0, wanted: arguments.count.unwrap_or(u64::MAX), saw_loss: false, deafness: None };
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-    let started = Instant::now();
+    let (started, mut has_heard) = (Instant::now(), false);
     while !tally.is_complete() && !interrupt.is_requested() {
         let Some(left) = arguments.timeout.unwrap_or(Duration::MAX).checked_sub(started.elapsed()) else {
             if arguments.count.is_some() && !tally.saw_loss {
@@ -68,6 +69,10 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
             outcome => outcome.context("cannot write the output")?,
         }
+        has_heard |= subscriber.counters().publishers > 0 || tally.messages > 0;
+    }
+    if let Some(why) = tally.deafness.filter(|_| !has_heard && !tally.saw_loss) {
+        bail!("{why}");
     }
     Ok(if tally.saw_loss { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
 }
@@ -76,6 +81,7 @@ struct Tally {
     messages: u64,
     wanted: u64,
     saw_loss: bool,
+    deafness: Option<Deafness>,
 }
 
 impl Tally {
@@ -87,6 +93,9 @@ impl Tally {
         for event in events {
             self.messages += u64::from(matches!(event, Event::Message(_)));
             self.saw_loss |= matches!(event, Event::Loss(_));
+            if let Event::Deaf(why) = event {
+                self.deafness = Some(why);
+            }
             format.write(event, out)?;
             if self.is_complete() {
                 break;

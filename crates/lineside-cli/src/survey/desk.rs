@@ -9,14 +9,14 @@ use serde::Serialize;
 
 /// Reports come each second, and one may be lost.
 const SILENT_AFTER: Duration = Duration::from_millis(2500);
-/// Any desk has a few messages in flight or being repaired.
-const BEHIND_MESSAGES: u64 = 1000;
 
 /// One subscriber, summed over the publishers that named it.
 #[derive(Serialize)]
 pub struct Desk {
     pub address: SocketAddrV4,
     pub state: DeskState,
+    /// The worst lag that its application has been told of.
+    pub behind_s: Option<f64>,
     pub backlog_messages: u64,
     /// The median of what it tells each publisher.
     pub loss: f64,
@@ -32,7 +32,7 @@ pub struct Desk {
 pub enum DeskState {
     /// It loses most of its packets. Heartbeats are among them, so it cannot even tell how far behind it is.
     Starved,
-    /// What it shows is stale.
+    /// Its application has been told that what it shows may be stale.
     Behind,
     /// It loses far more packets than the others.
     Lossy,
@@ -47,13 +47,14 @@ impl Desk {
         let states = || accounts.iter().map(|(state, _)| *state);
         let last_heard = states().map(|it| it.quiet_for).min().unwrap_or_default();
         let backlog = states().fold(0, |sum: u64, it| sum.saturating_add(it.report.backlog));
+        let behind_by = states().filter_map(|it| it.report.behind_by).max();
         let loss = f64::from(median(states().map(|it| it.report.loss_ppm))) / 1e6;
         let typical_loss = f64::from(median(accounts.iter().map(|(_, typical)| *typical))) / 1e6;
         let state = if last_heard > SILENT_AFTER {
             DeskState::Silent
         } else if loss >= 0.5 {
             DeskState::Starved
-        } else if backlog >= BEHIND_MESSAGES {
+        } else if behind_by.is_some() {
             DeskState::Behind
         } else if loss > 0.02 + 3.0 * typical_loss {
             DeskState::Lossy
@@ -63,6 +64,7 @@ impl Desk {
         Self {
             address,
             state,
+            behind_s: behind_by.map(|lag| lag.as_secs_f64()),
             backlog_messages: backlog,
             loss,
             naks_per_second: states().map(|it| u64::from(it.naks_per_second)).sum(),
@@ -74,7 +76,7 @@ impl Desk {
 
     pub(super) fn worst_first(a: &Self, b: &Self) -> Ordering {
         a.state.cmp(&b.state).then(match a.state {
-            DeskState::Behind => b.backlog_messages.cmp(&a.backlog_messages),
+            DeskState::Behind => b.behind_s.unwrap_or(0.0).total_cmp(&a.behind_s.unwrap_or(0.0)),
             DeskState::Starved | DeskState::Lossy => b.loss.total_cmp(&a.loss),
             DeskState::Silent => a.last_heard_s.total_cmp(&b.last_heard_s),
             DeskState::Ok => b.naks_per_second.cmp(&a.naks_per_second).then(b.loss.total_cmp(&a.loss)),
@@ -94,11 +96,12 @@ mod tests {
 
     use super::*;
 
-    /// What three publishers say of one desk: its loss and its backlog.
+    /// What three publishers say of one desk: its loss, and by how many milliseconds it is behind.
     fn state(accounts: [(f64, u64); 3], typical_loss: f64) -> DeskState {
         let address = "192.0.2.1:1".parse().unwrap();
-        let states = accounts.map(|(loss, backlog)| {
-            let report = Report { loss_ppm: (loss * 1e6) as u32, backlog, ..Report::default() };
+        let states = accounts.map(|(loss, lag)| {
+            let behind_by = (lag > 0).then_some(Duration::from_millis(lag));
+            let report = Report { loss_ppm: (loss * 1e6) as u32, behind_by, ..Report::default() };
             ListenerState { address, quiet_for: Duration::ZERO, report, naks_per_second: 0 }
         });
         Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32))).state
@@ -107,7 +110,7 @@ mod tests {
     #[test]
     fn a_desk_is_judged_over_all_its_publishers_and_against_the_other_desks() {
         assert_eq!(state([(0.8, 20); 3], 0.001), DeskState::Starved);
-        assert_eq!(state([(0.0, 400); 3], 0.001), DeskState::Behind);
+        assert_eq!(state([(0.0, 0), (0.0, 0), (0.0, 400)], 0.001), DeskState::Behind);
         assert_eq!(state([(0.05, 0); 3], 0.001), DeskState::Lossy);
         assert_eq!(state([(0.05, 0); 3], 0.05), DeskState::Ok, "everyone loses as much");
         assert_eq!(state([(0.0, 0), (0.0, 0), (0.3, 0)], 0.001), DeskState::Ok, "one path is at fault, not the desk");

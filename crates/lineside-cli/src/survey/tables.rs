@@ -33,6 +33,7 @@ pub fn desks(survey: &Survey) -> Table {
         vec![
             desk.address.to_string(),
             state(&format!("{:?}", desk.state).to_lowercase()),
+            or_dash(desk.behind_s.map(seconds)),
             short(desk.backlog_messages as f64),
             percent(desk.loss),
             short(desk.naks_per_second as f64),
@@ -41,7 +42,7 @@ pub fn desks(survey: &Survey) -> Table {
             desk.named_by.to_string(),
         ]
     });
-    let heading = &["WORST DESKS", "STATE", "BACKLOG", "LOSS", "NAK/S", "ROUND TRIP", "LAST HEARD", "NAMED BY"];
+    let heading = &["WORST DESKS", "STATE", "BY", "BACKLOG", "LOSS", "NAK/S", "ROUND TRIP", "LAST HEARD", "NAMED BY"];
     Table { heading, name_columns: 2, rows: rows.collect() }
 }
 

@@ -61,9 +61,10 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
     let packets = dissect(&file, [
         "udp.payload", "_ws.col.Info", "lineside.malformed", "lineside.epoch", "lineside.topic",
         "lineside.seq", "lineside.payload", "lineside.missing", "lineside.newest", "lineside.address",
+        "lineside.published_ms",
     ]);
     let mut kinds = BTreeSet::new();
-    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses] in &packets {
+    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps] in &packets {
         let bytes: Vec<_> =
             (0..bytes.len()).step_by(2).map(|at| u8::from_str_radix(&bytes[at..][..2], 16).unwrap()).collect();
         let packet = Packet::parse(&bytes).unwrap();
@@ -88,6 +89,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
             }
         };
         assert_eq!(*seqs, commas(records.clone().map(|it| it.position.seq)));
+        assert_eq!(*stamps, commas(records.clone().map(|it| it.stamp.0)));
         assert_eq!(*payloads, commas(records.clone().map(|it| hex(it.bytes))));
         assert_eq!(*topics, commas(records.map(|it| if it.pieces > 1 { "plan" } else { "signal.17" })));
     }

@@ -43,25 +43,28 @@ fn a_replay_prints_every_event_again_and_no_sooner_than_it_came() {
     let file = directory.path().join("incident");
     let mut events = record_an_incident(&host, &file);
     let expected = ["new_epoch", "message", "message", "message", "silent", "loss", "new_epoch", "message", "closed"];
-    assert_eq!(kinds(&events), expected);
+    let of_publishers = Vec::from_iter((0..events.len()).filter(|&at| events[at]["epoch"].is_string()));
+    assert_eq!(Vec::from_iter(of_publishers.iter().map(|&at| kinds(&events)[at])), expected);
+    assert!(kinds(&events).contains(&"behind") && kinds(&events).contains(&"current"));
+    let [before_quiet, after_quiet] = [of_publishers[2], of_publishers[3]];
     let take_time = |event: &mut Value| event.as_object_mut()?.remove("at_us")?.as_u64().map(Duration::from_micros);
     let times: Vec<_> = events.iter_mut().map(|event| take_time(event).unwrap()).collect();
-    assert!(times[3] - times[2] >= QUIET);
+    assert!(times[after_quiet] - times[before_quiet] >= QUIET);
 
     let (replay, started) = (format!("replay {} --json", file.display()), Instant::now());
     let paced: Vec<_> = follow(&mut start(&host, &replay)).map(|event| (event, started.elapsed())).collect();
     assert_eq!(paced.iter().map(|it| &it.0).collect::<Vec<_>>(), events.iter().collect::<Vec<_>>());
     assert!(paced.iter().zip(&times).all(|(replayed, recorded)| replayed.1 >= *recorded));
 
-    let moment = format!("{replay} --from {0}us --until {0}us", times[3].as_micros());
+    let moment = format!("{replay} --from {0}us --until {0}us", times[after_quiet].as_micros());
     let (code, out) = run(&host, &moment);
-    assert_eq!((code, parse_lines(&out)), (0, vec![events[3].clone()]));
+    assert_eq!((code, parse_lines(&out)), (0, vec![events[after_quiet].clone()]));
 
     // As a recorder that was killed would leave it.
     let whole = fs::read(&file).unwrap();
     fs::write(&file, &whole[..whole.len() - 9]).unwrap();
     let (code, out) = run(&host, &format!("{replay} --speed max"));
-    assert_eq!((code, &parse_lines(&out)[..]), (3, &events[..8]));
+    assert_eq!((code, &parse_lines(&out)[..]), (3, &events[..events.len() - 1]));
 }
 
 #[test]
@@ -72,11 +75,16 @@ fn a_replay_onto_another_bus_keeps_epochs_apart_and_passes_notices_on() {
     let replay = format!("replay {} --interface lo --set close_linger=2s --onto", file.display());
     assert_eq!(run(&host, &format!("{replay} lineside")).0, 1, "never onto the bus that was recorded");
 
-    let desk = start(&host, "sub > --json --bus training --interface lo --count 9 --timeout 60s --rewind 60s");
+    let desk = start(
+        &host,
+        &format!("sub > --json --bus training --interface lo --count {} --timeout 60s --rewind 60s", recorded.len()),
+    );
     eventually("the desk is up", || reading(&desk));
     let _replay = start(&host, &format!("{replay} training"));
     let seen = parse_lines(&finish(desk).1);
-    let on = |events: &[Value], topic: &str| Vec::from_iter(events.iter().filter(|it| it["topic"] == topic).cloned());
+    let on = |events: &[Value], topic: &str| {
+        Vec::from_iter(events.iter().filter(|it| it["event"] == "message" && it["topic"] == topic).cloned())
+    };
     let contents = |events: &[Value]| {
         let content = |it: &Value| ["publisher", "seq", "payload", "payload_base64"].map(|key| it[key].clone());
         on(events, "signal.17").iter().map(content).collect::<Vec<_>>()

@@ -106,7 +106,9 @@ impl Feed {
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Event {
+    #[serde(default)]
     pub publisher: String,
+    #[serde(default)]
     pub epoch: String,
     #[serde(flatten)]
     pub kind: Kind,
@@ -122,6 +124,18 @@ pub enum Kind {
     Back,
     Closed,
     NameConflict,
+    Behind { topic: String },
+    Current { topic: String },
+    Deaf { cause: String },
+    Hearing,
+}
+
+impl Kind {
+    /// Whether a starved machine can bring it about for a moment, at any point of any test.
+    fn is_passing(&self) -> bool {
+        use Kind::*;
+        matches!(self, Silent | Back | Behind { .. } | Current { .. } | Deaf { .. } | Hearing)
+    }
 }
 
 pub struct Desk {
@@ -132,16 +146,16 @@ pub struct Desk {
 }
 
 impl Desk {
-    /// The next event, except that a starved machine may make any publisher seem silent for a moment.
+    /// The next event, passing ones aside.
     #[track_caller]
     pub fn next(&self) -> Event {
-        self.first_that(|kind| !matches!(kind, Kind::Silent | Kind::Back))
+        self.first_that(|kind| !kind.is_passing())
     }
 
     /// Expects `kind` next, and returns its epoch.
     #[track_caller]
     pub fn expect(&self, feed: &Feed, kind: Kind) -> String {
-        let event = self.first_that(|other| *other == kind || !matches!(other, Kind::Silent | Kind::Back));
+        let event = self.first_that(|other| *other == kind || !other.is_passing());
         assert_eq!((event.publisher.as_str(), event.kind), (feed.name, kind));
         event.epoch
     }

@@ -4,7 +4,7 @@
 //! length, and into more of them than it needs if the shorter parity is worth the extra packets.
 
 use crate::Instant;
-use crate::wire::{Record, Writer};
+use crate::wire::{Record, Stamp, Writer};
 
 /// What cutting may weigh.
 #[derive(Debug, Clone, Copy)]
@@ -20,6 +20,7 @@ pub(super) struct Draft {
     bytes: Vec<u8>,
     /// Where each record ends.
     ends: Vec<usize>,
+    stamps: Vec<Stamp>,
     begun_at: Instant,
 }
 
@@ -36,10 +37,12 @@ impl Draft {
         let len = self.len();
         self.bytes.resize(self.bytes.len().max(limit), 0);
         let mut writer = Writer::new(&mut self.bytes[len.min(limit)..limit]);
+        writer.stamp = self.stamps.last().copied().unwrap_or_default();
         let fits = writer.try_put(record);
         if fits {
             self.begun_at = if len == 0 { now } else { self.begun_at };
             self.ends.push(len + writer.finish());
+            self.stamps.push(record.stamp);
         }
         fits
     }
@@ -47,8 +50,14 @@ impl Draft {
     /// Empties it into packets of at most `room` bytes: the fewest, or the cheapest with their parity.
     pub fn cut(&mut self, room: usize, tariff: Option<Tariff>, mut take: impl FnMut(&[u8])) {
         let limit = tariff.map_or(room, |tariff| self.cheapest_limit(room, tariff));
-        self.packets(limit).for_each(|packet| take(&self.bytes[packet]));
+        let mut bytes = std::mem::take(&mut self.bytes);
+        for (first, packet) in self.packets(limit) {
+            Writer::new(&mut bytes[packet.clone()]).put(&self.stamps[first].step_from(Stamp::default()));
+            take(&bytes[packet]);
+        }
+        self.bytes = bytes;
         self.ends.clear();
+        self.stamps.clear();
     }
 
     fn len(&self) -> usize {
@@ -59,8 +68,9 @@ impl Draft {
     fn cheapest_limit(&self, room: usize, tariff: Tariff) -> usize {
         let (mut limit, mut best) = (room, (usize::MAX, room));
         loop {
-            let (count, longest) =
-                self.packets(limit).fold((0, 0), |(count, longest), packet| (count + 1, packet.len().max(longest)));
+            let (count, longest) = self
+                .packets(limit)
+                .fold((0, 0), |(count, longest), (_, packet)| (count + 1, packet.len().max(longest)));
             let for_packets = count * tariff.packet_bytes;
             best = best.min((for_packets + longest.max(tariff.least_parity_bytes), limit));
             // No shorter limit can do better than perfectly equal packets, as many as these or one more.
@@ -73,13 +83,22 @@ impl Draft {
     }
 
     /// Fills each packet as far as `limit`. A record longer than that has a packet to itself.
-    fn packets(&self, limit: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
-        let (mut start, mut ends) = (0, &self.ends[..]);
+    /// Gives the number of each packet's first record, and its bytes.
+    fn packets(&self, limit: usize) -> impl Iterator<Item = (usize, std::ops::Range<usize>)> {
+        let mut next = 0;
         std::iter::from_fn(move || {
-            let count = ends.partition_point(|end| end - start <= limit).max(1);
-            let end = *ends.split_off(..count)?.last()?;
-            Some(std::mem::replace(&mut start, end)..end)
+            let (first, start) = (next, (next < self.ends.len()).then(|| self.start_as_first(next))?);
+            next += self.ends[first..].partition_point(|end| end - start <= limit).max(1);
+            Some((first, start..self.ends[next - 1]))
         })
+    }
+
+    /// A record that begins a packet needs its stamp whole, which is written over the end of the packet before.
+    /// There is room: the steps that add up to a stamp are no shorter than it.
+    fn start_as_first(&self, record: usize) -> usize {
+        let Some(before) = record.checked_sub(1) else { return 0 };
+        let step_bytes = |previous| self.stamps[record].step_from(previous).bytes();
+        self.ends[before] + step_bytes(self.stamps[before]) - step_bytes(Stamp::default())
     }
 }
 
@@ -94,17 +113,23 @@ mod tests {
 
     const TARIFF: Tariff = Tariff { packet_bytes: 300, least_parity_bytes: 0 };
 
+    /// Stamps of every length, in any order.
+    fn stamp_for(size: usize) -> Stamp {
+        Stamp((1 << (size % 200 % 44)) + size as u64 % 7)
+    }
+
     /// The sizes of the messages in each packet.
     fn cut(sizes: &[usize], tariff: Option<Tariff>) -> Vec<Vec<usize>> {
         let (mut draft, mut packets) = (Draft::default(), Vec::new());
         for &size in sizes {
-            let record =
-                Record { topic: TopicId(0), position: Position::start_of(1), pieces: 1, bytes: &vec![7; size] };
+            let (position, bytes) = (Position::start_of(1), &vec![7; size]);
+            let record = Record { stamp: stamp_for(size), topic: TopicId(0), position, pieces: 1, bytes };
             assert!(draft.try_push(Instant::default(), &record, 1 << 16));
         }
         draft.cut(1432, tariff, |packet| {
             assert!(packet.len() <= 1432);
             let records: List<'_, Record<'_>> = Reader(packet).get().unwrap();
+            assert!(records.clone().all(|record| record.stamp == stamp_for(record.bytes.len())));
             packets.push(records.map(|record| record.bytes.len()).collect());
         });
         packets
@@ -112,7 +137,7 @@ mod tests {
 
     #[test]
     fn a_block_is_cut_evenly_and_only_if_that_pays() {
-        assert_eq!(cut(&[200; 8], None), [vec![200; 7], vec![200]]);
+        assert_eq!(cut(&[200; 8], None), [vec![200; 6], vec![200; 2]]);
         assert_eq!(cut(&[200; 8], Some(TARIFF)), [[200; 4]; 2]);
         assert_eq!(cut(&[400; 2], Some(TARIFF)), [[400]; 2]);
         assert_eq!(cut(&[200; 2], Some(TARIFF)), [[200; 2]]);

@@ -78,6 +78,8 @@ pub struct Publisher {
     name: String,
     epoch: Epoch,
     born_at: Instant,
+    /// Whatever was published before this has been added to the window.
+    collected_until: Instant,
     life: Life,
     catalog: Catalog,
     debut: Debut,
@@ -119,10 +121,11 @@ impl Publisher {
             name: name.to_owned(),
             epoch,
             born_at: now,
+            collected_until: Instant::NEVER,
             life: Life::Open,
             catalog: Catalog::default(),
             debut: Debut::new(now, epoch),
-            window: Window::new(&settings),
+            window: Window::new(now, &settings),
             map: Map::new(now, name, &settings),
             lanes: Lanes::new(&settings, epoch),
             beacon: Beacon::new(now, &mut rng),
@@ -166,6 +169,19 @@ impl Publisher {
 
     /// Adds a message to the window. Nothing that any subscriber does affects this call.
     pub fn publish(&mut self, now: Instant, topic: TopicId, payload: &[u8]) -> Result<Seq, Error> {
+        self.publish_queued(now, now, topic, payload)
+    }
+
+    /// Like [`publish`](Self::publish), for a message that has waited in the driver since `published_at`, which is no
+    /// earlier than that of the message before.
+    #[inline]
+    pub fn publish_queued(
+        &mut self,
+        now: Instant,
+        published_at: Instant,
+        topic: TopicId,
+        payload: &[u8],
+    ) -> Result<Seq, Error> {
         if self.life != Life::Open {
             return Err(Error::Closed);
         }
@@ -173,11 +189,17 @@ impl Publisher {
             return Err(Error::MessageTooLarge { bytes: payload.len(), limit: MAX_MESSAGE_BYTES });
         }
         let stream = self.catalog.stream_of(topic).ok_or(Error::UnknownTopic { id: topic.0 })?;
-        let seq = self.window.append(now, stream, topic, payload).inspect_err(|_| self.counters.window_full += 1)?;
+        let seq =
+            self.window.append(published_at, stream, topic, payload).inspect_err(|_| self.counters.window_full += 1)?;
         self.counters.messages_published += 1;
         self.counters.bytes_published += payload.len() as u64;
         self.lanes.enqueue(now, stream, &self.window);
         Ok(Seq(seq))
+    }
+
+    /// For a driver that queues messages: it holds none that was published before this. Heartbeats vouch for no more.
+    pub fn note_collected(&mut self, until: Instant) {
+        self.collected_until = until;
     }
 
     /// Stops what has been published so far from waiting for a fuller packet. If the publisher is sending very many
@@ -338,7 +360,7 @@ impl Publisher {
         // A feed that has gone quiet still loses its past to the window's edge, as fast as that was published.
         let filled_in = (now - self.born_at).min(self.settings.window).max(ms(1000)).as_secs_f64();
         let messages_per_second = self.map.messages_per_second().max(self.window.messages() as f64 / filled_in);
-        let bytes_per_second = messages_per_second * f64::from(self.mean_message_bytes() + 16);
+        let bytes_per_second = messages_per_second * f64::from(self.mean_message_bytes() + 17);
         self.jam.survey(now, bytes_per_second, self.audience.size());
         self.catch_up.rewinds.survey(now, bytes_per_second);
         self.beacon.is_brisk = self.catch_up.rewinds.is_probing(now);
@@ -363,10 +385,12 @@ impl Publisher {
     }
 
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+        let sent_until = self.lanes.playhead.waiting_since(&self.window).unwrap_or(now).min(self.collected_until);
         let heartbeat = Heartbeat {
             bus: Tag(self.settings.bus_tag()),
             name: &self.name,
             uptime: now - self.born_at,
+            unsent_for: now - sent_until.max(self.born_at),
             window: self.settings.window,
             leaving_in: if let Life::Lingering { until } = self.life { Some(until - now) } else { None },
             topics: self.catalog.topic_count(),

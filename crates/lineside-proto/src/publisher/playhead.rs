@@ -61,6 +61,13 @@ impl Playhead {
         self.waiting.is_empty()
     }
 
+    /// When the oldest message that is on no lane yet was published. One that has left the window may be of any age.
+    pub fn waiting_since(&self, window: &Window) -> Option<Instant> {
+        let &stream = self.waiting.front()?;
+        let address = window.address(stream, self.next[stream.index()].seq);
+        Some(address.map_or(Instant::default(), |address| window.published_at(address)))
+    }
+
     pub fn deadline(&self) -> Instant {
         if self.is_drained() { Instant::NEVER } else { self.not_before }
     }

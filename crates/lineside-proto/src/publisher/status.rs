@@ -62,6 +62,7 @@ pub(super) fn figures(uptime: Duration, counters: &PublisherCounters, settings: 
 fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
     let rankings = [
         ranking(&listeners, |it| it.report.backlog.try_into().unwrap_or(u32::MAX)),
+        ranking(&listeners, |it| it.report.behind_by.map_or(0, |lag| lag.as_millis().try_into().unwrap_or(u32::MAX))),
         ranking(&listeners, |it| it.report.loss_ppm),
         ranking(&listeners, |it| it.naks_per_second),
         ranking(&listeners, |it| it.quiet_for.as_millis() as u32),
@@ -99,10 +100,11 @@ mod tests {
             report: Report {
                 backlog: if n < 200 { 1000 + u64::from(n) } else { 0 },
                 loss_ppm: if n == 901 { 300_000 } else { 1000 },
+                behind_by: (n == 900).then_some(ms(6500)),
                 ..Report::default()
             },
         });
         let ports: Vec<_> = worst_of(listeners.collect()).iter().map(|it| it.address.port()).collect();
-        assert_eq!((&ports[..5], ports.len()), (&[199, 901, 902, 903, 198][..], MAX_LISTED));
+        assert_eq!((&ports[..6], ports.len()), (&[199, 900, 901, 902, 903, 198][..], MAX_LISTED));
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::log::{self, Address, Entry, Log};
 use crate::time::ms;
-use crate::wire::{self, Record};
+use crate::wire::{self, Record, Stamp};
 use crate::{Error, Instant, Position, Settings, StreamId, TopicId};
 
 /// Messages are kept this much longer than promised, so that a fetch made just in time is still answered.
@@ -17,6 +17,7 @@ const MAX_MILESTONES: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Window {
+    born_at: Instant,
     log: Log,
     streams: Vec<StreamIndex>,
     messages: usize,
@@ -37,8 +38,9 @@ struct StreamIndex {
 }
 
 impl Window {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(born_at: Instant, settings: &Settings) -> Self {
         Self {
+            born_at,
             log: Log::default(),
             streams: Vec::new(),
             messages: 0,
@@ -125,7 +127,8 @@ impl Window {
         let pieces = entry.payload.len().div_ceil(self.piece_bytes).max(1) as u16;
         let rest = entry.payload.get(usize::from(position.piece) * self.piece_bytes..)?;
         let bytes = &rest[..rest.len().min(self.piece_bytes)];
-        (position.piece < pieces).then_some(Record { topic: entry.topic, position, pieces, bytes })
+        let stamp = Stamp::at(entry.published_at - self.born_at);
+        (position.piece < pieces).then_some(Record { stamp, topic: entry.topic, position, pieces, bytes })
     }
 
     /// The first message of a subscription that began at `since` and asks for `rewind` of history.
@@ -190,7 +193,7 @@ mod tests {
 
     /// Message n is published at n ms, for 30 s.
     fn busy_window() -> Window {
-        let mut window = Window::new(&Settings::default());
+        let mut window = Window::new(at(0), &Settings::default());
         window.add_stream();
         for n in 1..=30_000 {
             assert_eq!(window.append(at(n), STREAM, TopicId(0), &[n as u8; 1000]), Ok(n));
@@ -209,7 +212,7 @@ mod tests {
 
     #[test]
     fn a_quiet_window_takes_little_more_than_its_messages() {
-        let mut window = Window::new(&Settings::default());
+        let mut window = Window::new(at(0), &Settings::default());
         window.add_stream();
         for n in 1..=3000 {
             window.append(at(n * 10), STREAM, TopicId(0), &[0; 100]).unwrap();
@@ -230,7 +233,7 @@ mod tests {
     #[test]
     fn what_is_sure_to_fit_fits_whatever_the_sizes() {
         for sizes in [[0, 0], [1, 262_120], [32_752, 32_753], [131_073, 100], [1 << 20, 1]] {
-            let mut window = Window::new(&Settings { window_bytes: 8 << 20, ..Settings::default() });
+            let mut window = Window::new(at(0), &Settings { window_bytes: 8 << 20, ..Settings::default() });
             window.add_stream();
             for _ in 0..8 {
                 let mut room = window.sure_room();
@@ -247,7 +250,7 @@ mod tests {
     #[test]
     fn the_cap_is_never_passed_by_so_much_as_a_byte() {
         for window_bytes in (1 << 20..).step_by(997).take(40) {
-            let mut window = Window::new(&Settings { window_bytes, ..Settings::default() });
+            let mut window = Window::new(at(0), &Settings { window_bytes, ..Settings::default() });
             window.add_stream();
             while window.append(at(0), STREAM, TopicId(0), &[0; 8]).is_ok() {}
             assert!(window.bytes() <= window_bytes, "{} in {window_bytes}", window.bytes());
@@ -256,7 +259,7 @@ mod tests {
 
     #[test]
     fn a_full_window_refuses_and_uses_no_number() {
-        let mut window = Window::new(&Settings { window_bytes: 1 << 20, ..Settings::default() });
+        let mut window = Window::new(at(0), &Settings { window_bytes: 1 << 20, ..Settings::default() });
         window.add_stream();
         let mut append = |millis| window.append(at(millis), STREAM, TopicId(0), &[0; 600_000]);
         assert_eq!(append(0), Ok(1));

@@ -11,6 +11,7 @@ use super::convoy::Convoy;
 use super::desk::Desk;
 use super::directory::Directory;
 use super::fetcher::{Fetcher, Terms};
+use super::freshness::Monitor;
 use super::hunger::Hunger;
 use super::inbox::Happening;
 use super::lag::{Company, Lag};
@@ -18,10 +19,12 @@ use super::lanes::Lanes;
 use super::locator::Locator;
 use super::narrator::{Facts, Narrator};
 use super::pulse::Pulse;
+use super::reading::Listened;
 use super::retry::Retry;
 use super::strain_meter::StrainMeter;
 use super::stream::Stream;
 use super::streams::Streams;
+use super::survey::Survey;
 use crate::time::ms;
 use crate::wire::{Body, Catalog, Heartbeat, List, Lookup, Reader, Record, Report, Welcome};
 use crate::{Epoch, Instant, Purpose, Source, Transmit};
@@ -49,6 +52,7 @@ pub(super) struct Feed {
     pub ended_at: Instant,
     pub contact: Contact,
     pub pulse: Pulse,
+    pub survey: Survey,
     /// Something has come during its silence, so it is worth a hello.
     has_stirred: bool,
     /// Whether another epoch of its name has been alive at the same time.
@@ -83,6 +87,7 @@ impl Feed {
             ended_at: Instant::NEVER,
             contact: Contact::new(now, address, &mut desk.rng),
             pulse: Pulse::default(),
+            survey: Survey::default(),
             has_stirred: false,
             has_twin: false,
             is_hurried: false,
@@ -233,9 +238,9 @@ impl Feed {
     }
 
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
-    pub fn review(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
+    pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, desk: &mut Desk) {
         let (was_silent, was_stale) = (self.pulse.is_silent(), self.is_stale());
-        self.pulse.review(now, listened, &self.contact);
+        self.pulse.review(now, listened, read, &self.contact);
         if self.is_over() {
             return;
         }
@@ -253,7 +258,7 @@ impl Feed {
         }
         let is_fetching = self.is_fetching && self.streams.all().iter().any(Stream::has_hole);
         let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
-        self.hunger.review(is_asking, listened, self.pulse.quiet());
+        self.hunger.review(is_asking, read.length, self.pulse.quiet());
         if is_fetching && self.hunger.should_beg(self.contact.round_trip().max(self.contact.delay())) {
             self.fetcher.beg(now);
             self.wake_at = now;
@@ -278,6 +283,28 @@ impl Feed {
             self.streams.needs_tuning |= lag_changed;
             self.follow_up(now, desk);
         }
+    }
+
+    /// Must be shown each of its waiting events, in order, before a survey.
+    #[inline]
+    pub fn note_waiting(&mut self, happening: &Happening) {
+        let (directory, streams) = self.streams.with_names();
+        Survey::note_waiting(happening, directory, streams);
+    }
+
+    /// Shows the monitor how far the application lags on each of its topics.
+    pub fn survey(&mut self, now: Instant, monitor: &mut Monitor, desk: &mut Desk) {
+        let lacks_names = self.lacks_names();
+        let (directory, streams) = self.streams.with_names();
+        self.survey.update(self.standing == Standing::Current, lacks_names, streams);
+        let (owed_for, notices) = (|| desk.subscriptions.owed_for(now), &mut desk.inbox.notices);
+        desk.counters.behind_notices += self.survey.report(now, (directory, streams), owed_for, (monitor, notices));
+    }
+
+    /// The worst lag of the wanted topics that match.
+    pub fn lag_of(&self, now: Instant, pattern: &str) -> Option<Duration> {
+        let topics = self.directory().topics_matching(pattern).into_iter();
+        topics.filter_map(|topic| self.survey.lag_of(now, topic, self.directory(), self.streams.all())).max()
     }
 
     pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
@@ -350,11 +377,14 @@ impl Feed {
     }
 
     fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
-        if !self.pulse.hear(now, from, beat, &mut self.contact) {
-            return;
-        }
+        let is_recent = self.pulse.hear(now, from, beat, &mut self.contact);
         // That it is back comes before whatever it has to say.
         self.tell(desk);
+        let (directory, streams) = self.streams.with_names();
+        self.survey.hear(beat, directory, streams);
+        if !is_recent {
+            return;
+        }
         if !self.is_over() {
             self.topics_declared = self.topics_declared.max(beat.topics);
             (desk.strain.delay, self.lanes.backoff.delay) = (self.contact.delay(), self.contact.delay());
@@ -367,7 +397,7 @@ impl Feed {
                 (true, true) => Company::Most,
             };
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
-            self.lag.packets_per_message = (f64::from(beat.message_bytes) + 8.0) / desk.packet_bytes;
+            self.lag.packets_per_message = (f64::from(beat.message_bytes) + 9.0) / desk.packet_bytes;
             let is_wanted = self.streams.wanted().next().is_some();
             self.is_hurried = beat.is_hurried && is_wanted;
             let awaits_rerun = self.lag.hear_of_rerun(now, beat.is_rerun && is_wanted);
@@ -380,6 +410,7 @@ impl Feed {
     fn handle_welcome(&mut self, now: Instant, welcome: &Welcome, desk: &mut Desk) {
         if self.contact.accept(now, welcome, &mut desk.rng) {
             self.contact.hear(now, welcome.uptime);
+            self.survey.clock.learn(now, Instant::from_nanos(welcome.stamp.0), welcome.uptime);
             self.lanes.backoff.round_trip = self.contact.round_trip();
             self.follow_up(now, desk);
         }
@@ -510,6 +541,7 @@ impl Feed {
             backlog: self.lag.backlog.messages,
             groups: u16::try_from(desk.groups.count()).unwrap_or(u16::MAX),
             is_struggling: self.lanes.loss.is_struggling() || self.lag.was_behind_lately(now),
+            behind_by: self.survey.behind_by,
         };
         let interests = self.streams.interests(buffer.len() / 4);
         let mut writer = Body::Hello(self.contact.hello(now, report, &interests)).start(self.epoch, buffer);

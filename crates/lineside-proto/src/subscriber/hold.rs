@@ -1,6 +1,6 @@
 //! The memory that all of a subscriber's streams share for what they cannot deliver yet.
 
-use crate::wire::Record;
+use crate::wire::{Record, Stamp};
 use crate::{MAX_MESSAGE_BYTES, Position, TopicId};
 
 /// What a held record costs beyond its bytes: its place in a tree, and the allocator's books.
@@ -13,6 +13,7 @@ const MAX_SPARE: usize = 4096;
 /// A record that arrived before its turn.
 #[derive(Debug)]
 pub(super) struct Held {
+    stamp: Stamp,
     topic: TopicId,
     pub pieces: u16,
     bytes: Vec<u8>,
@@ -20,7 +21,7 @@ pub(super) struct Held {
 
 impl Held {
     pub fn as_record(&self, position: Position) -> Record<'_> {
-        Record { topic: self.topic, position, pieces: self.pieces, bytes: &self.bytes }
+        Record { stamp: self.stamp, topic: self.topic, position, pieces: self.pieces, bytes: &self.bytes }
     }
 
     pub fn cost_bytes(&self) -> usize {
@@ -58,7 +59,7 @@ impl Hold {
         let spare = if record.bytes.len() <= SMALL_BYTES { self.spare.pop() } else { None };
         let mut bytes = spare.unwrap_or_else(|| Vec::with_capacity(record.bytes.len().max(SMALL_BYTES)));
         bytes.extend_from_slice(record.bytes);
-        let held = Held { topic: record.topic, pieces: record.pieces, bytes };
+        let held = Held { stamp: record.stamp, topic: record.topic, pieces: record.pieces, bytes };
         self.held_bytes += held.cost_bytes();
         held
     }

@@ -2,10 +2,13 @@
 //!
 //! They are stored as numbers, with payloads end to end in one buffer, and get their names when they are read.
 
+use std::collections::vec_deque;
 use std::ops::Range;
 
 use super::feed::Feed;
-use crate::{Cause, Event, Loss, Message, Seq, StreamId, TopicId};
+use super::freshness::{Notice, Notices};
+use crate::wire::{Record, Stamp};
+use crate::{Cause, Event, Instant, Loss, Message, Seq, StreamId, TopicId};
 
 /// A buffer that a burst has stretched beyond this is given back.
 const KEPT_BYTES: usize = 1 << 20;
@@ -15,7 +18,7 @@ const LEAST_BYTES: usize = 8 << 10;
 
 #[derive(Debug, Clone)]
 pub(super) enum Happening {
-    Message { topic: TopicId, seq: u64, payload: Range<usize> },
+    Message { topic: TopicId, seq: u64, stamp: Stamp, payload: Range<usize> },
     Loss { stream: StreamId, first: u64, last: Option<u64>, cause: Cause },
     LossOfUnnamed,
     NewEpoch,
@@ -27,6 +30,8 @@ pub(super) enum Happening {
 
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
+    /// These come first.
+    pub notices: Notices,
     /// Each with the slot of its feed, which is not reused while an entry mentions it.
     entries: Vec<(usize, Happening)>,
     taken: usize,
@@ -41,10 +46,14 @@ impl Inbox {
     }
 
     #[inline]
-    pub fn push_message(&mut self, slot: usize, topic: TopicId, seq: u64, bytes: &[u8]) {
-        let start = self.payloads.len();
+    pub fn push_message(&mut self, slot: usize, record: &Record<'_>, bytes: &[u8]) {
+        let (topic, seq, stamp, start) = (record.topic, record.position.seq, record.stamp, self.payloads.len());
         self.payloads.extend_from_slice(bytes);
-        self.entries.push((slot, Happening::Message { topic, seq, payload: start..self.payloads.len() }));
+        self.entries.push((slot, Happening::Message { topic, seq, stamp, payload: start..self.payloads.len() }));
+    }
+
+    pub fn waiting(&self) -> &[(usize, Happening)] {
+        &self.entries[self.taken..]
     }
 
     pub fn mentions(&self, slot: usize) -> bool {
@@ -56,7 +65,8 @@ impl Inbox {
     }
 
     pub fn consume(&mut self, count: usize) {
-        self.taken = self.taken.saturating_add(count);
+        let notices = self.notices.drain(..count.min(self.notices.len())).count();
+        self.taken = self.taken.saturating_add(count - notices);
         if self.taken >= self.entries.len() {
             self.taken = 0;
             self.needed_bytes = self.needed_bytes.max(self.payloads.len() + size_of_val(&self.entries[..]));
@@ -96,17 +106,27 @@ impl Inbox {
         self.entries.iter().map(|(_, happening)| (happening, &self.payloads[..]))
     }
 
-    pub fn events<'a>(&'a self, feeds: &'a [Option<Feed>]) -> Events<'a> {
-        Events { entries: self.entries[self.taken..].iter(), payloads: &self.payloads, feeds }
+    pub fn events<'a>(&'a self, now: Instant, feeds: &'a [Option<Feed>]) -> Events<'a> {
+        Events { now, notices: self.notices.iter(), entries: self.waiting().iter(), payloads: &self.payloads, feeds }
     }
 }
 
 /// The events that are waiting, oldest first.
 #[derive(Debug, Clone)]
 pub struct Events<'a> {
+    now: Instant,
+    notices: vec_deque::Iter<'a, Notice>,
     entries: std::slice::Iter<'a, (usize, Happening)>,
     payloads: &'a [u8],
     feeds: &'a [Option<Feed>],
+}
+
+impl Events<'_> {
+    /// Gives the messages that follow their ages as of this time.
+    #[inline]
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
 }
 
 impl<'a> Iterator for Events<'a> {
@@ -114,14 +134,17 @@ impl<'a> Iterator for Events<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Event<'a>> {
+        if let Some(notice) = self.notices.next() {
+            return Some(notice.as_event());
+        }
         let (slot, happening) = self.entries.next()?;
         let feed = self.feeds[*slot].as_ref().expect("a feed outlives its events");
         let source = feed.source();
         Some(match *happening {
-            Happening::Message { topic: topic_id, seq, ref payload } => {
+            Happening::Message { topic: topic_id, seq, stamp, ref payload } => {
                 let (topic, stream) = feed.directory().names(topic_id);
-                let payload = &self.payloads[payload.clone()];
-                Event::Message(Message { source, topic, topic_id, stream, seq: Seq(seq), payload })
+                let (payload, age) = (&self.payloads[payload.clone()], feed.survey.clock.age(self.now, stamp.uptime()));
+                Event::Message(Message { source, topic, topic_id, stream, seq: Seq(seq), payload, age })
             }
             Happening::Loss { stream, first, last, cause } => {
                 let stream = feed.directory().stream_name(stream);
@@ -142,16 +165,9 @@ impl<'a> Iterator for Events<'a> {
         })
     }
 
-    #[inline]
-    fn nth(&mut self, n: usize) -> Option<Event<'a>> {
-        if n > 0 {
-            self.entries.nth(n - 1);
-        }
-        self.next()
-    }
-
     fn size_hint(&self) -> (usize, Option<usize>) {
-        self.entries.size_hint()
+        let len = self.notices.len() + self.entries.len();
+        (len, Some(len))
     }
 }
 

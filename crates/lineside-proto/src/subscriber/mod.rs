@@ -15,6 +15,7 @@ mod desk;
 mod directory;
 mod feed;
 mod fetcher;
+mod freshness;
 mod groups;
 mod hold;
 mod hunger;
@@ -28,6 +29,7 @@ mod narrator;
 mod overdue;
 mod pace;
 mod pulse;
+mod reading;
 mod recent;
 mod reordering;
 mod retry;
@@ -37,6 +39,7 @@ mod stream;
 mod streams;
 mod subscriptions;
 mod succession;
+mod survey;
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -48,18 +51,23 @@ use rustc_hash::FxHashMap;
 use self::appetite::Appetite;
 use self::desk::Desk;
 use self::feed::{Feed, Standing};
+use self::freshness::{Hearing, Monitor};
 use self::groups::Groups;
 use self::hold::Hold;
 pub use self::inbox::Events;
 use self::inbox::Inbox;
 use self::pace::Pace;
+use self::reading::Reading;
 use self::recent::Ring;
 use self::strain_meter::StrainMeter;
 use self::subscriptions::{JoinPoint, Subscriptions};
 use crate::time::ms;
 use crate::timers::Timers;
 use crate::wire::{self, Body, Heartbeat, Packet};
-use crate::{Epoch, Error, Instant, Membership, Settings, SubscriberCounters, SubscriptionId, Transmit, topic};
+use crate::{
+    Deafness, Epoch, Error, Freshness, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
+    Transmit, topic,
+};
 
 /// Epochs known at once. When the table is nearly full, the one silent for longest is ended and forgotten.
 const MAX_FEEDS: usize = 1024;
@@ -90,6 +98,9 @@ pub struct Subscriber {
     slots: FxHashMap<Epoch, usize>,
     timers: Timers,
     reviewed_at: Instant,
+    reading: Reading,
+    monitor: Monitor,
+    hearing: Hearing,
     is_hurried: bool,
     desk: Desk,
 }
@@ -105,6 +116,9 @@ impl Subscriber {
             slots: FxHashMap::default(),
             timers: Timers::default(),
             reviewed_at: now,
+            reading: Reading::new(now),
+            monitor: Monitor::new(now, settings.behind_after),
+            hearing: Hearing::default(),
             is_hurried: false,
             desk: Desk {
                 subscriptions: Subscriptions::default(),
@@ -134,6 +148,7 @@ impl Subscriber {
         }
         let id = self.desk.subscriptions.add(pattern, JoinPoint { since: now, rewind });
         self.each_feed(|feed, desk| feed.reconsider(now, pattern, desk));
+        self.monitor.note_news();
         Ok(id)
     }
 
@@ -142,12 +157,15 @@ impl Subscriber {
         let Some(pattern) = self.desk.subscriptions.remove(id) else { return false };
         self.each_feed(|feed, desk| feed.reconsider(now, &pattern, desk));
         self.desk.inbox.withdraw_unwanted(&self.feeds);
+        let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
+        self.monitor.forget_unwanted(is_wanted, &mut self.desk.inbox.notices);
         true
     }
 
     /// Takes in a datagram from any group or peer.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
         self.desk.counters.packets_received += 1;
+        self.reading.note_datagram();
         let Packet { epoch, body } = match Packet::parse(bytes) {
             Ok(packet) => packet,
             Err(reason) => return self.desk.counters.count_malformed(reason),
@@ -159,6 +177,9 @@ impl Subscriber {
         };
         let Some((slot, Some(feed))) = slot.map(|slot| (slot, &mut self.feeds[slot])) else { return };
         let may_be_admitted = feed.standing == Standing::Pending && matches!(body, Body::Welcome(_));
+        if matches!(body, Body::Catalog(_)) {
+            self.monitor.note_news();
+        }
         feed.handle(now, from, body, &mut self.desk);
         self.timers.set(slot, feed.deadline());
         if may_be_admitted && feed.contact.token().is_some() {
@@ -166,11 +187,48 @@ impl Subscriber {
         }
     }
 
+    /// Every datagram that arrived before `at` has been taken in. Say so after each read that empties the sockets:
+    /// until then no publisher is called silent, since its heartbeats may be waiting there.
+    pub fn note_drained(&mut self, at: Instant) {
+        self.reading.note_drained(at);
+    }
+
+    /// A datagram was dropped because it is not under our key.
+    pub fn note_other_key(&mut self) {
+        self.hearing.note_other_key();
+    }
+
+    /// Puts any `Behind` or `Current` that is due before the events that are waiting. Timers do this too. Call it
+    /// every few milliseconds while the application works through events, after consuming those that it has seen.
+    pub fn check_freshness(&mut self, now: Instant) {
+        if !self.monitor.needs_survey(now, !self.desk.inbox.waiting().is_empty()) {
+            return;
+        }
+        for (slot, happening) in self.desk.inbox.waiting() {
+            self.feeds[*slot].as_mut().expect("a feed outlives its events").note_waiting(happening);
+        }
+        self.monitor.begin();
+        self.feeds.iter_mut().flatten().for_each(|feed| feed.survey(now, &mut self.monitor, &mut self.desk));
+        self.monitor.finish(now, &mut self.desk.inbox.notices);
+        self.desk.counters.topics_behind = self.monitor.topics_behind() as u64;
+        self.desk.counters.lag_ms = self.monitor.worst_lag().as_millis() as u64;
+    }
+
+    /// The worst of the subscribed topics that match, or `None` if no publisher is known to have one.
+    pub fn freshness(&self, now: Instant, pattern: &str) -> Option<Freshness> {
+        let lags = self.feeds.iter().flatten().flat_map(|feed| {
+            let unnamed = feed.survey.lag_of_unnamed(now, || self.desk.subscriptions.owed_for(now));
+            [feed.lag_of(now, pattern), unnamed.filter(|&lag| self.monitor.is_too_much(lag))]
+        });
+        lags.flatten().max().map(|lag| Freshness { lag, is_behind: self.monitor.is_too_much(lag) })
+    }
+
     /// Runs timers, which may add events, and writes a request, if any is due, into a buffer of `max_datagram` bytes.
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         if now >= self.reviewed_at + REVIEW_INTERVAL {
             self.review(now);
         }
+        self.check_freshness(now);
         while let Some(slot) = self.timers.due(now) {
             let feed = self.feeds[slot].as_mut().expect("only feeds have timers");
             let transmit = feed.poll_transmit(now, &mut self.desk, &mut buffer[..self.max_datagram]);
@@ -203,7 +261,7 @@ impl Subscriber {
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
     pub fn next_deadline(&self) -> Instant {
-        self.timers.earliest().min(self.reviewed_at + REVIEW_INTERVAL)
+        self.timers.earliest().min(self.reviewed_at + REVIEW_INTERVAL).min(self.monitor.due_at())
     }
 
     /// Whether a publisher that it follows flushes its messages, so that datagrams should be read as they come.
@@ -211,9 +269,10 @@ impl Subscriber {
         self.is_hurried
     }
 
-    /// The events that are waiting. They stay until they are [consumed](Self::consume_events).
-    pub fn events(&self) -> Events<'_> {
-        self.desk.inbox.events(&self.feeds)
+    /// The events that are waiting, with their ages as of `now`. They stay until they are
+    /// [consumed](Self::consume_events), which must come before any call that could put a notice ahead of them.
+    pub fn events(&self, now: Instant) -> Events<'_> {
+        self.desk.inbox.events(now, &self.feeds)
     }
 
     /// Discards the oldest events.
@@ -267,7 +326,8 @@ impl Subscriber {
         self.desk.inbox.review();
         self.desk.hold.review();
         self.desk.strain.review(now);
-        self.each_feed(|feed, desk| feed.review(now, listened, desk));
+        let read = self.reading.take();
+        self.each_feed(|feed, desk| feed.review(now, listened, read, desk));
         self.settle_names(now);
 
         let live =
@@ -287,6 +347,8 @@ impl Subscriber {
         counters.publishers = live().count() as u64;
         counters.groups = self.desk.groups.count() as u64;
         counters.held_bytes = self.desk.hold.bytes() as u64;
+        self.desk.inbox.notices.extend(self.hearing.review(counters.publishers > 0, read.length));
+        counters.deaf = self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });
     }
 
     fn settle_names(&mut self, now: Instant) {
@@ -296,6 +358,7 @@ impl Subscriber {
         for namesakes in proven.chunk_by_mut(|a, b| a.name_hash == b.name_hash) {
             succession::settle(now, namesakes, &mut self.desk);
         }
+        self.monitor.note_news();
         // Only to set the timers of the feeds that changed.
         self.each_feed(|_, _| {});
     }

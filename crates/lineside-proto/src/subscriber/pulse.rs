@@ -4,6 +4,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::contact::Contact;
+use super::reading::Listened;
 use crate::Instant;
 use crate::time::ms;
 use crate::wire::{Body, Heartbeat};
@@ -24,6 +25,10 @@ const OLD_NEWS: Duration = ms(20);
 pub(super) struct Pulse {
     /// How long we have listened without hearing it. Time when we were not running says nothing.
     quiet: Duration,
+    /// The part of that of which nothing lies unread in our own socket. Only this is held against the publisher.
+    unheard: Duration,
+    /// Of the latest heartbeat. A welcome comes by another socket, and can be far ahead of it.
+    beat_uptime: Duration,
     window: Duration,
     /// After an outage, records can come before any heartbeat ends the silence.
     pub records_seen_at: Instant,
@@ -43,7 +48,7 @@ impl Pulse {
 
     #[inline]
     pub fn is_silent(&self) -> bool {
-        self.quiet >= SILENT_AFTER
+        self.unheard >= SILENT_AFTER
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -77,6 +82,9 @@ impl Pulse {
 
     /// Takes in a heartbeat, and says whether it is recent enough to act on.
     pub fn hear(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, contact: &mut Contact) -> bool {
+        if beat.uptime > self.beat_uptime {
+            (self.unheard, self.beat_uptime) = (Duration::ZERO, beat.uptime);
+        }
         if contact.hear(now, beat.uptime) {
             (self.quiet, contact.address) = (Duration::ZERO, from);
         } else if beat.uptime + OLD_NEWS < contact.uptime() {
@@ -90,8 +98,9 @@ impl Pulse {
         true
     }
 
-    /// We have been listening for `listened` since the last call.
-    pub fn review(&mut self, now: Instant, listened: Duration, contact: &Contact) {
+    /// We have been listening for `listened` since the last call, and have `read` all that came in some of that.
+    pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, contact: &Contact) {
         self.quiet += listened.min(now - contact.heard_at());
+        self.unheard += read.length.min(read.until - contact.heard_at());
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use super::desk::Desk;
 use super::directory::Directory;
+use super::freshness::Progress;
 use super::inbox::Happening;
 use super::shelf::Shelf;
 use super::subscriptions::JoinPoint;
@@ -43,6 +44,7 @@ pub(super) struct Stream {
     known: Position,
     held: Shelf,
     interest: Interest,
+    pub progress: Progress,
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
     /// Messages from here on were published after we met the epoch, so no old recording has them.
@@ -67,6 +69,7 @@ impl Stream {
         Self {
             id,
             interest: Interest::None,
+            progress: Progress::new(born_after.unwrap_or_default()),
             next: start,
             known: start,
             owed_from: 1,
@@ -133,6 +136,9 @@ impl Stream {
             Interest::None => self.interest = Interest::Locating(join),
             Interest::Locating(earlier) => self.interest = Interest::Locating(earlier.earliest(join)),
             Interest::Following => {}
+        }
+        if let Interest::Locating(join) = self.interest {
+            self.progress.owe_from(join.since, join.rewind);
         }
     }
 
@@ -277,6 +283,7 @@ impl Stream {
 
     #[inline]
     fn deliver(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
+        self.progress.note_delivery(record.stamp);
         if record.pieces == 1 {
             outlet.message(record, record.bytes);
             self.next = record.end();
@@ -326,7 +333,7 @@ impl Outlet<'_> {
         if self.directory.is_wanted(record.topic) {
             self.desk.counters.messages_delivered += 1;
             self.desk.counters.bytes_delivered += payload.len() as u64;
-            self.desk.inbox.push_message(self.slot, record.topic, record.position.seq, payload);
+            self.desk.inbox.push_message(self.slot, record, payload);
         }
     }
 }

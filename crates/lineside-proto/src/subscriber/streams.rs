@@ -50,6 +50,10 @@ impl Streams {
         &self.streams
     }
 
+    pub fn with_names(&mut self) -> (&Directory, &mut [Stream]) {
+        (&self.directory, &mut self.streams)
+    }
+
     pub fn wanted(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
         (0..).map(StreamId).zip(&self.streams).filter(|(_, stream)| stream.interest() != Interest::None)
     }

@@ -47,6 +47,12 @@ impl Subscriptions {
         Some(pattern)
     }
 
+    /// How far back the subscriptions reach, if there are any.
+    pub fn owed_for(&self, now: Instant) -> Option<Duration> {
+        let joins = self.exact.values().flatten().map(|(_, join)| join).chain(self.wild.values().map(|(_, join)| join));
+        joins.map(|join| (now - join.since).saturating_add(join.rewind)).max()
+    }
+
     /// The earliest join point of the subscriptions that select a topic.
     pub fn join_point(&self, name: &str) -> Option<JoinPoint> {
         let exact = self.exact.get(name).into_iter().flatten().map(|(_, join)| *join);

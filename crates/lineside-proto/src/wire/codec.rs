@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use super::Malformed;
+use super::{Malformed, Stamp};
 use crate::{Group, MAX_TOPICS, Position, StreamId};
 
 /// Numbers on the wire stay below this, so adding two of them cannot overflow.
@@ -18,6 +18,9 @@ pub trait Field<'a>: Sized {
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed>;
     /// Appends its encoding.
     fn write(&self, writer: &mut Writer<'_>);
+    /// In a list, adds the stamp of the item before to one that was read as a difference, and passes it on.
+    #[inline(always)]
+    fn follow(&mut self, _previous: &mut Stamp) {}
 }
 
 /// The unread part of a datagram.
@@ -43,12 +46,14 @@ impl<'a> Reader<'a> {
 pub struct Writer<'a> {
     buffer: &'a mut [u8],
     len: usize,
+    /// Of the last record written.
+    pub(crate) stamp: Stamp,
 }
 
 impl<'a> Writer<'a> {
     /// Starts at the beginning of the buffer.
     pub fn new(buffer: &'a mut [u8]) -> Self {
-        Self { buffer, len: 0 }
+        Self { buffer, len: 0, stamp: Stamp::default() }
     }
 
     /// Appends a field for which there is known to be room.
@@ -60,11 +65,11 @@ impl<'a> Writer<'a> {
     /// Appends a field if all of it fits, and says whether it did.
     #[inline]
     pub fn try_put<'f>(&mut self, field: &impl Field<'f>) -> bool {
-        let before = self.len;
+        let before = (self.len, self.stamp);
         field.write(self);
         let fits = self.len <= self.buffer.len();
         if !fits {
-            self.len = before;
+            (self.len, self.stamp) = before;
         }
         fits
     }
@@ -216,13 +221,15 @@ impl Field<'_> for Position {
 #[derive(Debug, PartialEq, Eq)]
 pub struct List<'a, T> {
     rest: Reader<'a>,
+    /// Of the last record taken.
+    stamp: Stamp,
     item: PhantomData<T>,
 }
 
 impl<'a, T> List<'a, T> {
     /// A list of the items encoded in these bytes.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: Reader(bytes), item: PhantomData }
+        Self { rest: Reader(bytes), stamp: Stamp::default(), item: PhantomData }
     }
 
     /// The encoding of the items not yet taken.
@@ -239,7 +246,7 @@ impl<T> Default for List<'_, T> {
 
 impl<T> Clone for List<'_, T> {
     fn clone(&self) -> Self {
-        Self::new(self.rest.0)
+        Self { item: PhantomData, ..*self }
     }
 }
 
@@ -249,7 +256,8 @@ impl<'a, T: Field<'a>> Iterator for List<'a, T> {
     #[inline(always)]
     fn next(&mut self) -> Option<T> {
         let mut rest = self.rest;
-        let item = rest.get().ok()?;
+        let mut item: T = rest.get().ok()?;
+        item.follow(&mut self.stamp);
         self.rest = rest;
         Some(item)
     }

@@ -17,6 +17,8 @@ layout! {
         pub name: &'a str,
         /// When this was sent.
         pub uptime: Duration,
+        /// How long the oldest message that no `newest` counts yet has waited, or zero. All older ones are counted.
+        pub unsent_for: Duration,
         /// How long messages stay repairable.
         pub window: Duration,
         /// Present once the publisher has closed and sent everything: how much longer it will answer.
@@ -113,6 +115,8 @@ layout! {
         pub groups: u16,
         /// It loses far more than others or has lately fallen behind, so its loss should not shape the lanes.
         pub is_struggling: bool,
+        /// How far its application is behind this publisher, if it has been told `Behind`.
+        pub behind_by: Option<Duration>,
     }
 }
 

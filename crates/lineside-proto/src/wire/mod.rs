@@ -7,6 +7,7 @@ mod codec;
 mod discovery;
 mod lane;
 mod record;
+mod stamp;
 mod status;
 mod strain;
 
@@ -18,6 +19,8 @@ pub use discovery::{
 pub use lane::{Data, LaneHeader, Nak, Parity, Rest};
 pub use record::Record;
 pub(crate) use record::{payload_room, piece_bytes};
+pub use stamp::Stamp;
+pub(crate) use stamp::Step;
 pub use status::{Figures, Inquiry, ListenerState, Status};
 pub use strain::Strain;
 

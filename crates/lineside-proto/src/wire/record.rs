@@ -1,11 +1,11 @@
 //! A message, or a piece of a large one, as it travels inside a packet.
 
-use super::{Field, Malformed, Reader, Writer};
+use super::{Field, Malformed, Reader, Stamp, Step, Writer};
 use crate::{Position, TopicId};
 
 /// The most that any packet spends on headers before its records.
 const PACKET_HEADER_BYTES: usize = 40;
-const RECORD_HEADER_BYTES: usize = 20;
+const RECORD_HEADER_BYTES: usize = 19 + Stamp::MAX_STEP_BYTES;
 
 /// How many bytes of records a packet can carry.
 pub(crate) fn payload_room(max_datagram: usize) -> usize {
@@ -20,6 +20,8 @@ pub(crate) fn piece_bytes(max_datagram: usize) -> usize {
 /// Says everything about itself, so it means the same on any lane, in any order, live or replayed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Record<'a> {
+    /// When its message was published.
+    pub stamp: Stamp,
     /// The topic, and through it the stream.
     pub topic: TopicId,
     /// Its place in the stream.
@@ -43,19 +45,29 @@ impl<'a> Field<'a> for Record<'a> {
 
     #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let topic_and_cut = reader.get::<u32>()?.checked_sub(1).ok_or(Malformed::Invalid("record without a topic"))?;
+        let stamp = reader.get::<Step>()?.after(Stamp::default());
+        let topic_and_cut: u32 = reader.get()?;
         let seq = reader.get()?;
         let (piece, pieces) = if topic_and_cut & 1 == 1 { (reader.get()?, reader.get()?) } else { (0, 1) };
         if piece >= pieces {
             return Err(Malformed::Invalid("piece beyond the end of its message"));
         }
-        Ok(Self { topic: TopicId(topic_and_cut >> 1), position: Position { seq, piece }, pieces, bytes: reader.get()? })
+        let (topic, position) = (TopicId(topic_and_cut >> 1), Position { seq, piece });
+        Ok(Self { stamp, topic, position, pieces, bytes: reader.get()? })
+    }
+
+    #[inline(always)]
+    fn follow(&mut self, previous: &mut Stamp) {
+        self.stamp.0 = self.stamp.0.wrapping_add(previous.0);
+        *previous = self.stamp;
     }
 
     #[inline]
     fn write(&self, writer: &mut Writer<'_>) {
         let is_cut = self.pieces > 1;
-        writer.put(&(2 * u64::from(self.topic.0) + u64::from(is_cut) + 1));
+        let previous = std::mem::replace(&mut writer.stamp, self.stamp);
+        writer.put(&self.stamp.step_from(previous));
+        writer.put(&(2 * u64::from(self.topic.0) + u64::from(is_cut)));
         writer.put(&self.position.seq);
         if is_cut {
             writer.put(&self.position.piece);

@@ -118,7 +118,7 @@ fn damaged_datagrams_are_counted_by_reason() {
     }
     let it = subscriber.counters();
     let counts = [it.dropped_foreign, it.dropped_version, it.dropped_unknown_epoch - before, it.dropped_malformed];
-    assert_eq!((counts, subscriber.events().len()), ([2, 1, 1, 1], 0));
+    assert_eq!((counts, subscriber.events(now).len()), ([2, 1, 1, 1], 0));
 }
 
 #[test]

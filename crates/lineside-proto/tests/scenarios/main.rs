@@ -10,6 +10,7 @@ mod economy;
 mod epochs;
 mod fetching;
 mod floods;
+mod freshness;
 mod harness;
 mod herds;
 mod isolation;

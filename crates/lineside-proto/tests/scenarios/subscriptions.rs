@@ -73,9 +73,9 @@ fn unsubscribing_withdraws_messages_that_were_waiting() {
     bus.run(ms(10));
     let (subscriber, now) = bus.subscriber(desk);
     tape.borrow().iter().for_each(|datagram| subscriber.handle_datagram(now, feed.address(), &datagram.bytes));
-    assert_eq!(subscriber.events().len(), 2);
+    assert_eq!(subscriber.events(now).len(), 2);
     assert!(subscriber.unsubscribe(now, id));
-    assert_eq!(subscriber.events().len(), 0);
+    assert_eq!(subscriber.events(now).len(), 0);
     assert!(!subscriber.unsubscribe(now, id));
 }
 

@@ -44,7 +44,10 @@ impl Desk {
             while let Some(change) = self.changes.pop_front_if(|change| change.at <= io.cpu.now) {
                 self.resubscribe(&change, io.cpu);
             }
-            io.receive(&mut self.subscriber, |_| {});
+            let looked_at = io.cpu.instant();
+            if io.receive(&mut self.subscriber, |_| {}) {
+                self.subscriber.note_drained(looked_at);
+            }
             for _ in 0..BATCH {
                 if !io.may_go_on() || !io.transmit(&mut self.subscriber) {
                     break;
@@ -65,7 +68,7 @@ impl Desk {
     #[inline]
     fn deliver(&mut self, io: &mut Io<'_>, time_per_message: Nanos) {
         let mut delivered = 0;
-        for event in self.subscriber.events() {
+        for event in self.subscriber.events(io.cpu.instant()) {
             if !io.may_go_on() {
                 break;
             }
@@ -92,7 +95,7 @@ impl Desk {
         if delivered > 0 {
             self.subscriber.consume_events(delivered);
         }
-        self.has_events = self.subscriber.events().len() > 0;
+        self.has_events = self.subscriber.events(io.cpu.instant()).len() > 0;
     }
 
     fn resubscribe(&mut self, change: &Change, cpu: &Cpu) {

@@ -76,13 +76,13 @@ impl Io<'_> {
         self.cpu.now < self.interrupt
     }
 
-    /// Reads a batch from each socket, and shows each NAK to `on_nak`.
+    /// Reads a batch from each socket, and shows each NAK to `on_nak`. Says whether that emptied them.
     #[inline]
-    pub fn receive(&mut self, endpoint: &mut impl Endpoint, mut on_nak: impl FnMut(&[u8])) {
+    pub fn receive(&mut self, endpoint: &mut impl Endpoint, mut on_nak: impl FnMut(&[u8])) -> bool {
         for socket in 0..self.sockets.buffers.len() {
             for _ in 0..BATCH {
                 if !self.may_go_on() {
-                    return;
+                    return false;
                 }
                 let Some(copy) = self.sockets.buffers[socket].read() else { break };
                 let datagram = self.store.get(copy);
@@ -95,6 +95,7 @@ impl Io<'_> {
                 self.cpu.charge_coding(endpoint.coded_bytes());
             }
         }
+        !self.sockets.is_readable()
     }
 
     /// Sends one packet, if there is one to send.

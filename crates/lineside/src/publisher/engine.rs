@@ -57,7 +57,8 @@ impl Core {
     fn store_tray(&mut self) {
         self.tray.empty(|published_at, topic, payload| {
             self.now = self.now.max(published_at);
-            self.protocol.publish(self.now, topic, payload).expect("the intake takes only what the window accepts");
+            let outcome = self.protocol.publish_queued(self.now, published_at, topic, payload);
+            outcome.expect("the intake takes only what the window accepts");
         });
     }
 }
@@ -190,12 +191,15 @@ impl Engine {
 
     /// Moves waiting messages into the window, if `is_time` agrees, and says whether there were any.
     fn collect(&self, core: &mut Core, is_time: impl FnOnce(&mut Intake, Option<Instant>) -> bool) -> bool {
-        let room = core.protocol.sure_room();
+        // `publish` reads the clock under the intake's lock, so whatever comes after this look is younger than `now`.
+        let (room, now) = (core.protocol.sure_room(), clock::now());
         let mut intake = self.intake();
         let since = intake.waiting_since();
         if !is_time(&mut intake, since) {
+            core.protocol.note_collected(since.unwrap_or(now));
             return false;
         }
+        core.protocol.note_collected(now);
         intake.hand_over(&mut core.tray, room);
         drop(intake);
         core.store_tray();

@@ -43,6 +43,7 @@ pub trait Transport: Send + AsFd {
     fn send(&mut self, batch: &[Datagram<'_>]);
 
     /// Delivers one bounded batch of what has arrived, each datagram with its sender, and returns how many.
+    /// Fewer than [`BATCH`] means that nothing was left.
     fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize>;
 
     /// Starts receiving a group.

@@ -123,7 +123,7 @@ impl Desk<'_> {
                 Event::Silent(source) | Event::Back(source) => {
                     self.publishers.is_silent.insert(source.publisher.to_owned(), matches!(event, Event::Silent(_)));
                 }
-                Event::Closed(_) | Event::NameConflict(_) => {}
+                _ => {}
             }
         }
         Ok(count)

@@ -100,7 +100,7 @@ fn take(stream: &mut Stream, step: &Step, outlet: &mut Outlet<'_>) {
     match *step {
         Step::Arrives(position) => {
             let (pieces, bytes) = (pieces(position.seq).count() as u16, &bytes_at(position));
-            stream.receive(&Record { topic: TopicId(0), position, pieces, bytes }, outlet);
+            stream.receive(&Record { stamp: Default::default(), topic: TopicId(0), position, pieces, bytes }, outlet);
         }
         Step::Located(seq) => stream.start_at(seq, outlet),
         Step::ExpiredBefore(seq) => {

@@ -4,6 +4,7 @@
 
 mod network;
 mod process;
+mod screen;
 pub mod siege;
 mod story;
 
@@ -15,8 +16,9 @@ use lineside_proto::{Error, Group, Instant, Membership, Publisher, Settings, Sub
 use self::network::Network;
 pub use self::network::{Datagram, Fate, Node};
 use self::process::{Process, Role};
+pub use self::screen::{Screen, Sign};
+use self::story::Ledger;
 pub use self::story::Told;
-use self::story::{Ledger, Story};
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -84,7 +86,7 @@ impl Bus {
 
     pub fn start_subscriber(&mut self, pattern: &str) -> Node {
         let node = self.start(|settings, seed, now| {
-            Role::Subscriber(Subscriber::new(settings, seed, now).unwrap().into(), Story::default())
+            Role::Subscriber(Subscriber::new(settings, seed, now).unwrap().into(), Box::default())
         });
         self.subscribe(node, pattern, NOW);
         node
@@ -178,6 +180,15 @@ impl Bus {
     /// All that a subscriber has been told, with runs of consecutive messages joined.
     pub fn story(&self, node: Node) -> Vec<Told> {
         self.processes[node.0].story().about(|_, _| true)
+    }
+
+    pub fn screen(&self, node: Node) -> &Screen {
+        &self.processes[node.0].story().screen
+    }
+
+    /// Makes a subscriber's application spend this long on each message, and gives it a socket that never overflows.
+    pub fn slow_down(&mut self, node: Node, time_per_message: Duration) {
+        self.processes[node.0].time_per_message = time_per_message;
     }
 
     /// The messages and losses of one stream.

@@ -18,12 +18,15 @@ const MILLION: u128 = 1_000_000;
 
 pub enum Role {
     Publisher(Box<Publisher>),
-    Subscriber(Box<Subscriber>, Story),
+    Subscriber(Box<Subscriber>, Box<Story>),
 }
 
 pub struct Process {
     pub role: Role,
     pub is_running: bool,
+    pub time_per_message: Duration,
+    /// Until when a slow application is busy with the last message.
+    busy_until: Duration,
     node: Node,
     socket: VecDeque<Datagram>,
     buffer: Vec<u8>,
@@ -37,7 +40,18 @@ impl Process {
         // No two clocks agree. Some start at zero, and a later process often has an earlier one.
         let origin = Instant::default() + Duration::from_secs([86_400, 0, 3600][node.0 % 3]);
         let (role, socket, buffer) = (role(origin), VecDeque::new(), vec![0; settings.max_datagram]);
-        Self { role, is_running: true, node, socket, buffer, origin: (now, origin), ticks_per_million: MILLION }
+        let (time_per_message, busy_until) = Default::default();
+        Self {
+            role,
+            is_running: true,
+            time_per_message,
+            busy_until,
+            node,
+            socket,
+            buffer,
+            origin: (now, origin),
+            ticks_per_million: MILLION,
+        }
     }
 
     pub fn clock(&self, now: Duration) -> Instant {
@@ -69,15 +83,22 @@ impl Process {
         };
         let nanos = ((deadline - self.origin.1).as_nanos() * MILLION).div_ceil(self.ticks_per_million);
         let due_at = self.origin.0 + Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX));
-        self.is_running.then_some(if self.socket.is_empty() { due_at } else { now })
+        let due_at = if self.socket.is_empty() && !self.has_events() { due_at } else { now };
+        self.is_running.then_some(due_at.max(self.busy_until))
+    }
+
+    fn has_events(&self) -> bool {
+        matches!(&self.role, Role::Subscriber(it, _) if it.events(self.origin.1).len() > 0)
     }
 
     pub fn run(&mut self, bus_time: Duration, net: &mut Network, ledger: &Ledger) {
-        if !self.is_running {
+        if !self.is_running || bus_time < self.busy_until {
             return;
         }
         let now = self.clock(bus_time);
-        let batch = self.socket.drain(..self.socket.len().min(BATCH));
+        // As in a real driver, nothing is read until the application has taken every event.
+        let reads = if self.has_events() { 0 } else { BATCH };
+        let batch = self.socket.drain(..self.socket.len().min(reads));
         match &mut self.role {
             Role::Publisher(publisher) => {
                 batch.for_each(|datagram| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
@@ -91,6 +112,9 @@ impl Process {
             }
             Role::Subscriber(subscriber, story) => {
                 batch.for_each(|datagram| subscriber.handle_datagram(now, datagram.from.address(), &datagram.bytes));
+                if self.socket.is_empty() {
+                    subscriber.note_drained(now);
+                }
                 if subscriber.next_deadline() <= now {
                     while let Some(sent) = subscriber.poll_transmit(now, &mut self.buffer) {
                         assert!(matches!(sent.to, Destination::Peer(_)), "subscribers never multicast");
@@ -100,8 +124,10 @@ impl Process {
                 while let Some(change) = subscriber.poll_membership() {
                     net.change_membership(self.node, change);
                 }
-                subscriber.events().for_each(|event| story.take(event, ledger));
-                subscriber.consume_events(usize::MAX);
+                let at_once = if self.time_per_message.is_zero() { usize::MAX } else { 1 };
+                let taken = subscriber.events(now).take(at_once).map(|event| story.take(event, ledger)).count();
+                subscriber.consume_events(taken);
+                self.busy_until = bus_time + self.time_per_message * taken as u32;
             }
         }
     }

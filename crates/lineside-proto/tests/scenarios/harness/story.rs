@@ -7,6 +7,7 @@ use std::time::Duration;
 use lineside_proto::{Cause, Epoch, Event};
 
 use super::network::Node;
+use super::screen::Screen;
 
 /// An event, or a run of messages. The node is the publisher's life.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -77,6 +78,7 @@ fn payload(node: Node, topic: &str, seq: u64, bytes: usize) -> Vec<u8> {
 #[derive(Default)]
 pub struct Story {
     pub worst_latency: Duration,
+    pub screen: Screen,
     /// Each with its publisher, and its stream if it has one.
     events: Vec<(Node, Option<String>, Told)>,
     /// The last message that each stream has delivered or reported lost.
@@ -94,13 +96,14 @@ impl Story {
                 (Some(last), Cause::Expired) => Told::Expired(node, it.first.0..=last.0),
                 (Some(last), Cause::PublisherGone) => Told::Gone(node, it.first.0..=last.0),
                 (None, Cause::PublisherGone) => Told::GoneFrom(node, it.first.0),
-                (None, Cause::Expired) => panic!("only a publisher's death leaves a range open"),
+                _ => panic!("only a publisher's death leaves a range open"),
             }),
             Event::NewEpoch(source) => (source, None, &Told::NewEpoch),
             Event::Silent(source) => (source, None, &Told::Silent),
             Event::Back(source) => (source, None, &Told::Back),
             Event::Closed(source) => (source, None, &Told::Closed),
             Event::NameConflict(source) => (source, None, &Told::NameConflict),
+            _ => return self.screen.take(event),
         };
         let node = ledger.lives[&source.epoch];
         let (told, stream) = (told(node), stream.map(str::to_owned));
@@ -118,6 +121,7 @@ impl Story {
             assert!(settled < *range.start() && !range.is_empty(), "{told:?} of {stream} comes after {settled}");
             if let Event::Message(it) = event {
                 assert!(it.topic == last.topic && it.payload == payload(node, it.topic, it.seq.0, last.bytes));
+                self.screen.see_message(it.topic, it.age, ledger.now - last.at);
                 self.worst_latency = self.worst_latency.max(ledger.now - last.at);
             }
         }

@@ -1,0 +1,37 @@
+//! Says when a subscriber hears no publisher at all, which from inside looks just like a bus with nothing to say.
+
+use std::time::Duration;
+
+use super::Notice;
+use crate::Deafness;
+use crate::time::ms;
+
+/// Ten heartbeats, which leaves a distant publisher time to answer as well.
+const DEAF_AFTER: Duration = ms(500);
+
+#[derive(Debug, Default)]
+pub struct Hearing {
+    alone_for: Duration,
+    has_met_other_key: bool,
+    told: Option<Deafness>,
+}
+
+impl Hearing {
+    pub fn deafness(&self) -> Option<Deafness> {
+        self.told
+    }
+
+    pub fn note_other_key(&mut self) {
+        self.has_met_other_key = true;
+    }
+
+    /// We have read everything that came in a further `listened`.
+    pub fn review(&mut self, hears_a_publisher: bool, listened: Duration) -> Option<Notice> {
+        if hears_a_publisher {
+            return std::mem::take(self).told.map(|_| Notice::Hearing);
+        }
+        self.alone_for += listened;
+        let why = if self.has_met_other_key { Deafness::OtherKey } else { Deafness::NoPublisher };
+        (self.alone_for >= DEAF_AFTER && self.told.replace(why) != Some(why)).then_some(Notice::Deaf(why))
+    }
+}

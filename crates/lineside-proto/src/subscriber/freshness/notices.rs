@@ -1,0 +1,36 @@
+//! What the application has yet to be told about freshness. It is about the present, so it waits behind no message.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use compact_str::CompactString;
+
+use crate::{Behind, Current, Deafness, Event};
+
+pub type Notices = VecDeque<Notice>;
+
+#[derive(Debug)]
+pub enum Notice {
+    Behind { topic: CompactString, lag: Duration },
+    Current { topic: CompactString },
+    Deaf(Deafness),
+    Hearing,
+}
+
+impl Notice {
+    pub fn topic(&self) -> Option<&str> {
+        match self {
+            Self::Behind { topic, .. } | Self::Current { topic } => Some(topic),
+            Self::Deaf(_) | Self::Hearing => None,
+        }
+    }
+
+    pub fn as_event(&self) -> Event<'_> {
+        match self {
+            Self::Behind { topic, lag } => Event::Behind(Behind::new(topic, *lag)),
+            Self::Current { topic } => Event::Current(Current::new(topic)),
+            Self::Deaf(why) => Event::Deaf(*why),
+            Self::Hearing => Event::Hearing,
+        }
+    }
+}

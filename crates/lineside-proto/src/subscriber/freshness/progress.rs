@@ -1,0 +1,84 @@
+//! How far the application has got in one stream, as an uptime of the publisher's.
+
+use std::time::Duration;
+
+use super::PublisherClock;
+use crate::Instant;
+use crate::wire::Stamp;
+
+/// A heartbeat's word that by this uptime the stream had no message after `newest`.
+#[derive(Debug, Clone, Copy, Default)]
+struct Claim {
+    uptime: Duration,
+    newest: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Progress {
+    /// Of the last message to leave the stream. It shows progress while the stream cannot catch up with any claim.
+    last_stamp: Stamp,
+    latest_claim: Claim,
+    /// Everything published before this has left the stream, as a message or in a loss notice.
+    settled: Duration,
+    /// Everything published before this has also been taken by the application.
+    handed: Duration,
+    /// What the stream's first waiting event leaves in doubt, until the next `update`.
+    waiting_from: Option<Duration>,
+    /// Nothing is owed from more than `.1` before `.0`.
+    owed_since: (Instant, Duration),
+}
+
+impl Progress {
+    /// Of a stream that had no message before this uptime.
+    pub fn new(born_after: Duration) -> Self {
+        Self { settled: born_after, handed: born_after, ..Self::default() }
+    }
+
+    /// A subscription has begun to want the stream.
+    pub fn owe_from(&mut self, since: Instant, rewind: Duration) {
+        self.owed_since = (since, rewind);
+    }
+
+    #[inline]
+    pub fn note_delivery(&mut self, stamp: Stamp) {
+        self.last_stamp = stamp;
+    }
+
+    /// By this uptime the stream had no message after `newest`. `next` is the first that has not left the stream.
+    #[inline]
+    pub fn note_claim(&mut self, uptime: Duration, newest: u64, next: u64) {
+        self.settle(next);
+        if uptime > self.latest_claim.uptime {
+            self.latest_claim = Claim { uptime, newest };
+        }
+    }
+
+    /// To be called before `update` for each event that the application has yet to take, in order. A loss has no stamp.
+    #[inline]
+    pub fn note_waiting(&mut self, stamp: Option<Stamp>) {
+        self.waiting_from.get_or_insert_with(|| stamp.unwrap_or_default().uptime());
+    }
+
+    /// Says whether any event is waiting.
+    #[inline]
+    pub fn update(&mut self, next: u64) -> bool {
+        self.settle(next);
+        let (settled, waiting_from) = (self.settled.max(self.last_stamp.uptime()), self.waiting_from.take());
+        self.handed = self.handed.max(waiting_from.map_or(settled, |uptime| uptime.min(settled)));
+        waiting_from.is_some()
+    }
+
+    /// The age of the oldest message that could be owed and not handed over, as of the last `update`.
+    #[inline]
+    pub fn lag(&self, now: Instant, clock: &PublisherClock) -> Duration {
+        let (since, rewind) = self.owed_since;
+        clock.age(now, self.handed).min((now - since).saturating_add(rewind))
+    }
+
+    #[inline]
+    fn settle(&mut self, next: u64) {
+        if next > self.latest_claim.newest {
+            self.settled = self.settled.max(self.latest_claim.uptime);
+        }
+    }
+}

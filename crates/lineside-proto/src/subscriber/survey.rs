@@ -1,0 +1,93 @@
+//! Shows `freshness` what it needs of one epoch's streams, and of the events that wait in the inbox.
+
+use std::time::Duration;
+
+use super::directory::Directory;
+use super::freshness::{Monitor, Notices, PublisherClock};
+use super::inbox::Happening;
+use super::stream::{Interest, Stream};
+use crate::wire::Heartbeat;
+use crate::{Instant, Loss, TopicId};
+
+#[derive(Debug, Default)]
+pub(super) struct Survey {
+    pub clock: PublisherClock,
+    /// No topic whose name we lack had a message before this uptime.
+    named_until: Duration,
+    lacks_names: bool,
+    /// The epoch is over, and the application has taken all that it had to give.
+    is_spent: bool,
+    /// The worst lag, if that is too much.
+    pub behind_by: Option<Duration>,
+}
+
+impl Survey {
+    /// Takes in any heartbeat, since one that is late still tells the truth about its own time.
+    pub fn hear(&mut self, beat: &Heartbeat<'_>, directory: &Directory, streams: &mut [Stream]) {
+        if beat.topics <= directory.topic_count() {
+            self.named_until = self.named_until.max(beat.uptime);
+        }
+        let uptime = beat.uptime.saturating_sub(beat.unsent_for);
+        for (stream, state) in streams.iter_mut().skip(beat.first_stream.index()).zip(beat.streams.clone()) {
+            stream.progress.note_claim(uptime, state.newest, stream.next().seq);
+        }
+    }
+
+    /// Must be shown each waiting event of the epoch, in order, before an `update`.
+    #[inline]
+    pub fn note_waiting(happening: &Happening, directory: &Directory, streams: &mut [Stream]) {
+        let (stream, stamp) = match *happening {
+            Happening::Message { topic, stamp, .. } => (directory.stream_of(topic), Some(stamp)),
+            Happening::Loss { stream, .. } => (Some(stream), None),
+            _ => return,
+        };
+        stream.into_iter().for_each(|stream| streams[stream.index()].progress.note_waiting(stamp));
+    }
+
+    pub fn update(&mut self, is_delivering: bool, lacks_names: bool, streams: &mut [Stream]) {
+        let wanted = streams.iter_mut().filter(|stream| stream.interest() != Interest::None);
+        let is_waiting = wanted.fold(false, |any, stream| stream.progress.update(stream.next().seq) | any);
+        (self.is_spent, self.lacks_names) = (!is_delivering && !is_waiting, is_delivering && lacks_names);
+    }
+
+    /// Marks the topics that are behind, and says how many of them are news.
+    ///
+    /// `owed_for` gives how far back the subscriptions reach, if there are any.
+    pub fn report(
+        &mut self,
+        now: Instant,
+        (directory, streams): (&Directory, &[Stream]),
+        owed_for: impl FnOnce() -> Option<Duration>,
+        (monitor, notices): (&mut Monitor, &mut Notices),
+    ) -> u64 {
+        self.behind_by = None;
+        if self.is_spent {
+            return 0;
+        }
+        let wanted = streams.iter().filter(|stream| stream.interest() != Interest::None);
+        self.behind_by = wanted.map(|it| it.progress.lag(now, &self.clock)).filter(|&lag| monitor.weigh(lag)).max();
+        let mut news = 0;
+        if self.behind_by.is_some() {
+            for topic in (0..directory.topic_count()).map(TopicId) {
+                let lag = self.lag_of(now, topic, directory, streams).filter(|&lag| monitor.is_too_much(lag));
+                news += u64::from(lag.is_some_and(|lag| monitor.mark(directory.names(topic).0, lag, notices)));
+            }
+        }
+        if let Some(lag) = self.lag_of_unnamed(now, owed_for).filter(|&lag| monitor.weigh(lag)) {
+            self.behind_by = self.behind_by.max(Some(lag));
+            news += u64::from(monitor.mark(Loss::UNNAMED, lag, notices));
+        }
+        news
+    }
+
+    /// Absent if the topic is not wanted, or nothing more can come of it.
+    pub fn lag_of(&self, now: Instant, topic: TopicId, directory: &Directory, streams: &[Stream]) -> Option<Duration> {
+        let stream = directory.stream_of(topic).filter(|_| !self.is_spent && directory.is_wanted(topic))?;
+        Some(streams[stream.index()].progress.lag(now, &self.clock))
+    }
+
+    /// Any of the topics whose names have not come may be one that is wanted.
+    pub fn lag_of_unnamed(&self, now: Instant, owed_for: impl FnOnce() -> Option<Duration>) -> Option<Duration> {
+        Some(self.lacks_names.then(owed_for)??.min(self.clock.age(now, self.named_until)))
+    }
+}

@@ -1,0 +1,230 @@
+//! Never taking an old screen for a live one. In every scenario, the harness also checks that no age is too young.
+
+use std::time::Duration;
+
+use lineside_proto::{Deafness, Purpose};
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, NOW, Node, Sign, ms};
+
+const LIMIT: Duration = ms(250);
+
+fn behind(topic: &str) -> Sign {
+    Sign::Behind(topic.to_owned())
+}
+
+fn current(topic: &str) -> Sign {
+    Sign::Current(topic.to_owned())
+}
+
+fn lag(bus: &mut Bus, desk: Node, topic: &str) -> Option<Duration> {
+    let (subscriber, now) = bus.subscriber(desk);
+    let freshness = subscriber.freshness(now, topic)?;
+    assert_eq!(freshness.is_behind, freshness.lag >= LIMIT);
+    Some(freshness.lag)
+}
+
+#[test]
+fn a_slow_application_is_told_behind_and_its_healthy_publisher_is_not_called_silent() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.slow_down(desk, Duration::from_micros(800));
+    bus.keep_publishing(feed, "a", 100, Duration::from_micros(400));
+    bus.run(ms(13_000));
+    assert_eq!(bus.screen(desk).signs, [behind("a")]);
+    assert!((ms(6400)..ms(6600)).contains(&lag(&mut bus, desk, "a").unwrap()));
+    assert!(bus.subscriber(desk).0.counters().lag_ms > 6400);
+    bus.stop_publishing();
+    bus.run(ms(14_000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, bus.published(feed, "a"))]);
+    assert_eq!(bus.screen(desk).signs, [behind("a"), current("a")]);
+    assert!(bus.screen(desk).oldest_unwarned <= LIMIT);
+    assert!(bus.screen(desk).worst_excess_age < ms(10));
+}
+
+#[test]
+fn behind_overtakes_a_burst_that_waits_in_the_inbox() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.slow_down(desk, ms(5));
+    bus.publish(feed, "a", 200);
+    bus.run(ms(900));
+    assert_eq!(bus.screen(desk).signs, [behind("a")]);
+    bus.run(ms(300));
+    assert_eq!(bus.screen(desk).signs, [behind("a"), current("a")]);
+    assert!(bus.screen(desk).oldest_unwarned <= LIMIT);
+}
+
+#[test]
+fn an_age_is_right_however_the_message_comes_and_though_clocks_drift() {
+    for drift in [-490, 490] {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.set_drift(feed, drift);
+        // Parity needs an audience.
+        (0..20).for_each(|_| _ = bus.start_subscriber(">"));
+        bus.net.lose_at_random(0.05);
+        bus.keep_publishing(feed, "a", 100, ms(3));
+        bus.keep_publishing(feed, "large", 5000, ms(70));
+        bus.run(ms(15_000));
+        bus.pause(desk);
+        bus.run(ms(2000));
+        bus.resume(desk);
+        bus.run(ms(2000));
+        let counters = bus.subscriber(desk).0.counters();
+        assert!(counters.packets_decoded > 0 && counters.naks_sent > 0 && counters.fetches_sent > 0);
+        assert!(bus.worst_latency(desk) > ms(1900) && bus.screen(desk).worst_excess_age < ms(5));
+        assert!(bus.screen(desk).oldest_unwarned <= LIMIT);
+    }
+}
+
+#[test]
+fn a_quiet_topic_stays_current_and_so_does_a_new_one() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.run(ms(5000));
+    bus.declare(feed, "b", &["b"]);
+    let other = bus.start_publisher("other");
+    bus.declare(other, "c", &["c"]);
+    let late = bus.start_subscriber("a");
+    bus.run(ms(5000));
+    assert_eq!([&bus.screen(desk).signs[..], &bus.screen(late).signs].concat(), []);
+    assert!(lag(&mut bus, desk, ">").unwrap() < ms(80));
+    assert_eq!([lag(&mut bus, desk, "nobodys"), lag(&mut bus, late, "b")], [None, None]);
+}
+
+#[test]
+fn a_cut_is_told_within_the_limit_though_nothing_is_delivered() {
+    for offset in (0..200).step_by(7) {
+        let (mut bus, _, desk) = Bus::pair();
+        bus.run(ms(offset));
+        bus.net.lose(|_| true);
+        bus.run(ms(190));
+        assert_eq!(bus.screen(desk).signs, []);
+        bus.run(LIMIT - ms(190));
+        assert_eq!(bus.screen(desk).signs, [behind("a")]);
+        bus.net.heal();
+        bus.run(ms(80));
+        assert_eq!(bus.screen(desk).signs, [behind("a"), current("a")]);
+    }
+}
+
+#[test]
+fn a_hole_puts_only_its_own_topic_behind() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.declare(feed, "b", &["b"]);
+    bus.run(ms(200));
+    bus.net.lose(|datagram| datagram.purpose != Purpose::Control);
+    bus.publish(feed, "b", 1);
+    bus.run(LIMIT);
+    assert_eq!(bus.screen(desk).signs, [behind("b")]);
+    assert!(lag(&mut bus, desk, "a").unwrap() < ms(80));
+    bus.net.heal();
+    bus.run(ms(250));
+    assert_eq!(bus.screen(desk).signs, [behind("b"), current("b")]);
+}
+
+#[test]
+fn a_topic_is_as_stale_as_its_stalest_publisher_until_that_is_replaced_or_closes() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let other = bus.start_publisher("other");
+    bus.keep_publishing(other, "a", 100, ms(10));
+    bus.run(ms(500));
+    bus.crash(feed);
+    bus.run(ms(20_000));
+    assert_eq!(bus.screen(desk).signs, [behind("a")]);
+    let reborn = bus.start_publisher("feed");
+    bus.declare(reborn, "a", &["a"]);
+    bus.run(ms(500));
+    bus.close(other);
+    bus.run(ms(5000));
+    assert_eq!(bus.screen(desk).signs, [behind("a"), current("a")]);
+}
+
+#[test]
+fn a_publisher_that_has_yet_to_send_what_it_took_does_not_look_current() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let (publisher, now) = bus.publisher(feed);
+    publisher.note_collected(now);
+    bus.run(LIMIT);
+    assert_eq!(bus.screen(desk).signs, [behind("a")], "its driver holds messages");
+
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.declare(feed, "b", &["b"]);
+    bus.run(ms(200));
+    bus.pause(feed);
+    bus.run(ms(2000));
+    bus.resume(feed);
+    bus.run(ms(100));
+    // After a stop, it lets a backlog out slowly.
+    (0..60_000).for_each(|_| _ = bus.try_publish(feed, "b", 1).unwrap());
+    bus.publish(feed, "a", 1);
+    bus.run(ms(1000));
+    assert!(bus.worst_latency(desk) > ms(400) && bus.screen(desk).oldest_unwarned <= LIMIT);
+}
+
+#[test]
+fn a_new_subscription_is_owed_only_its_own_time_and_its_rewind() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("other");
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.keep_publishing(feed, "b", 100, ms(10));
+    bus.run(ms(3000));
+    bus.subscribe(desk, "a", NOW);
+    bus.subscribe(desk, "b", ms(2000));
+    bus.run(ms(500));
+    assert_eq!(bus.screen(desk).signs, [behind("b"), current("b")]);
+    assert!(bus.screen(desk).oldest_unwarned <= LIMIT);
+}
+
+#[test]
+fn a_topic_that_is_dropped_while_behind_is_not_called_current() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("other");
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(200));
+    bus.pause(feed);
+    bus.run(LIMIT);
+    bus.unsubscribe(desk, id);
+    bus.resume(feed);
+    bus.run(ms(500));
+    assert_eq!(bus.screen(desk).signs, [behind("a")]);
+    assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0);
+}
+
+#[test]
+fn topics_whose_names_do_not_come_are_behind_as_one() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose(|datagram| matches!(datagram.body(), lineside_proto::wire::Body::Catalog(_)));
+    bus.publish(feed, "b", 1);
+    bus.run(LIMIT);
+    assert_eq!(bus.screen(desk).signs, [behind(">")]);
+    assert!(lag(&mut bus, desk, "b").unwrap() >= LIMIT);
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.screen(desk).signs, [behind(">"), behind("b"), current(">"), current("b")]);
+}
+
+#[test]
+fn the_limit_is_a_setting() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.settings.behind_after = ms(100);
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(500));
+    bus.pause(feed);
+    bus.run(ms(100));
+    assert_eq!(bus.screen(desk).signs, [behind("a")]);
+}
+
+#[test]
+fn a_desk_that_hears_no_publisher_is_told_so_and_why() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(450));
+    assert_eq!(bus.screen(desk).signs, []);
+    bus.run(ms(5000));
+    bus.subscriber(desk).0.note_other_key();
+    bus.run(ms(5000));
+    let feed = bus.start_publisher("feed");
+    bus.run(ms(5000));
+    bus.crash(feed);
+    bus.run(ms(1000));
+    let [nobody, other_key] = [Deafness::NoPublisher, Deafness::OtherKey].map(Sign::Deaf);
+    assert_eq!(bus.screen(desk).signs, [nobody.clone(), other_key, Sign::Hearing, nobody]);
+}

@@ -1,0 +1,51 @@
+//! What a subscriber was told about freshness, which is kept apart from its story.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use lineside_proto::{Deafness, Event, Loss};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Sign {
+    Behind(String),
+    Current(String),
+    Deaf(Deafness),
+    Hearing,
+}
+
+#[derive(Default)]
+pub struct Screen {
+    pub signs: Vec<Sign>,
+    /// The most by which a message's stated age was above its true one.
+    pub worst_excess_age: Duration,
+    /// The true age of the oldest message that came while its topic was called current.
+    pub oldest_unwarned: Duration,
+    behind: HashSet<String>,
+}
+
+impl Screen {
+    pub fn take(&mut self, event: Event<'_>) {
+        let sign = match event {
+            Event::Behind(it) => {
+                self.behind.insert(it.topic.to_owned());
+                Sign::Behind(it.topic.to_owned())
+            }
+            Event::Current(it) => {
+                assert!(self.behind.remove(it.topic), "{event:?} of a topic that was not behind");
+                Sign::Current(it.topic.to_owned())
+            }
+            Event::Deaf(why) => Sign::Deaf(why),
+            Event::Hearing => Sign::Hearing,
+            _ => panic!("{event:?} is new to the tests"),
+        };
+        self.signs.push(sign);
+    }
+
+    pub fn see_message(&mut self, topic: &str, stated_age: Duration, true_age: Duration) {
+        assert!(stated_age >= true_age - true_age / 2000, "{stated_age:?} is said of an age of {true_age:?}");
+        self.worst_excess_age = self.worst_excess_age.max(stated_age.saturating_sub(true_age));
+        if !self.behind.contains(topic) && !self.behind.contains(Loss::UNNAMED) {
+            self.oldest_unwarned = self.oldest_unwarned.max(true_age);
+        }
+    }
+}
