@@ -45,13 +45,6 @@ impl<'a> World<'a> {
             lives.iter().enumerate().map(|(publisher, known)| known.len() >= planned(publisher)).collect();
         World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment() }
     }
-
-    /// How many messages of a stream were scheduled in a span while their publisher lived.
-    fn published(&self, stream: usize, span: Span) -> u64 {
-        let (lives, timetable) = (&self.lives[self.plan.streams[stream].publisher], self.plan.timetable(stream));
-        let spans = lives.iter().map(|life| life.span.overlap(span)).filter(|span| !span.is_empty());
-        spans.map(|span| timetable.count_before(span.until) - timetable.count_before(span.from)).sum()
-    }
 }
 
 /// Whether a subscriber has nothing more to wait for. Once all have, the run may end.

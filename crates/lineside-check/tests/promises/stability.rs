@@ -120,6 +120,13 @@ fn faults_in_quick_succession_are_judged_from_the_last() {
 }
 
 #[test]
+fn a_fault_that_runs_into_another_is_within_par_if_both_are_over_in_time() {
+    let next = "kind = 'pause', on = 'desk', pick = [0, 0], at_s = 4.1, for_s = 1";
+    let within_par = |at_s| report(&stalled(light(&[CUT, next]), 3.0, at_s)).stability.unwrap().faults_within_par;
+    assert_eq!([within_par(5.35), within_par(5.45)], [2, 0]);
+}
+
+#[test]
 fn catching_up_only_after_the_feeds_stop_is_a_failure() {
     let late_cut = "kind = 'link', on = 'desk', loss = 1, at_s = 13, for_s = 0.9";
     let report = report(&stalled(light(&[late_cut]), 13.0, 14.1));
@@ -174,6 +181,18 @@ fn packets_go_back_to_what_they_were() {
     let busier = sending(&bus("rate = 400, profile = [[5, 1], [6, 2]]", 8, &[CUT]), 200);
     assert_broken(&busier, &[]);
     assert!(is_unjudged(&busier, "the load is not what it was"));
+}
+
+#[test]
+fn a_passing_excess_counts_only_where_packets_are_too_many_for_chance() {
+    let bus = delayed(bus("rate = 3000", 8, &[CUT]), 10.6, 10.9, MILLISECOND);
+    let sending = |packets_per_tick| {
+        let mut usage = Usage::new(Process::Publisher(0));
+        (0..140).for_each(|tick| usage.sent(tick * 100 * MILLISECOND, Purpose::Data, packets_per_tick, 0));
+        judge_stability(&bus.plan, &Run { usage: vec![usage], ..bus.run() }, Hold::Default)
+    };
+    assert_broken(&sending(4_999), &[]);
+    assert_broken(&sending(5_000), &[BackToNormal]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use lineside_workload::{FOREVER, START, Span, Spans, seconds};
 
+use super::offer::Offer;
 use super::terms::Terms;
 use crate::desk::interval_length;
 use crate::judge::World;
@@ -49,20 +50,12 @@ pub(super) fn judge(terms: &Terms, world: &World, audits: &[Audit]) -> Option<St
 
 impl Tally {
     fn of(world: &World, audits: &[Audit], index: usize, span: Span) -> Tally {
-        let plan = world.plan;
-        let mut holders = vec![0; plan.topics.len()];
-        for audit in audits {
-            let held = audit
-                .record
-                .holdings
-                .iter()
-                .filter(|holding| audit.held(holding).contains(span.from.midpoint(span.until)));
-            held.for_each(|holding| holders[holding.topic] += 1);
-        }
-        let offered =
-            plan.streams.iter().enumerate().map(|(stream, of)| holders[of.topic] * world.published(stream, span));
         let delivered =
             audits.iter().filter_map(|audit| audit.record.timing.intervals.get(index)).map(|own| own.pairs());
-        Tally { span, offered: offered.sum::<u64>() as f64, delivered: delivered.sum::<u64>() as f64 }
+        Tally {
+            span,
+            offered: Offer::during(span, world, audits).pairs as f64,
+            delivered: delivered.sum::<u64>() as f64,
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod collapse;
 mod normal;
+mod offer;
 mod spells;
 mod terms;
 
@@ -58,14 +59,16 @@ pub(super) fn judge(
             .collect(),
         unjudged,
         faults,
-        faults_within_par: report.faults.iter().filter(|fault| is_within_par(&terms, fault)).count(),
+        faults_within_par: report.faults.iter().filter(|fault| is_within_par(&terms, &recoveries, fault)).count(),
     }
 }
 
-fn is_within_par(terms: &Terms, fault: &FaultReport) -> bool {
-    let (Some(&par), Some(catch_up_s)) = (terms.pars.get(&fault.entry), fault.catch_up_s) else { return false };
+/// A fault that runs into another on the same path is not blamed for that one's time, if both are over within par.
+fn is_within_par(terms: &Terms, recoveries: &Recoveries, fault: &FaultReport) -> bool {
+    let Some(&par) = terms.pars.get(&fault.entry) else { return false };
     let ended_s = fault.during_s.last().map_or(0.0, |during| during[1]);
-    nanos(catch_up_s) <= par && nanos(ended_s + catch_up_s) <= terms.plan.duration
+    let is_quick = |catch_up_s| nanos(catch_up_s) <= par && nanos(ended_s + catch_up_s) <= terms.plan.duration;
+    fault.catch_up_s.is_some_and(is_quick) || !recoveries.over_par.contains(&fault.entry)
 }
 
 /// The desk that is furthest over a bound on its healthy pairs, if any is.

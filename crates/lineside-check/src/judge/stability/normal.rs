@@ -2,6 +2,7 @@
 
 use lineside_workload::{Nanos, START, Span, seconds};
 
+use super::offer::Offer;
 use super::terms::Terms;
 use crate::desk::interval_length;
 use crate::histogram::Histogram;
@@ -10,20 +11,22 @@ use crate::judge::audit::Audit;
 use crate::record::Run;
 use crate::usage::TICK;
 
-/// Packets and p99.9 may be this much higher. The messages published may differ by as much.
+/// Packets and p99.9 may be this much higher. The messages that are published and wanted may differ by as much.
 const TOLERANCE: f64 = 1.1;
 /// Or p99.9 may be this much later.
 const TOLERANCE_MS: f64 = 0.3;
+/// With fewer packets to go by, chance alone can take a run without faults beyond the tolerance. The excess must then
+/// be lasting: the best interval afterwards is compared with the worst before.
+const AMPLE_PACKETS: u64 = 100_000;
 /// With fewer, a p99.9 rests on under ten pairs.
 const FEWEST_PAIRS: u64 = 10_000;
-/// With fewer, chance alone moves a count by a good part of the tolerance.
+/// With fewer, one large message can double the count.
 const FEWEST_PACKETS: u64 = 1_000;
 
 /// A time in which nothing should be the matter.
+#[derive(Default)]
 struct Calm {
-    from_s: f64,
     length_s: f64,
-    published: u64,
     packets: u64,
     latencies: Histogram,
 }
@@ -36,58 +39,68 @@ pub(super) fn judge(
     run: &Run,
     unjudged: &mut Vec<String>,
 ) -> Option<String> {
-    let mut pass_over = |what: &str, why: &str| unjudged.push(format!("{what} back to normal, since {why}"));
+    let mut pass_over = |what: &str, why: &str| unjudged.push(format!("{what}, since {why}"));
     let times = terms.calm_times().unwrap_or_else(|why| {
-        pass_over("being", why);
+        pass_over("being back to normal", why);
         None
     })?;
     if times[1].until > terms.plan.duration {
-        pass_over("being", "the feeds stop too soon");
+        pass_over("being back to normal", "the feeds stop too soon");
         return None;
     }
-    let [before, after] = times.map(|span| Calm::of(terms, world, audits, run, span));
-    let load = (after.published as f64 / after.length_s) / (before.published as f64 / before.length_s);
-    if !(1.0 / TOLERANCE..=TOLERANCE).contains(&load) && before.published + after.published > 0 {
-        pass_over("being", "the load is not what it was");
+    let offered =
+        times.map(|span| Offer::during(span, world, audits).messages as f64 / seconds(span.until - span.from));
+    let load = if offered == [0.0; 2] { 1.0 } else { offered[1] / offered[0] };
+    if !(1.0 / TOLERANCE..=TOLERANCE).contains(&load) {
+        pass_over("being back to normal", "the load is not what it was");
         return None;
     }
 
+    let calm = |span| Calm::of(terms, audits, run, span);
+    let [before, after] = times.map(calm);
+    let compare = |figure: fn(&Calm) -> f64| {
+        if before.packets >= AMPLE_PACKETS {
+            return [figure(&before), figure(&after)];
+        }
+        let length = interval_length(terms.plan);
+        let each = |span: Span| {
+            (span.from..span.until)
+                .step_by(length as usize)
+                .map(move |from| figure(&calm(Span { from, until: from + length })))
+        };
+        [each(times[0]).fold(0.0, f64::max), each(times[1]).fold(f64::INFINITY, f64::min)]
+    };
+
     let mut failures = Vec::new();
-    let [packets_before, packets_after] = [&before, &after].map(|calm| calm.packets as f64 / calm.length_s);
+    let [packets_before, packets_after] = compare(|calm| calm.packets as f64 / calm.length_s);
     if before.packets.max(after.packets) < FEWEST_PACKETS {
-        pass_over("packets being", "there are too few");
+        pass_over("packets being back to normal", "there are too few");
     } else if packets_after > TOLERANCE * packets_before * load.max(1.0) {
         failures.push(format!("{packets_after:.0} packets a second against {packets_before:.0}"));
     }
-    let [tail_before, tail_after] =
-        [&before, &after].map(|calm| calm.latencies.quantile_ms(0.999).unwrap_or(f64::INFINITY));
+    let [tail_before, tail_after] = compare(|calm| calm.latencies.quantile_ms(0.999).unwrap_or(0.0));
     if before.latencies.pairs() < FEWEST_PAIRS {
-        pass_over("p99.9 being", "there are too few deliveries");
+        pass_over("p99.9 being back to normal", "there are too few deliveries");
     } else if tail_after > (TOLERANCE * tail_before).max(tail_before + TOLERANCE_MS) {
         failures.push(format!("a p99.9 of {tail_after:.2} ms against {tail_before:.2}"));
     }
-    (!failures.is_empty()).then(|| format!("from {:.1} s there was {}", after.from_s, failures.join(", and ")))
+    (!failures.is_empty())
+        .then(|| format!("from {:.1} s there was {}", seconds(times[1].from), failures.join(", and ")))
 }
 
 impl Calm {
-    fn of(terms: &Terms, world: &World, audits: &[Audit], run: &Run, span: Span) -> Calm {
-        let plan = terms.plan;
+    fn of(terms: &Terms, audits: &[Audit], run: &Run, span: Span) -> Calm {
         let place =
             |length: Nanos| (((span.from - START) / length) as usize, ((span.until - span.from) / length) as usize);
-        let mut latencies = Histogram::default();
-        let (first, count) = place(interval_length(plan));
+        let mut calm = Calm { length_s: seconds(span.until - span.from), ..Calm::default() };
+        let (first, count) = place(interval_length(terms.plan));
         for audit in audits.iter().filter(|audit| can_be_normal(terms, audit.record.subscriber)) {
-            audit.record.timing.intervals.iter().skip(first).take(count).for_each(|own| latencies.merge(own));
+            audit.record.timing.intervals.iter().skip(first).take(count).for_each(|own| calm.latencies.merge(own));
         }
         let (first, count) = place(TICK);
         let ticks = run.usage.iter().flat_map(|usage| usage.ticks.iter().skip(first).take(count));
-        Calm {
-            from_s: seconds(span.from),
-            length_s: seconds(span.until - span.from),
-            published: (0..plan.streams.len()).map(|stream| world.published(stream, span)).sum(),
-            packets: ticks.flat_map(|tick| tick.sent).map(|flow| flow.packets).sum(),
-            latencies,
-        }
+        calm.packets = ticks.flat_map(|tick| tick.sent).map(|flow| flow.packets).sum();
+        calm
     }
 }
 

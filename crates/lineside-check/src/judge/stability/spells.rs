@@ -3,6 +3,8 @@
 //! Each path from a publisher to a desk is judged by the faults at its two ends. A fault that begins before the desk
 //! had to be current after another makes one spell with it, and the spell is judged from its end.
 
+use std::collections::BTreeSet;
+
 use lineside_workload::{Effect, FOREVER, Fault, MARGIN, Nanos, Process, SECOND, Span, Spans, seconds};
 use rayon::prelude::*;
 
@@ -20,6 +22,7 @@ struct Spell {
     span: Span,
     deadline: Nanos,
     last_crash: Option<Nanos>,
+    entries: Vec<usize>,
 }
 
 /// How the paths did, each failure by its worst case.
@@ -30,6 +33,8 @@ pub(super) struct Recoveries {
     most_lost: Option<(u64, usize, usize, Nanos)>,
     late_desks: usize,
     latest: Option<Lateness>,
+    /// The `[[fault]]`s that were part of a spell that was not over within par.
+    pub(super) over_par: BTreeSet<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,13 +57,27 @@ impl Recoveries {
             most_lost: a.most_lost.max(b.most_lost),
             late_desks: a.late_desks + b.late_desks,
             latest: a.latest.max(b.latest),
+            over_par: &a.over_par | &b.over_par,
         })
     }
 
     fn of(terms: &Terms, theirs: &[Vec<&Fault>], audit: &Audit) -> Recoveries {
         let (plan, desk) = (terms.plan, audit.record.subscriber);
         let (own, mut found) = (terms.strikes_of(Process::Subscriber(desk)), Recoveries::default());
-        let spells: Vec<Vec<Spell>> = theirs.iter().map(|theirs| spells(terms, [&own[..], theirs].concat())).collect();
+        let spells_with = |publisher: usize, deadline: &dyn Fn(&Fault) -> Nanos| {
+            spells([&own[..], &theirs[publisher]].concat(), deadline)
+        };
+        let behind = behind(audit);
+        for (publisher, behind) in behind.iter().enumerate() {
+            for Spell { span, deadline, entries, .. } in spells_with(publisher, &|fault| terms.target(fault)) {
+                if deadline >= FOREVER || span.until + catch_up(behind, span.until) > deadline.min(plan.duration) {
+                    found.over_par.extend(entries);
+                }
+            }
+        }
+
+        let spells: Vec<Vec<Spell>> =
+            (0..theirs.len()).map(|publisher| spells_with(publisher, &|fault| terms.deadline(fault))).collect();
         let has_room = |publisher| terms.physics.has_room_between(publisher, desk);
 
         for lost in audit.losses.iter().filter(|lost| has_room(lost.publisher)) {
@@ -69,7 +88,7 @@ impl Recoveries {
                 found.most_lost = found.most_lost.max((count > 0).then_some((count, lost.publisher, desk, span.from)));
             }
         }
-        for (publisher, behind) in behind(audit).iter().enumerate().filter(|&(publisher, _)| has_room(publisher)) {
+        for (publisher, behind) in behind.iter().enumerate().filter(|&(publisher, _)| has_room(publisher)) {
             for spell in
                 spells[publisher].iter().filter(|spell| spell.deadline < FOREVER && spell.span.until < plan.duration)
             {
@@ -111,19 +130,25 @@ impl Recoveries {
     }
 }
 
-fn spells(terms: &Terms, mut strikes: Vec<&Fault>) -> Vec<Spell> {
+fn spells(mut strikes: Vec<&Fault>, deadline: &dyn Fn(&Fault) -> Nanos) -> Vec<Spell> {
     strikes.sort_by_key(|strike| strike.span.from);
     let mut spells: Vec<Spell> = Vec::new();
     for strike in strikes {
         let Span { from, until } = strike.span;
-        let (deadline, crash) = (terms.deadline(strike), (strike.effect == Effect::Crash).then_some(from));
+        let (deadline, crash) = (deadline(strike), (strike.effect == Effect::Crash).then_some(from));
         match spells.last_mut().filter(|spell| from - MARGIN <= spell.deadline) {
             Some(spell) => {
                 spell.span.until = spell.span.until.max(until);
                 spell.deadline = spell.deadline.max(deadline);
                 spell.last_crash = spell.last_crash.max(crash);
+                spell.entries.push(strike.entry);
             }
-            None => spells.push(Spell { span: Span { from: from - MARGIN, until }, deadline, last_crash: crash }),
+            None => spells.push(Spell {
+                span: Span { from: from - MARGIN, until },
+                deadline,
+                last_crash: crash,
+                entries: vec![strike.entry],
+            }),
         }
     }
     spells

@@ -89,6 +89,11 @@ impl<'a> Terms<'a> {
         self.pars.get(&fault.entry).map_or(FOREVER, |par| fault.span.until + PARS_TO_BE_CURRENT * par)
     }
 
+    /// When a good bus would have them current.
+    pub(super) fn target(&self, fault: &Fault) -> Nanos {
+        self.pars.get(&fault.entry).map_or(FOREVER, |par| fault.span.until + par)
+    }
+
     pub(super) fn verdict_time(&self) -> Nanos {
         let deadlines =
             self.plan.faults.iter().map(|fault| self.deadline(fault)).filter(|&deadline| deadline < FOREVER);
