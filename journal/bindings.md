@@ -8,10 +8,11 @@ average between 28 and 110**. A quiet machine has not been measured. `make bench
 (300 topics, 411,000 msg/s, 1% loss) in each language side by side, and counts each whole process's CPU. Two identical
 Rust desks agreed within 1% in steady runs, but differed by 17% and more when desks had been behind.
 
-## Java: one copy of a batch, and a message that is only lent
+## Java: one copy of a batch, and a message that can be lent
 
 A poll writes its events into one run of bytes, which is copied into a Java array. Names cross once for each topic and
-epoch, and afterwards as a slot number. The handler sees one reused `Message`. The test `nothingIsAllocatedForAMessage`
+epoch, and afterwards as a slot number. Under `pollBorrowed` the handler sees one reused `Message`. The test
+`nothingIsAllocatedForABorrowedMessage`
 holds publishing and receiving together under one byte a message.
 
 | Runs in which the Rust desk kept up | Rust, ns a message | Java | ratio |
@@ -61,6 +62,43 @@ Building events runs no Python code, and a poll adds them straight to the subscr
 middle of a batch would discard messages with no notice. For the same reason asyncio waits on the descriptor and then
 polls without awaiting: a cancelled task is never holding events.
 
+## The easy call must be safe
+
+At first Java could only lend. A user kept `message.payload()` in a map, polled again, and read another topic's bytes.
+Copying in `payload()` alone would have been half a cure, since a kept `Message` showed a later message too. So `poll`
+and `run` now give messages that never change, and lending needs `pollBorrowed` and `borrowPayload()`. Python was
+already safe, and has a test that says so.
+
+| One real run at 411,000 msg/s, load average 30, with ages | Rust | Rust again | Java | Java, borrowed | Python, batches |
+|---|---|---|---|---|---|
+| ns a message | 817 | 830 | 1,061 | 957 | 1,470 |
+| times Rust | 1.00 | 1.02 | 1.30 | 1.17 | 1.80 |
+
+That is `make bench-bindings BINDINGS_FLAGS="1 10 rust-again java java-borrowed python-batches"`. Only the borrowing
+way meets the aim of 1.25. We take that price for a default that cannot show a wrong signal.
+
+A misspelt variable was the same kind of trap: `LINESIDE_KEYFILE` sent in clear. Every language loads its settings
+through one function, which now refuses any `LINESIDE_*` name that it does not know. So no tool may use that prefix.
+
+## An age is computed when it is asked for
+
+The bindings copy a batch before the application sees any of it, so an age fixed at the poll would be too young for
+all but the first message. Each message carries instead the moment of its publishing on this host's clock (`Moment`),
+and asking for the age reads the clock. That is also right for a message that was kept, queued for another thread, or
+pickled for another process of the host, and costs nothing to those who never ask. Java asks the library rather than
+`System.nanoTime`, which stands still while a host sleeps.
+
+## Events that can grow
+
+- **Java.** `Event` is not sealed and `Cause` is not an enum, so the compiler insists on a `default`.
+- **Python.** `Event` is `Message | Notice`, and causes are plain strings, so a type checker never finds a `match` complete.
+- **C, fields.** `lineside_poll` is an inline function that passes `sizeof` the event, and the library fills just that
+  much. The old symbol stays, with the old size, for programs that are already built.
+- **C, kinds.** The first try gave new kinds to whatever was compiled again. Our own earlier test program then crashed,
+  since it indexed a table by kind. A second poll function would have left the obvious one silently never saying
+  `Behind`. So a program defines `LINESIDE_ALL_EVENTS`, and without that the new names do not compile. The cost is that
+  a program which neither defines it nor names them is not told; it still has ages and the query.
+
 ## Runs that say nothing about the languages
 
 In thirteen runs the *Rust* desk fell behind too, by up to 7.9 million messages, while using under 0.4 cores. Most
@@ -75,5 +113,6 @@ ends, so that such a run cannot pass for a result.
 - **Warnings go to standard error**, not to `logging` or a Java logger, because a publisher's thread must never wait
   for the interpreter lock or a collection.
 - **Long waits are made of 20 ms ones**, so that another thread can subscribe, close or interrupt.
+- **An epoch is a type of its own** in Java and Python, only so that it prints in hexadecimal as it does elsewhere.
 - **One Debian package**, built with dpkg's own tools, which spares every new machine a build of `cargo-deb`. Lintian
   has two warnings, both because the library is not split into packages of its own.

@@ -1,7 +1,7 @@
 # The C API: crates/lineside-c.
 
 C_INCLUDE := crates/lineside-c/include
-C_TEST := $(CC) -std=c11 -D_DEFAULT_SOURCE -Wall -Wextra -Werror crates/lineside-c/tests/api.c
+C_TEST := $(CC) -std=c11 -D_DEFAULT_SOURCE -Wall -Wextra -Werror
 CHECKOUT_PKG_CONFIG := PKG_CONFIG_PATH=$(CURDIR)/crates/lineside-c pkg-config --define-variable=libdir=$(CURDIR)/target/debug
 STATIC_NEEDS := -lpthread -ldl -lm
 # Runs a command on a network of its own, which has only a loopback interface.
@@ -16,7 +16,11 @@ header: ## Regenerate lineside.h from the code
 test-c: tools
 	$(call need,pkg-config)
 	$(CARGO) build --locked -p lineside-c
-	$(C_TEST) -o target/debug/api-shared $$($(CHECKOUT_PKG_CONFIG) --cflags --libs "lineside = $(VERSION)")
-	$(C_TEST) -o target/debug/api-static -I$(C_INCLUDE) target/debug/liblineside.a $(STATIC_NEEDS)
+	$(C_TEST) crates/lineside-c/tests/api.c -o target/debug/api-shared $$($(CHECKOUT_PKG_CONFIG) --cflags --libs "lineside = $(VERSION)")
+	$(C_TEST) crates/lineside-c/tests/api.c -o target/debug/api-static -I$(C_INCLUDE) target/debug/liblineside.a $(STATIC_NEEDS)
+	for way in -DALREADY_BUILT -UALREADY_BUILT; do \
+		$(C_TEST) $$way crates/lineside-c/tests/first_header.c -o target/debug/first-header \
+			$$($(CHECKOUT_PKG_CONFIG) --cflags --libs lineside) && $(ALONE) target/debug/first-header || exit; \
+	done
 	$(ALONE) target/debug/api-shared
 	$(ALONE) target/debug/api-static

@@ -1,4 +1,4 @@
-"""Prints the aspects of every signal 017, and every notice about their publishers."""
+"""Prints the aspects of every signal 017, and every notice, with a warning whenever one may be stale."""
 
 import sys
 
@@ -9,5 +9,9 @@ with lineside.Subscriber("signal.*.017") as subscriber:
         match event:
             case lineside.Message(topic, payload):
                 print(f"{topic}: {payload.decode()}", flush=True)
+            case lineside.Behind(topic):
+                print(f"{topic} may be stale", file=sys.stderr)
+            case lineside.Current(topic):
+                print(f"{topic} is live again", file=sys.stderr)
             case notice:
                 print(notice, file=sys.stderr)

@@ -1,4 +1,4 @@
-"""The same as subscribe.py, as a task that shares its thread with others."""
+"""Much the same as subscribe.py, as a task that shares its thread with others."""
 
 import asyncio
 import sys

@@ -4,8 +4,10 @@
 //! middle of a batch and lose the rest.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
-use lineside::{Cause, Epoch, Event, Loss, Source, TopicId};
+use lineside::{Cause, Deafness, Epoch, Event, Loss, Moment, Source, TopicId};
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyInt, PyModule, PyString};
 use rustc_hash::FxHashMap;
@@ -30,25 +32,31 @@ impl EventMaker {
         Ok(Self { notices: py.import("lineside.events")?.unbind(), names: FxHashMap::default() })
     }
 
-    pub fn make<'py>(&mut self, py: Python<'py>, event: Event<'_>) -> PyResult<Option<Bound<'py, PyAny>>> {
-        let made = match event {
-            Event::Message(message) => Ok(Bound::new(py, self.message(py, message)?)?.into_any()),
+    /// Ages are as of `now`.
+    pub fn make<'py>(&mut self, py: Python<'py>, event: Event<'_>, now: Moment) -> Option<PyResult<Bound<'py, PyAny>>> {
+        Some(match event {
+            Event::Message(message) => self.message(py, message, now).and_then(|it| it.into_bound_py_any(py)),
             Event::Loss(loss) => self.loss(py, loss),
             Event::NewEpoch(source) => {
                 // Starting afresh is the simplest way not to keep the names of dead epochs for ever.
                 self.names.clear();
-                self.notice(py, "NewEpoch", source)
+                self.about(py, "NewEpoch", source)
             }
-            Event::Silent(source) => self.notice(py, "Silent", source),
-            Event::Back(source) => self.notice(py, "Back", source),
-            Event::Closed(source) => self.notice(py, "Closed", source),
-            Event::NameConflict(source) => self.notice(py, "NameConflict", source),
-            _ => return Ok(None),
-        };
-        made.map(Some)
+            Event::Silent(source) => self.about(py, "Silent", source),
+            Event::Back(source) => self.about(py, "Back", source),
+            Event::Closed(source) => self.about(py, "Closed", source),
+            Event::NameConflict(source) => self.about(py, "NameConflict", source),
+            Event::Behind(behind) => self.blank(py, "Behind").with("topic", behind.topic).with("lag", fit(behind.lag)),
+            Event::Current(current) => self.blank(py, "Current").with("topic", current.topic),
+            Event::Deaf(Deafness::NoPublisher) => self.blank(py, "Deaf").with("cause", "no_publisher"),
+            Event::Deaf(Deafness::OtherKey) => self.blank(py, "Deaf").with("cause", "other_key"),
+            Event::Deaf(_) => self.blank(py, "Deaf").with("cause", "unknown"),
+            Event::Hearing => self.blank(py, "Hearing"),
+            _ => return None,
+        })
     }
 
-    fn message(&mut self, py: Python<'_>, message: lineside::Message<'_>) -> PyResult<Message> {
+    fn message(&mut self, py: Python<'_>, message: lineside::Message<'_>, now: Moment) -> PyResult<Message> {
         let names = match self.names.entry((message.source.epoch, message.topic_id)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => place.insert(Names {
@@ -65,35 +73,47 @@ impl EventMaker {
             epoch: names.epoch.clone_ref(py),
             stream: names.stream.clone_ref(py),
             seq: message.seq.0,
+            published_ns: now.earlier_by(message.age).0,
         })
     }
 
     fn loss<'py>(&self, py: Python<'py>, loss: Loss<'_>) -> PyResult<Bound<'py, PyAny>> {
         let cause = match loss.cause {
             Cause::Expired => "expired",
-            _ => "publisher_gone",
+            Cause::PublisherGone => "publisher_gone",
+            _ => "unknown",
         };
-        let notice = self.notice(py, "Loss", loss.source)?;
-        set_field(&notice, "stream", loss.stream)?;
-        set_field(&notice, "first", loss.first.0)?;
-        set_field(&notice, "last", loss.last.map(|last| last.0))?;
-        set_field(&notice, "cause", cause)?;
-        Ok(notice)
+        let notice = self.about(py, "Loss", loss.source).with("stream", loss.stream).with("cause", cause);
+        notice.with("first", loss.first.0).with("last", loss.last.map(|last| last.0))
     }
 
-    fn notice<'py>(&self, py: Python<'py>, class: &str, source: Source<'_>) -> PyResult<Bound<'py, PyAny>> {
-        let notice = py.get_type::<PyAny>().call_method1("__new__", (self.notices.getattr(py, class)?,))?;
-        set_field(&notice, "publisher", source.publisher)?;
-        set_field(&notice, "epoch", epoch(self.notices.bind(py), source)?)?;
-        Ok(notice)
+    fn about<'py>(&self, py: Python<'py>, class: &str, source: Source<'_>) -> PyResult<Bound<'py, PyAny>> {
+        self.blank(py, class).with("publisher", source.publisher).with("epoch", epoch(self.notices.bind(py), source)?)
     }
+
+    fn blank<'py>(&self, py: Python<'py>, class: &str) -> PyResult<Bound<'py, PyAny>> {
+        py.get_type::<PyAny>().call_method1("__new__", (self.notices.getattr(py, class)?,))
+    }
+}
+
+/// A lag that is not known is the longest of durations, which would overflow a `timedelta`.
+pub fn fit(lag: Duration) -> Duration {
+    lag.min(Duration::from_nanos(i64::MAX as u64))
 }
 
 fn epoch<'py>(events: &Bound<'py, PyModule>, source: Source<'_>) -> PyResult<Bound<'py, PyInt>> {
     Ok(events.call_method1("Epoch", (source.epoch.0,))?.cast_into()?)
 }
 
-/// `object.__setattr__`, which is also how a frozen dataclass sets its own fields.
-fn set_field<'py>(instance: &Bound<'py, PyAny>, name: &str, value: impl IntoPyObject<'py>) -> PyResult<()> {
-    instance.py().get_type::<PyAny>().call_method1("__setattr__", (instance, name, value)).map(drop)
+trait WithField<'py> {
+    /// `object.__setattr__`, which is also how a frozen dataclass sets its own fields.
+    fn with(self, name: &str, value: impl IntoPyObject<'py>) -> Self;
+}
+
+impl<'py> WithField<'py> for PyResult<Bound<'py, PyAny>> {
+    fn with(self, name: &str, value: impl IntoPyObject<'py>) -> Self {
+        let notice = self?;
+        notice.py().get_type::<PyAny>().call_method1("__setattr__", (&notice, name, value))?;
+        Ok(notice)
+    }
 }

@@ -1,5 +1,8 @@
 //! `lineside.Message`. It is native, where the notices are dataclasses, because making one is most of a desk's work.
 
+use std::time::Duration;
+
+use lineside::Moment;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyInt, PyString, PyTuple, PyType};
 
@@ -18,11 +21,14 @@ pub struct Message {
     pub stream: Py<PyString>,
     /// Its number in that stream, from 1.
     pub seq: u64,
+    /// When it was published, by this host's CLOCK_BOOTTIME. It is pickled, but not compared.
+    pub published_ns: i64,
 }
 
 #[pymethods]
 impl Message {
     #[new]
+    #[pyo3(signature = (topic, payload, publisher, epoch, stream, seq, published_ns=None))]
     fn new(
         topic: Py<PyString>,
         payload: Py<PyBytes>,
@@ -30,8 +36,17 @@ impl Message {
         epoch: Py<PyInt>,
         stream: Py<PyString>,
         seq: u64,
+        published_ns: Option<i64>,
     ) -> Self {
-        Self { topic, payload, publisher, epoch, stream, seq }
+        let published_ns = published_ns.unwrap_or_else(|| Moment::now().0);
+        Self { topic, payload, publisher, epoch, stream, seq, published_ns }
+    }
+
+    /// How long ago it was published, as of now. It errs old, by a millisecond and the network's delay, and trusts no
+    /// wall clock. After pickling it is right on the same host only, until that restarts.
+    #[getter]
+    fn age(&self) -> Duration {
+        Moment(self.published_ns).elapsed()
     }
 
     #[classattr]
@@ -52,8 +67,8 @@ impl Message {
         PyString::new(py, form).rem(self.fields(py)?)
     }
 
-    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyType>, Bound<'py, PyTuple>)> {
-        Ok((py.get_type::<Self>(), self.fields(py)?))
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyType>, Bound<'py, PyAny>)> {
+        Ok((py.get_type::<Self>(), self.fields(py)?.add((self.published_ns,))?))
     }
 }
 

@@ -5,16 +5,13 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lineside::SubscriptionId;
+use lineside::{Moment, SubscriptionId};
 use pyo3::intern;
 use pyo3::prelude::*;
 
 use crate::error::exception;
-use crate::events::EventMaker;
+use crate::events::{EventMaker, fit};
 use crate::handle::Handle;
-
-/// A filled gap can release 100,000 events at once. Their objects would overflow the processor's cache.
-const MAX_BATCH_EVENTS: usize = 1024;
 
 #[pyclass(frozen, module = "lineside._native")]
 pub struct Subscriber(Handle<Open>);
@@ -44,12 +41,18 @@ impl Subscriber {
     fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64) -> PyResult<()> {
         let timeout = Duration::try_from_secs_f64(timeout_s).unwrap_or_default();
         let Open { subscriber, maker } = &mut *self.0.lock(py)?;
-        let batch = py.detach(|| subscriber.poll_at_most(MAX_BATCH_EVENTS, timeout)).map_err(exception)?;
+        let batch = py.detach(|| subscriber.poll(timeout)).map_err(exception)?;
         if !batch.is_empty() {
-            let events = batch.filter_map(|event| maker.make(py, event).transpose()).collect::<PyResult<Vec<_>>>()?;
+            let now = Moment::now();
+            let events = batch.all_at_once().filter_map(|event| maker.make(py, event, now));
+            let events = events.collect::<PyResult<Vec<_>>>()?;
             queue.call_method1(intern!(py, "extend"), (events,))?;
         }
         Ok(())
+    }
+
+    fn freshness(&self, py: Python<'_>, pattern: &str) -> PyResult<Option<(Duration, bool)>> {
+        Ok(self.0.lock(py)?.subscriber.freshness(pattern).map(|found| (fit(found.lag), found.is_behind)))
     }
 
     fn fileno(&self, py: Python<'_>) -> PyResult<i32> {

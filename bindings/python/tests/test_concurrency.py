@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lineside import Closed, Message, NewEpoch, Publisher, Subscriber
+from lineside import Closed, Deaf, Message, NewEpoch, Publisher, Subscriber
 
 
 def test_other_threads_run_during_a_native_wait(subscriber: Subscriber) -> None:
@@ -81,7 +81,7 @@ def test_one_task_waits_and_close_ends_its_loop(subscriber: Subscriber) -> None:
         (refused,), (waiting,) = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         assert isinstance(refused.exception(), RuntimeError)
         subscriber.close()
-        assert await waiting == []
+        assert all(isinstance(event, Deaf) for event in await waiting)
 
     asyncio.run(scenario())
 

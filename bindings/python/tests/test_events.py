@@ -13,7 +13,7 @@ def messages(events: Iterable[Event], count: int) -> list[Message]:
 
 def test_an_epoch_comes_first_and_events_are_plain_values(subscriber: Subscriber, publisher: Publisher) -> None:
     assert publisher.publish("signal.17", b"clear") == 1
-    events = [next(subscriber), next(subscriber)]
+    events = list(itertools.islice((event for event in subscriber if isinstance(event, NewEpoch | Message)), 2))
     epoch = publisher.epoch
     assert events == [NewEpoch("north", epoch), Message("signal.17", b"clear", "north", epoch, "signal.17", 1)]
     assert repr(events[1]).startswith("Message(topic='signal.17', payload=b'clear', ")
@@ -80,7 +80,8 @@ def test_an_epoch_prints_in_hexadecimal(subscriber: Subscriber, publisher: Publi
     publisher.publish("signal.17", b"")
     digits = publisher.epoch.to_bytes(8).hex()
     assert str(publisher.epoch) == f"{publisher.epoch}" == digits
-    for event in pickle.loads(pickle.dumps([next(subscriber), *messages(subscriber, 1)])):
+    new_epoch = next(event for event in subscriber if isinstance(event, NewEpoch))
+    for event in pickle.loads(pickle.dumps([new_epoch, *messages(subscriber, 1)])):
         assert f"epoch={digits}" in repr(event)
 
 

@@ -19,7 +19,7 @@ public class Peer {
         try (Subscriber subscriber = Subscriber.open()) {
             subscriber.subscribe("yard.*");
             System.out.println("ready");
-            subscriber.run(it -> System.out.println(it.publisher() + " " + it.epoch() + " " + describe(it)));
+            subscriber.run(event -> System.out.println(source(event) + " " + describe(event) + dawdle(event)));
         }
     }
 
@@ -35,6 +35,23 @@ public class Peer {
         }
     }
 
+    private static String source(Event event) {
+        return event instanceof Event.FromPublisher it ? it.publisher() + " " + it.epoch() : "-";
+    }
+
+    private static String dawdle(Event event) {
+        String delay = System.getenv("PEER_DELAY_MS");
+        if (delay == null || !(event instanceof Message message)) {
+            return "";
+        }
+        try {
+            Thread.sleep(Long.parseLong(delay));
+        } catch (InterruptedException never) {
+            throw new AssertionError(never);
+        }
+        return " " + message.age().toMillis();
+    }
+
     private static String describe(Event event) {
         if (event instanceof Message it) {
             String payload = HexFormat.of().formatHex(it.payloadBytes());
@@ -44,6 +61,15 @@ public class Peer {
             String last = it.last().isPresent() ? unsigned(it.last().getAsLong()) : "open";
             String cause = it.cause().name().toLowerCase(Locale.ROOT);
             return String.join(" ", "loss", it.stream(), unsigned(it.first()), last, cause);
+        }
+        if (event instanceof Event.Behind it) {
+            return "Behind " + it.topic() + " " + it.lag().toMillis();
+        }
+        if (event instanceof Event.Current it) {
+            return "Current " + it.topic();
+        }
+        if (event instanceof Event.Deaf it) {
+            return "Deaf " + it.cause().name().toLowerCase(Locale.ROOT);
         }
         return event.getClass().getSimpleName();
     }

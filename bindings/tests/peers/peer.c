@@ -1,9 +1,11 @@
 /* See peer.rs. */
 
+#define LINESIDE_ALL_EVENTS
 #include <inttypes.h>
 #include <lineside.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 #define TEXT(text) (int)(text).size, (text).data
 
@@ -36,20 +38,35 @@ static void publish(const char *name) {
 }
 
 static void show(const lineside_event *event) {
-    static const char *const notices[] = {
-        [LINESIDE_NEW_EPOCH] = "NewEpoch", [LINESIDE_SILENT] = "Silent",              [LINESIDE_BACK] = "Back",
-        [LINESIDE_CLOSED] = "Closed",      [LINESIDE_NAME_CONFLICT] = "NameConflict",
-    };
-    printf("%.*s %" LINESIDE_PRI_EPOCH " ", TEXT(event->publisher), event->epoch);
-    if (event->kind == LINESIDE_MESSAGE) {
+    static const char *const causes[] = {"none", "expired", "publisher_gone", "no_publisher", "other_key"};
+    const char *delay_ms = getenv("PEER_DELAY_MS");
+    if (event->publisher.size)
+        printf("%.*s %" LINESIDE_PRI_EPOCH " ", TEXT(event->publisher), event->epoch);
+    else
+        printf("- ");
+    switch (event->kind) {
+    case LINESIDE_MESSAGE:
         printf("message %.*s %" PRIu64 " %.*s ", TEXT(event->stream), event->seq, TEXT(event->topic));
         for (size_t at = 0; at < event->payload_size; at++) printf("%02x", event->payload[at]);
-    } else if (event->kind == LINESIDE_LOSS) {
+        if (delay_ms) {
+            usleep(1000 * atoi(delay_ms));
+            printf(" %" PRIu64, lineside_age_ns(event) / 1000000);
+        }
+        break;
+    case LINESIDE_LOSS:
         printf("loss %.*s %" PRIu64 " ", TEXT(event->stream), event->seq);
         event->last_seq == UINT64_MAX ? printf("open") : printf("%" PRIu64, event->last_seq);
-        printf(event->cause == LINESIDE_CAUSE_EXPIRED ? " expired" : " publisher_gone");
-    } else {
-        printf("%s", notices[event->kind]);
+        printf(" %s", causes[event->cause]);
+        break;
+    case LINESIDE_NEW_EPOCH: printf("NewEpoch"); break;
+    case LINESIDE_SILENT: printf("Silent"); break;
+    case LINESIDE_BACK: printf("Back"); break;
+    case LINESIDE_CLOSED: printf("Closed"); break;
+    case LINESIDE_NAME_CONFLICT: printf("NameConflict"); break;
+    case LINESIDE_BEHIND: printf("Behind %.*s %" PRIu64, TEXT(event->topic), event->lag_ns / 1000000); break;
+    case LINESIDE_CURRENT: printf("Current %.*s", TEXT(event->topic)); break;
+    case LINESIDE_DEAF: printf("Deaf %s", causes[event->cause]); break;
+    case LINESIDE_HEARING: printf("Hearing"); break;
     }
     printf("\n");
 }

@@ -2,9 +2,15 @@
 
 import asyncio
 import itertools
+import os
 import sys
+import time
+from datetime import timedelta
 
 import lineside
+
+MS = timedelta(milliseconds=1)
+DELAY_MS = int(os.environ.get("PEER_DELAY_MS", 0))
 
 
 def publish(name: str) -> None:
@@ -20,11 +26,21 @@ def show(event: lineside.Event) -> None:
     match event:
         case lineside.Message():
             what = f"message {event.stream} {event.seq} {event.topic} {event.payload.hex()}"
+            if DELAY_MS:
+                time.sleep(DELAY_MS / 1000)
+                what += f" {event.age // MS}"
         case lineside.Loss():
             what = f"loss {event.stream} {event.first} {'open' if event.last is None else event.last} {event.cause}"
+        case lineside.Behind(topic, lag):
+            what = f"Behind {topic} {lag // MS}"
+        case lineside.Current(topic):
+            what = f"Current {topic}"
+        case lineside.Deaf(cause):
+            what = f"Deaf {cause}"
         case _:
             what = type(event).__name__
-    print(event.publisher, event.epoch, what, flush=True)
+    has_source = (lineside.Message, lineside.PublisherNotice)
+    print(f"{event.publisher} {event.epoch}" if isinstance(event, has_source) else "-", what, flush=True)
 
 
 async def show_all(subscriber: lineside.Subscriber) -> None:

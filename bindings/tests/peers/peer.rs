@@ -1,13 +1,14 @@
 //! The program that the tests drive, which is written once in each language.
 //!
 //! `peer publish NAME` prints its epoch, and publishes each line of its input, given in hexadecimal, on `yard.up` and
-//! `yard.down` in turn. `peer subscribe` prints `ready`, and then a line for each event.
+//! `yard.down` in turn. `peer subscribe` prints `ready`, and then a line for each event. With
+//! `PEER_DELAY_MS` set it takes that long over a message, and adds the age that the message then has to its line.
 
 use std::error::Error;
 use std::time::Duration;
-use std::{env, io};
+use std::{env, io, thread};
 
-use lineside::{Cause, Config, Event, Loss, Message, Publisher, Source, Subscriber};
+use lineside::{Behind, Cause, Config, Current, Deafness, Event, Loss, Message, Moment, Publisher, Source, Subscriber};
 
 fn main() -> Result<(), Box<dyn Error>> {
     match env::args().nth(2) {
@@ -30,28 +31,41 @@ fn subscribe() -> Result<(), Box<dyn Error>> {
     let mut subscriber = Subscriber::open(&Config::load()?)?;
     subscriber.subscribe("yard.*")?;
     println!("ready");
+    let delay = env::var("PEER_DELAY_MS").ok().map(|ms| ms.parse().map(Duration::from_millis)).transpose()?;
     loop {
-        for (Source { publisher, epoch }, what) in subscriber.poll(Duration::MAX)?.filter_map(describe) {
-            println!("{publisher} {epoch:?} {what}");
+        let mut batch = subscriber.poll(Duration::MAX)?;
+        while let (now, Some(event)) = (Moment::now(), batch.next()) {
+            match (event, delay) {
+                (Event::Message(message), Some(delay)) => {
+                    thread::sleep(delay);
+                    println!("{} {}", describe(event), now.earlier_by(message.age).elapsed().as_millis());
+                }
+                _ => println!("{}", describe(event)),
+            }
         }
     }
 }
 
-fn describe(event: Event<'_>) -> Option<(Source<'_>, String)> {
-    Some(match event {
+fn describe(event: Event<'_>) -> String {
+    let about = |Source { publisher, epoch }, what: &str| format!("{publisher} {epoch:?} {what}");
+    match event {
         Event::Message(Message { source, stream, seq, topic, payload, .. }) => {
-            (source, format!("message {stream} {} {topic} {}", seq.0, hex::encode(payload)))
+            about(source, &format!("message {stream} {} {topic} {}", seq.0, hex::encode(payload)))
         }
         Event::Loss(Loss { source, stream, first, last, cause, .. }) => {
             let last = last.map_or("open".to_owned(), |last| last.0.to_string());
             let cause = if cause == Cause::Expired { "expired" } else { "publisher_gone" };
-            (source, format!("loss {stream} {} {last} {cause}", first.0))
+            about(source, &format!("loss {stream} {} {last} {cause}", first.0))
         }
-        Event::NewEpoch(source) => (source, "NewEpoch".to_owned()),
-        Event::Silent(source) => (source, "Silent".to_owned()),
-        Event::Back(source) => (source, "Back".to_owned()),
-        Event::Closed(source) => (source, "Closed".to_owned()),
-        Event::NameConflict(source) => (source, "NameConflict".to_owned()),
-        _ => return None,
-    })
+        Event::NewEpoch(source) => about(source, "NewEpoch"),
+        Event::Silent(source) => about(source, "Silent"),
+        Event::Back(source) => about(source, "Back"),
+        Event::Closed(source) => about(source, "Closed"),
+        Event::NameConflict(source) => about(source, "NameConflict"),
+        Event::Behind(Behind { topic, lag, .. }) => format!("- Behind {topic} {}", lag.as_millis()),
+        Event::Current(Current { topic, .. }) => format!("- Current {topic}"),
+        Event::Deaf(Deafness::OtherKey) => "- Deaf other_key".to_owned(),
+        Event::Deaf(Deafness::NoPublisher) => "- Deaf no_publisher".to_owned(),
+        other => format!("- {other:?}"),
+    }
 }

@@ -1,10 +1,12 @@
 //! Every language against every other, on kernel multicast.
 
+use std::io::Write;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use lineside_interop::{Program, c, java, python};
+use lineside_seal::Keyring;
 use lineside_testnet::{Direction, Link, Network, mortal};
 
 const LANGUAGES: [&str; 4] = ["rust", "c", "python", "java"];
@@ -20,9 +22,11 @@ fn peer(language: &str) -> Command {
     }
 }
 
-fn start_subscribers(network: &Network) -> Vec<Program> {
+fn start_subscribers(network: &Network, variables: &[(&str, &str)]) -> Vec<Program> {
     let ways = LANGUAGES.map(|language| (language, "subscribe")).into_iter().chain([("python", "subscribe-async")]);
-    let start = |((language, way), host)| Program::start(network.host(host), peer(language).arg(way));
+    let start = |((language, way), host)| {
+        Program::start(network.host(host), peer(language).arg(way).envs(variables.iter().copied()))
+    };
     let subscribers: Vec<_> = ways.zip(LANGUAGES.len()..).map(start).collect();
     subscribers.iter().for_each(|subscriber| assert_eq!(subscriber.next_line(), "ready"));
     subscribers
@@ -45,9 +49,13 @@ fn payload(publisher: usize, seq: usize) -> String {
     hex::encode((0..size).map(|at| (at * 31 + seq + publisher) as u8).collect::<Vec<_>>())
 }
 
-/// On a busy machine any publisher may fall silent for a moment.
+/// On a busy machine any publisher may fall silent for a moment, and any desk fall behind.
 fn is_certain(line: &str) -> bool {
-    !line.ends_with(" Silent") && !line.ends_with(" Back")
+    !line.ends_with(" Silent") && !line.ends_with(" Back") && !line.starts_with("- ")
+}
+
+fn last_number(line: &str) -> u128 {
+    line.rsplit(' ').next().unwrap().parse().expect(line)
 }
 
 #[test]
@@ -58,7 +66,7 @@ fn every_language_gets_all_that_every_other_sends_under_loss() {
     let links = || (LANGUAGES.len()..HOSTS).map(Link::Host);
     let losses = links().flat_map(|link| [(link, Direction::Down, 0.05), (link, Direction::Up, 0.05)]);
     network.set_losses(&losses.collect::<Vec<_>>()).unwrap();
-    let subscribers = start_subscribers(&network);
+    let subscribers = start_subscribers(&network, &[]);
     let start = |(host, language)| start_publisher(&network, host, language, "5m");
     let mut publishers: Vec<_> = LANGUAGES.into_iter().enumerate().map(start).collect();
 
@@ -108,7 +116,7 @@ fn every_language_refuses_a_misspelt_variable() {
 #[ignore = "needs what `make test-languages` builds"]
 fn every_language_is_told_of_silence_loss_and_a_restart() {
     let network = Network::with_hosts(HOSTS).unwrap();
-    let subscribers = start_subscribers(&network);
+    let subscribers = start_subscribers(&network, &[]);
     let all_await = |expected: String| subscribers.iter().for_each(|it| drop(it.first_line(|line| line == expected)));
     let all_get_next = |expected: String| {
         subscribers
@@ -135,4 +143,77 @@ fn every_language_is_told_of_silence_loss_and_a_restart() {
     all_get_next(format!("{source} loss yard 4 open publisher_gone"));
     all_get_next(format!("{successor} NewEpoch"));
     all_get_next(format!("{successor} message yard 1 yard.up 04"));
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_language_is_told_of_an_empty_bus_and_of_another_key() {
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let subscribers = start_subscribers(&network, &[]);
+    let all_get_next = |expected| subscribers.iter().for_each(|it| assert_eq!(it.next_line(), expected, "{it}"));
+    all_get_next("- Deaf no_publisher");
+
+    let mut key_file = tempfile::NamedTempFile::new().unwrap();
+    key_file.write_all(Keyring::generate().to_secret_text().as_bytes()).unwrap();
+    let mut command = peer("rust");
+    let mut sealed =
+        Program::start(network.host(0), command.args(["publish", "sealed"]).env("LINESIDE_KEY_FILE", key_file.path()));
+    sealed.tell("01");
+    all_get_next("- Deaf other_key");
+
+    let _plain = start_publisher(&network, 1, "rust", "5m");
+    subscribers.iter().for_each(|it| drop(it.first_line(|line| line == "- Hearing")));
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_language_is_behind_while_cut_off_and_current_afterwards() {
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let subscribers = start_subscribers(&network, &[("LINESIDE_BEHIND_AFTER", "700ms")]);
+    let (mut publisher, _) = start_publisher(&network, 0, "rust", "5m");
+    publisher.tell("01");
+    subscribers.iter().for_each(|it| drop(it.first_line(|line| line.contains(" message "))));
+
+    network.cut(Link::Host(0)).unwrap();
+    for subscriber in &subscribers {
+        let lag_ms = last_number(&subscriber.first_line(|line| line.starts_with("- Behind yard.up ")));
+        assert!((700..120_000).contains(&lag_ms), "{subscriber}: {lag_ms}");
+    }
+    network.heal(Link::Host(0)).unwrap();
+    subscribers.iter().for_each(|it| drop(it.first_line(|line| line == "- Current yard.up")));
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn a_slow_application_in_any_language_sees_true_ages_and_is_told_that_it_is_behind() {
+    const MESSAGES: u128 = 600;
+    const DELAY_MS: u128 = 5;
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let mut subscribers = start_subscribers(&network, &[("PEER_DELAY_MS", &DELAY_MS.to_string())]);
+    let witness = Program::start(network.host(1), peer("rust").arg("subscribe"));
+    assert_eq!(witness.next_line(), "ready");
+    let (mut publisher, _) = start_publisher(&network, 0, "rust", "5m");
+    subscribers.iter().for_each(|it| drop(it.first_line(|line| line.ends_with(" NewEpoch"))));
+
+    // All are published before any is taken, so each is at least as old as the time spent on it and those before it.
+    subscribers.iter_mut().for_each(|subscriber| subscriber.process.pause().unwrap());
+    (0..MESSAGES).for_each(|_| publisher.tell("01"));
+    witness.first_line(|line| line.contains(&format!(" message yard {MESSAGES} ")));
+    subscribers.iter_mut().for_each(|subscriber| subscriber.process.resume().unwrap());
+
+    for subscriber in &subscribers {
+        let (mut taken, mut is_behind) = (0, false);
+        while taken < MESSAGES {
+            let line = subscriber.next_line();
+            if line.contains(" message ") {
+                taken += 1;
+                assert!((taken * DELAY_MS..120_000).contains(&last_number(&line)), "{subscriber}: {line}");
+            }
+            is_behind = line.starts_with("- Behind yard.up ") || is_behind && line != "- Current yard.up";
+            assert!(is_behind || taken != MESSAGES - 100, "{subscriber} takes an old message for a live one");
+        }
+        if is_behind {
+            subscriber.first_line(|line| line == "- Current yard.up");
+        }
+    }
 }

@@ -1,9 +1,32 @@
-/* Prints the aspects of every signal 017, and every notice about their publishers.
+/* Prints the aspects of every signal 017, and every notice, with a warning whenever one may be stale.
  * With the package installed:   cc subscribe.c $(pkg-config --cflags --libs lineside)
  * In a checkout, after `make`:  cc subscribe.c $(PKG_CONFIG_PATH=$PWD/.. pkg-config --cflags --libs lineside) */
 
+#define LINESIDE_ALL_EVENTS
 #include <lineside.h>
 #include <stdio.h>
+
+#define TEXT(text) (int)(text).size, (text).data
+
+static void show(const lineside_event *it) {
+    switch (it->kind) {
+    case LINESIDE_MESSAGE:
+        printf("%.*s: %.*s\n", TEXT(it->topic), (int)it->payload_size, it->payload);
+        if (lineside_age_ns(it) > 1000000000) fprintf(stderr, "that was %.1f s old\n", lineside_age_ns(it) / 1e9);
+        break;
+    case LINESIDE_BEHIND:
+        fprintf(stderr, "%.*s may be stale\n", TEXT(it->topic));
+        break;
+    case LINESIDE_CURRENT:
+        fprintf(stderr, "%.*s is live again\n", TEXT(it->topic));
+        break;
+    case LINESIDE_DEAF:
+        fprintf(stderr, it->cause == LINESIDE_CAUSE_OTHER_KEY ? "the key is wrong\n" : "no publisher is heard\n");
+        break;
+    default:
+        fprintf(stderr, "%s %.*s\n", lineside_kind_name(it->kind), TEXT(it->publisher));
+    }
+}
 
 int main(void) {
     lineside_subscriber *subscriber;
@@ -13,12 +36,7 @@ int main(void) {
         lineside_event events[64];
         size_t count;
         status = lineside_poll(subscriber, events, 64, -1, &count);
-        for (const lineside_event *it = events; it < events + count; it++) {
-            if (it->kind == LINESIDE_MESSAGE)
-                printf("%.*s: %.*s\n", (int)it->topic.size, it->topic.data, (int)it->payload_size, it->payload);
-            else
-                fprintf(stderr, "notice %d about %.*s\n", it->kind, (int)it->publisher.size, it->publisher.data);
-        }
+        for (size_t index = 0; index < count; index++) show(&events[index]);
         fflush(stdout);
     }
     fprintf(stderr, "%s\n", lineside_last_error());

@@ -5,6 +5,8 @@
  * Ownership  The library copies what it is given. Each handle is released by its own _free or _close function.
  * Threads    Threads may share a publisher. A subscriber or a config belongs to one thread at a time.
  *            A handle must not be used after fork(), nor while or after it is released.
+ * Events     Define LINESIDE_ALL_EVENTS before including this, and pass over any kind of event that you do not know.
+ *            Without it you get only the first seven kinds, and so are never told that you are behind or deaf.
  * Warnings   go to standard error, unless lineside_on_warning() says otherwise. */
 
 #ifndef LINESIDE_H
@@ -58,53 +60,19 @@ typedef enum lineside_status {
 } lineside_status;
 
 /**
- * What an event says.
+ * How live the picture of a topic is.
  */
-typedef enum lineside_event_kind {
-    LINESIDE_MESSAGE = 1,
+typedef enum lineside_freshness {
     /**
-     * Messages `seq` to `last_seq` of `stream` will never come. It is ">" for topics whose names never arrived.
+     * No publisher is known to have such a topic, or it is not subscribed to. The lag is UINT64_MAX.
      */
-    LINESIDE_LOSS = 2,
+    LINESIDE_IS_UNKNOWN = 0,
+    LINESIDE_IS_CURRENT = 1,
     /**
-     * A publisher has been found, or has restarted. This comes before the epoch's first message.
+     * The lag is `behind_after` or more.
      */
-    LINESIDE_NEW_EPOCH = 3,
-    /**
-     * The publisher cannot be heard, so what it last said may be stale.
-     */
-    LINESIDE_SILENT = 4,
-    /**
-     * A silent publisher can be heard again.
-     */
-    LINESIDE_BACK = 5,
-    /**
-     * The publisher has closed, and all it sent is accounted for.
-     */
-    LINESIDE_CLOSED = 6,
-    /**
-     * Two live processes use this publisher's name. Their epochs tell their messages apart.
-     */
-    LINESIDE_NAME_CONFLICT = 7,
-} lineside_event_kind;
-
-/**
- * Why messages were lost.
- */
-typedef enum lineside_cause {
-    /**
-     * The event is not a loss.
-     */
-    LINESIDE_CAUSE_NONE = 0,
-    /**
-     * They left the publisher's window before they could be repaired.
-     */
-    LINESIDE_CAUSE_EXPIRED = 1,
-    /**
-     * The publisher has gone, and its window with it.
-     */
-    LINESIDE_CAUSE_PUBLISHER_GONE = 2,
-} lineside_cause;
+    LINESIDE_IS_BEHIND = 2,
+} lineside_freshness;
 
 /**
  * Settings for opening publishers and subscribers.
@@ -122,13 +90,14 @@ typedef struct lineside_publisher lineside_publisher;
 typedef struct lineside_subscriber lineside_subscriber;
 
 /**
- * One message of a batch.
+ * What an event says. Kinds after the seventh, to which later versions add, need LINESIDE_ALL_EVENTS.
  */
-typedef struct lineside_outgoing {
-    uint32_t topic_id;
-    const void *payload;
-    size_t payload_size;
-} lineside_outgoing;
+typedef uint32_t lineside_event_kind;
+
+/**
+ * Why messages were lost, or why a subscriber is deaf. Later versions add causes.
+ */
+typedef uint32_t lineside_cause;
 
 /**
  * UTF-8 text. It does NOT end in a zero: print it with "%.*s".
@@ -137,6 +106,56 @@ typedef struct lineside_text {
     const char *data;
     size_t size;
 } lineside_text;
+
+/**
+ * A message or a notice. Fields that do not apply are zero or empty; no pointer is NULL. Later versions
+ * add fields at the end, which programs that were built earlier never see.
+ */
+typedef struct lineside_event {
+    lineside_event_kind kind;
+    lineside_cause cause;
+    struct lineside_text publisher;
+    uint64_t epoch;
+    /**
+     * For a message or a loss.
+     */
+    struct lineside_text stream;
+    /**
+     * A message's number in its stream, from 1, or the first number lost.
+     */
+    uint64_t seq;
+    /**
+     * The last number lost, or UINT64_MAX if nobody can know: everything from `seq` on may be lost.
+     */
+    uint64_t last_seq;
+    /**
+     * For a message, LINESIDE_BEHIND or LINESIDE_CURRENT.
+     */
+    struct lineside_text topic;
+    /**
+     * Together with `epoch` this identifies the topic, so it makes a cheap key for a cache.
+     */
+    uint32_t topic_id;
+    const uint8_t *payload;
+    size_t payload_size;
+    /**
+     * When a message was published, by this host's CLOCK_BOOTTIME. lineside_age_ns() turns it into an age.
+     */
+    int64_t published_ns;
+    /**
+     * For LINESIDE_BEHIND.
+     */
+    uint64_t lag_ns;
+} lineside_event;
+
+/**
+ * One message of a batch.
+ */
+typedef struct lineside_outgoing {
+    uint32_t topic_id;
+    const void *payload;
+    size_t payload_size;
+} lineside_outgoing;
 
 /**
  * One counter. Its name and help last for ever.
@@ -152,38 +171,90 @@ typedef struct lineside_counter {
 } lineside_counter;
 
 /**
- * A message or a notice. Fields that do not apply are zero or empty; no pointer is NULL.
- */
-typedef struct lineside_event {
-    enum lineside_event_kind kind;
-    enum lineside_cause cause;
-    struct lineside_text publisher;
-    uint64_t epoch;
-    /**
-     * For a message or a loss.
-     */
-    struct lineside_text stream;
-    /**
-     * A message's number in its stream, from 1, or the first number lost.
-     */
-    uint64_t seq;
-    /**
-     * The last number lost, or UINT64_MAX if nobody can know: everything from `seq` on may be lost.
-     */
-    uint64_t last_seq;
-    struct lineside_text topic;
-    /**
-     * Together with `epoch` this identifies the topic, so it makes a cheap key for a cache.
-     */
-    uint32_t topic_id;
-    const uint8_t *payload;
-    size_t payload_size;
-} lineside_event;
-
-/**
  * Takes one warning, which lasts only for the call. It may be called from any thread, and must not call the library.
  */
 typedef void (*lineside_warning_handler)(void *context, const char *warning);
+
+/**
+ * The first kind of event: a whole message, in its stream's order.
+ */
+#define LINESIDE_MESSAGE 1
+
+/**
+ * Messages `seq` to `last_seq` of `stream` will never come. It is ">" for topics whose names never arrived.
+ */
+#define LINESIDE_LOSS 2
+
+/**
+ * A publisher has been found, or has restarted. This comes before the epoch's first message.
+ */
+#define LINESIDE_NEW_EPOCH 3
+
+/**
+ * The publisher cannot be heard, so what it last said may be stale.
+ */
+#define LINESIDE_SILENT 4
+
+/**
+ * A silent publisher can be heard again.
+ */
+#define LINESIDE_BACK 5
+
+/**
+ * The publisher has closed, and all it sent is accounted for.
+ */
+#define LINESIDE_CLOSED 6
+
+/**
+ * Two live processes use this publisher's name. Their epochs tell their messages apart.
+ */
+#define LINESIDE_NAME_CONFLICT 7
+
+/**
+ * Your picture of `topic` may be stale: it is complete only up to `lag_ns` ago, which is `behind_after` or more. The
+ * topic ">" stands for any. This and the next three kinds name no publisher, and overtake waiting messages.
+ */
+#define LINESIDE_BEHIND 8
+
+/**
+ * `topic` is no longer behind. Every topic begins so.
+ */
+#define LINESIDE_CURRENT 9
+
+/**
+ * No publisher at all has been heard for half a second, for the reason in `cause`.
+ */
+#define LINESIDE_DEAF 10
+
+/**
+ * A deaf subscriber hears a publisher.
+ */
+#define LINESIDE_HEARING 11
+
+/**
+ * The event has no cause to give.
+ */
+#define LINESIDE_CAUSE_NONE 0
+
+/**
+ * The messages left the publisher's window before they could be repaired.
+ */
+#define LINESIDE_CAUSE_EXPIRED 1
+
+/**
+ * The publisher has gone, and its window with it.
+ */
+#define LINESIDE_CAUSE_PUBLISHER_GONE 2
+
+/**
+ * Nothing is heard, or no publisher that answers.
+ */
+#define LINESIDE_CAUSE_NO_PUBLISHER 3
+
+/**
+ * Only traffic under another key is heard. To have no key is to have another.
+ */
+#define LINESIDE_CAUSE_OTHER_KEY 4
 
 #ifdef __cplusplus
 extern "C" {
@@ -209,6 +280,17 @@ enum lineside_status lineside_config_set(struct lineside_config *config, const c
  * Releases settings. What was opened with them is not affected. NULL is allowed.
  */
 void lineside_config_free(struct lineside_config *config);
+
+/**
+ * How long ago a message was published, as of this call. It errs old, by a millisecond and the network's delay, and
+ * trusts no wall clock. It works for a copy of the event, at any later time. It is 0 for a notice or NULL.
+ */
+uint64_t lineside_age_ns(const struct lineside_event *event);
+
+/**
+ * A kind of event in words, such as "behind". The string is never NULL, and lasts for ever.
+ */
+const char *lineside_kind_name(lineside_event_kind kind);
 
 /**
  * Starts a new epoch of the publisher `name`. A NULL `config` stands for lineside_config_load(NULL, ...).
@@ -308,15 +390,25 @@ enum lineside_status lineside_subscribe(struct lineside_subscriber *subscriber,
 enum lineside_status lineside_unsubscribe(struct lineside_subscriber *subscriber, uint64_t subscription_id);
 
 /**
- * Stores the next events, at most `capacity`, waiting up to `timeout_ns` for the first (for ever, if it is
- * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
- * subscriber next polls, subscribes, unsubscribes or closes.
+ * What lineside_poll() calls. Use it directly only from another language, with the size of your own lineside_event,
+ * and UINT32_MAX as the newest kind of event that you can take.
  */
-enum lineside_status lineside_poll(struct lineside_subscriber *subscriber,
-                                   struct lineside_event *events,
-                                   size_t capacity,
-                                   int64_t timeout_ns,
-                                   size_t *count);
+enum lineside_status lineside_poll_sized(struct lineside_subscriber *subscriber,
+                                         struct lineside_event *events,
+                                         size_t event_size,
+                                         lineside_event_kind newest_kind,
+                                         size_t capacity,
+                                         int64_t timeout_ns,
+                                         size_t *count);
+
+/**
+ * Says how live your picture is of a topic, or of the worst that matches a pattern. You have been given everything up
+ * to `lag_ns` ago, which grows while you do not poll. `lag_ns` may be NULL. Events stay valid across this call.
+ */
+enum lineside_status lineside_topic_freshness(const struct lineside_subscriber *subscriber,
+                                              const char *pattern,
+                                              enum lineside_freshness *freshness,
+                                              uint64_t *lag_ns);
 
 /**
  * Gives a descriptor for your own event loop. Whenever it is readable (level-triggered), call lineside_poll() with a
@@ -348,3 +440,29 @@ void lineside_on_warning(lineside_warning_handler handler, void *context);
 #endif  // __cplusplus
 
 #endif  /* LINESIDE_H */
+
+#ifndef LINESIDE_POLL_H
+#define LINESIDE_POLL_H
+
+#ifdef LINESIDE_ALL_EVENTS
+#define LINESIDE_NEWEST_KIND UINT32_MAX
+#else
+/* These kinds will not come, so a program that waits for them must not compile: define LINESIDE_ALL_EVENTS. */
+#define LINESIDE_NEWEST_KIND LINESIDE_NAME_CONFLICT
+#undef LINESIDE_BEHIND
+#undef LINESIDE_CURRENT
+#undef LINESIDE_DEAF
+#undef LINESIDE_HEARING
+#endif
+
+/**
+ * Stores the next events, at most `capacity`, waiting up to `timeout_ns` for the first (for ever, if it is
+ * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
+ * subscriber next polls, subscribes, unsubscribes or closes.
+ */
+static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lineside_event *events, size_t capacity,
+                                            int64_t timeout_ns, size_t *count) {
+    return lineside_poll_sized(subscriber, events, sizeof *events, LINESIDE_NEWEST_KIND, capacity, timeout_ns, count);
+}
+
+#endif  /* LINESIDE_POLL_H */

@@ -1,8 +1,10 @@
 //! Events, flattened into one plain structure so that a binding crosses the boundary once a batch.
 
-#![allow(non_camel_case_types)]
-
 use std::ffi::c_char;
+use std::mem::MaybeUninit;
+use std::time::Duration;
+
+use bus::Moment;
 
 /// UTF-8 text. It does NOT end in a zero: print it with "%.*s".
 #[repr(C)]
@@ -11,36 +13,47 @@ pub struct Text {
     pub size: usize,
 }
 
-/// What an event says.
-#[repr(C)]
-pub enum EventKind {
-    LINESIDE_MESSAGE = 1,
-    /// Messages `seq` to `last_seq` of `stream` will never come. It is ">" for topics whose names never arrived.
-    LINESIDE_LOSS = 2,
-    /// A publisher has been found, or has restarted. This comes before the epoch's first message.
-    LINESIDE_NEW_EPOCH = 3,
-    /// The publisher cannot be heard, so what it last said may be stale.
-    LINESIDE_SILENT = 4,
-    /// A silent publisher can be heard again.
-    LINESIDE_BACK = 5,
-    /// The publisher has closed, and all it sent is accounted for.
-    LINESIDE_CLOSED = 6,
-    /// Two live processes use this publisher's name. Their epochs tell their messages apart.
-    LINESIDE_NAME_CONFLICT = 7,
-}
+/// What an event says. Kinds after the seventh, to which later versions add, need LINESIDE_ALL_EVENTS.
+pub type EventKind = u32;
+/// The first kind of event: a whole message, in its stream's order.
+pub const LINESIDE_MESSAGE: EventKind = 1;
+/// Messages `seq` to `last_seq` of `stream` will never come. It is ">" for topics whose names never arrived.
+pub const LINESIDE_LOSS: EventKind = 2;
+/// A publisher has been found, or has restarted. This comes before the epoch's first message.
+pub const LINESIDE_NEW_EPOCH: EventKind = 3;
+/// The publisher cannot be heard, so what it last said may be stale.
+pub const LINESIDE_SILENT: EventKind = 4;
+/// A silent publisher can be heard again.
+pub const LINESIDE_BACK: EventKind = 5;
+/// The publisher has closed, and all it sent is accounted for.
+pub const LINESIDE_CLOSED: EventKind = 6;
+/// Two live processes use this publisher's name. Their epochs tell their messages apart.
+pub const LINESIDE_NAME_CONFLICT: EventKind = 7;
+/// Your picture of `topic` may be stale: it is complete only up to `lag_ns` ago, which is `behind_after` or more. The
+/// topic ">" stands for any. This and the next three kinds name no publisher, and overtake waiting messages.
+pub const LINESIDE_BEHIND: EventKind = 8;
+/// `topic` is no longer behind. Every topic begins so.
+pub const LINESIDE_CURRENT: EventKind = 9;
+/// No publisher at all has been heard for half a second, for the reason in `cause`.
+pub const LINESIDE_DEAF: EventKind = 10;
+/// A deaf subscriber hears a publisher.
+pub const LINESIDE_HEARING: EventKind = 11;
 
-/// Why messages were lost.
-#[repr(C)]
-pub enum Cause {
-    /// The event is not a loss.
-    LINESIDE_CAUSE_NONE = 0,
-    /// They left the publisher's window before they could be repaired.
-    LINESIDE_CAUSE_EXPIRED = 1,
-    /// The publisher has gone, and its window with it.
-    LINESIDE_CAUSE_PUBLISHER_GONE = 2,
-}
+/// Why messages were lost, or why a subscriber is deaf. Later versions add causes.
+pub type Cause = u32;
+/// The event has no cause to give.
+pub const LINESIDE_CAUSE_NONE: Cause = 0;
+/// The messages left the publisher's window before they could be repaired.
+pub const LINESIDE_CAUSE_EXPIRED: Cause = 1;
+/// The publisher has gone, and its window with it.
+pub const LINESIDE_CAUSE_PUBLISHER_GONE: Cause = 2;
+/// Nothing is heard, or no publisher that answers.
+pub const LINESIDE_CAUSE_NO_PUBLISHER: Cause = 3;
+/// Only traffic under another key is heard. To have no key is to have another.
+pub const LINESIDE_CAUSE_OTHER_KEY: Cause = 4;
 
-/// A message or a notice. Fields that do not apply are zero or empty; no pointer is NULL.
+/// A message or a notice. Fields that do not apply are zero or empty; no pointer is NULL. Later versions
+/// add fields at the end, which programs that were built earlier never see.
 #[repr(C)]
 pub struct Event {
     pub kind: EventKind,
@@ -53,11 +66,51 @@ pub struct Event {
     pub seq: u64,
     /// The last number lost, or UINT64_MAX if nobody can know: everything from `seq` on may be lost.
     pub last_seq: u64,
+    /// For a message, LINESIDE_BEHIND or LINESIDE_CURRENT.
     pub topic: Text,
     /// Together with `epoch` this identifies the topic, so it makes a cheap key for a cache.
     pub topic_id: u32,
     pub payload: *const u8,
     pub payload_size: usize,
+    /// When a message was published, by this host's CLOCK_BOOTTIME. lineside_age_ns() turns it into an age.
+    pub published_ns: i64,
+    /// For LINESIDE_BEHIND.
+    pub lag_ns: u64,
+}
+
+/// The size of an event in the first header, whose lineside_poll() did not say.
+pub(crate) const FIRST_EVENT_SIZE: usize = std::mem::offset_of!(Event, published_ns);
+
+/// How long ago a message was published, as of this call. It errs old, by a millisecond and the network's delay, and
+/// trusts no wall clock. It works for a copy of the event, at any later time. It is 0 for a notice or NULL.
+#[unsafe(no_mangle)]
+pub extern "C" fn lineside_age_ns(event: Option<&Event>) -> u64 {
+    let message = event.filter(|event| event.kind == LINESIDE_MESSAGE);
+    message.map_or(0, |message| nanos(Moment(message.published_ns).elapsed()))
+}
+
+/// A kind of event in words, such as "behind". The string is never NULL, and lasts for ever.
+#[unsafe(no_mangle)]
+pub extern "C" fn lineside_kind_name(kind: EventKind) -> *const c_char {
+    let name = match kind {
+        LINESIDE_MESSAGE => c"message",
+        LINESIDE_LOSS => c"loss",
+        LINESIDE_NEW_EPOCH => c"new_epoch",
+        LINESIDE_SILENT => c"silent",
+        LINESIDE_BACK => c"back",
+        LINESIDE_CLOSED => c"closed",
+        LINESIDE_NAME_CONFLICT => c"name_conflict",
+        LINESIDE_BEHIND => c"behind",
+        LINESIDE_CURRENT => c"current",
+        LINESIDE_DEAF => c"deaf",
+        LINESIDE_HEARING => c"hearing",
+        _ => c"unknown",
+    };
+    name.as_ptr()
+}
+
+pub(crate) fn nanos(duration: Duration) -> u64 {
+    duration.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 impl From<&str> for Text {
@@ -67,27 +120,8 @@ impl From<&str> for Text {
 }
 
 impl Event {
-    fn about(kind: EventKind, source: bus::Source<'_>) -> Self {
-        let nothing = || Text { data: c"".as_ptr(), size: 0 };
-        Self {
-            kind,
-            cause: Cause::LINESIDE_CAUSE_NONE,
-            publisher: source.publisher.into(),
-            epoch: source.epoch.0,
-            stream: nothing(),
-            seq: 0,
-            last_seq: 0,
-            topic: nothing(),
-            topic_id: 0,
-            payload: c"".as_ptr().cast(),
-            payload_size: 0,
-        }
-    }
-}
-
-impl Event {
-    /// Absent for a kind that C does not know.
-    pub(crate) fn of(event: bus::Event<'_>) -> Option<Self> {
+    /// Ages are as of `now`.
+    pub(crate) fn of(event: bus::Event<'_>, now: Moment) -> Option<Self> {
         Some(match event {
             bus::Event::Message(message) => Self {
                 stream: message.stream.into(),
@@ -96,24 +130,71 @@ impl Event {
                 topic_id: message.topic_id.0,
                 payload: message.payload.as_ptr(),
                 payload_size: message.payload.len(),
-                ..Self::about(EventKind::LINESIDE_MESSAGE, message.source)
+                published_ns: now.earlier_by(message.age).0,
+                ..Self::about(LINESIDE_MESSAGE, message.source)
             },
             bus::Event::Loss(loss) => Self {
                 cause: match loss.cause {
-                    bus::Cause::Expired => Cause::LINESIDE_CAUSE_EXPIRED,
-                    _ => Cause::LINESIDE_CAUSE_PUBLISHER_GONE,
+                    bus::Cause::Expired => LINESIDE_CAUSE_EXPIRED,
+                    bus::Cause::PublisherGone => LINESIDE_CAUSE_PUBLISHER_GONE,
+                    _ => LINESIDE_CAUSE_NONE,
                 },
                 stream: loss.stream.into(),
                 seq: loss.first.0,
                 last_seq: loss.last.map_or(u64::MAX, |last| last.0),
-                ..Self::about(EventKind::LINESIDE_LOSS, loss.source)
+                ..Self::about(LINESIDE_LOSS, loss.source)
             },
-            bus::Event::NewEpoch(source) => Self::about(EventKind::LINESIDE_NEW_EPOCH, source),
-            bus::Event::Silent(source) => Self::about(EventKind::LINESIDE_SILENT, source),
-            bus::Event::Back(source) => Self::about(EventKind::LINESIDE_BACK, source),
-            bus::Event::Closed(source) => Self::about(EventKind::LINESIDE_CLOSED, source),
-            bus::Event::NameConflict(source) => Self::about(EventKind::LINESIDE_NAME_CONFLICT, source),
+            bus::Event::NewEpoch(source) => Self::about(LINESIDE_NEW_EPOCH, source),
+            bus::Event::Silent(source) => Self::about(LINESIDE_SILENT, source),
+            bus::Event::Back(source) => Self::about(LINESIDE_BACK, source),
+            bus::Event::Closed(source) => Self::about(LINESIDE_CLOSED, source),
+            bus::Event::NameConflict(source) => Self::about(LINESIDE_NAME_CONFLICT, source),
+            bus::Event::Behind(behind) => {
+                Self { topic: behind.topic.into(), lag_ns: nanos(behind.lag), ..Self::bare(LINESIDE_BEHIND) }
+            }
+            bus::Event::Current(current) => Self { topic: current.topic.into(), ..Self::bare(LINESIDE_CURRENT) },
+            bus::Event::Deaf(why) => Self {
+                cause: match why {
+                    bus::Deafness::NoPublisher => LINESIDE_CAUSE_NO_PUBLISHER,
+                    bus::Deafness::OtherKey => LINESIDE_CAUSE_OTHER_KEY,
+                    _ => LINESIDE_CAUSE_NONE,
+                },
+                ..Self::bare(LINESIDE_DEAF)
+            },
+            bus::Event::Hearing => Self::bare(LINESIDE_HEARING),
             _ => return None,
         })
+    }
+
+    /// Fills the place of an event from an older header, which is shorter, or from a newer one, whose rest is zeroed.
+    pub(crate) fn write_to(&self, place: &mut [MaybeUninit<u8>]) {
+        // SAFETY: any bytes, padding included, may be read as `MaybeUninit`.
+        let bytes: &[MaybeUninit<u8>; size_of::<Self>()] = unsafe { &*std::ptr::from_ref(self).cast() };
+        let (shared, rest) = place.split_at_mut(place.len().min(bytes.len()));
+        shared.copy_from_slice(&bytes[..shared.len()]);
+        rest.fill(MaybeUninit::new(0));
+    }
+
+    fn about(kind: EventKind, source: bus::Source<'_>) -> Self {
+        Self { publisher: source.publisher.into(), epoch: source.epoch.0, ..Self::bare(kind) }
+    }
+
+    fn bare(kind: EventKind) -> Self {
+        let nothing = || Text { data: c"".as_ptr(), size: 0 };
+        Self {
+            kind,
+            cause: LINESIDE_CAUSE_NONE,
+            publisher: nothing(),
+            epoch: 0,
+            stream: nothing(),
+            seq: 0,
+            last_seq: 0,
+            topic: nothing(),
+            topic_id: 0,
+            payload: c"".as_ptr().cast(),
+            payload_size: 0,
+            published_ns: 0,
+            lag_ns: 0,
+        }
     }
 }

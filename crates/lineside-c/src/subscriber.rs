@@ -5,16 +5,27 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use bus::SubscriptionId;
+use bus::{Moment, SubscriptionId};
 
 use crate::arguments::{give, required, room, text};
 use crate::config::{self, Config};
 use crate::counters::{self, Counter};
-use crate::event::Event;
+use crate::event::{Event, EventKind, FIRST_EVENT_SIZE, LINESIDE_NAME_CONFLICT, nanos};
 use crate::status::{Failure, Status, guard};
 
 /// A subscriber. It receives only inside lineside_poll().
 pub struct Subscriber(bus::Subscriber);
+
+/// How live the picture of a topic is.
+#[repr(C)]
+#[allow(non_camel_case_types)]
+pub enum Freshness {
+    /// No publisher is known to have such a topic, or it is not subscribed to. The lag is UINT64_MAX.
+    LINESIDE_IS_UNKNOWN = 0,
+    LINESIDE_IS_CURRENT = 1,
+    /// The lag is `behind_after` or more.
+    LINESIDE_IS_BEHIND = 2,
+}
 
 /// Joins the bus. A NULL `config` stands for lineside_config_load(NULL, ...).
 #[unsafe(no_mangle)]
@@ -56,30 +67,95 @@ pub unsafe extern "C" fn lineside_unsubscribe(subscriber: Option<&mut Subscriber
     })
 }
 
-/// Stores the next events, at most `capacity`, waiting up to `timeout_ns` for the first (for ever, if it is
-/// negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
-/// subscriber next polls, subscribes, unsubscribes or closes.
+/// What lineside_poll() calls. Use it directly only from another language, with the size of your own lineside_event,
+/// and UINT32_MAX as the newest kind of event that you can take.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn lineside_poll(
+pub unsafe extern "C" fn lineside_poll_sized(
+    subscriber: Option<&mut Subscriber>,
+    events: *mut Event,
+    event_size: usize,
+    newest_kind: EventKind,
+    capacity: usize,
+    timeout_ns: i64,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> Status {
+    // SAFETY: the header's contract.
+    guard(|| unsafe { poll(subscriber, events, event_size, newest_kind, capacity, timeout_ns, count) })
+}
+
+/// For programs that were built with the first header. Their events are smaller, and they were not told to expect new
+/// kinds, so they get none.
+/// cbindgen:ignore
+#[unsafe(no_mangle)]
+unsafe extern "C" fn lineside_poll(
     subscriber: Option<&mut Subscriber>,
     events: *mut Event,
     capacity: usize,
     timeout_ns: i64,
     count: Option<&mut MaybeUninit<usize>>,
 ) -> Status {
-    guard(|| {
-        let count = required("count", count)?.write(0);
-        // SAFETY: the header's contract.
-        let places = unsafe { room("events", events, capacity) }?;
-        if places.is_empty() {
-            return Err(Failure::bad_argument("`capacity` is 0"));
-        }
-        let timeout = u64::try_from(timeout_ns).map_or(Duration::MAX, Duration::from_nanos);
-        let batch = required("subscriber", subscriber)?.0.poll_at_most(capacity, timeout)?;
-        for (place, event) in places.iter_mut().zip(batch.all_at_once().filter_map(Event::of)) {
-            place.write(event);
+    // SAFETY: the header's contract.
+    unsafe {
+        lineside_poll_sized(subscriber, events, FIRST_EVENT_SIZE, LINESIDE_NAME_CONFLICT, capacity, timeout_ns, count)
+    }
+}
+
+/// `events` must be null, or have room for `capacity` of `event_size` bytes each.
+unsafe fn poll(
+    subscriber: Option<&mut Subscriber>,
+    events: *mut Event,
+    event_size: usize,
+    newest_kind: EventKind,
+    capacity: usize,
+    timeout_ns: i64,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> Result<(), Failure> {
+    let count = required("count", count)?.write(0);
+    if event_size < FIRST_EVENT_SIZE {
+        return Err(Failure::bad_argument(format!("no lineside_event has {event_size} bytes")));
+    }
+    // SAFETY: the caller vouches for it.
+    let places = unsafe { room("events", events.cast::<u8>(), capacity.saturating_mul(event_size)) }?;
+    if places.is_empty() {
+        return Err(Failure::bad_argument("`capacity` is 0"));
+    }
+    let subscriber = &mut required("subscriber", subscriber)?.0;
+    let (mut since, mut timeout) =
+        (Moment::now(), u64::try_from(timeout_ns).map_or(Duration::MAX, Duration::from_nanos));
+    loop {
+        let batch = subscriber.poll_at_most(capacity, timeout)?;
+        let (now, is_empty) = (Moment::now(), batch.is_empty());
+        let known = batch.all_at_once().filter_map(|event| Event::of(event, now)).filter(|it| it.kind <= newest_kind);
+        for (place, event) in places.chunks_exact_mut(event_size).zip(known) {
+            event.write_to(place);
             *count += 1;
         }
+        // A batch of which the caller knows nothing must not pass for the end of its wait.
+        if is_empty || *count > 0 {
+            return Ok(());
+        }
+        timeout = timeout.saturating_sub(std::mem::replace(&mut since, now).elapsed());
+    }
+}
+
+/// Says how live your picture is of a topic, or of the worst that matches a pattern. You have been given everything up
+/// to `lag_ns` ago, which grows while you do not poll. `lag_ns` may be NULL. Events stay valid across this call.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_topic_freshness(
+    subscriber: Option<&Subscriber>,
+    pattern: *const c_char,
+    freshness: Option<&mut MaybeUninit<Freshness>>,
+    lag_ns: Option<&mut MaybeUninit<u64>>,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let found = required("subscriber", subscriber)?.0.freshness(unsafe { text("pattern", pattern) }?);
+        required("freshness", freshness)?.write(match found {
+            None => Freshness::LINESIDE_IS_UNKNOWN,
+            Some(found) if found.is_behind => Freshness::LINESIDE_IS_BEHIND,
+            Some(_) => Freshness::LINESIDE_IS_CURRENT,
+        });
+        give(lag_ns, found.map_or(u64::MAX, |found| nanos(found.lag)));
         Ok(())
     })
 }

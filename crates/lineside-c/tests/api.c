@@ -1,4 +1,5 @@
 /* The C API as a C program sees it. `make test-c` runs this in a network namespace of its own. */
+#define LINESIDE_ALL_EVENTS
 #include <lineside.h>
 #include <poll.h>
 #include <stdio.h>
@@ -18,15 +19,23 @@ static int is(lineside_text text, const char *expected) {
     return text.size == strlen(expected) && !memcmp(text.data, expected, text.size);
 }
 
-/* Waits as a foreign event loop would. Silent and Back depend on how busy the machine is, so they are skipped. */
-static lineside_event next_event(lineside_subscriber *subscriber) {
+/* Waits as a foreign event loop would. */
+static lineside_event any_event(lineside_subscriber *subscriber) {
     struct pollfd watched = {.events = POLLIN};
     lineside_event event;
     size_t count = 0;
     OK(lineside_subscriber_fd(subscriber, &watched.fd));
-    while (!count || event.kind == LINESIDE_SILENT || event.kind == LINESIDE_BACK)
+    while (!count)
         if (poll(&watched, 1, -1) != 1 || lineside_poll(subscriber, &event, 1, 0, &count)) CHECK(0);
     return event;
+}
+
+/* Skips the kinds that depend on how busy the machine is. */
+static lineside_event next_event(lineside_subscriber *subscriber) {
+    for (;;) {
+        lineside_event event = any_event(subscriber);
+        if (event.kind != LINESIDE_SILENT && event.kind != LINESIDE_BACK && event.kind < LINESIDE_BEHIND) return event;
+    }
 }
 
 static void null_handles_are_refused(void) {
@@ -54,6 +63,8 @@ static void null_handles_are_refused(void) {
     REFUSED(lineside_subscribe(NULL, "a", 0, NULL));
     REFUSED(lineside_unsubscribe(NULL, 0));
     REFUSED(lineside_poll(NULL, &event, 1, 0, &count));
+    REFUSED(lineside_topic_freshness(NULL, "a", &(lineside_freshness){0}, NULL));
+    CHECK(lineside_age_ns(NULL) == 0 && !strcmp(lineside_kind_name(12345), "unknown"));
     REFUSED(lineside_subscriber_fd(NULL, &fd));
     REFUSED(lineside_subscriber_counters(NULL, NULL, 0, &count));
     lineside_config_free(NULL);
@@ -81,6 +92,10 @@ static void bad_arguments_are_refused(lineside_publisher *publisher, lineside_su
     REFUSED(lineside_poll(subscriber, NULL, 1, 0, &count));
     REFUSED(lineside_poll(subscriber, &event, 0, 0, &count));
     REFUSED(lineside_poll(subscriber, &event, 1, 0, NULL));
+    REFUSED(lineside_poll(subscriber, &event, SIZE_MAX, 0, &count));
+    REFUSED(lineside_poll_sized(subscriber, &event, 8, UINT32_MAX, 1, 0, &count));
+    REFUSED(lineside_topic_freshness(subscriber, NULL, &(lineside_freshness){0}, NULL));
+    REFUSED(lineside_topic_freshness(subscriber, "a", NULL, NULL));
 }
 
 static void messages_arrive_in_order(lineside_publisher *publisher, lineside_subscriber *subscriber) {
@@ -110,6 +125,48 @@ static void messages_arrive_in_order(lineside_publisher *publisher, lineside_sub
     CHECK(event.seq == 2 && event.topic_id == ids[1] && event.payload && event.payload_size == 0);
     event = next_event(subscriber);
     CHECK(event.seq == 3 && event.payload_size == sizeof large - 1 && !memcmp(event.payload, large, sizeof large - 1));
+}
+
+static void ages_and_lags_grow_between_polls(lineside_publisher *publisher, lineside_subscriber *subscriber) {
+    const uint64_t ms = 1000000;
+    lineside_freshness freshness;
+    uint64_t lag_ns;
+    uint32_t id;
+    OK(lineside_declare(publisher, "points.3", &id));
+    OK(lineside_publish(publisher, id, "reverse", 7, NULL));
+    usleep(50000);
+    lineside_event message = next_event(subscriber);
+    uint64_t age_ns = lineside_age_ns(&message);
+    CHECK(age_ns >= 50 * ms && age_ns < 60000 * ms);
+    usleep(300000);
+    CHECK(lineside_age_ns(&message) >= age_ns + 300 * ms);
+
+    OK(lineside_topic_freshness(subscriber, "points.3", &freshness, &lag_ns));
+    CHECK(freshness == LINESIDE_IS_BEHIND && lag_ns >= 300 * ms && lag_ns < 60000 * ms);
+    CHECK(is(message.topic, "points.3") && !memcmp(message.payload, "reverse", 7));
+    for (size_t count; freshness != LINESIDE_IS_CURRENT;)
+        if (lineside_poll(subscriber, &message, 1, 10 * ms, &count) ||
+            lineside_topic_freshness(subscriber, "points.*", &freshness, NULL))
+            CHECK(0);
+    OK(lineside_topic_freshness(subscriber, "no.such", &freshness, &lag_ns));
+    CHECK(freshness == LINESIDE_IS_UNKNOWN && lag_ns == UINT64_MAX);
+}
+
+/* A program built with a later header has longer events. What this library does not know of them reads as zero. */
+static void events_may_be_longer(lineside_publisher *publisher, lineside_subscriber *subscriber) {
+    struct {
+        lineside_event event;
+        uint64_t later;
+    } events[4];
+    uint32_t id;
+    OK(lineside_declare(publisher, "points.4", &id));
+    for (int sent = 0; sent < 20; sent++) OK(lineside_publish(publisher, id, NULL, 0, NULL));
+    for (size_t seq = 0, count; seq < 20;) {
+        memset(events, 0xff, sizeof events);
+        OK(lineside_poll_sized(subscriber, &events->event, sizeof *events, UINT32_MAX, 4, -1, &count));
+        for (size_t at = 0; at < count; at++)
+            CHECK(!events[at].later && (events[at].event.kind != LINESIDE_MESSAGE || events[at].event.seq == ++seq));
+    }
 }
 
 static void counters_have_names(lineside_subscriber *subscriber) {
@@ -144,6 +201,8 @@ int main(void) {
 
     bad_arguments_are_refused(publisher, subscriber);
     messages_arrive_in_order(publisher, subscriber);
+    ages_and_lags_grow_between_polls(publisher, subscriber);
+    events_may_be_longer(publisher, subscriber);
     counters_have_names(subscriber);
     lineside_publisher_close(publisher);
     CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);

@@ -38,6 +38,7 @@ mod envelope;
 mod error;
 mod link;
 mod load;
+mod moment;
 pub mod observer;
 mod portion;
 mod publisher;
@@ -53,6 +54,7 @@ pub use lineside_proto::{
     Behind, Cause, Counter, Current, Deafness, Epoch, Error as ProtocolError, Event, Events, Freshness, Loss,
     MAX_MESSAGE_BYTES, Message, PublisherCounters, Seq, Source, SubscriberCounters, SubscriptionId, TopicId,
 };
+pub use moment::Moment;
 pub use publisher::Publisher;
 pub use subscriber::{Batch, Subscriber};
 pub use transport::SocketCounters;

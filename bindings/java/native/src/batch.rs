@@ -3,13 +3,19 @@
 //! Numbers are little-endian, and `bytes` is an `i32` length and the bytes. Each record starts with its [`Tag`]:
 //!
 //! ```text
-//! Message   slot: i32, seq: i64, payload: bytes
+//! Message   slot: i32, seq: i64, published: i64, payload: bytes           `published` is a `Moment`
 //! Names     source, stream: bytes, topic: bytes                   fills the next slot; NewEpoch empties them all
-//! Loss      source, stream: bytes, first: i64, last: i64, cause: u8         `last` is 0 if the loss is open-ended
+//! Loss      source, stream: bytes, first: i64, last: i64, cause: bytes      `last` is 0 if the loss is open-ended
+//! Behind    topic: bytes, lag_ns: i64
+//! Current   topic: bytes
+//! Deaf      cause: bytes
+//! Hearing
 //! others    source                                                          which is publisher: bytes, epoch: i64
 //! ```
 
-use lineside::{Cause, Epoch, Event, Loss, Message, Source, TopicId};
+use std::time::Duration;
+
+use lineside::{Cause, Deafness, Epoch, Event, Loss, Message, Moment, Source, TopicId};
 use rustc_hash::FxHashMap;
 
 #[repr(u8)]
@@ -22,6 +28,10 @@ enum Tag {
     Back,
     Closed,
     NameConflict,
+    Behind,
+    Current,
+    Deaf,
+    Hearing,
 }
 
 #[derive(Default)]
@@ -32,10 +42,11 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
+    /// Ages are as of `now`.
     #[inline]
-    pub fn write(&mut self, event: Event<'_>) {
+    pub fn write(&mut self, event: Event<'_>, now: Moment) {
         match event {
-            Event::Message(message) => self.message(message),
+            Event::Message(message) => self.message(message, now),
             Event::Loss(loss) => self.loss(loss),
             Event::NewEpoch(source) => {
                 // Starting afresh is the simplest way not to keep the names of dead epochs for ever.
@@ -46,12 +57,21 @@ impl BatchWriter {
             Event::Back(source) => self.begin(Tag::Back, source),
             Event::Closed(source) => self.begin(Tag::Closed, source),
             Event::NameConflict(source) => self.begin(Tag::NameConflict, source),
+            Event::Behind(behind) => {
+                self.begin_with_text(Tag::Behind, behind.topic);
+                self.bytes.extend(nanos(behind.lag).to_le_bytes());
+            }
+            Event::Current(current) => self.begin_with_text(Tag::Current, current.topic),
+            Event::Deaf(Deafness::NoPublisher) => self.begin_with_text(Tag::Deaf, "NO_PUBLISHER"),
+            Event::Deaf(Deafness::OtherKey) => self.begin_with_text(Tag::Deaf, "OTHER_KEY"),
+            Event::Deaf(_) => self.begin_with_text(Tag::Deaf, "UNKNOWN"),
+            Event::Hearing => self.bytes.push(Tag::Hearing as u8),
             _ => {}
         }
     }
 
     #[inline]
-    fn message(&mut self, message: Message<'_>) {
+    fn message(&mut self, message: Message<'_>, now: Moment) {
         let next_slot = self.slots.len() as u32;
         let slot = *self.slots.entry((message.source.epoch, message.topic_id)).or_insert(next_slot);
         if slot == next_slot {
@@ -59,10 +79,11 @@ impl BatchWriter {
             self.sized(message.stream.as_bytes());
             self.sized(message.topic.as_bytes());
         }
-        let mut head = [Tag::Message as u8; 17];
+        let mut head = [Tag::Message as u8; 25];
         head[1..5].copy_from_slice(&slot.to_le_bytes());
         head[5..13].copy_from_slice(&message.seq.0.to_le_bytes());
-        head[13..].copy_from_slice(&(message.payload.len() as u32).to_le_bytes());
+        head[13..21].copy_from_slice(&now.earlier_by(message.age).0.to_le_bytes());
+        head[21..].copy_from_slice(&(message.payload.len() as u32).to_le_bytes());
         self.bytes.extend_from_slice(&head);
         self.bytes.extend_from_slice(message.payload);
     }
@@ -72,20 +93,29 @@ impl BatchWriter {
         self.sized(loss.stream.as_bytes());
         self.bytes.extend(loss.first.0.to_le_bytes());
         self.bytes.extend(loss.last.map_or(0, |last| last.0).to_le_bytes());
-        self.bytes.push(match loss.cause {
-            Cause::Expired => 0,
-            _ => 1,
+        self.sized(match loss.cause {
+            Cause::Expired => b"EXPIRED",
+            Cause::PublisherGone => b"PUBLISHER_GONE",
+            _ => b"UNKNOWN",
         });
     }
 
     fn begin(&mut self, tag: Tag, source: Source<'_>) {
-        self.bytes.push(tag as u8);
-        self.sized(source.publisher.as_bytes());
+        self.begin_with_text(tag, source.publisher);
         self.bytes.extend(source.epoch.0.to_le_bytes());
+    }
+
+    fn begin_with_text(&mut self, tag: Tag, text: &str) {
+        self.bytes.push(tag as u8);
+        self.sized(text.as_bytes());
     }
 
     fn sized(&mut self, bytes: &[u8]) {
         self.bytes.extend((bytes.len() as u32).to_le_bytes());
         self.bytes.extend_from_slice(bytes);
     }
+}
+
+pub fn nanos(duration: Duration) -> i64 {
+    duration.as_nanos().try_into().unwrap_or(i64::MAX)
 }

@@ -3,16 +3,13 @@
 use std::time::Duration;
 
 use jni::EnvUnowned;
-use jni::objects::{JByteArray, JClass, JString};
+use jni::objects::{JByteArray, JClass, JLongArray, JString};
 use jni::sys::{jboolean, jint, jlong};
-use lineside::{Subscriber, SubscriptionId};
+use lineside::{Moment, Subscriber, SubscriptionId};
 
-use crate::batch::BatchWriter;
+use crate::batch::{BatchWriter, nanos};
 use crate::boundary::{Handle, guard};
 use crate::{Strings, counters_as_text, load_config};
-
-/// Keeps a batch of ordinary messages within the processor's cache, even when a filled gap releases thousands.
-const MAX_BATCH_EVENTS: usize = 512;
 
 struct Open {
     subscriber: Subscriber,
@@ -44,8 +41,9 @@ extern "system" fn poll(env: EnvUnowned, _: JClass, mut open: Handle<Open>, ns: 
     let Open { subscriber, batch } = open.get();
     guard(env, |env| {
         if batch.bytes.is_empty() {
-            let events = subscriber.poll_at_most(MAX_BATCH_EVENTS, Duration::from_nanos(ns as u64))?;
-            events.for_each(|event| batch.write(event));
+            let events = subscriber.poll(Duration::from_nanos(ns as u64))?;
+            let now = Moment::now();
+            events.all_at_once().for_each(|event| batch.write(event, now));
         }
         let size = batch.bytes.len();
         if size <= into.len(env)? {
@@ -54,6 +52,27 @@ extern "system" fn poll(env: EnvUnowned, _: JClass, mut open: Handle<Open>, ns: 
         }
         Ok(size as jint)
     })
+}
+
+/// Says whether the topic is known. If so, `into` gets its lag in nanoseconds, and 1 if that is too much.
+#[unsafe(export_name = "Java_org_lineside_Native_freshness")]
+extern "system" fn freshness(
+    env: EnvUnowned,
+    _: JClass,
+    mut open: Handle<Open>,
+    pattern: JString,
+    into: JLongArray,
+) -> jboolean {
+    guard(env, |env| {
+        let Some(found) = open.get().subscriber.freshness(&pattern.try_to_string(env)?) else { return Ok(false) };
+        into.set_region(env, 0, &[nanos(found.lag), found.is_behind.into()])?;
+        Ok(true)
+    })
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_nanosSince")]
+extern "system" fn nanos_since(_: EnvUnowned, _: JClass, moment: jlong) -> jlong {
+    nanos(Moment(moment).elapsed())
 }
 
 #[unsafe(export_name = "Java_org_lineside_Native_subscriberCounters")]

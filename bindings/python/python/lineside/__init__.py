@@ -12,22 +12,44 @@ import os
 from . import _native
 from ._native import MAX_MESSAGE_BYTES
 from ._publisher import Publisher, WindowFullError
-from ._subscriber import Subscriber
-from .events import Back, Closed, Epoch, Event, Loss, Message, NameConflict, NewEpoch, Notice, Silent
+from ._subscriber import Freshness, Subscriber
+from .events import (
+    Back,
+    Behind,
+    Closed,
+    Current,
+    Deaf,
+    Epoch,
+    Event,
+    Hearing,
+    Loss,
+    Message,
+    NameConflict,
+    NewEpoch,
+    Notice,
+    PublisherNotice,
+    Silent,
+)
 
 __version__ = _native.VERSION
 __all__ = [
     "MAX_MESSAGE_BYTES",
     "Back",
+    "Behind",
     "Closed",
+    "Current",
+    "Deaf",
     "Epoch",
     "Event",
+    "Freshness",
+    "Hearing",
     "Loss",
     "Message",
     "NameConflict",
     "NewEpoch",
     "Notice",
     "Publisher",
+    "PublisherNotice",
     "Silent",
     "Subscriber",
     "WindowFullError",

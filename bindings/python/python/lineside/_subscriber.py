@@ -4,6 +4,7 @@ import os
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from datetime import timedelta
 from typing import Self, TypeAlias
 
@@ -20,6 +21,16 @@ Span: TypeAlias = timedelta | float
 
 def _seconds(span: Span) -> float:
     return span.total_seconds() if isinstance(span, timedelta) else span
+
+
+@dataclass(frozen=True, slots=True)
+class Freshness:
+    """How live the picture of a topic is."""
+
+    lag: timedelta
+    """Everything published up to this long ago has been handed over, or named in a loss."""
+    is_behind: bool
+    """Whether that is `behind_after` or more."""
 
 
 class Subscriber:
@@ -65,6 +76,14 @@ class Subscriber:
         """Like `poll`, for asyncio. Limit the wait with `asyncio.timeout`."""
         await self._wait_async()
         return self._take_all()
+
+    def freshness(self, pattern: str) -> Freshness | None:
+        """How live the picture is of a topic, or of the worst that matches a pattern. The lag grows between polls.
+
+        It is None if no publisher is known to have such a topic, or none is subscribed to. Any thread may ask.
+        """
+        found = self._native.freshness(pattern)
+        return None if found is None else Freshness(*found)
 
     def fileno(self) -> int:
         """A descriptor for another event loop. Whenever it is readable, call `poll(0)`. Do not read or close it."""

@@ -1,7 +1,8 @@
 """What a subscriber sees: one ordered sequence of messages and notices, in which a loss cannot be overlooked."""
 
 from dataclasses import dataclass
-from typing import Literal, TypeAlias
+from datetime import timedelta
+from typing import TypeAlias
 
 from ._native import Message as Message
 
@@ -17,14 +18,19 @@ class Epoch(int):
 
 @dataclass(frozen=True, slots=True)
 class Notice:
-    """Any event but a message. Each is about one life, or epoch, of one publisher."""
+    """Any event but a message. Later versions add kinds, so pass over any that you do not know."""
+
+
+@dataclass(frozen=True, slots=True)
+class PublisherNotice(Notice):
+    """A notice about one life, or epoch, of one publisher."""
 
     publisher: str
     epoch: Epoch
 
 
 @dataclass(frozen=True, slots=True)
-class Loss(Notice):
+class Loss(PublisherNotice):
     """Messages `first` to `last` of a stream will not be delivered. It comes where they would have come."""
 
     stream: str
@@ -32,33 +38,64 @@ class Loss(Notice):
     first: int
     last: int | None
     """None if the publisher died, and anything from `first` on may have existed."""
-    cause: Literal["expired", "publisher_gone"]
-    """They grew older than the publisher's window, or the epoch ended and took its window with it."""
+    cause: str
+    """Why: "expired" from the publisher's window, or "publisher_gone" with it. Later versions add causes."""
 
 
 @dataclass(frozen=True, slots=True)
-class NewEpoch(Notice):
+class NewEpoch(PublisherNotice):
     """A publisher has appeared or restarted. This precedes the first message of every epoch."""
 
 
 @dataclass(frozen=True, slots=True)
-class Silent(Notice):
+class Silent(PublisherNotice):
     """A publisher can no longer be heard, so its topics may be stale rather than quiet."""
 
 
 @dataclass(frozen=True, slots=True)
-class Back(Notice):
+class Back(PublisherNotice):
     """A silent publisher is heard again, in the same epoch."""
 
 
 @dataclass(frozen=True, slots=True)
-class Closed(Notice):
+class Closed(PublisherNotice):
     """A publisher has closed, and each of its messages has been delivered or reported lost."""
 
 
 @dataclass(frozen=True, slots=True)
-class NameConflict(Notice):
+class NameConflict(PublisherNotice):
     """This epoch is alive at the same time as another of the same name. Their streams are kept apart."""
 
 
-Event: TypeAlias = Message | Loss | NewEpoch | Silent | Back | Closed | NameConflict
+@dataclass(frozen=True, slots=True)
+class Behind(Notice):
+    """The picture of a topic may be stale. This and the three kinds below overtake any messages that are waiting."""
+
+    topic: str
+    """It is ">" for topics whose names have not arrived, which could be any."""
+    lag: timedelta
+    """Everything up to this long ago has been handed over, which is `behind_after` or more."""
+
+
+@dataclass(frozen=True, slots=True)
+class Current(Notice):
+    """A topic is no longer behind. Every topic begins so."""
+
+    topic: str
+
+
+@dataclass(frozen=True, slots=True)
+class Deaf(Notice):
+    """No publisher at all has been heard for half a second."""
+
+    cause: str
+    """Why: "no_publisher", or "other_key" if there is traffic under another key. Later versions add causes."""
+
+
+@dataclass(frozen=True, slots=True)
+class Hearing(Notice):
+    """A deaf subscriber hears a publisher."""
+
+
+# Not a union of the kinds, or a type checker would accept a `match` that the next version breaks.
+Event: TypeAlias = Message | Notice

@@ -7,7 +7,7 @@ use std::{ptr, slice};
 use anyhow::{Result, bail};
 use lineside_c_api::config::{self, Config};
 use lineside_c_api::counters::Counter;
-use lineside_c_api::event::{Cause, Event, EventKind, Text};
+use lineside_c_api::event::{self, Event, Text};
 use lineside_c_api::status::{Status, lineside_last_error};
 use lineside_c_api::{publisher, subscriber};
 use xxhash_rust::xxh3::xxh3_64;
@@ -85,7 +85,17 @@ impl Subscriber {
         let (handle, room) = (Some(&mut *self.handle), self.events.as_mut_ptr());
         // SAFETY: there is room for so many. What the events point to lasts until the next call, which the borrow bars.
         unsafe {
-            let count = receive(|out| subscriber::lineside_poll(handle, room, MOST_EVENTS, timeout * 1_000, out))?;
+            let count = receive(|out| {
+                subscriber::lineside_poll_sized(
+                    handle,
+                    room,
+                    size_of::<Event>(),
+                    u32::MAX,
+                    MOST_EVENTS,
+                    timeout * 1_000,
+                    out,
+                )
+            })?;
             self.events.set_len(count);
             Ok(self.events.iter().map(|event| fact_of(event)))
         }
@@ -119,22 +129,19 @@ unsafe fn fact_of(event: &Event) -> Fact<'_> {
     };
     let source = Source { publisher, epoch: event.epoch };
     match event.kind {
-        EventKind::LINESIDE_MESSAGE => {
-            Fact::Message { source, stream, topic, seq: event.seq, digest: xxh3_64(payload) }
-        }
-        EventKind::LINESIDE_LOSS => Fact::Loss {
+        event::LINESIDE_MESSAGE => Fact::Message { source, stream, topic, seq: event.seq, digest: xxh3_64(payload) },
+        event::LINESIDE_LOSS => Fact::Loss {
             source,
             stream,
             first: event.seq,
             last: (event.last_seq != u64::MAX).then_some(event.last_seq),
-            is_expired: matches!(event.cause, Cause::LINESIDE_CAUSE_EXPIRED),
+            is_expired: event.cause == event::LINESIDE_CAUSE_EXPIRED,
         },
-        EventKind::LINESIDE_NEW_EPOCH => Fact::Told(News::NewEpoch, source),
-        EventKind::LINESIDE_SILENT => Fact::Told(News::Silent, source),
-        EventKind::LINESIDE_BACK => Fact::Told(News::Back, source),
-        EventKind::LINESIDE_CLOSED => Fact::Told(News::Closed, source),
-        EventKind::LINESIDE_NAME_CONFLICT => Fact::Told(News::NameConflict, source),
-        #[allow(unreachable_patterns, reason = "the bus may gain kinds of event")]
+        event::LINESIDE_NEW_EPOCH => Fact::Told(News::NewEpoch, source),
+        event::LINESIDE_SILENT => Fact::Told(News::Silent, source),
+        event::LINESIDE_BACK => Fact::Told(News::Back, source),
+        event::LINESIDE_CLOSED => Fact::Told(News::Closed, source),
+        event::LINESIDE_NAME_CONFLICT => Fact::Told(News::NameConflict, source),
         _ => Fact::Counter { name: "unknown_events", value: 1 },
     }
 }

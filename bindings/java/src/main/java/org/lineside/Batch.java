@@ -3,6 +3,7 @@ package org.lineside;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -11,6 +12,7 @@ import java.util.OptionalLong;
 final class Batch {
     private static final byte MESSAGE = 0, NAMES = 1, LOSS = 2, NEW_EPOCH = 3;
     private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
+    private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
 
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;
@@ -40,7 +42,7 @@ final class Batch {
 
     Event next() {
         byte tag = records.get();
-        return tag == MESSAGE ? nextMessage() : nextAboutSource(tag);
+        return tag == MESSAGE ? nextMessage() : nextNotice(tag);
     }
 
     void takeBackMessage() {
@@ -50,8 +52,19 @@ final class Batch {
     private Message nextMessage() {
         Message.Names names = slots.get(records.getInt());
         long seq = records.getLong();
+        long published = records.getLong();
         int start = skipBytes();
-        return message.lend(names, seq, start, records.position());
+        return message.lend(names, seq, published, start, records.position());
+    }
+
+    private Event nextNotice(byte tag) {
+        return switch (tag) {
+            case BEHIND -> new Event.Behind(nextText(), Duration.ofNanos(records.getLong()));
+            case CURRENT -> new Event.Current(nextText());
+            case DEAF -> new Event.Deaf(Event.Cause.named(nextText()));
+            case HEARING -> new Event.Hearing();
+            default -> nextAboutSource(tag);
+        };
     }
 
     private Event nextAboutSource(byte tag) {
@@ -67,7 +80,7 @@ final class Batch {
                 long first = records.getLong();
                 long last = records.getLong();
                 OptionalLong end = last == 0 ? OptionalLong.empty() : OptionalLong.of(last);
-                yield new Event.Loss(publisher, epoch, stream, first, end, Event.Cause.values()[records.get()]);
+                yield new Event.Loss(publisher, epoch, stream, first, end, Event.Cause.named(nextText()));
             }
             case NEW_EPOCH -> {
                 slots.clear();

@@ -1,18 +1,24 @@
 package org.lineside;
 
+import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * The next thing that happened on the bus, as far as a subscriber's topics go: a {@link Message} or one of the notices
  * here. They come in one ordered sequence, so a loss cannot be overlooked. Notices are values and may be kept.
+ *
+ * <p>Later versions add kinds, so pass over any that you do not know. That is why this type is not sealed.
  */
-public sealed interface Event
-        permits Message, Event.Loss, Event.NewEpoch, Event.Silent, Event.Back, Event.Closed, Event.NameConflict {
-    /** {@return the publisher's name} */
-    String publisher();
+public interface Event {
+    /** An event about one life of one publisher. */
+    interface FromPublisher extends Event {
+        /** {@return the publisher's name} */
+        String publisher();
 
-    /** {@return which of the publisher's lives this is about} */
-    Epoch epoch();
+        /** {@return which of the publisher's lives this is about} */
+        Epoch epoch();
+    }
 
     /**
      * Messages that will not be delivered. It comes where they would have come.
@@ -25,14 +31,33 @@ public sealed interface Event
      * @param cause why they cannot be repaired
      */
     record Loss(String publisher, Epoch epoch, String stream, long first, OptionalLong last, Cause cause)
-            implements Event {}
+            implements FromPublisher {}
 
-    /** Why a gap became a loss. */
-    enum Cause {
+    /**
+     * Why a gap became a loss, or why a subscriber is deaf. Later versions add causes, so this is not an enum.
+     *
+     * @param name as its constant is named
+     */
+    record Cause(String name) {
         /** The messages are older than the publisher's window. */
-        EXPIRED,
+        public static final Cause EXPIRED = new Cause("EXPIRED");
         /** The epoch ended, and took its window with it. */
-        PUBLISHER_GONE
+        public static final Cause PUBLISHER_GONE = new Cause("PUBLISHER_GONE");
+        /** Nothing is heard, or no publisher that answers. */
+        public static final Cause NO_PUBLISHER = new Cause("NO_PUBLISHER");
+        /** Only traffic under another key is heard. To have no key is to have another. */
+        public static final Cause OTHER_KEY = new Cause("OTHER_KEY");
+
+        /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
+        static Cause named(String name) {
+            Stream<Cause> known = Stream.of(EXPIRED, PUBLISHER_GONE, NO_PUBLISHER, OTHER_KEY);
+            return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
+        }
+
+        @Override
+        public String toString() {
+            return name;
+        }
     }
 
     /**
@@ -41,7 +66,7 @@ public sealed interface Event
      * @param publisher its name
      * @param epoch its new life
      */
-    record NewEpoch(String publisher, Epoch epoch) implements Event {}
+    record NewEpoch(String publisher, Epoch epoch) implements FromPublisher {}
 
     /**
      * A publisher can no longer be heard, so its topics may be stale rather than quiet.
@@ -49,7 +74,7 @@ public sealed interface Event
      * @param publisher its name
      * @param epoch its life
      */
-    record Silent(String publisher, Epoch epoch) implements Event {}
+    record Silent(String publisher, Epoch epoch) implements FromPublisher {}
 
     /**
      * A silent publisher is heard again, in the same epoch.
@@ -57,7 +82,7 @@ public sealed interface Event
      * @param publisher its name
      * @param epoch its life
      */
-    record Back(String publisher, Epoch epoch) implements Event {}
+    record Back(String publisher, Epoch epoch) implements FromPublisher {}
 
     /**
      * A publisher has closed, and each of its messages has been delivered or reported lost.
@@ -65,7 +90,7 @@ public sealed interface Event
      * @param publisher its name
      * @param epoch the life that ended
      */
-    record Closed(String publisher, Epoch epoch) implements Event {}
+    record Closed(String publisher, Epoch epoch) implements FromPublisher {}
 
     /**
      * Two live processes use one name. Their streams are kept apart.
@@ -73,5 +98,30 @@ public sealed interface Event
      * @param publisher the name
      * @param epoch one of the two
      */
-    record NameConflict(String publisher, Epoch epoch) implements Event {}
+    record NameConflict(String publisher, Epoch epoch) implements FromPublisher {}
+
+    /**
+     * The picture of a topic may be stale. This and the three kinds below overtake any messages that are waiting.
+     *
+     * @param topic whoever publishes it; "&gt;" stands for topics whose names have not arrived, which could be any
+     * @param lag everything up to this long ago has been handed over, which is {@code behind_after} or more
+     */
+    record Behind(String topic, Duration lag) implements Event {}
+
+    /**
+     * A topic is no longer behind. Every topic begins so.
+     *
+     * @param topic as it was named in {@link Behind}
+     */
+    record Current(String topic) implements Event {}
+
+    /**
+     * No publisher at all has been heard for half a second.
+     *
+     * @param cause {@link Cause#NO_PUBLISHER} or {@link Cause#OTHER_KEY}
+     */
+    record Deaf(Cause cause) implements Event {}
+
+    /** A deaf subscriber hears a publisher. */
+    record Hearing() implements Event {}
 }

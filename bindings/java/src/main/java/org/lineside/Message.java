@@ -2,6 +2,7 @@ package org.lineside;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.Arrays;
 
 /**
@@ -11,7 +12,7 @@ import java.util.Arrays;
  * {@link Subscriber#pollBorrowed} lasts only until the handler returns: keep a {@link #copy} instead. Either way, all
  * that its methods return may be kept, except for {@link #borrowPayload}.
  */
-public final class Message implements Event {
+public final class Message implements Event.FromPublisher {
     /** What all the messages of one topic and epoch share. */
     record Names(String publisher, Epoch epoch, String stream, String topic) {}
 
@@ -20,6 +21,7 @@ public final class Message implements Event {
     private final ByteBuffer lentView;
     private Names names;
     private long seq;
+    private long published;
     private int start;
     private int end;
 
@@ -32,7 +34,7 @@ public final class Message implements Event {
     private Message(Message original) {
         bytes = original.payloadBytes();
         lentView = null;
-        lend(original.names, original.seq, 0, bytes.length);
+        lend(original.names, original.seq, original.published, 0, bytes.length);
     }
 
     @Override
@@ -59,6 +61,20 @@ public final class Message implements Event {
     public long seq() {
         requireLent();
         return seq;
+    }
+
+    /**
+     * {@return how long ago it was published, as of this call} It errs old, by a millisecond and the network's delay,
+     * and trusts no wall clock.
+     */
+    public Duration age() {
+        return Duration.ofNanos(ageNanos());
+    }
+
+    /** {@return its {@link #age}, without allocating} */
+    public long ageNanos() {
+        requireLent();
+        return Native.nanosSince(published);
     }
 
     /** {@return the payload, in a new read-only buffer whose bytes never change} */
@@ -95,9 +111,10 @@ public final class Message implements Event {
         return "Message[publisher=%s, topic=%s, seq=%d, %d bytes]".formatted(publisher(), topic(), seq, end - start);
     }
 
-    Message lend(Names names, long seq, int start, int end) {
+    Message lend(Names names, long seq, long published, int start, int end) {
         this.names = names;
         this.seq = seq;
+        this.published = published;
         this.start = start;
         this.end = end;
         return this;

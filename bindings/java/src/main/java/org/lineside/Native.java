@@ -49,6 +49,12 @@ final class Native {
     /** Returns the batch's size. One that does not fit is kept for the next call. */
     static native int poll(long subscriber, long timeoutNanos, byte[] into) throws IOException;
 
+    /** Says whether the topic is known. If so, {@code into} gets its lag in nanoseconds, and 1 if that is too much. */
+    static native boolean freshness(long subscriber, String pattern, long[] into);
+
+    /** Unlike {@code System.nanoTime}, the library's clock runs on while the host sleeps. */
+    static native long nanosSince(long moment);
+
     static native String subscriberCounters(long subscriber);
 
     static native void closeSubscriber(long subscriber);

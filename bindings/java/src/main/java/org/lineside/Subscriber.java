@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
@@ -140,6 +141,19 @@ public final class Subscriber implements AutoCloseable {
         while (handle.isOpen()) {
             poll(aWhile, handler);
         }
+    }
+
+    /**
+     * Says how live the picture of a topic is. The lag grows while nobody polls. Any thread may ask, as may the handler.
+     *
+     * @param pattern a topic, or a pattern for the worst of those that match
+     * @return empty if no publisher is known to have such a topic, or none is subscribed to
+     */
+    public Optional<Freshness> freshness(String pattern) {
+        Objects.requireNonNull(pattern);
+        long[] found = new long[2];
+        boolean isKnown = handle.call(address -> Native.freshness(address, pattern, found));
+        return isKnown ? Optional.of(new Freshness(Duration.ofNanos(found[0]), found[1] != 0)) : Optional.empty();
     }
 
     /** {@return what has happened so far, under the names that {@code lineside stat} uses} */

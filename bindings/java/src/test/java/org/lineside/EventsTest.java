@@ -61,6 +61,7 @@ class EventsTest extends OnPrivateBus {
         List<Event> kept = new ArrayList<>();
         while (kept.size() < 2) {
             subscriber.pollBorrowed(LONG, kept::add);
+            kept.removeIf(event -> !(event instanceof Event.NewEpoch || event instanceof Message));
         }
         assertEquals(new Event.NewEpoch("north", publisher.epoch()), kept.get(0));
         assertThrows(IllegalStateException.class, ((Message) kept.get(1))::payload);
@@ -131,7 +132,7 @@ class EventsTest extends OnPrivateBus {
         ByteBuffer payload = ByteBuffer.allocateDirect(200);
         long[] newest = {0};
         Consumer<Event> handler = event -> {
-            if (event instanceof Message message && message.topic().equals("signal.17")) {
+            if (event instanceof Message message && message.topic().equals("signal.17") && message.ageNanos() > 0) {
                 newest[0] = message.borrowPayload().getLong();
             }
         };

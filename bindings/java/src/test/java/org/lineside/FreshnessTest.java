@@ -1,0 +1,49 @@
+package org.lineside;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FreshnessTest extends OnPrivateBus {
+    @Test
+    void agesAndLagsGrowBetweenPolls() throws Exception {
+        signal.publish(new byte[0]);
+        Thread.sleep(50);
+        Message message = receive(1).get(0);
+        Duration age = message.age();
+        assertTrue(age.toMillis() >= 50 && age.compareTo(LONG) < 0, age::toString);
+        Thread.sleep(300);
+        assertTrue(message.age().minus(age).toMillis() >= 300);
+
+        Freshness stale = subscriber.freshness("signal.17").orElseThrow();
+        assertTrue(stale.isBehind() && stale.lag().toMillis() >= 300 && stale.lag().compareTo(LONG) < 0, stale::toString);
+        while (subscriber.freshness("signal.*").orElseThrow().isBehind()) {
+            subscriber.poll(Duration.ofMillis(10), event -> {});
+        }
+        assertEquals(Optional.empty(), subscriber.freshness("no.such"));
+    }
+
+    @Test
+    void aSubscriberAloneOnItsBusIsToldSo() throws Exception {
+        try (Subscriber alone = Subscriber.open(CONFIG.with("bus", "empty"))) {
+            alone.subscribe("signal.>");
+            List<Event> events = new ArrayList<>();
+            alone.poll(LONG, events::add);
+            assertSame(Event.Cause.NO_PUBLISHER, ((Event.Deaf) events.get(0)).cause());
+        }
+    }
+
+    @Test
+    void noSwitchOverEventsCanDoWithoutADefault() {
+        Stream.concat(Stream.of(Event.class), Stream.of(Event.class.getClasses()))
+                .forEach(type -> assertFalse(type.isSealed() || type.isEnum(), type::getName));
+    }
+}

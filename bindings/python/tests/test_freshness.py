@@ -1,0 +1,52 @@
+import pickle
+import time
+from datetime import timedelta
+from typing import assert_never
+
+import lineside
+from lineside import Deaf, Event, Hearing, Message, Publisher, Subscriber
+
+MS = timedelta(milliseconds=1)
+
+
+def test_ages_and_lags_grow_between_polls(subscriber: Subscriber, publisher: Publisher) -> None:
+    publisher.publish("signal.17", b"clear")
+    time.sleep(0.05)
+    message = next(event for event in subscriber if isinstance(event, Message))
+    age, pickled = message.age, pickle.dumps(message)
+    assert 50 * MS <= age < 60_000 * MS
+    time.sleep(0.3)
+    assert message.age >= age + 300 * MS and pickle.loads(pickled).age >= age + 300 * MS
+
+    stale = subscriber.freshness("signal.17")
+    assert stale and stale.is_behind and 300 * MS <= stale.lag < 60_000 * MS
+    while (freshness := subscriber.freshness("signal.*")) and freshness.is_behind:
+        subscriber.poll(0.01)
+    assert freshness and subscriber.freshness("no.such") is None
+
+
+def test_the_limit_is_a_setting(publisher: Publisher) -> None:
+    with Subscriber("signal.>", behind_after=timedelta(hours=1)) as patient:
+        publisher.publish("signal.17", b"clear")
+        next(event for event in patient if isinstance(event, Message))
+        time.sleep(0.3)
+        freshness = patient.freshness("signal.17")
+        assert freshness and not freshness.is_behind and freshness.lag >= 300 * MS
+
+
+def test_a_subscriber_alone_on_its_bus_is_told_so(subscriber: Subscriber) -> None:
+    assert next(subscriber) == Deaf("no_publisher")
+    with Publisher("north") as publisher:
+        publisher.publish("signal.17", b"clear")
+        assert pickle.loads(pickle.dumps(next(event for event in subscriber if event == Hearing()))) == Hearing()
+
+
+def no_match_over_events_is_exhaustive(event: Event) -> None:
+    """Checked by mypy, which fails if the last line turns out to need no `ignore`."""
+    match event:
+        case Message() | lineside.Loss() | lineside.NewEpoch() | lineside.Silent() | lineside.Back() | lineside.Closed():
+            pass
+        case lineside.NameConflict() | lineside.Behind() | lineside.Current() | Deaf() | Hearing():
+            pass
+        case _:
+            assert_never(event)  # type: ignore[arg-type]
