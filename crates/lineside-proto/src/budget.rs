@@ -42,17 +42,36 @@ impl Budget {
         self.full_at = self.full_at.max(now) + self.interval;
     }
 
-    /// Gives back a token that was not needed after all.
-    pub fn refund(&mut self) {
-        self.full_at = self.full_at - self.interval;
-    }
-
     pub fn try_spend(&mut self, now: Instant) -> bool {
         let ready = self.ready_at() <= now;
         if ready {
             self.spend(now);
         }
         ready
+    }
+}
+
+/// A token bucket that is also filled by what its owner does, so that overhead stays in proportion to useful traffic.
+#[derive(Debug, Default)]
+pub(crate) struct Allowance {
+    spent: f32,
+    reckoned_at: Instant,
+}
+
+impl Allowance {
+    #[inline]
+    pub fn earn(&mut self, tokens: f32) {
+        self.spent = (self.spent - tokens).max(0.0);
+    }
+
+    pub fn try_spend(&mut self, now: Instant, tokens: f32, earned_in_a_second: f32, most_saved: f32) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.reckoned_at, now);
+        self.earn(elapsed.as_secs_f32() * earned_in_a_second);
+        let can_afford = self.spent + tokens <= most_saved;
+        if can_afford {
+            self.spent += tokens;
+        }
+        can_afford
     }
 }
 

@@ -78,13 +78,13 @@ counters! {
             naks_redundant: "NAKs whose repair was already on its way.",
             naks_refused: "NAKs over the repair budget, or for packets no longer kept.",
             fetches_received: "Requests for missing messages.",
-            reruns: "Times that the lanes went back, because nearly every subscriber had missed the same messages.",
             dropped_too_frequent: "Requests from an address that has had its share of the publisher's time.",
             dropped_bad_token: "Requests from an address that has not shown it can receive.",
         }
         gauges {
             window_bytes: "Memory that the window occupies.",
             subscribers: "Subscribers that have reported lately.",
+            block_time_us: "How long a message may wait on a lane. It rises above 1,000 while most subscribers are strained.",
             lanes: "Lanes that have listeners.",
         }
     }
@@ -118,6 +118,7 @@ counters! {
             lag_ms: "How far back the stalest topic is known to have been handed to the application.",
             deaf: "1 while no publisher is heard, or 2 if there is traffic under another key instead.",
             publishers: "Live publishers known.",
+            off_lanes: "Publishers whose live lanes it has left, to fetch everything.",
             groups: "Multicast groups joined.",
         }
     }

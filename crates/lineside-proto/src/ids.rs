@@ -38,6 +38,12 @@ impl Group {
 
     /// Where a subscriber listens for new publishers while it is out of the control group. Lanes use it too.
     pub const SPARE: Self = Self(1);
+
+    /// Where this lane's streams are sent to subscribers that catch up together, on a bus of so many groups.
+    /// Shadows follow the bus's own groups, and a switch has to track one only while it is in use.
+    pub fn shadow(self, groups: u16) -> Self {
+        Self(self.0.saturating_add(groups))
+    }
 }
 
 /// A topic's number within one epoch, from 0 in order of declaration.

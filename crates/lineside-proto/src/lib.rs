@@ -16,6 +16,7 @@ mod counters;
 mod cover;
 mod error;
 mod event;
+mod holdoff;
 mod ids;
 pub mod observer;
 mod publisher;
@@ -27,6 +28,7 @@ mod timers;
 pub mod topic;
 pub mod trace;
 mod transmit;
+mod tuning;
 pub mod wire;
 
 pub use counters::{Counter, PublisherCounters, SubscriberCounters};

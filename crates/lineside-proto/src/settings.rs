@@ -26,6 +26,7 @@ pub struct Settings {
     /// The bus's name. Processes of other buses on the same network are ignored.
     pub bus: String,
     /// How many multicast groups the whole bus may use, the control group included. The same on every process.
+    /// As many addresses again, after those, are used while subscribers catch up.
     pub groups: u16,
     /// The largest UDP payload to send.
     pub max_datagram: usize,
@@ -65,7 +66,7 @@ impl Settings {
         let require = |holds, setting, limit| if holds { Ok(()) } else { Err(Error::BadSetting { setting, limit }) };
         let day = Duration::from_secs(86_400);
         topic::check_name(&self.bus)?;
-        require(self.groups >= 2, "groups", "at least 2")?;
+        require((2..=32_768).contains(&self.groups), "groups", "from 2 to 32,768")?;
         require(
             (480..=65_507).contains(&self.max_datagram),
             "max_datagram",

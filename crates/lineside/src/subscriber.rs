@@ -165,8 +165,11 @@ impl Subscriber {
                 outcome => outcome.doing("wait for datagrams")?,
             }
             // Datagrams come before timers: what looks overdue may be waiting in the socket.
-            let received = self.receive(clock::now().min(now + patience))?;
+            let woke_at = clock::now();
+            let received = self.receive(woke_at.min(now + patience))?;
             now = clock::now();
+            // An application that spins on an empty socket has time to spare.
+            self.protocol.note_work(if received > 0 { now - woke_at } else { Duration::ZERO });
             self.load.note_read(now, received, self.protocol.is_hurried());
             self.respond(now);
             if self.pending() > 0 || now - start >= timeout {

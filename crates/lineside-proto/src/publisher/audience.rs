@@ -11,7 +11,8 @@ use siphasher::sip::SipHasher13;
 use crate::budget::Budget;
 use crate::rate::Rate;
 use crate::time::ms;
-use crate::wire::{Hello, ListenerState, Report, Tag};
+use crate::tuning::WIDEST_GAP;
+use crate::wire::{Hello, ListenerState, Pressure, Report, Tag};
 use crate::{Group, Instant, StreamId};
 
 /// Subscribers beyond this many are served like any other, but not counted.
@@ -24,12 +25,6 @@ const MAX_INTEREST_BYTES: usize = 368;
 /// Reports come each second, so this forgives two lost ones.
 const FORGET_AFTER: Duration = ms(3500);
 
-/// Long enough to find out how its path is.
-const NEW_FOR: Duration = ms(300);
-
-/// A fetch that goes unanswered is repeated at least twice in this time.
-const STILL_FETCHING: Duration = ms(300);
-
 /// The last few to fall silent are shown to operators, for as long as it may take one to come and look.
 const MAX_ABSENT: usize = 16;
 const ABSENT_FOR: Duration = ms(600_000);
@@ -37,22 +32,22 @@ const ABSENT_FOR: Duration = ms(600_000);
 /// No one desk counts as losing more than this, or than three times what the typical desk loses.
 const LOSS_CAP_PPM: u32 = 20_000;
 
+/// A desk keeps to its share of NAKs by itself. This is for one that does not.
+const REPAIRS_PER_SECOND: u32 = 4000;
+
 /// What one subscriber's NAKs may cost, so that it cannot spend what the others need.
 #[derive(Debug)]
-pub(super) struct Allowance {
+pub(super) struct Asker {
     pub repairs: Budget,
-    /// Repairs that nobody else asked for, and that everyone on the lane must receive.
-    pub multicasts: Budget,
     /// Whether this NAK has a say in everyone's backoff. In a crowd, one desk has little.
     pub may_vote: bool,
     votes_again_at: Instant,
 }
 
-impl Allowance {
+impl Asker {
     fn new() -> Self {
         Self {
-            repairs: Budget::new(20_000, 256),
-            multicasts: Budget::new(500, 32),
+            repairs: Budget::new(REPAIRS_PER_SECOND, WIDEST_GAP as u32 * 2),
             may_vote: false,
             votes_again_at: Instant::default(),
         }
@@ -64,26 +59,16 @@ pub(super) struct Listener {
     pub report: Report,
     naks: u64,
     nak_rate: Rate,
-    met_at: Instant,
     heard_at: Instant,
-    /// When it last fetched, and when the oldest message that it then wanted was published.
-    fetched: Option<(Instant, Instant)>,
-    /// Whether it was then on the catch-up group.
-    pub is_in_convoy: bool,
     lanes: Vec<Group>,
     interests: Vec<u8>,
-    allowance: Allowance,
+    asker: Asker,
 }
 
 impl Listener {
     fn state(&self, address: SocketAddrV4, now: Instant) -> ListenerState {
         let naks_per_second = self.nak_rate.per_second() as u32;
         ListenerState { address, quiet_for: now - self.heard_at, report: self.report, naks_per_second }
-    }
-
-    /// How far behind it is, if it is fetching.
-    pub fn lag(&self, now: Instant) -> Option<Duration> {
-        self.fetched.filter(|(at, _)| now - *at < STILL_FETCHING).map(|(_, published_at)| now - published_at)
     }
 
     pub fn wants(&self, stream: StreamId) -> bool {
@@ -94,13 +79,11 @@ impl Listener {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct LaneAudience {
     pub listeners: u16,
-    /// How many of them lose any one packet, on average. A few desks in trouble are left out: parity would not save them.
+    /// How many of them lose any one packet, on average. A desk in trouble counts for little: parity would not save it.
     pub losers: f64,
     /// The same, counting distant ones several times over, since a NAK costs them so much longer.
     pub weighted_losers: f64,
-    /// How many groups the publisher's typical subscriber is in, ours and others'.
-    pub typical_groups: u16,
-    /// The share of packets that it loses.
+    /// The share of packets that the publisher's typical subscriber loses.
     pub typical_loss: f64,
 }
 
@@ -117,15 +100,19 @@ pub(super) struct Audience {
     listeners: BTreeMap<SocketAddrV4, Listener>,
     absent: VecDeque<(SocketAddrV4, Listener)>,
     /// Shared by all who are not in the table.
-    strangers: Allowance,
+    strangers: Asker,
     lanes: FxHashMap<Group, LaneAudience>,
     typical_loss_ppm: u32,
+    /// How many listeners report each pressure. It cannot wait for a census.
+    pressures: [usize; Pressure::ALL.len()],
+    off_lanes: usize,
 }
 
 impl Audience {
     pub fn new(token_key: [u8; 16]) -> Self {
         let (listeners, lanes) = (BTreeMap::new(), FxHashMap::default());
-        Self { token_key, listeners, absent: VecDeque::new(), strangers: Allowance::new(), lanes, typical_loss_ppm: 0 }
+        let (absent, strangers) = (VecDeque::new(), Asker::new());
+        Self { token_key, listeners, absent, strangers, lanes, typical_loss_ppm: 0, pressures: [0; 3], off_lanes: 0 }
     }
 
     /// A secret that is only ever sent to this address, so a forged request cannot aim traffic at a bystander.
@@ -136,6 +123,9 @@ impl Audience {
     }
 
     pub fn take_report(&mut self, now: Instant, peer: SocketAddrV4, hello: &Hello<'_>) {
+        if let Some(listener) = self.listeners.get(&peer) {
+            self.pressures[listener.report.pressure as usize] -= 1;
+        }
         let is_interested = hello.interests.iter().any(|&byte| byte != 0) || hello.lanes.clone().next().is_some();
         if !is_interested || (self.size() == MAX_LISTENERS && !self.listeners.contains_key(&peer)) {
             self.listeners.remove(&peer);
@@ -145,14 +135,12 @@ impl Audience {
             report: hello.report,
             naks: 0,
             nak_rate: Rate::default(),
-            met_at: now,
             heard_at: now,
-            fetched: None,
-            is_in_convoy: false,
             lanes: Vec::new(),
             interests: Vec::new(),
-            allowance: Allowance::new(),
+            asker: Asker::new(),
         });
+        self.pressures[hello.report.pressure as usize] += 1;
         (listener.report, listener.heard_at) = (hello.report, now);
         listener.nak_rate.observe(now - Instant::default(), listener.naks);
         listener.lanes.clear();
@@ -161,38 +149,17 @@ impl Audience {
         listener.interests.extend(hello.interests.iter().take(MAX_INTEREST_BYTES));
     }
 
-    pub fn note_fetch(
-        &mut self,
-        now: Instant,
-        peer: SocketAddrV4,
-        oldest_published_at: Option<Instant>,
-        is_in_convoy: bool,
-    ) {
-        if let Some(listener) = self.listeners.get_mut(&peer) {
-            listener.is_in_convoy = is_in_convoy;
-            listener.fetched = oldest_published_at.map(|published_at| (now, published_at));
-        }
-    }
-
-    pub fn round_trip_of(&self, peer: SocketAddrV4) -> Duration {
-        self.listeners.get(&peer).map_or(Duration::ZERO, |listener| listener.report.round_trip)
-    }
-
-    pub fn is_newcomer(&self, now: Instant, peer: SocketAddrV4) -> bool {
-        self.listeners.get(&peer).is_none_or(|listener| now - listener.met_at < NEW_FOR)
-    }
-
     /// Counts a NAK against its sender.
-    pub fn charge_nak(&mut self, now: Instant, peer: SocketAddrV4) -> &mut Allowance {
+    pub fn charge_nak(&mut self, now: Instant, peer: SocketAddrV4) -> &mut Asker {
         let others = self.size().saturating_sub(1) as u32;
         let Some(listener) = self.listeners.get_mut(&peer) else { return &mut self.strangers };
         listener.naks += 1;
-        let allowance = &mut listener.allowance;
-        allowance.may_vote = now >= allowance.votes_again_at;
-        if allowance.may_vote {
-            allowance.votes_again_at = now + ms(1) * others;
+        let asker = &mut listener.asker;
+        asker.may_vote = now >= asker.votes_again_at;
+        if asker.may_vote {
+            asker.votes_again_at = now + ms(1) * others;
         }
-        allowance
+        asker
     }
 
     pub fn size(&self) -> usize {
@@ -214,7 +181,17 @@ impl Audience {
         self.typical_loss_ppm
     }
 
-    /// As of the last census.
+    /// The median.
+    pub fn pressure(&self) -> Pressure {
+        let is_of_most = |level: &Pressure| self.pressures[*level as usize..].iter().sum::<usize>() * 2 > self.size();
+        Pressure::ALL.into_iter().rfind(is_of_most).unwrap_or_default()
+    }
+
+    /// Like the next, as of the last census.
+    pub fn is_mostly_off_lanes(&self) -> bool {
+        self.off_lanes * 2 > self.size()
+    }
+
     pub fn of_lane(&self, group: Group) -> LaneAudience {
         // When the table is full, any lane may have a listener that it does not show.
         let unseen = LaneAudience { listeners: u16::from(self.size() == MAX_LISTENERS), ..Default::default() };
@@ -227,15 +204,17 @@ impl Audience {
         self.absent.extend(self.listeners.extract_if(.., |_, listener| now - listener.heard_at >= FORGET_AFTER));
         self.absent.drain(..self.absent.len().saturating_sub(MAX_ABSENT));
         self.typical_loss_ppm = median(self.listeners.values().map(|listener| listener.report.loss_ppm));
-        let typical_groups = median(self.listeners.values().map(|listener| listener.report.groups));
         let cap = LOSS_CAP_PPM.max(self.typical_loss_ppm.saturating_mul(3));
-        let is_trouble_typical = median(self.listeners.values().map(|listener| listener.report.is_struggling));
         let typical_loss = f64::from(self.typical_loss_ppm) / 1e6;
-        let unheard = LaneAudience { typical_groups, typical_loss, ..Default::default() };
+        let unheard = LaneAudience { typical_loss, ..Default::default() };
         self.lanes.clear();
+        (self.pressures, self.off_lanes) = ([0; 3], 0);
         for Listener { report, lanes, .. } in self.listeners.values() {
-            let is_left_out = report.is_struggling && !is_trouble_typical;
-            let loss = if is_left_out { 0.0 } else { f64::from(report.loss_ppm.min(cap)) / 1e6 };
+            self.pressures[report.pressure as usize] += 1;
+            self.off_lanes += usize::from(report.is_off_lanes);
+            // Loss that comes of congestion must not bring more parity.
+            let cap = if report.pressure == Pressure::Strained { self.typical_loss_ppm } else { cap };
+            let loss = f64::from(report.loss_ppm.min(cap)) / 1e6;
             let distance = (report.round_trip.as_secs_f64() * 1000.0).clamp(1.0, 8.0);
             for &group in lanes {
                 let lane = self.lanes.entry(group).or_insert(unheard);

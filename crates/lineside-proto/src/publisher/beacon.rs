@@ -12,8 +12,6 @@ use crate::time::ms;
 const QUICK_INTERVAL: Duration = ms(8);
 const QUICK_BEATS: u8 = 4;
 
-const BRISKNESS: u32 = 3;
-
 /// A publisher with more streams than this many packets can list takes several beats over them.
 const PAGES_PER_BEAT: u8 = 16;
 
@@ -24,8 +22,6 @@ pub(super) struct Beacon {
     next_at: Instant,
     quick_beats_left: u8,
     pages_sent: u8,
-    /// Desks see a queue by how late heartbeats are. Set while they need to see it sooner.
-    pub is_brisk: bool,
     /// The stream that the next page begins with.
     pub next_stream: usize,
 }
@@ -39,7 +35,6 @@ impl Beacon {
             next_at: now,
             quick_beats_left: QUICK_BEATS,
             pages_sent: 0,
-            is_brisk: false,
             next_stream: 0,
         }
     }
@@ -66,12 +61,9 @@ impl Beacon {
         } else if self.pages_sent < PAGES_PER_BEAT {
             return;
         }
-        // A beat of several pages would add to the queue that it is meant to show.
-        let is_brisk = self.is_brisk && self.pages_sent == 1;
-        let usual = if is_brisk { self.interval / BRISKNESS } else { self.interval };
         self.pages_sent = 0;
         self.quick_beats_left = self.quick_beats_left.saturating_sub(1);
         self.last_at = now;
-        self.next_at = now + if self.quick_beats_left > 0 { QUICK_INTERVAL } else { usual };
+        self.next_at = now + if self.quick_beats_left > 0 { QUICK_INTERVAL } else { self.interval };
     }
 }

@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use super::fetch::write_run;
-use super::playhead::Playhead;
+use super::live::Playhead;
 use super::window::Window;
 use crate::settings::FIRST_NAMES_AT;
 use crate::time::ms;
@@ -28,6 +27,7 @@ struct Debutant {
 #[derive(Debug)]
 pub(super) struct Debut {
     epoch: Epoch,
+    born_at: Instant,
     begins_at: Instant,
     repeats_at: Option<Instant>,
     topics_named: u32,
@@ -42,6 +42,7 @@ impl Debut {
         let [begins_at, repeats_at] = FIRST_NAMES_AT.map(|uptime| now + uptime);
         Self {
             epoch,
+            born_at: now,
             begins_at,
             repeats_at: Some(repeats_at),
             topics_named: 0,
@@ -79,13 +80,13 @@ impl Debut {
             return None;
         }
         self.debutants.retain(|debutant| now < debutant.until);
-        let lane = LaneHeader { group: Group::CONTROL, number: 0, listeners: 0 };
+        let lane = LaneHeader { group: Group::CONTROL, number: 0, listeners: 0, sent_at: now - self.born_at };
         let mut writer =
             Body::Resend(Data { lane, patience: None, records: List::default() }).start(self.epoch, buffer);
         let mut has_any = false;
         for Debutant { stream, next, .. } in &mut self.debutants {
             let want = Want { stream: *stream, from: *next, until: Position::start_of(playhead.newest(*stream) + 1) };
-            *next = write_run(&mut writer, want, window).until;
+            *next = window.write_run(&mut writer, want).until;
             has_any |= want.from < *next;
         }
         has_any.then(|| Transmit::multicast(Group::CONTROL, writer.finish(), Purpose::Repair))

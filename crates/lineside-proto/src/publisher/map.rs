@@ -8,8 +8,8 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::audience::{Audience, Listener, MAX_LANES};
-use super::lanes::Lanes;
 use super::layout::{self, Followers, Profile};
+use super::live::Lanes;
 use super::territory::Territory;
 use crate::cover::Loads;
 use crate::rate::Rate;
@@ -53,9 +53,7 @@ struct Entry {
 pub(super) struct Map {
     pub territory: Territory,
     streams: Vec<Entry>,
-    /// The groups for lanes, and the one kept for shared catch-up.
     groups: Vec<Group>,
-    catch_up_group: Option<Group>,
     max_lanes: usize,
     review_at: Instant,
     moves_at: Option<Instant>,
@@ -68,7 +66,6 @@ impl Map {
             territory: Territory::new(name, settings.groups),
             streams: Vec::new(),
             groups: Vec::new(),
-            catch_up_group: None,
             // A subscriber must be able to list them all in one report.
             max_lanes: (settings.max_datagram / 8).min(MAX_LANES / 2),
             review_at: now + LISTEN_FIRST,
@@ -81,13 +78,8 @@ impl Map {
         self.streams.iter().map(|entry| entry.rate.per_second()).sum()
     }
 
-    pub fn share_wanted_by(&self, listener: &Listener) -> f64 {
-        let wanted = (0..).map(StreamId).zip(&self.streams).filter(|(id, _)| listener.wants(*id));
-        wanted.map(|(_, entry)| entry.rate.per_second()).sum::<f64>() / self.messages_per_second().max(1.0)
-    }
-
-    pub fn catch_up_group(&self) -> Option<Group> {
-        self.catch_up_group
+    pub fn branches(&self) -> impl Iterator<Item = Group> {
+        self.streams.iter().map(|entry| entry.route.branch)
     }
 
     /// A stream's route, and the one that it is about to move to.
@@ -143,9 +135,7 @@ impl Map {
     fn review(&mut self, now: Instant, topics: u32, audience: &Audience) -> bool {
         self.review_at = now + REVIEW_INTERVAL;
         let ours = self.territory.groups(now, topics);
-        let kept = usize::from(ours.len() >= 3);
-        self.catch_up_group = ours[..kept].first().copied();
-        self.groups = ours[kept..].iter().copied().take(self.max_lanes).collect();
+        self.groups = ours.into_iter().take(self.max_lanes).collect();
 
         let sample_size = (REVIEW_EFFORT / self.streams.len().max(1)).clamp(8, Followers::SAMPLE);
         let sample: Vec<_> = audience.listeners().step_by(audience.size().div_ceil(sample_size).max(1)).collect();

@@ -3,39 +3,21 @@
 //! A message goes into the `window`, and from there onto the `lanes` that the `map` names. The `beacon` times the
 //! heartbeats that describe both. Whatever subscribers ask for comes in through `requests`.
 
-mod airtime;
 mod audience;
 mod beacon;
-mod byte_rate;
 mod catalog;
 mod catch_up;
-mod convoy;
-mod crowd;
 mod debut;
 mod doorman;
-mod draft;
-mod effort;
-mod fetch;
-mod history;
-mod jam;
-mod lane;
-mod lanes;
 mod layout;
+mod live;
 mod log;
 mod map;
-mod playhead;
-mod protection;
-mod ration;
-mod repairs;
 mod replies;
 mod requests;
-mod rerun;
-mod rewinds;
 mod right_of_way;
-mod slack;
 mod status;
 mod territory;
-mod wants;
 mod window;
 
 use std::net::SocketAddrV4;
@@ -50,16 +32,14 @@ use self::catalog::Catalog;
 use self::catch_up::CatchUp;
 use self::debut::Debut;
 use self::doorman::Doorman;
-use self::jam::Jam;
-use self::lanes::Lanes;
+use self::live::{BlockTime, Lanes};
 use self::map::Map;
 use self::replies::Replies;
-use self::rerun::Rerun;
 use self::right_of_way::{Answer, RightOfWay};
 use self::status::Bulletin;
 use self::window::Window;
 use crate::time::ms;
-use crate::wire::{Body, Heartbeat, List, Packet, StreamState, Tag};
+use crate::wire::{Body, Heartbeat, List, Packet, Pressure, Route, StreamState, Tag};
 use crate::{
     Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId, TopicId,
     Transmit, topic,
@@ -86,14 +66,13 @@ pub struct Publisher {
     window: Window,
     map: Map,
     lanes: Lanes,
+    block_time: BlockTime,
     beacon: Beacon,
     audience: Audience,
     bulletin: Bulletin,
     doorman: Doorman,
     replies: Replies,
     catch_up: CatchUp,
-    jam: Jam,
-    rerun: Rerun,
     right_of_way: RightOfWay,
     has_twin: bool,
     counters: PublisherCounters,
@@ -127,15 +106,14 @@ impl Publisher {
             debut: Debut::new(now, epoch),
             window: Window::new(now, &settings),
             map: Map::new(now, name, &settings),
-            lanes: Lanes::new(&settings, epoch),
+            lanes: Lanes::new(now, epoch, &settings),
+            block_time: BlockTime::new(now),
             beacon: Beacon::new(now, &mut rng),
             audience: Audience::new(rng.random()),
             bulletin: Bulletin::new(),
             doorman: Doorman::new(),
             replies: Replies::new(),
-            catch_up: CatchUp::new(epoch),
-            jam: Jam::default(),
-            rerun: Rerun::default(),
+            catch_up: CatchUp::new(now, epoch, &settings),
             right_of_way: RightOfWay::default(),
             has_twin: false,
             counters: PublisherCounters::default(),
@@ -212,8 +190,6 @@ impl Publisher {
     pub fn close(&mut self) {
         if self.life == Life::Open {
             self.life = Life::Draining;
-            // To finish it would be to wait for subscribers.
-            self.lanes.playhead.abandon_rerun(&self.window);
             self.lanes.flush_all();
             self.beacon.hurry();
         }
@@ -239,6 +215,9 @@ impl Publisher {
     /// Runs timers and writes the most urgent datagram, if any is due, into a buffer of at least `max_datagram` bytes.
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         let buffer = &mut buffer[..self.settings.max_datagram];
+        if now >= self.block_time.deadline() {
+            self.review_block_time(now);
+        }
         let transmit = self
             .announce(now, buffer)
             .or_else(|| self.right_of_way.before_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
@@ -250,7 +229,8 @@ impl Publisher {
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
     pub fn next_deadline(&self) -> Instant {
-        self.beacon.deadline().min(self.lanes.deadline()).min(self.replies.deadline()).min(self.catch_up.deadline())
+        let answers = self.replies.deadline().min(self.catch_up.deadline());
+        self.beacon.deadline().min(self.lanes.deadline()).min(self.block_time.deadline()).min(answers)
     }
 
     /// This life's epoch.
@@ -294,13 +274,9 @@ impl Publisher {
     #[inline]
     fn answer(&mut self, now: Instant, kind: Answer, buffer: &mut [u8]) -> Option<Transmit> {
         match kind {
-            Answer::Repair => self.lanes.poll_repair(now, buffer),
+            Answer::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
             Answer::Reply => self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer),
-            Answer::UrgentFetch | Answer::AnyFetch => {
-                let only_urgent = kind == Answer::UrgentFetch;
-                let group = self.map.catch_up_group();
-                self.catch_up.poll_transmit(now, only_urgent, &self.window, group, &mut self.jam, buffer)
-            }
+            Answer::CatchUp => self.catch_up.poll_transmit(now, &self.window, &mut self.lanes, buffer),
         }
     }
 
@@ -347,35 +323,22 @@ impl Publisher {
             self.beacon.hurry();
         }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
-        let (messages_per_second, is_thrifty) = (self.map.messages_per_second(), self.jam.calls_for_thrift(now));
-        self.lanes.adapt_to(now - self.born_at, messages_per_second, is_thrifty, |group| self.audience.of_lane(group));
-        self.survey_trouble(now);
+        self.review_block_time(now);
+        self.lanes.adapt_to(now, &self.audience, self.block_time.get());
+        self.catch_up.tend(now, self.map.branches(), &self.window);
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
+        self.counters.block_time_us = self.block_time.get().as_micros() as u64;
         self.counters.lanes = self.lanes.count_heard() as u64;
     }
 
-    /// Tells the parts that deal with many desks in trouble how large the feed and the audience are.
-    fn survey_trouble(&mut self, now: Instant) {
-        // A feed that has gone quiet still loses its past to the window's edge, as fast as that was published.
-        let filled_in = (now - self.born_at).min(self.settings.window).max(ms(1000)).as_secs_f64();
-        let messages_per_second = self.map.messages_per_second().max(self.window.messages() as f64 / filled_in);
-        let bytes_per_second = messages_per_second * f64::from(self.mean_message_bytes() + 17);
-        self.jam.survey(now, bytes_per_second, self.audience.size());
-        self.catch_up.rewinds.survey(now, bytes_per_second);
-        self.beacon.is_brisk = self.catch_up.rewinds.is_probing(now);
-        let share_wanted = |listener: &_| self.map.share_wanted_by(listener);
-        self.catch_up.crowd.survey(bytes_per_second / self.settings.max_datagram as f64, &self.audience, share_wanted);
-        let since = self.rerun.consider(
-            now,
-            self.lanes.playhead.is_rerun(),
-            self.jam.is_narrow(now),
-            &self.audience,
-            share_wanted,
-        );
-        if let Some(since) = since.filter(|_| self.life == Life::Open) {
-            self.lanes.playhead.rerun(now, since, &self.window);
-            self.counters.reruns += 1;
+    fn review_block_time(&mut self, now: Instant) {
+        let before = self.block_time.get();
+        self.block_time
+            .review(now, if self.right_of_way.is_late() { Pressure::Strained } else { self.audience.pressure() });
+        if self.block_time.get() > before {
+            self.lanes.adapt_to(now, &self.audience, self.block_time.get());
+            // Desks that hear of it give it time to work before they leave the lanes.
             self.beacon.hurry();
         }
     }
@@ -396,11 +359,8 @@ impl Publisher {
             topics: self.catalog.topic_count(),
             message_bytes: self.mean_message_bytes(),
             typical_loss_ppm: self.audience.typical_loss_ppm(),
-            spread_percent: self.lanes.repairs.spread_percent(),
-            catch_up_group: self.map.catch_up_group(),
-            must_share: self.catch_up.must_share(now),
-            is_jammed: self.jam.holds_most(),
-            is_rerun: self.lanes.playhead.is_rerun(),
+            spread_percent: self.lanes.spread_percent(),
+            block_time: self.block_time.get(),
             is_hurried: self.lanes.is_hurried(),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),
@@ -411,6 +371,8 @@ impl Publisher {
             let newest = self.lanes.playhead.newest(stream);
             let repairable = (newest + 1).saturating_sub(self.window.oldest_repairable(now, stream));
             let (route, next_route) = self.map.routes(stream);
+            let offered = |route: Route| Route { trunk: route.trunk.filter(|_| self.block_time.has_trunks()), ..route };
+            let (route, next_route) = (offered(route), next_route.map(offered));
             if !writer.try_put(&StreamState { newest, repairable, route, next_route }) {
                 break;
             }

@@ -1,54 +1,48 @@
 //! Live data goes first, but a publisher that is never idle must still answer.
 //!
-//! A desk with a hole can use none of that live data until the hole is filled, so small answers are let in often.
-//! Backlogs could take every turn that they were offered, and are let in seldom.
+//! A desk with a hole can use none of that live data until the hole is filled, so answers get a bounded share.
 
 /// Longer than any burst of a publisher that is keeping up.
-const LONGEST_RUN: u32 = 256;
+const LONGEST_RUN: usize = 256;
 
 /// After such a run, one packet in this many may be an answer.
-const ONE_IN: u32 = 4;
+const ONE_IN: usize = 4;
+
+/// So many packets without a break take a core about 25 ms.
+const LATE_RUN: usize = 8192;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Answer {
     Repair,
     Reply,
-    UrgentFetch,
-    AnyFetch,
+    CatchUp,
 }
 
-/// Unanswered requests are repeated, so no kind may always go before another.
-const ROTA: [[Answer; 3]; 4] = {
-    use Answer::*;
-    [
-        [Repair, UrgentFetch, Reply],
-        [UrgentFetch, Repair, Reply],
-        [Reply, Repair, UrgentFetch],
-        [AnyFetch, Repair, Reply],
-    ]
-};
+/// Unanswered requests are repeated, so no kind may always go before another. Each three in a row are one order.
+const ROTA: [Answer; 5] = [Answer::Repair, Answer::Reply, Answer::CatchUp, Answer::Repair, Answer::Reply];
 
 #[derive(Debug, Default)]
 pub(super) struct RightOfWay {
-    /// The lane packets sent since the lanes last had nothing to send.
-    run: u32,
-    yields: usize,
+    /// The packets sent since the lanes last had nothing to send.
+    run: usize,
 }
 
 impl RightOfWay {
+    /// Whether the publisher itself is falling behind.
+    pub fn is_late(&self) -> bool {
+        self.run > LATE_RUN
+    }
+
     /// The kinds of answer that should go before the next lane packet, in order of preference.
     pub fn before_lanes(&mut self) -> &'static [Answer] {
         self.run += 1;
-        if self.run < LONGEST_RUN + ONE_IN {
-            return &[];
-        }
-        (self.run, self.yields) = (LONGEST_RUN, (self.yields + 1) % ROTA.len());
-        &ROTA[self.yields]
+        let must_yield = self.run > LONGEST_RUN && self.run.is_multiple_of(ONE_IN);
+        if must_yield { &ROTA[self.run / ONE_IN % 3..][..3] } else { &[] }
     }
 
     /// The same, when the lanes have nothing to send.
     pub fn after_lanes(&mut self) -> &'static [Answer] {
         self.run = 0;
-        &[Answer::Repair, Answer::Reply, Answer::AnyFetch]
+        &ROTA[..3]
     }
 }

@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use super::log::{self, Address, Entry, Log};
 use crate::time::ms;
-use crate::wire::{self, Record, Stamp};
+use crate::wire::{self, Record, Stamp, Want, Writer};
 use crate::{Error, Instant, Position, Settings, StreamId, TopicId};
 
 /// Messages are kept this much longer than promised, so that a fetch made just in time is still answered.
 const GRACE: Duration = ms(250);
+
+/// About what a record's header takes on the wire.
+const RECORD_OVERHEAD_BYTES: f64 = 8.0;
 
 const MAX_MILESTONES: usize = 64;
 
@@ -33,6 +36,8 @@ struct StreamIndex {
     /// The number of the message at `addresses[0]`.
     first: u64,
     addresses: VecDeque<Address>,
+    /// Of all that it has ever had.
+    payload_bytes: u64,
     /// What is remembered of freed messages: all those numbered below `.1` were published by `.0`.
     milestones: Vec<(Instant, u64)>,
 }
@@ -52,15 +57,16 @@ impl Window {
     }
 
     pub fn add_stream(&mut self) {
-        self.streams.push(StreamIndex { first: 1, addresses: VecDeque::new(), milestones: Vec::new() });
+        self.streams.push(StreamIndex {
+            first: 1,
+            addresses: VecDeque::new(),
+            payload_bytes: 0,
+            milestones: Vec::new(),
+        });
     }
 
     pub fn stream_count(&self) -> usize {
         self.streams.len()
-    }
-
-    pub fn messages(&self) -> usize {
-        self.messages
     }
 
     pub fn bytes(&self) -> usize {
@@ -90,7 +96,9 @@ impl Window {
             }
         }
         let address = self.log.append(Entry { published_at: now, topic, payload });
-        self.streams[stream.index()].addresses.push_back(address);
+        let index = &mut self.streams[stream.index()];
+        index.addresses.push_back(address);
+        index.payload_bytes += payload.len() as u64;
         self.messages += 1;
         Ok(self.newest(stream))
     }
@@ -111,14 +119,73 @@ impl Window {
         self.first_stored_since(stream, now - self.length)
     }
 
-    /// Where a message is stored, which also orders it against those of other streams.
-    pub fn address(&self, stream: StreamId, seq: u64) -> Option<Address> {
+    fn address(&self, stream: StreamId, seq: u64) -> Option<Address> {
         let index = self.streams.get(stream.index())?;
         index.addresses.get(usize::try_from(seq.checked_sub(index.first)?).ok()?).copied()
     }
 
-    pub fn published_at(&self, address: Address) -> Instant {
-        self.log.get(address).published_at
+    /// When a message was published, if it is stored.
+    #[inline]
+    pub fn published_at(&self, stream: StreamId, seq: u64) -> Option<Instant> {
+        Some(self.log.get(self.address(stream, seq)?).published_at)
+    }
+
+    /// About how many bytes of a stream are stored, and never none. Streams' rates are in the same proportion.
+    pub fn weight(&self, stream: StreamId) -> f64 {
+        (self.streams[stream.index()].addresses.len() + 1) as f64 * self.mean_bytes(stream)
+    }
+
+    /// No less than the streams' weights together, give or take.
+    pub fn total_weight(&self) -> f64 {
+        self.bytes().max(1) as f64
+    }
+
+    /// About how many bytes of a hole have been published.
+    pub fn bytes_in(&self, Want { stream, from, until }: Want) -> f64 {
+        let until = until.min(Position::start_of(self.newest(stream) + 1));
+        let pieces_bytes = |pieces: u16| (usize::from(pieces) * self.piece_bytes) as f64;
+        match until.seq.checked_sub(from.seq + 1) {
+            Some(others) => {
+                self.rest_of(stream, from) + others as f64 * self.mean_bytes(stream) + pieces_bytes(until.piece)
+            }
+            None if until > from => pieces_bytes(until.piece - from.piece),
+            None => 0.0,
+        }
+    }
+
+    /// About where a stream is so many bytes further on, and always further than `from`. It may be in the future.
+    pub fn position_after(&self, stream: StreamId, from: Position, bytes: f64) -> Position {
+        let (rest, mean) = (self.rest_of(stream, from), self.mean_bytes(stream));
+        let pieces_in = |bytes: f64| (bytes / self.piece_bytes as f64) as u16;
+        if bytes < rest {
+            return Position { piece: from.piece.saturating_add(pieces_in(bytes).max(1)), ..from };
+        }
+        let whole = ((bytes - rest) / mean).min(u32::MAX.into()) as u64;
+        Position { seq: from.seq + 1 + whole, piece: pieces_in((bytes - rest) % mean) }
+    }
+
+    /// Writes as much of a hole as fits, and returns that part, with whatever of its start does not exist.
+    pub fn write_run(&self, writer: &mut Writer<'_>, want: Want) -> Want {
+        let mut next = want.from.max(Position::start_of(self.oldest_stored(want.stream)));
+        while next < want.until && next.seq <= self.newest(want.stream) {
+            next = match self.record(want.stream, next) {
+                Some(record) if writer.try_put(&record) => record.end(),
+                Some(_) => break,
+                None => Position::start_of(next.seq + 1),
+            };
+        }
+        Want { until: next, ..want }
+    }
+
+    fn mean_bytes(&self, stream: StreamId) -> f64 {
+        self.streams[stream.index()].payload_bytes as f64 / self.newest(stream).max(1) as f64 + RECORD_OVERHEAD_BYTES
+    }
+
+    /// The bytes from a position to the end of its message.
+    fn rest_of(&self, stream: StreamId, from: Position) -> f64 {
+        let stored = self.address(stream, from.seq).map(|address| self.log.get(address).payload.len() as f64);
+        let whole = stored.map_or_else(|| self.mean_bytes(stream), |bytes| bytes + RECORD_OVERHEAD_BYTES);
+        (whole - (usize::from(from.piece) * self.piece_bytes) as f64).max(0.0)
     }
 
     /// The piece at a position, if it is stored.
@@ -146,9 +213,9 @@ impl Window {
         self.free_before(now - (self.length + GRACE));
     }
 
-    pub fn first_stored_since(&self, stream: StreamId, time: Instant) -> u64 {
+    fn first_stored_since(&self, stream: StreamId, time: Instant) -> u64 {
         let index = &self.streams[stream.index()];
-        index.first + index.addresses.partition_point(|&address| self.published_at(address) < time) as u64
+        index.first + index.addresses.partition_point(|&address| self.log.get(address).published_at < time) as u64
     }
 
     fn free_before(&mut self, edge: Instant) {

@@ -60,8 +60,14 @@ impl Chart {
         self.entries[stream.index()].rate.per_second()
     }
 
-    pub fn total_per_second(&self) -> f64 {
-        self.entries.iter().map(|entry| entry.rate.per_second()).sum()
+    pub fn branch_of(&self, stream: StreamId) -> Group {
+        self.entries[stream.index()].route.branch
+    }
+
+    pub fn rate_of_branches(&self, mut branches: Vec<Group>) -> f64 {
+        branches.sort_unstable();
+        let on_them = self.entries.iter().filter(|entry| branches.binary_search(&entry.route.branch).is_ok());
+        on_them.map(|entry| entry.rate.per_second()).sum()
     }
 
     /// The cheapest lanes that carry these streams, both now and after any move that has been announced.

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::baseline::Baseline;
 use super::retry::Retry;
 use crate::Instant;
 use crate::settings::FIRST_NAMES_AT;
 use crate::time::{ms, us};
-use crate::wire::{Hello, List, Report, Strain, Tag, Welcome};
+use crate::tuning::LONG_QUEUE;
+use crate::wire::{Hello, List, Report, Tag, Welcome};
 
 const REPORT_INTERVAL: Duration = ms(1000);
 
@@ -39,9 +39,8 @@ pub(super) struct Contact {
     stagger: Duration,
     round_trip: Duration,
     samples: [Duration; 3],
-    /// How much longer the latest uptime took to come than the path should take.
+    /// How much longer the latest uptime took to come than the quickest.
     delay: Duration,
-    baseline: Baseline,
     /// The latest uptime that the publisher has stated, and when we heard it.
     uptime: Duration,
     heard_at: Instant,
@@ -64,7 +63,6 @@ impl Contact {
             round_trip: Duration::ZERO,
             samples: [STALE_AFTER; 3],
             delay: Duration::ZERO,
-            baseline: Baseline::default(),
             uptime: Duration::ZERO,
             heard_at: now,
             clock: (now, Duration::ZERO),
@@ -80,13 +78,9 @@ impl Contact {
         self.round_trip
     }
 
-    pub fn delay(&self) -> Duration {
-        self.delay
-    }
-
     /// How long an answer should take just now. To ask again while it sits in a full queue would add another to it.
     pub fn answer_time(&self) -> Duration {
-        self.round_trip + self.delay.min(Strain::LONGEST_QUEUE)
+        self.round_trip + self.delay.min(LONG_QUEUE)
     }
 
     pub fn heard_at(&self) -> Instant {
@@ -133,7 +127,7 @@ impl Contact {
         }
         let is_new = uptime > self.uptime;
         if is_new {
-            self.delay = self.baseline.excess(self.uptime_at(now).saturating_sub(uptime), now - self.heard_at);
+            self.delay = self.uptime_at(now).saturating_sub(uptime);
             (self.uptime, self.heard_at) = (uptime, now);
         }
         is_new

@@ -2,13 +2,11 @@
 
 use rand_chacha::ChaCha12Rng;
 
-use super::appetite::Appetite;
+use super::catch_up::LoadMeter;
 use super::groups::Groups;
 use super::hold::Hold;
 use super::inbox::Inbox;
-use super::pace::Pace;
-use super::recent::Ring;
-use super::strain_meter::StrainMeter;
+use super::live::Ring;
 use super::subscriptions::Subscriptions;
 use crate::SubscriberCounters;
 
@@ -19,15 +17,9 @@ pub(super) struct Desk {
     pub hold: Hold,
     pub ring: Ring,
     pub groups: Groups,
-    pub pace: Pace,
-    pub strain: StrainMeter,
-    pub appetite: Appetite,
+    pub load: LoadMeter,
     /// How many more topic names may be remembered, over all publishers.
     pub topic_room: usize,
-    /// How many bytes of messages a packet holds, if publishers have our settings.
-    pub packet_bytes: f64,
-    /// Whether the hold has room for many seconds of all that is wanted.
-    pub is_light: bool,
     pub rng: ChaCha12Rng,
     pub counters: SubscriberCounters,
 }

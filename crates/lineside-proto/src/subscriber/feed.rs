@@ -6,27 +6,27 @@ use std::time::Duration;
 use compact_str::CompactString;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::catch_up::{self, CatchUp, Debt, Place, Room, Socket};
 use super::contact::Contact;
-use super::convoy::Convoy;
 use super::desk::Desk;
 use super::directory::Directory;
-use super::fetcher::{Fetcher, Terms};
 use super::freshness::Monitor;
 use super::hunger::Hunger;
 use super::inbox::Happening;
-use super::lag::{Company, Lag};
-use super::lanes::Lanes;
+use super::live::{Backoff, Lanes, LossMeter, Workbench};
 use super::locator::Locator;
 use super::narrator::{Facts, Narrator};
 use super::pulse::Pulse;
 use super::reading::Listened;
 use super::retry::Retry;
-use super::strain_meter::StrainMeter;
 use super::stream::Stream;
 use super::streams::Streams;
 use super::survey::Survey;
 use crate::time::ms;
-use crate::wire::{Body, Catalog, Heartbeat, List, Lookup, Reader, Record, Report, Welcome};
+use crate::tuning::{DEAF_AFTER, OUTAGE};
+use crate::wire::{
+    Body, Catalog, Heartbeat, LaneHeader, List, Lookup, Reader, Record, Report, ShadowEcho, Tag, Welcome, Writer,
+};
 use crate::{Epoch, Instant, Purpose, Source, Transmit};
 
 /// Rates drift, so the choice between trunk and branches is made again this often.
@@ -59,18 +59,19 @@ pub(super) struct Feed {
     has_twin: bool,
     /// Whether we want something of it, and it is in a hurry.
     pub is_hurried: bool,
-    pub lag: Lag,
-    company: Company,
+    /// Messages known to exist that have not arrived, as of the last step.
+    pub backlog: u64,
+    message_bytes: f64,
     narrator: Narrator,
     topics_declared: u32,
     streams: Streams,
     lanes: Lanes,
     tuned_at: Instant,
-    fetcher: Fetcher,
-    /// Whether the fetcher, when last polled, had something to ask.
-    is_fetching: bool,
+    shadows: Lanes,
+    backoff: Backoff,
+    loss: LossMeter,
+    catch_up: CatchUp,
     hunger: Hunger,
-    convoy: Convoy,
     lookup: Retry,
     locator: Locator,
     wake_at: Instant,
@@ -91,17 +92,18 @@ impl Feed {
             has_stirred: false,
             has_twin: false,
             is_hurried: false,
-            lag: Lag::new(desk.packet_bytes),
-            company: Company::Few,
+            backlog: 0,
+            message_bytes: 0.0,
             narrator: Narrator::new(slot),
             topics_declared: 0,
             streams: Streams::new(slot),
             lanes: Lanes::default(),
             tuned_at: now,
-            fetcher: Fetcher::new(),
-            is_fetching: false,
+            shadows: Lanes::default(),
+            backoff: Backoff::default(),
+            loss: LossMeter::default(),
+            catch_up: CatchUp::new(now, desk.hold.limit_bytes()),
             hunger: Hunger::default(),
-            convoy: Convoy::default(),
             lookup: Retry::IDLE,
             locator: Locator::new(&mut desk.rng),
             wake_at: now,
@@ -122,9 +124,18 @@ impl Feed {
         matches!(self.standing, Standing::Superseded | Standing::Closed)
     }
 
-    /// In packets. A backlog that cannot be fetched must not slow the fetching of those that can.
-    pub fn claim_on_pace(&self) -> f64 {
-        if self.is_stale() { 0.0 } else { self.lag.packets_to_fetch() }
+    /// Works out what it is owed, and returns its claim on the desk. One that cannot be fetched from has none.
+    pub fn reckon_debt(&mut self) -> f64 {
+        let backlog = self.streams.backlog();
+        let bytes = backlog.messages as f64 * self.message_bytes + backlog.unassembled_bytes as f64;
+        let bytes_per_second = self.streams.messages_per_second(self.catch_up.is_shared()) * self.message_bytes;
+        self.backlog = backlog.messages;
+        self.catch_up.set_debt(Debt { bytes, bytes_per_second });
+        if self.is_stale() || self.is_over() { 0.0 } else { self.catch_up.claim() }
+    }
+
+    pub fn is_on_lanes(&self) -> bool {
+        self.catch_up.is_on_lanes()
     }
 
     pub fn deadline(&self) -> Instant {
@@ -139,41 +150,23 @@ impl Feed {
                 return desk.counters.dropped_stale += 1;
             }
         }
-        if self.is_answer(&body) && self.hunger.feed() {
+        if self.is_answer(&body, desk) && self.hunger.feed() {
             self.tell(desk);
         }
-        let is_resend = matches!(body, Body::Resend(_));
         match body {
             Body::Heartbeat(beat) => self.handle_heartbeat(now, from, &beat, desk),
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
             _ if self.is_over() => desk.counters.dropped_unknown_epoch += 1,
-            Body::Data(data) | Body::Resend(data) => {
-                self.receive_live(now, data.records.clone(), desk);
-                let lane = self.lanes.hear_data(now, &data, is_resend, desk);
-                self.follow_lane(now, lane, desk);
+            Body::Data(ref data) | Body::Resend(ref data) => {
+                self.receive(now, data.records.clone(), desk);
+                self.hear_on_lane(now, &data.lane, &body, desk);
             }
-            Body::Parity(parity) => {
-                let lane = self.lanes.hear_parity(now, &parity, desk);
-                self.follow_lane(now, lane, desk);
-            }
-            Body::Probe(header) => {
-                let lane = self.lanes.hear_probe(now, &header, desk);
-                self.follow_lane(now, lane, desk);
-            }
+            Body::Parity(ref parity) => self.hear_on_lane(now, &parity.lane, &body, desk),
+            Body::Probe(ref header) => self.hear_on_lane(now, header, &body, desk),
             Body::Replay(replay) => {
-                self.fetcher.handle_replay(now, replay.number);
+                self.catch_up.hear_replay(now, &replay);
+                self.count_leased(now, replay.records.as_bytes().len(), desk);
                 self.receive(now, replay.records, desk);
-            }
-            Body::SharedReplay(replay) => {
-                if let Some(sent) = self.convoy.hear(replay.number) {
-                    self.fetcher.handle_shared(now, sent, desk);
-                }
-                self.receive(now, replay.records, desk);
-            }
-            Body::Fetched(fetched) => {
-                self.convoy.expect(now, fetched.shared);
-                self.fetcher.handle_fetched(now, &fetched, desk);
-                self.wake_at = self.wake_at.min(self.fetcher.deadline());
             }
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
             Body::Located(located) => {
@@ -226,10 +219,10 @@ impl Feed {
             }
         }
         self.standing = if self.pulse.is_leaving() { Standing::Closed } else { Standing::Superseded };
-        (self.ended_at, self.lag) = (now, Lag::new(desk.packet_bytes));
+        (self.ended_at, self.catch_up) = (now, CatchUp::new(now, desk.hold.limit_bytes()));
         self.streams.drop_held(desk);
-        self.lanes.leave_all(desk);
-        self.convoy.review(now, &self.lag, 0.0, desk);
+        self.lanes.leave_all(&mut desk.groups);
+        self.shadows.leave_all(&mut desk.groups);
     }
 
     /// Gives back what it holds of the desk's.
@@ -238,7 +231,7 @@ impl Feed {
     }
 
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
-    pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, desk: &mut Desk) {
+    pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, room: Room, desk: &mut Desk) {
         let (was_silent, was_stale) = (self.pulse.is_silent(), self.is_stale());
         self.pulse.review(now, listened, read, &self.contact);
         if self.is_over() {
@@ -256,33 +249,45 @@ impl Feed {
         if self.pulse.is_silent() && !was_silent {
             self.streams.abandon_assemblies(desk);
         }
-        let is_fetching = self.is_fetching && self.streams.all().iter().any(Stream::has_hole);
+        let is_fetching = self.catch_up.fetcher.is_fetching() && self.streams.all().iter().any(Stream::has_hole);
         let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
         self.hunger.review(is_asking, read.length, self.pulse.quiet());
-        if is_fetching && self.hunger.should_beg(self.contact.round_trip().max(self.contact.delay())) {
-            self.fetcher.beg(now);
-            self.wake_at = now;
-        }
         if self.hunger.is_starved() && desk.hold.is_crowded() {
             self.streams.abandon_stuck_assemblies(desk);
         }
         let has_resumed = self.streams.resume_parked(desk);
-        // A heavy desk cannot hold the lanes for long, so it decides alone whether to leave them.
-        let company = if desk.is_light { self.company } else { Company::Few };
-        let lag_changed = self.lag.review(now, self.streams.backlog(), company);
-        if lag_changed && self.lag.is_behind() {
-            desk.counters.fell_behind += 1;
-            self.lanes.leave_all(desk);
-            self.streams.drop_held(desk);
-        }
-        self.convoy.review(now, &self.lag, self.wanted_share(), desk);
-        if self.lanes.leave_by(now, desk) || self.lanes.loss.has_news() || lag_changed {
-            self.contact.report_soon(now);
-        }
-        if lag_changed || has_resumed || self.pulse.is_silent() != was_silent || self.is_stale() != was_stale {
-            self.streams.needs_tuning |= lag_changed;
+        let has_moved = self.review_catch_up(now, room, desk);
+        if has_moved || has_resumed || self.pulse.is_silent() != was_silent || self.is_stale() != was_stale {
             self.follow_up(now, desk);
         }
+    }
+
+    /// Says whether it has left the lanes or come back to them.
+    fn review_catch_up(&mut self, now: Instant, room: Room, desk: &mut Desk) -> bool {
+        let (was_on_lanes, pressure) = (self.catch_up.is_on_lanes(), self.catch_up.pressure());
+        self.catch_up.review(now, self.contact.round_trip(), room);
+        self.backoff.delay = self.catch_up.congestion.delay();
+        let has_moved = self.catch_up.is_on_lanes() != was_on_lanes;
+        if has_moved && was_on_lanes {
+            desk.counters.fell_behind += 1;
+            self.lanes.leave_all(&mut desk.groups);
+            if self.catch_up.place() == Place::OutOfRoom {
+                self.streams.drop_held(desk);
+            }
+        }
+        self.streams.needs_tuning |= has_moved;
+        // Only while heartbeats come does a shadow's silence say anything about the shadow.
+        let deaf_before = self.contact.heard_at() - (DEAF_AFTER + self.contact.answer_time());
+        if self.catch_up.is_shared() && self.shadows.iter().any(|it| it.is_wanted() && it.heard_at() < deaf_before) {
+            self.catch_up.stop_sharing(now);
+        }
+        self.shadows.leave_by(now, &mut desk.groups);
+        let has_left_any = self.lanes.leave_by(now, &mut desk.groups);
+        if has_left_any || has_moved || self.loss.has_news() || self.catch_up.pressure() != pressure {
+            self.contact.report_soon(now);
+        }
+        self.wake_at = self.wake_at.min(self.catch_up.fetcher.deadline()).min(self.contact.hello_due_at());
+        has_moved
     }
 
     /// Must be shown each of its waiting events, in order, before a survey.
@@ -315,68 +320,96 @@ impl Feed {
             return None;
         }
         if self.pulse.is_silent() {
-            let hello =
-                (has_stirred && now >= self.contact.hello_due_at()).then(|| self.write_hello(now, desk, buffer));
+            let hello = (has_stirred && now >= self.contact.hello_due_at()).then(|| self.write_hello(now, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer);
         self.wake_at = self.contact.hello_due_at();
         if self.contact.token().is_some() && !self.is_over() {
-            let deadlines =
-                [self.lanes.deadline(), self.fetcher.deadline(), self.lookup.due_at(), self.locator.deadline()];
+            let deadlines = [
+                self.lanes.deadline(),
+                self.shadows.deadline(),
+                self.catch_up.fetcher.deadline(),
+                self.lookup.due_at(),
+                self.locator.deadline(),
+            ];
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
         }
         request.map(|(len, purpose)| Transmit::unicast(self.contact.address, len, purpose))
     }
 
     #[inline]
-    fn receive_live(&mut self, now: Instant, records: List<'_, Record<'_>>, desk: &mut Desk) {
-        // Live packets keep coming for a while after their group is left, and would only fill the hold.
-        if self.lag.is_behind() {
-            return;
-        }
-        let unheld_before = desk.counters.records_unheld;
-        self.receive(now, records, desk);
-        if desk.counters.records_unheld > unheld_before {
-            self.fetcher.handle_overflow(now);
-            self.wake_at = self.wake_at.min(self.fetcher.deadline());
-        }
-    }
-
-    #[inline]
     fn receive(&mut self, now: Instant, records: List<'_, Record<'_>>, desk: &mut Desk) {
         self.pulse.records_seen_at = now;
         if self.streams.receive(records, desk) {
-            self.fetcher.wake(now);
-            self.wake_at = self.wake_at.min(self.fetcher.deadline());
+            self.catch_up.fetcher.wake(now);
         }
+        self.wake_at = self.wake_at.min(self.catch_up.fetcher.deadline());
+    }
+
+    #[inline]
+    fn count_leased(&mut self, now: Instant, bytes: usize, desk: &mut Desk) {
+        desk.load.leased_packets += 1;
+        desk.load.leased_bytes += bytes as u64;
+        self.catch_up.count_leased(now, bytes);
+    }
+
+    /// Takes note of a time that the publisher has put in a multicast packet.
+    #[inline]
+    fn hear_time(&mut self, now: Instant, sent_at: Duration) {
+        if sent_at > self.catch_up.congestion.echo(Socket::Multicast) + OUTAGE {
+            self.backoff.resumed_at = sent_at;
+        }
+        self.catch_up.congestion.hear(now, sent_at, Socket::Multicast);
     }
 
     /// Whether it brings something that we asked for. New names are also multicast unasked.
     #[inline]
-    fn is_answer(&self, body: &Body<'_>) -> bool {
+    fn is_answer(&self, body: &Body<'_>, desk: &Desk) -> bool {
         match body {
-            Body::Replay(_) | Body::SharedReplay(_) => true,
+            Body::Replay(replay) => !replay.records.as_bytes().is_empty(),
+            Body::Data(data) => desk.groups.is_shadow(data.lane.group),
             Body::Located(located) => located.streams.clone().next().is_some(),
             Body::Catalog(page) => self.lookup.is_waiting() && page.first_topic <= self.directory().topic_count(),
             _ => false,
         }
     }
 
-    /// Delivers what parity has just recovered on a lane, and wakes for that lane's next NAK.
+    /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
     #[inline]
-    fn follow_lane(&mut self, now: Instant, lane: Option<usize>, desk: &mut Desk) {
-        let Some(lane) = lane else { return };
-        while let Some(recovered) = self.lanes.lane(lane).take_recovered(desk) {
-            match Reader(&recovered).get() {
-                Ok(records) => self.receive_live(now, records, desk),
+    fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
+        self.hear_time(now, header.sent_at);
+        let is_shadow = desk.groups.is_shadow(header.group);
+        if is_shadow {
+            self.count_leased(now, if let Body::Data(data) = body { data.records.as_bytes().len() } else { 0 }, desk);
+        }
+        let lanes = if is_shadow { &mut self.shadows } else { &mut self.lanes };
+        let Some(lane) = lanes.hear_on(header.group) else { return };
+        let Desk { ring, rng, counters, .. } = desk;
+        let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters };
+        let missed = match body {
+            Body::Data(data) | Body::Resend(data) => lane.hear_data(now, data, bench),
+            _ => lane.hear_probe(now, header, bench),
+        };
+        if let Some(missed) = missed {
+            self.loss.count(missed > 0);
+            self.catch_up.congestion.count(header.sent_at, missed);
+        }
+        if let Body::Parity(parity) = body {
+            lane.hear_parity(parity, bench);
+        }
+        let recovered = Vec::from_iter(std::iter::from_fn(|| lane.take_recovered(bench)));
+        self.wake_at = self.wake_at.min(if lane.has_given_up() { now } else { lane.nak_at() });
+        for records in recovered {
+            match Reader(&records).get() {
+                Ok(records) => self.receive(now, records, desk),
                 Err(reason) => desk.counters.count_malformed(reason),
             }
         }
-        self.wake_at = self.wake_at.min(self.lanes.lane(lane).nak_at());
     }
 
     fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
+        self.hear_time(now, beat.uptime);
         let is_recent = self.pulse.hear(now, from, beat, &mut self.contact);
         // That it is back comes before whatever it has to say.
         self.tell(desk);
@@ -387,21 +420,13 @@ impl Feed {
         }
         if !self.is_over() {
             self.topics_declared = self.topics_declared.max(beat.topics);
-            (desk.strain.delay, self.lanes.backoff.delay) = (self.contact.delay(), self.contact.delay());
-            self.lanes.loss.typical_ppm = beat.typical_loss_ppm;
-            self.lanes.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
-            (self.convoy.offered, self.convoy.must_share) = (beat.catch_up_group, beat.must_share);
-            self.company = match (beat.must_share, beat.is_jammed) {
-                (false, _) => Company::Few,
-                (true, false) => Company::Crowd,
-                (true, true) => Company::Most,
-            };
+            self.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
+            self.catch_up.hear_block_time(beat.block_time);
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
-            self.lag.packets_per_message = (f64::from(beat.message_bytes) + 9.0) / desk.packet_bytes;
+            self.message_bytes = f64::from(beat.message_bytes) + 9.0;
             let is_wanted = self.streams.wanted().next().is_some();
             self.is_hurried = beat.is_hurried && is_wanted;
-            let awaits_rerun = self.lag.hear_of_rerun(now, beat.is_rerun && is_wanted);
-            self.streams.learn_states(beat, awaits_rerun, &self.contact, desk);
+            self.streams.learn_states(beat, &self.contact, desk);
         }
         self.follow_up(now, desk);
     }
@@ -411,7 +436,7 @@ impl Feed {
         if self.contact.accept(now, welcome, &mut desk.rng) {
             self.contact.hear(now, welcome.uptime);
             self.survey.clock.learn(now, Instant::from_nanos(welcome.stamp.0), welcome.uptime);
-            self.lanes.backoff.round_trip = self.contact.round_trip();
+            self.backoff.round_trip = self.contact.round_trip();
             self.follow_up(now, desk);
         }
     }
@@ -443,23 +468,13 @@ impl Feed {
         self.tell(desk);
         self.streams.start_those_owed_everything(&self.contact, desk);
         self.locator.reconsider(now, &self.streams);
-        if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
-            self.fetcher.wake(now);
+        if !self.catch_up.is_on_lanes() || self.streams.all().iter().any(Stream::has_hole) {
+            self.catch_up.fetcher.wake(now);
         }
     }
 
     fn lacks_names(&self) -> bool {
         self.directory().topic_count() < self.topics_declared
-    }
-
-    fn wanted_share(&self) -> f64 {
-        self.lag.backlog.wanted_per_second / self.streams.total_per_second().max(1.0)
-    }
-
-    /// If it has a use for the convoy: what that is worth, and the publisher's packets a second in all.
-    pub fn convoy_worth(&self, now: Instant, strain: &StrainMeter) -> Option<(f64, f64)> {
-        let worth = self.convoy.worth(now, &self.lag, self.wanted_share(), strain)?;
-        Some((worth, self.streams.total_per_second() * self.lag.packets_per_message))
     }
 
     /// Whether its topics may have moved on without us.
@@ -477,22 +492,27 @@ impl Feed {
 
     fn next_request(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<(usize, Purpose)> {
         if !self.is_over() && std::mem::take(&mut self.streams.needs_tuning) {
-            let groups = if self.lag.is_behind() { Vec::new() } else { self.streams.lanes_wanted(self.lanes.groups()) };
+            let mut groups = self.streams.lanes_wanted(self.lanes.groups());
+            groups.retain(|&group| self.catch_up.is_on_lanes() && desk.groups.is_lane(group));
             self.tuned_at = now;
-            if self.lanes.tune_to(now, groups, desk) {
+            if self.lanes.tune_to(now, groups, &mut desk.groups) {
                 self.contact.report_soon(now);
             }
         }
         if now >= self.contact.hello_due_at() {
-            return Some((self.write_hello(now, desk, buffer), Purpose::Control));
+            return Some((self.write_hello(now, buffer), Purpose::Control));
         }
         let token = self.contact.token().filter(|_| !self.is_over())?;
-        let (epoch, round_trip) = (self.epoch, self.contact.round_trip());
-        if let Some(len) = self.lanes.poll_nak(now, epoch, token, desk, buffer) {
+        let (epoch, Desk { ring, rng, counters, .. }) = (self.epoch, &mut *desk);
+        let asker = (epoch, token, self.catch_up.congestion.echo(Socket::Multicast));
+        let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters };
+        let nak =
+            [&mut self.lanes, &mut self.shadows].into_iter().find_map(|it| it.poll_nak(now, asker, bench, buffer));
+        if let Some(len) = nak {
             return Some((len, Purpose::Nak));
         }
-        if self.lanes.have_given_up() {
-            self.fetcher.hasten(now, self.streams.all());
+        if self.lanes.have_given_up() | self.shadows.have_given_up() {
+            self.catch_up.fetcher.give_up_on_lanes(now, self.streams.all());
         }
         if now >= self.lookup.due_at() {
             self.lookup.sent(now, self.contact.answer_time());
@@ -502,31 +522,33 @@ impl Feed {
         if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, desk, buffer) {
             return Some((len, Purpose::Control));
         }
-        if now < self.fetcher.deadline() {
+        Some((self.poll_fetch(now, token, desk, buffer)?, Purpose::Fetch))
+    }
+
+    fn poll_fetch(&mut self, now: Instant, token: Tag, desk: &mut Desk, buffer: &mut [u8]) -> Option<usize> {
+        if now < self.catch_up.fetcher.deadline() {
             return None;
         }
-        let counted = self.claim_on_pace();
-        self.lag.backlog = self.streams.backlog();
-        desk.pace.backlog_packets = (desk.pace.backlog_packets + self.claim_on_pace() - counted).max(0.0);
-        let packets_per_second = desk.pace.share(self.lag.packets_to_fetch()).min(self.lag.useful_packets_per_second());
-        let (is_off_lanes, shared_seen) = (self.lag.is_behind(), self.convoy.seen(now));
-        let room_packets = desk.hold.limit_bytes() as f64 / desk.packet_bytes;
-        let terms = Terms {
-            epoch,
-            token,
-            window: self.pulse.window(),
-            round_trip,
-            answer_time: if self.convoy.must_share { self.contact.answer_time() } else { round_trip },
-            packets_per_second,
-            room_packets,
-            packets_per_message: self.lag.packets_per_message,
-            is_off_lanes,
-            shared_seen,
-            strain: desk.strain.read_for(now, self.contact.delay()),
-        };
-        let fetch = self.fetcher.poll(now, self.streams.all(), terms, buffer);
-        self.is_fetching = fetch.is_some();
-        Some((fetch?, Purpose::Fetch))
+        let round_trip = self.contact.round_trip();
+        let lacking = self.catch_up.poll(now, self.streams.all(), round_trip);
+        let shared = lacking.iter().filter(|_| self.catch_up.is_shared());
+        let shadows = shared.filter_map(|&(stream, _)| desk.groups.shadow_of(self.streams.branch_of(stream))).collect();
+        self.shadows.tune_to(now, shadows, &mut desk.groups);
+        if lacking.is_empty() {
+            return None;
+        }
+        self.reckon_debt();
+        let mut echoes = vec![0; buffer.len() / 2];
+        let (mut writer, latest) = (Writer::new(&mut echoes), self.catch_up.congestion.echo(Socket::Multicast));
+        let mut joined = self.shadows.iter().filter(|shadow| shadow.is_wanted());
+        _ = joined
+            .all(|shadow| writer.try_put(&ShadowEcho { group: shadow.group, echo: shadow.echo().unwrap_or(latest) }));
+        let len = writer.finish();
+        let mut fetch = self.catch_up.fetch(now, token, round_trip, &echoes[..len]);
+        fetch.can_share &= lacking.iter().any(|&(stream, _)| desk.groups.is_lane(self.streams.branch_of(stream)));
+        let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
+        _ = catch_up::wants(&lacking, self.streams.all()).all(|want| writer.try_put(&want));
+        Some(writer.finish())
     }
 
     pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
@@ -534,13 +556,13 @@ impl Feed {
         Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
     }
 
-    fn write_hello(&mut self, now: Instant, desk: &Desk, buffer: &mut [u8]) -> usize {
+    fn write_hello(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
         let report = Report {
-            loss_ppm: self.lanes.loss.report(),
+            loss_ppm: self.loss.report(),
             round_trip: self.contact.round_trip(),
-            backlog: self.lag.backlog.messages,
-            groups: u16::try_from(desk.groups.count()).unwrap_or(u16::MAX),
-            is_struggling: self.lanes.loss.is_struggling() || self.lag.was_behind_lately(now),
+            backlog: self.backlog,
+            pressure: self.catch_up.pressure(),
+            is_off_lanes: !self.catch_up.is_on_lanes(),
             behind_by: self.survey.behind_by,
         };
         let interests = self.streams.interests(buffer.len() / 4);

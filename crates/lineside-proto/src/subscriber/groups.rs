@@ -23,9 +23,18 @@ impl Groups {
         self.users.len()
     }
 
-    /// Whether the group is within the bus's budget. Streams on any other are only ever fetched.
-    pub fn exists(&self, group: Group) -> bool {
-        group.0 < self.limit
+    /// Whether the group can be a lane, within the bus's budget. Streams on any other are only ever fetched.
+    pub fn is_lane(&self, group: Group) -> bool {
+        (1..self.limit).contains(&group.0)
+    }
+
+    pub fn shadow_of(&self, branch: Group) -> Option<Group> {
+        self.is_lane(branch).then(|| branch.shadow(self.limit))
+    }
+
+    #[inline]
+    pub fn is_shadow(&self, group: Group) -> bool {
+        group.0 >= self.limit
     }
 
     pub fn acquire(&mut self, group: Group) {

@@ -1,31 +1,49 @@
 //! The memory that all of a subscriber's streams share for what they cannot deliver yet.
 
-use crate::wire::{Record, Stamp};
-use crate::{MAX_MESSAGE_BYTES, Position, TopicId};
+use std::ops::Range;
 
-/// What a held record costs beyond its bytes: its place in a tree, and the allocator's books.
+use crate::wire::{List, Record, Stamp, Writer};
+use crate::{MAX_MESSAGE_BYTES, Position};
+
+/// What a run costs beyond its bytes: its place on a shelf, and the allocator's books.
 const OVERHEAD_BYTES: usize = 96;
 
-/// Small records are copied into buffers of one size, which are reused.
-const SMALL_BYTES: usize = 448;
-const MAX_SPARE: usize = 4096;
+/// Most gaps are mended with only a packet or two behind them, so runs begin small, in buffers that are reused.
+const SMALL_BYTES: usize = 1536;
+const MAX_SPARE: usize = 1024;
 
-/// A record that arrived before its turn.
+/// Each run that continues another is twice as large, up to this, or to this part of the hold.
+const LARGE_BYTES: usize = 24 << 10;
+const LARGEST_PART: usize = 32;
+
+/// Consecutive records that arrived before their turn, encoded as they are in a packet.
 #[derive(Debug)]
-pub(super) struct Held {
-    stamp: Stamp,
-    topic: TopicId,
-    pub pieces: u16,
+pub(super) struct Run {
+    pub span: Range<Position>,
     bytes: Vec<u8>,
+    len: usize,
+    last_stamp: Stamp,
 }
 
-impl Held {
-    pub fn as_record(&self, position: Position) -> Record<'_> {
-        Record { stamp: self.stamp, topic: self.topic, position, pieces: self.pieces, bytes: &self.bytes }
+impl Run {
+    pub fn records(&self) -> List<'_, Record<'_>> {
+        List::new(&self.bytes[..self.len])
     }
 
     pub fn cost_bytes(&self) -> usize {
-        self.bytes.capacity() + OVERHEAD_BYTES
+        self.bytes.len() + OVERHEAD_BYTES
+    }
+
+    /// Adds the record that follows its last, if there is room.
+    #[inline]
+    pub fn try_push(&mut self, record: &Record<'_>) -> bool {
+        let mut writer = Writer::new(&mut self.bytes[self.len..]);
+        writer.stamp = self.last_stamp;
+        let fits = writer.try_put(record);
+        if fits {
+            (self.len, self.span.end, self.last_stamp) = (self.len + writer.finish(), record.end(), record.stamp);
+        }
+        fits
     }
 }
 
@@ -42,34 +60,35 @@ impl Hold {
         Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, spare: Vec::new() }
     }
 
-    pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes
-    }
-
     pub fn bytes(&self) -> usize {
         self.held_bytes + self.assembling_bytes
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
     }
 
     pub fn free_bytes(&self) -> usize {
         self.limit_bytes.saturating_sub(self.held_bytes)
     }
 
-    /// Copies a record. Its `Shelf` has seen to it that there is room.
-    pub fn keep(&mut self, record: &Record<'_>) -> Held {
-        let spare = if record.bytes.len() <= SMALL_BYTES { self.spare.pop() } else { None };
-        let mut bytes = spare.unwrap_or_else(|| Vec::with_capacity(record.bytes.len().max(SMALL_BYTES)));
-        bytes.extend_from_slice(record.bytes);
-        let held = Held { stamp: record.stamp, topic: record.topic, pieces: record.pieces, bytes };
-        self.held_bytes += held.cost_bytes();
-        held
+    /// Copies a record into a new run, which may continue a full one of so many bytes. Its shelf has found the room.
+    pub fn begin_run(&mut self, record: &Record<'_>, after_bytes: Option<usize>) -> Run {
+        let grown = after_bytes.map_or(0, |bytes| (bytes - OVERHEAD_BYTES) * 2);
+        let size =
+            grown.min(LARGE_BYTES).min(self.limit_bytes / LARGEST_PART).max(SMALL_BYTES).max(record.most_bytes());
+        let spare = if size == SMALL_BYTES { self.spare.pop() } else { None };
+        let (bytes, span) = (spare.unwrap_or_else(|| vec![0; size]), record.position..record.position);
+        let mut run = Run { span, bytes, len: 0, last_stamp: Stamp::default() };
+        assert!(run.try_push(record), "a run has room for its first record");
+        self.held_bytes += run.cost_bytes();
+        run
     }
 
-    pub fn release(&mut self, held: Held) {
-        self.held_bytes -= held.cost_bytes();
-        let mut bytes = held.bytes;
-        if bytes.capacity() == SMALL_BYTES && self.spare.len() < MAX_SPARE {
-            bytes.clear();
-            self.spare.push(bytes);
+    pub fn release(&mut self, run: Run) {
+        self.held_bytes -= run.cost_bytes();
+        if run.bytes.len() == SMALL_BYTES && self.spare.len() < MAX_SPARE {
+            self.spare.push(run.bytes);
         }
     }
 

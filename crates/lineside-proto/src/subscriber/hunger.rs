@@ -11,32 +11,14 @@ use crate::time::ms;
 /// With the time it takes to find a hole and ask, this is under half a second.
 const STARVED_AFTER: Duration = ms(350);
 
-/// A publisher that is holding back sends something sooner than this, but perhaps on a group that we cannot hear.
-const BEGS_AFTER: Duration = ms(200);
-const BEGS_AGAIN_AFTER: Duration = ms(75);
-const MOST_BEGS: u32 = 2;
-
-/// On a long path it begs sooner, so that the answer comes this long before it would be starved.
-const MARGIN: Duration = ms(40);
-
 #[derive(Debug, Default)]
 pub(super) struct Hunger {
     unfed: Duration,
-    times_begged: u32,
 }
 
 impl Hunger {
     pub fn is_starved(&self) -> bool {
         self.unfed >= STARVED_AFTER
-    }
-
-    /// Whether it is time to ask for a single record, on a path where answers take so long.
-    pub fn should_beg(&mut self, answer_time: Duration) -> bool {
-        let first_at = BEGS_AFTER.min((STARVED_AFTER - MARGIN).saturating_sub(answer_time));
-        let is_in_time = first_at > answer_time && self.times_begged < MOST_BEGS;
-        let is_time = is_in_time && self.unfed >= first_at + BEGS_AGAIN_AFTER * self.times_begged;
-        self.times_begged += u32::from(is_time);
-        is_time
     }
 
     /// Something that was asked for has come. Says whether that ends starvation.

@@ -3,38 +3,24 @@
 //! There is a `feed` for each epoch heard. A feed's `lanes` mend lost packets, its `streams` put messages in order,
 //! and its `fetcher` asks for whatever is still missing. What comes out waits in the `inbox`.
 
-mod appetite;
-mod background;
-mod backoff;
-mod baseline;
+mod catch_up;
 mod chart;
 mod contact;
-mod convoy;
-mod decoder;
 mod desk;
 mod directory;
 mod feed;
-mod fetcher;
 mod freshness;
 mod groups;
 mod hold;
 mod hunger;
 mod inbox;
-mod lag;
-mod lane;
-mod lanes;
+mod live;
 mod locator;
-mod loss_meter;
 mod narrator;
-mod overdue;
-mod pace;
 mod pulse;
 mod reading;
-mod recent;
-mod reordering;
 mod retry;
 mod shelf;
-mod strain_meter;
 mod stream;
 mod streams;
 mod subscriptions;
@@ -48,7 +34,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use rustc_hash::FxHashMap;
 
-use self::appetite::Appetite;
+use self::catch_up::{LoadMeter, Room};
 use self::desk::Desk;
 use self::feed::{Feed, Standing};
 use self::freshness::{Hearing, Monitor};
@@ -56,14 +42,13 @@ use self::groups::Groups;
 use self::hold::Hold;
 pub use self::inbox::Events;
 use self::inbox::Inbox;
-use self::pace::Pace;
+use self::live::Ring;
 use self::reading::Reading;
-use self::recent::Ring;
-use self::strain_meter::StrainMeter;
 use self::subscriptions::{JoinPoint, Subscriptions};
 use crate::time::ms;
 use crate::timers::Timers;
-use crate::wire::{self, Body, Heartbeat, Packet};
+use crate::tuning::STEP;
+use crate::wire::{Body, Heartbeat, Packet};
 use crate::{
     Deafness, Epoch, Error, Freshness, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
     Transmit, topic,
@@ -75,11 +60,6 @@ const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
 
 /// Topic names known at once, over all publishers. Topics beyond that cannot be subscribed to, and are counted.
 const MAX_KNOWN_TOPICS: usize = 1 << 18;
-
-const REVIEW_INTERVAL: Duration = ms(25);
-
-/// A desk is light if it could hold this long a stretch of all that it wants.
-const LIGHT_DESK_HOLDS: Duration = ms(10_000);
 
 /// A longer break between reviews means that we were not running, which says nothing about any publisher.
 const LONGEST_LISTEN: Duration = ms(200);
@@ -126,12 +106,8 @@ impl Subscriber {
                 hold: Hold::new(settings.held_bytes),
                 ring: Ring::default(),
                 groups: Groups::new(settings.groups),
-                pace: Pace::new(now),
-                strain: StrainMeter::default(),
-                is_light: false,
-                appetite: Appetite::new(),
+                load: LoadMeter::default(),
                 topic_room: MAX_KNOWN_TOPICS,
-                packet_bytes: wire::payload_room(settings.max_datagram) as f64,
                 rng: ChaCha12Rng::from_seed(seed),
                 counters: SubscriberCounters::default(),
             },
@@ -143,9 +119,6 @@ impl Subscriber {
     /// No message is ever delivered twice, so a rewind stops short of whatever a stream has delivered or passed.
     pub fn subscribe(&mut self, now: Instant, pattern: &str, rewind: Duration) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
-        if rewind > Duration::ZERO && self.desk.counters.records_received == 0 {
-            self.desk.pace.begin_with_history();
-        }
         let id = self.desk.subscriptions.add(pattern, JoinPoint { since: now, rewind });
         self.each_feed(|feed, desk| feed.reconsider(now, pattern, desk));
         self.monitor.note_news();
@@ -165,6 +138,7 @@ impl Subscriber {
     /// Takes in a datagram from any group or peer.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
         self.desk.counters.packets_received += 1;
+        self.desk.load.packets += 1;
         self.reading.note_datagram();
         let Packet { epoch, body } = match Packet::parse(bytes) {
             Ok(packet) => packet,
@@ -191,6 +165,12 @@ impl Subscriber {
     /// until then no publisher is called silent, since its heartbeats may be waiting there.
     pub fn note_drained(&mut self, at: Instant) {
         self.reading.note_drained(at);
+    }
+
+    /// The driver has spent this long reading and handling datagrams. From that the subscriber knows how much more its
+    /// core can take, before a socket overflows.
+    pub fn note_work(&mut self, time: Duration) {
+        self.desk.load.work += time;
     }
 
     /// A datagram was dropped because it is not under our key.
@@ -225,7 +205,7 @@ impl Subscriber {
 
     /// Runs timers, which may add events, and writes a request, if any is due, into a buffer of `max_datagram` bytes.
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
-        if now >= self.reviewed_at + REVIEW_INTERVAL {
+        if now >= self.reviewed_at + STEP {
             self.review(now);
         }
         self.check_freshness(now);
@@ -261,7 +241,7 @@ impl Subscriber {
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
     pub fn next_deadline(&self) -> Instant {
-        self.timers.earliest().min(self.reviewed_at + REVIEW_INTERVAL).min(self.monitor.due_at())
+        self.timers.earliest().min(self.reviewed_at + STEP).min(self.monitor.due_at())
     }
 
     /// Whether a publisher that it follows flushes its messages, so that datagrams should be read as they come.
@@ -321,30 +301,23 @@ impl Subscriber {
 
     fn review(&mut self, now: Instant) {
         let listened = (now - self.reviewed_at).min(LONGEST_LISTEN);
-        self.reviewed_at = now;
+        let load = self.desk.load.review(now - std::mem::replace(&mut self.reviewed_at, now));
         self.forget_feeds(now);
         self.desk.inbox.review();
         self.desk.hold.review();
-        self.desk.strain.review(now);
         let read = self.reading.take();
-        self.each_feed(|feed, desk| feed.review(now, listened, read, desk));
+        let claims = self.feeds.iter_mut().flatten().map(Feed::reckon_debt).sum();
+        let room = Room { load, free_hold_bytes: self.desk.hold.free_bytes() as f64, claims };
+        self.each_feed(|feed, desk| feed.review(now, listened, read, room, desk));
         self.settle_names(now);
 
         let live =
             || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
-        self.desk.pace.backlog_packets = live().map(Feed::claim_on_pace).sum();
-        let convoys = live().filter_map(|feed| feed.convoy_worth(now, &self.desk.strain));
-        self.desk.appetite.review(listened, self.desk.counters.packets_received, convoys);
-        let packets_per_second: f64 = live().map(|feed| feed.lag.live_packets_per_second()).sum();
-        let held_if_stuck = packets_per_second * self.desk.packet_bytes * LIGHT_DESK_HOLDS.as_secs_f64();
-        self.desk.is_light = held_if_stuck < self.desk.hold.limit_bytes() as f64;
-        if !live().any(|feed| feed.lag.is_slipping(now)) {
-            self.desk.pace.keeps_up_with(now, packets_per_second);
-        }
         self.is_hurried = live().any(|feed| feed.is_hurried);
         let counters = &mut self.desk.counters;
-        counters.backlog_messages = live().map(|feed| feed.lag.backlog.messages).fold(0, u64::saturating_add);
+        counters.backlog_messages = live().map(|feed| feed.backlog).fold(0, u64::saturating_add);
         counters.publishers = live().count() as u64;
+        counters.off_lanes = live().filter(|feed| !feed.is_on_lanes()).count() as u64;
         counters.groups = self.desk.groups.count() as u64;
         counters.held_bytes = self.desk.hold.bytes() as u64;
         self.desk.inbox.notices.extend(self.hearing.review(counters.publishers > 0, read.length));
@@ -372,7 +345,7 @@ impl Subscriber {
             let Some(feed) = self.feeds[slot].take_if(|feed| {
                 let is_useless = match feed.standing {
                     Standing::Pending if feed.contact.token().is_none() => {
-                        feed.pulse.is_silent() || (is_crowded && now > feed.found_at + REVIEW_INTERVAL)
+                        feed.pulse.is_silent() || (is_crowded && now > feed.found_at + STEP)
                     }
                     Standing::Closed
                         if feed.pulse.has_left(now) && (is_crowded || feed.pulse.quiet() > REMEMBER_CLOSED) =>

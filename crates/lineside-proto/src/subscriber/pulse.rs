@@ -42,10 +42,6 @@ impl Pulse {
         self.quiet
     }
 
-    pub fn window(&self) -> Duration {
-        self.window
-    }
-
     #[inline]
     pub fn is_silent(&self) -> bool {
         self.unheard >= SILENT_AFTER

@@ -39,16 +39,6 @@ impl Retry {
         }
     }
 
-    /// Brings the request forward, even if it is already out.
-    pub fn repeat_at(&mut self, at: Instant) {
-        self.due_at = at;
-    }
-
-    /// The path works after all, so the next try is followed by a short wait again.
-    pub fn stop_backing_off(&mut self) {
-        self.attempts = self.attempts.min(1);
-    }
-
     /// The request has gone, and its answer should take about so long.
     pub fn sent(&mut self, now: Instant, expected: Duration) {
         let wait = (SHORTEST_WAIT * (1 << self.attempts.saturating_sub(1).min(5))).min(LONGEST_WAIT);

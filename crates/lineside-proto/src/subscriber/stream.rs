@@ -56,8 +56,6 @@ pub(super) struct Stream {
     parked_for: Option<u32>,
     /// Records before this have been dropped for want of room. No lane will bring them again.
     dropped_until: Position,
-    /// What comes after this is not worth asking for, because a rerun on the lanes is going to bring it.
-    pub horizon: Position,
     /// An uptime of the publisher's before which the stream had no messages.
     pub born_after: Duration,
 }
@@ -78,7 +76,6 @@ impl Stream {
             assembly: None,
             parked_for: None,
             dropped_until: start,
-            horizon: Position::END,
             born_after: born_after.unwrap_or_default(),
         }
     }
@@ -93,7 +90,7 @@ impl Stream {
 
     /// Everything before this should have arrived.
     pub fn due(&self) -> Position {
-        self.known.min(self.horizon)
+        self.known
     }
 
     pub fn dropped_until(&self) -> Position {
@@ -103,7 +100,7 @@ impl Stream {
     /// Whether something is owed, has not been delivered, and is worth asking for.
     #[inline]
     pub fn has_hole(&self) -> bool {
-        self.next < self.known && self.next < self.horizon && self.interest == Interest::Following && !self.is_parked()
+        self.next < self.known && self.interest == Interest::Following && !self.is_parked()
     }
 
     /// Whether everything known to be owed has been delivered or reported lost.
@@ -124,7 +121,7 @@ impl Stream {
     /// The stretches before `until` that have not arrived, in order.
     pub fn holes(&self, until: Position) -> impl Iterator<Item = Range<Position>> {
         let until = if self.is_parked() { self.next } else { until };
-        let arrived = self.held.positions(..until).map(|(at, pieces)| at..at.after(pieces));
+        let arrived = self.held.spans().take_while(move |span| span.start < until);
         let between = arrived
             .chain([until..until])
             .scan(self.next, |from, arrived| Some(std::mem::replace(from, arrived.end)..arrived.start));
@@ -199,9 +196,7 @@ impl Stream {
     /// Gives up on whatever is missing before message `seq`, and delivers what did arrive, with notices in between.
     pub fn settle_before(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
         while self.interest == Interest::Following && self.next.seq < seq {
-            let after_next = Position::start_of(self.next.seq + 1);
-            let resume = self.held.positions(after_next..).map(|(at, _)| at).find(|at| at.piece == 0);
-            let resume = resume.map_or(seq, |at| at.seq.min(seq));
+            let resume = self.held.first_message_from(self.next.seq + 1).map_or(seq, |first| first.min(seq));
             self.abandon_assembly(outlet.desk);
             self.report_loss(Some(resume - 1), cause, outlet);
             self.next = Position::start_of(resume);
@@ -266,18 +261,17 @@ impl Stream {
             self.known = self.next;
             return self.drop_held(desk);
         };
-        let last_doubtful = Position { seq: fresh_from.max(self.owed_from) - 1, piece: u16::MAX };
-        while let Some((_, held)) = self.held.take_due(last_doubtful) {
-            desk.hold.release(held);
-        }
+        self.held.drop_before(fresh_from.max(self.owed_from), &mut desk.hold);
     }
 
     fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
-        while let Some((position, held)) = self.held.take_due(self.next) {
-            if position == self.next {
-                self.deliver(&held.as_record(position), outlet);
+        while let Some(run) = self.held.take_due(self.next) {
+            for record in run.records() {
+                if record.position == self.next {
+                    self.deliver(&record, outlet);
+                }
             }
-            outlet.desk.hold.release(held);
+            outlet.desk.hold.release(run);
         }
     }
 

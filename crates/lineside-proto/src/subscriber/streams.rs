@@ -10,7 +10,7 @@ use super::stream::{Interest, Outlet, Stream};
 use super::subscriptions::JoinPoint;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::wire::{Catalog, Heartbeat, List, Record, Start};
-use crate::{Cause, Group, Position, StreamId, TopicId};
+use crate::{Cause, Group, StreamId, TopicId};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -18,8 +18,6 @@ pub(super) struct Backlog {
     pub messages: u64,
     /// Of large messages that are begun. One of them can be worth thousands of the others.
     pub unassembled_bytes: usize,
-    /// How many of the publisher's messages it wants in a second.
-    pub wanted_per_second: f64,
 }
 
 #[derive(Debug)]
@@ -78,16 +76,23 @@ impl Streams {
         self.streams.chunks(8).take(max_bytes).map(bits).collect()
     }
 
-    /// How many messages the publisher sends in a second, wanted or not.
-    pub fn total_per_second(&self) -> f64 {
-        self.chart.total_per_second()
+    /// The messages a second on the wanted streams, or with `whole_branches` on all that share a branch with those.
+    pub fn messages_per_second(&self, whole_branches: bool) -> f64 {
+        let wanted = self.wanted().map(|(id, _)| id);
+        match whole_branches {
+            true => self.chart.rate_of_branches(wanted.map(|id| self.branch_of(id)).collect()),
+            false => wanted.map(|id| self.chart.messages_per_second(id)).sum(),
+        }
+    }
+
+    pub fn branch_of(&self, stream: StreamId) -> Group {
+        self.chart.branch_of(stream)
     }
 
     pub fn backlog(&self) -> Backlog {
-        self.wanted().fold(Backlog::default(), |sum, (id, stream)| Backlog {
+        self.wanted().fold(Backlog::default(), |sum, (_, stream)| Backlog {
             messages: sum.messages.saturating_add(stream.missing()),
             unassembled_bytes: sum.unassembled_bytes + stream.unassembled_bytes(),
-            wanted_per_second: sum.wanted_per_second + self.chart.messages_per_second(id),
         })
     }
 
@@ -128,7 +133,7 @@ impl Streams {
     }
 
     /// Takes in a heartbeat's list, and gives up on whatever has left the window.
-    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, awaits_rerun: bool, contact: &Contact, desk: &mut Desk) {
+    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, contact: &Contact, desk: &mut Desk) {
         let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
         let knows_all_names = beat.topics <= self.directory.topic_count();
         // Names come only after a welcome. Any heartbeat before that could be a recording.
@@ -142,7 +147,6 @@ impl Streams {
         for ((id, stream), state) in listed.zip(beat.streams.clone()) {
             self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());
             stream.learn_of(state.newest);
-            stream.horizon = if awaits_rerun { Position::start_of(state.newest + 1) } else { Position::END };
             if knows_all_names && is_owed_nothing_by(stream, beat.uptime, contact) {
                 stream.pass_over(state.newest);
             }

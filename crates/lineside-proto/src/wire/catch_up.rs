@@ -1,28 +1,39 @@
-//! Packets by which one subscriber gets messages from the window, at its own pace.
+//! Packets by which subscribers get messages from the window, each no faster than it has asked.
+
+use std::time::Duration;
 
 use super::codec::layout;
-use super::{List, Record, Strain, Tag};
-use crate::{Position, StreamId};
+use super::{List, Record, Tag};
+use crate::{Group, Position, StreamId};
 
 layout! {
-    /// Asks for messages. It replaces the sender's previous fetch.
+    /// Asks for messages. What is already on its way is not sent again, so repeating it is harmless.
     pub struct Fetch<'a> {
         /// From the publisher's welcome.
         pub token: Tag,
-        /// Echoed in the answer.
-        pub id: u32,
-        /// The most packets to answer with.
-        pub credit: u16,
-        /// The most packets to send in a second.
-        pub pace: u32,
-        /// Present if the sender is on the catch-up group: the number of the last packet it heard there.
-        pub shared_seen: Option<u64>,
-        /// How many messages early a shared packet may come, and still be held.
-        pub reach: u16,
-        /// How the path to the sender is doing.
-        pub strain: Strain,
+        /// How many bytes a second the sender may be sent.
+        pub lease: u64,
+        /// How many bytes of the holes to send, counting those on their way.
+        pub credit: u64,
+        /// The latest `sent_at` that the sender has seen in a replay.
+        pub echo: Duration,
+        /// False if it has lately been unable to hear a shadow.
+        pub can_share: bool,
+        /// The encoding of a list of [`ShadowEcho`]: the shadows that it has joined.
+        pub shadows: &'a [u8],
         /// What is missing.
         pub wants: List<'a, Want>,
+    }
+}
+
+layout! {
+    /// How far a subscriber has got on one shadow.
+    #[derive(Copy)]
+    pub struct ShadowEcho {
+        /// The shadow.
+        pub group: Group,
+        /// What was sent there before this uptime has arrived, or will not.
+        pub echo: Duration,
     }
 }
 
@@ -40,28 +51,15 @@ layout! {
 }
 
 layout! {
-    /// Part of the answer to a fetch.
+    /// Part of the answer to a fetch, for its sender alone. With no records, it shows that all before it has been sent.
     pub struct Replay<'a> {
-        /// The fetch's id. On the catch-up group, the packet's own number, from 1.
+        /// The publisher's uptime.
+        pub sent_at: Duration,
+        /// Counts the replays to this subscriber. It starts again at 1 after a pause in its fetches.
         pub number: u64,
+        /// Others lack the same messages, so they will be sent on the shadows.
+        pub is_shared: bool,
         /// The messages.
         pub records: List<'a, Record<'a>>,
     }
-}
-
-layout! {
-    /// Says that a fetch has had all that it will get.
-    pub struct Fetched {
-        /// The fetch's.
-        pub id: u32,
-        /// How many packets were sent to it alone, from which the subscriber learns how many were lost.
-        pub packets: u16,
-        /// How many more were sent to the catch-up group, and counted as answering it.
-        pub shared: u16,
-    }
-}
-
-impl Fetch<'_> {
-    /// The credit of a desk that is about to take the publisher for silent. It is sent one record at once.
-    pub(crate) const BEGGING: u16 = 1;
 }

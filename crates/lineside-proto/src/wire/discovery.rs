@@ -31,14 +31,8 @@ layout! {
         pub typical_loss_ppm: u32,
         /// How much of the longest NAK backoff to use.
         pub spread_percent: u16,
-        /// Where subscribers that have fallen behind can catch up together.
-        pub catch_up_group: Option<Group>,
-        /// So much is being caught up on that all who are behind should do it together.
-        pub must_share: bool,
-        /// Most listeners are in one jam. The lanes will make room if need be, so nobody should leave them for that.
-        pub is_jammed: bool,
-        /// The lanes have gone back to resend the past, and `newest` says how far they have come.
-        pub is_rerun: bool,
+        /// How long a message may wait on a lane for its packet and its parity.
+        pub block_time: Duration,
         /// The application flushes what it publishes, so subscribers should not let it wait either.
         pub is_hurried: bool,
         /// The stream that the list begins with. A long list is spread over several heartbeats.
@@ -111,13 +105,29 @@ layout! {
         pub round_trip: Duration,
         /// Messages known to exist that have not arrived.
         pub backlog: u64,
-        /// How many groups it is in, for all publishers together.
-        pub groups: u16,
-        /// It loses far more than others or has lately fallen behind, so its loss should not shape the lanes.
-        pub is_struggling: bool,
+        /// What it would have the publisher do with its block time.
+        pub pressure: Pressure,
+        /// It has left the lanes, and fetches everything.
+        pub is_off_lanes: bool,
         /// How far its application is behind this publisher, if it has been told `Behind`.
         pub behind_by: Option<Duration>,
     }
+}
+
+/// How well a subscriber's link and core bear the lanes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    /// It could take more packets.
+    #[default]
+    Easy,
+    /// It could not.
+    Busy,
+    /// It needs fewer.
+    Strained,
+}
+
+impl Pressure {
+    pub(crate) const ALL: [Self; 3] = [Self::Easy, Self::Busy, Self::Strained];
 }
 
 layout! {

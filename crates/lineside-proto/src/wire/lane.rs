@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::codec::layout;
-use super::{Field, List, Malformed, Reader, Record, Strain, Tag, Writer};
+use super::{Field, List, Malformed, Reader, Record, Tag, Writer};
 use crate::Group;
 
 layout! {
@@ -12,10 +12,12 @@ layout! {
     pub struct LaneHeader {
         /// The lane.
         pub group: Group,
-        /// A data packet's own number, from 1. In anything else, the number of the lane's newest data packet.
+        /// A data packet's own number, from 1. In a probe the newest, and in parity the last that is mixed in.
         pub number: u64,
         /// How many subscribers listen to the lane, which sets the shape of their backoff.
         pub listeners: u16,
+        /// The publisher's uptime.
+        pub sent_at: Duration,
     }
 }
 
@@ -32,7 +34,7 @@ layout! {
 }
 
 layout! {
-    /// A mix of a lane's latest packets, which stands in for any one of them.
+    /// A mix of consecutive packets of a lane, which stands in for any one of them.
     pub struct Parity<'a> {
         /// Its lane, and the last packet mixed in.
         pub lane: LaneHeader,
@@ -76,18 +78,13 @@ layout! {
         pub token: Tag,
         /// The lane.
         pub group: Group,
-        /// The sender's round trip: repairs younger than this had not reached it.
-        pub round_trip: Duration,
+        /// The latest uptime that the sender has seen by multicast. Repairs sent since then may still reach it.
+        pub echo: Duration,
         /// Whether it has asked for any of these before.
         pub is_repeat: bool,
-        /// How the path to the sender is doing.
-        pub strain: Strain,
+        /// Whether parity would do. If not, it needs the very packets.
+        pub can_decode: bool,
         /// The packets it needs, ascending. With the parity it has or expects, they will give it any others it lacks.
         pub missing: List<'a, u64>,
     }
-}
-
-impl Nak<'_> {
-    /// A sender with a longer round trip may repeat itself before an answer could have come, and is answered each time.
-    pub const DISTANT: Duration = Duration::from_millis(6);
 }

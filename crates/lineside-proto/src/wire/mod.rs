@@ -9,12 +9,12 @@ mod lane;
 mod record;
 mod stamp;
 mod status;
-mod strain;
 
-pub use catch_up::{Fetch, Fetched, Replay, Want};
+pub use catch_up::{Fetch, Replay, ShadowEcho, Want};
 pub use codec::{Field, List, Reader, Tag, Writer};
 pub use discovery::{
-    Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Report, Route, Since, Start, StreamState, Welcome,
+    Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Pressure, Report, Route, Since, Start,
+    StreamState, Welcome,
 };
 pub use lane::{Data, LaneHeader, Nak, Parity, Rest};
 pub use record::Record;
@@ -22,7 +22,6 @@ pub(crate) use record::{payload_room, piece_bytes};
 pub use stamp::Stamp;
 pub(crate) use stamp::Step;
 pub use status::{Figures, Inquiry, ListenerState, Status};
-pub use strain::Strain;
 
 use crate::Epoch;
 
@@ -115,12 +114,8 @@ bodies! {
     22 => Located(Located<'a>),
     /// Asks for missing messages.
     32 => Fetch(Fetch<'a>),
-    /// Messages from the window.
+    /// Messages from the window, for one subscriber.
     33 => Replay(Replay<'a>),
-    /// Ends the answer to a fetch.
-    34 => Fetched(Fetched),
-    /// Messages from the window, for all on the catch-up group.
-    35 => SharedReplay(Replay<'a>),
     /// Asks a publisher how things are.
     48 => Inquiry(Inquiry),
     /// Its figures, and its worst listeners.
@@ -132,7 +127,7 @@ bodies! {
 pub fn accepts_padding(datagram: &[u8]) -> bool {
     matches!(
         Packet::parse(datagram).map(|packet| packet.body),
-        Ok(Body::Data(_) | Body::Resend(_) | Body::Parity(_) | Body::Replay(_) | Body::SharedReplay(_))
+        Ok(Body::Data(_) | Body::Resend(_) | Body::Parity(_) | Body::Replay(_))
     )
 }
 

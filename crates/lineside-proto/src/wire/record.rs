@@ -33,6 +33,11 @@ pub struct Record<'a> {
 }
 
 impl Record<'_> {
+    /// The most that its encoding can take, whatever a sender has put in its fields.
+    pub(crate) fn most_bytes(&self) -> usize {
+        self.bytes.len() + 2 * RECORD_HEADER_BYTES
+    }
+
     /// The position of the record that follows it in its stream.
     #[inline]
     pub fn end(&self) -> Position {

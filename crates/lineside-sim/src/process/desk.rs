@@ -39,6 +39,7 @@ impl Desk {
     /// One turn of the loop. Returns when the next is due, if no packet comes first.
     #[inline]
     pub fn turn(&mut self, io: &mut Io<'_>, time_per_message: Nanos) -> Nanos {
+        let busy_before = io.cpu.busy;
         // A slow application does not poll again until it has worked through the last batch.
         if !self.has_events {
             while let Some(change) = self.changes.pop_front_if(|change| change.at <= io.cpu.now) {
@@ -58,6 +59,7 @@ impl Desk {
             }
         }
         self.deliver(io, time_per_message);
+        self.subscriber.note_work(Duration::from_nanos((io.cpu.busy - busy_before) as u64));
         if self.has_events {
             return io.cpu.now;
         }

@@ -8,20 +8,10 @@
 
 use std::time::Duration;
 
-use super::audience::LaneAudience;
 use super::draft::Tariff;
 use crate::Instant;
-use crate::time::us;
-
-/// From the publication of a block's first message to its parity. This sets the 99.9th percentile under loss, and is
-/// as short as it can be while a desk at peak receives under twice what it wants, on half a core
-/// (`journal/parity.md`).
-const BLOCK_TIME: Duration = us(1000);
-
-/// Each block costs its listeners two packets or more. Desks with more than this many open at once would run out of
-/// core, so their blocks are longer in proportion, up to a limit.
-const AFFORDABLE_BLOCKS: f64 = 80.0;
-const LONGEST_STRETCH: f64 = 2.6;
+use crate::publisher::audience::LaneAudience;
+use crate::tuning::BLOCK_TIMES;
 
 /// Parity starts when this many listeners lose the average packet, for then it costs less than resends.
 const LOSERS_TO_START: f64 = 0.25;
@@ -35,6 +25,10 @@ const TO_STOP: f64 = 0.6;
 
 /// Blocks are cut so that a listener loses a packet from about this share of them, and so two from very few.
 const LOSSY_BLOCKS: f64 = 0.09;
+
+/// But parity ahead is never more than one packet in so many. Any more that is needed is asked for.
+const FEWEST_IN_BLOCK: f64 = 4.0;
+const MOST_IN_BLOCK: f64 = 32.0;
 
 /// What one more packet costs a listener, in bytes of equal worth.
 const PACKET_PRICE: f64 = 280.0;
@@ -73,22 +67,16 @@ impl Protection {
         self.is_on
     }
 
-    /// `lane_rate` is the messages a second on the publisher's average lane, which other publishers' are taken to match.
     /// A lane `mends_quickly` without protection if it is very busy, or if its flushed bursts bring their own parity.
-    pub fn adapt_to(&mut self, audience: LaneAudience, lane_rate: f64, mends_quickly: bool) {
+    pub fn adapt_to(&mut self, audience: LaneAudience, block_time: Duration, mends_quickly: bool) {
         let margin = if self.is_on { TO_STOP } else { 1.0 };
         let is_lossy_for_all = audience.typical_loss > LOSS_TO_START * margin && audience.listeners >= FEWEST_LISTENERS;
         let is_on = audience.weighted_losers > LOSERS_TO_START * margin || (is_lossy_for_all && !mends_quickly);
-        (self.is_on, self.block_limit) = (is_on, (LOSSY_BLOCKS / audience.loss()).clamp(2.0, 32.0) as u16);
-        let arrivals = lane_rate * BLOCK_TIME.as_secs_f64();
-        let open_blocks = f64::from(audience.typical_groups) * arrivals / (1.0 + arrivals);
-        let stretch = (open_blocks / AFFORDABLE_BLOCKS).clamp(1.0, LONGEST_STRETCH);
-        self.block_time = BLOCK_TIME.mul_f64(stretch);
+        // Listeners that need longer blocks need fewer packets, whatever they lose.
+        let stretch = block_time.div_duration_f64(*BLOCK_TIMES.start());
+        let block_limit = (LOSSY_BLOCKS / audience.loss()).clamp(FEWEST_IN_BLOCK.max(stretch / 2.0), MOST_IN_BLOCK);
+        (self.is_on, self.block_limit, self.block_time) = (is_on, block_limit as u16, block_time);
         self.packet_price = (PACKET_PRICE * stretch * stretch) as usize;
-    }
-
-    pub fn switch_off(&mut self) {
-        self.is_on = false;
     }
 
     #[inline]
@@ -124,7 +112,7 @@ impl Protection {
 
     /// Makes a block of the packets that wait to be sent, unless the listeners have more packets than they can afford.
     pub fn protect_burst(&mut self, now: Instant) {
-        if !self.is_on && self.block_time == BLOCK_TIME {
+        if !self.is_on && self.block_time == *BLOCK_TIMES.start() {
             self.block.get_or_insert(Block { packets: 0, longest_bytes: 0, parity_at: now });
         }
     }
@@ -146,13 +134,13 @@ impl Protection {
         Some(if has_second_chance { wait + self.parity_interval } else { wait })
     }
 
-    /// Ends the block, if there is one, and returns how many of the latest packets its parity should mix.
-    pub fn end_block(&mut self, now: Instant) -> Option<u16> {
+    /// Ends the block, if there is one, and returns its packets and how many of the latest its parity should mix.
+    pub fn end_block(&mut self, now: Instant) -> Option<(u16, u16)> {
         let block @ Block { packets, .. } = self.block.take()?;
         let previous = self.previous.replace(Block { parity_at: now, ..block });
         self.parity_interval = previous.map_or(self.block_time, |previous| now - previous.parity_at);
         self.mean_block_bytes += (std::mem::take(&mut self.block_bytes) as f64 - self.mean_block_bytes) / 16.0;
-        Some(packets + previous.filter(|_| self.overlaps()).map_or(0, |previous| previous.packets))
+        Some((packets, packets + previous.filter(|_| self.overlaps()).map_or(0, |previous| previous.packets)))
     }
 
     fn has_short_blocks(&self) -> bool {

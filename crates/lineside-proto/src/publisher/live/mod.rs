@@ -1,21 +1,34 @@
 //! The live path: from the window into lanes, and from all the lanes into one order of sending.
 
+mod block_time;
+mod draft;
+mod effort;
+mod history;
+mod lane;
+mod playhead;
+mod protection;
+mod repair;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::audience::LaneAudience;
-use super::effort::{Effort, EffortMeter};
-use super::history::Buffers;
-use super::lane::Lane;
-use super::playhead::Playhead;
-use super::repairs::{Asker, Repairs};
+pub(super) use self::block_time::BlockTime;
+use self::effort::{Effort, EffortMeter};
+use self::history::Buffers;
+use self::lane::Lane;
+pub(super) use self::playhead::Playhead;
+use super::audience::{Asker, Audience, LaneAudience};
 use super::window::Window;
-use crate::cover::RATE_TO_EXPECT;
 use crate::timers::Timers;
+use crate::tuning::{BLOCK_TIMES, WIDEST_GAP};
 use crate::wire::{self, Nak, Record, Route};
-use crate::{Epoch, Group, Instant, PublisherCounters, Settings, StreamId, Transmit};
+use crate::{Epoch, Group, Instant, PublisherCounters, Purpose, Settings, StreamId, Transmit};
+
+/// The backoff grows for each NAK whose repair was already on its way and shrinks for each that was needed, so it
+/// settles where a lost packet draws about two. If desks lose different packets, that is no backoff at all.
+const SPREAD_STEP: f32 = 0.01;
 
 /// Finished packets that may wait to be sent. Beyond that, messages wait in the window, where they are anyway.
 const MAX_READY: usize = 256;
@@ -34,6 +47,9 @@ struct Path {
 #[derive(Debug)]
 pub(super) struct Lanes {
     epoch: Epoch,
+    born_at: Instant,
+    /// Groups from here on are shadows.
+    groups: u16,
     /// A lane lasts as long as the epoch, even if unused, so that its packet numbers never repeat.
     lanes: Vec<Lane>,
     by_group: FxHashMap<Group, usize>,
@@ -43,9 +59,15 @@ pub(super) struct Lanes {
     paths: Vec<Path>,
     /// The lane of each finished packet that has not been sent.
     ready: VecDeque<usize>,
-    pub repairs: Repairs,
+    /// The lane of each repair that has not been sent.
+    repairs: VecDeque<usize>,
+    /// How much of the longest backoff subscribers should use, from 0 to 1.
+    spread: f32,
     opens_at: Instant,
-    is_thrifty: bool,
+    block_time: Duration,
+    typical_loss: f64,
+    /// Whether a lane that nobody is known to hear is sent anyway, for any listener that cannot be heard.
+    sends_unheard: bool,
     flushing: bool,
     /// About what share of the latest drafts were ended by a flush, and not by their time running out.
     flushed_share: f32,
@@ -54,9 +76,11 @@ pub(super) struct Lanes {
 
 impl Lanes {
     /// Nothing is sent until the lanes are opened.
-    pub fn new(settings: &Settings, epoch: Epoch) -> Self {
+    pub fn new(born_at: Instant, epoch: Epoch, settings: &Settings) -> Self {
         Self {
             epoch,
+            born_at,
+            groups: settings.groups,
             lanes: Vec::new(),
             by_group: FxHashMap::default(),
             timers: Timers::default(),
@@ -64,9 +88,12 @@ impl Lanes {
             playhead: Playhead::default(),
             paths: Vec::new(),
             ready: VecDeque::new(),
-            repairs: Repairs::new(),
+            repairs: VecDeque::new(),
+            spread: 1.0,
             opens_at: Instant::NEVER,
-            is_thrifty: false,
+            block_time: *BLOCK_TIMES.start(),
+            typical_loss: 0.0,
+            sends_unheard: true,
             flushing: false,
             flushed_share: 0.0,
             meter: EffortMeter::new(),
@@ -78,7 +105,11 @@ impl Lanes {
     }
 
     pub fn count_heard(&self) -> usize {
-        self.lanes.iter().filter(|lane| lane.has_listeners()).count()
+        self.lanes.iter().filter(|lane| lane.group.0 < self.groups && lane.has_listeners()).count()
+    }
+
+    pub fn spread_percent(&self) -> u16 {
+        (self.spread * 100.0) as u16
     }
 
     pub fn is_hurried(&self) -> bool {
@@ -119,32 +150,54 @@ impl Lanes {
         }
     }
 
-    pub fn adapt_to(
-        &mut self,
-        uptime: Duration,
-        messages_per_second: f64,
-        is_thrifty: bool,
-        audience_of: impl Fn(Group) -> LaneAudience,
-    ) {
-        self.is_thrifty = is_thrifty;
-        let expected =
-            if messages_per_second > 0.0 { messages_per_second } else { RATE_TO_EXPECT * self.paths.len() as f64 };
-        let lane_rate = expected / self.count_heard().max(1) as f64;
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
-            lane.adapt_to(uptime, audience_of(lane.group), lane_rate, is_thrifty);
+    pub fn adapt_to(&mut self, now: Instant, audience: &Audience, block_time: Duration) {
+        (self.block_time, self.typical_loss) = (block_time, f64::from(audience.typical_loss_ppm()) / 1e6);
+        // When most have left the lanes, the room is needed for what they fetch.
+        self.sends_unheard = !audience.is_mostly_off_lanes();
+        for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.group.0 < self.groups) {
+            lane.adapt_to(now, audience.of_lane(lane.group), block_time);
             self.timers.set(index, lane.deadline());
         }
     }
 
-    pub fn handle_nak(&mut self, now: Instant, asker: Asker<'_>, nak: &Nak<'_>, counters: &mut PublisherCounters) {
-        match self.by_group.get(&nak.group) {
-            Some(&index) => self.repairs.handle_nak(now, asker, nak, (index, &mut self.lanes[index]), counters),
-            None => counters.naks_refused += 1,
+    /// Its members are taken to lose what the typical listener does.
+    pub fn set_shadow_audience(&mut self, now: Instant, shadow: Group, listeners: u16) {
+        let (index, losers) = (self.lane_for(shadow), f64::from(listeners) * self.typical_loss);
+        let audience = LaneAudience { listeners, losers, weighted_losers: losers, typical_loss: 0.0 };
+        self.lanes[index].adapt_to(now, audience, *BLOCK_TIMES.end());
+    }
+
+    /// Sends a packet of records at once. Its parity and repairs follow as on any lane.
+    pub fn send_on_shadow(&mut self, now: Instant, shadow: Group, records: &[u8], buffer: &mut [u8]) -> Transmit {
+        let index = self.lane_for(shadow);
+        self.lanes[index].history.push(now, records, &mut self.buffers);
+        Transmit { purpose: Purpose::CatchUp, ..self.send_data(now, index, buffer) }
+    }
+
+    pub fn probe_shadow(&mut self, now: Instant, shadow: Group, buffer: &mut [u8]) -> Transmit {
+        let index = self.lane_for(shadow);
+        self.lanes[index].write_probe(now, buffer)
+    }
+
+    pub fn handle_nak(&mut self, now: Instant, nak: &Nak<'_>, asker: &mut Asker, counters: &mut PublisherCounters) {
+        let Some(&index) = self.by_group.get(&nak.group) else { return counters.naks_refused += 1 };
+        let (lane, missing) = (&mut self.lanes[index], Vec::from_iter(nak.missing.clone().take(WIDEST_GAP)));
+        let request = (&missing[..], self.born_at + nak.echo, nak.can_decode);
+        let outcome = lane.repairs.handle_nak(now, request, &mut lane.history, || asker.repairs.try_spend(now));
+        self.repairs.extend(std::iter::repeat_n(index, outcome.queued));
+        let is_redundant = outcome.queued == 0 && !outcome.is_refused;
+        counters.naks_refused += u64::from(outcome.is_refused);
+        counters.naks_redundant += u64::from(is_redundant);
+        if nak.is_repeat && is_redundant {
+            lane.probe_soon(now);
+            self.timers.set(index, lane.deadline());
+        } else if !nak.is_repeat && asker.may_vote {
+            self.spread = (self.spread + if is_redundant { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        if !self.ready.is_empty() || !self.repairs.is_idle() || (self.flushing && self.playhead.is_drained()) {
+        if !self.ready.is_empty() || !self.repairs.is_empty() || (self.flushing && self.playhead.is_drained()) {
             return self.opens_at;
         }
         self.playhead.deadline().max(self.opens_at).min(self.timers.earliest())
@@ -160,8 +213,19 @@ impl Lanes {
         self.most_urgent(now, window, counters, buffer).inspect(|_| self.meter.count_packet(now))
     }
 
-    pub fn poll_repair(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
-        self.repairs.poll_transmit(now, &mut self.lanes, self.epoch, buffer).inspect(|_| self.meter.count_packet(now))
+    pub fn poll_repair(
+        &mut self,
+        now: Instant,
+        counters: &mut PublisherCounters,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        loop {
+            if let Some((repair, coded_bytes)) = self.lanes[self.repairs.pop_front()?].send_repair(now, buffer) {
+                counters.coded_bytes += coded_bytes as u64;
+                self.meter.count_packet(now);
+                return Some(repair);
+            }
+        }
     }
 
     /// Live data, with its parity and probes.
@@ -187,19 +251,22 @@ impl Lanes {
                 continue;
             }
             let lane = &mut self.lanes[index];
-            let (transmit, coded_bytes) = lane
-                .send_parity(now, self.epoch, buffer)
-                .unwrap_or_else(|| (lane.send_probe(now, self.epoch, buffer), 0));
+            let (transmit, coded_bytes) =
+                lane.send_parity(now, buffer).unwrap_or_else(|| (lane.send_probe(now, buffer), 0));
             counters.coded_bytes += coded_bytes as u64;
             self.timers.set(index, lane.deadline());
             return Some(transmit);
         }
         let index = self.ready.pop_front()?;
+        Some(self.send_data(now, index, buffer))
+    }
+
+    fn send_data(&mut self, now: Instant, index: usize, buffer: &mut [u8]) -> Transmit {
         let lane = &mut self.lanes[index];
         lane.history.forget_old_packets(now, &mut self.buffers);
-        let data = lane.send_data(now, self.epoch, buffer);
+        let data = lane.send_data(now, buffer);
         self.timers.set(index, lane.deadline());
-        Some(data)
+        data
     }
 
     pub fn forget_old_packets(&mut self, now: Instant) {
@@ -208,7 +275,7 @@ impl Lanes {
 
     fn end_bursts(&mut self, now: Instant) {
         self.flushing = false;
-        let effort = if self.is_thrifty { Effort::Hard } else { self.meter.effort(now) };
+        let effort = if self.block_time > *BLOCK_TIMES.start() { Effort::Hard } else { self.meter.effort(now) };
         for index in 0..self.lanes.len() {
             if self.lanes[index].is_worth_flushing(now, effort) {
                 self.flushed_share += (1.0 - self.flushed_share) / DRAFTS_REMEMBERED;
@@ -220,7 +287,7 @@ impl Lanes {
 
     fn lane_for(&mut self, group: Group) -> usize {
         *self.by_group.entry(group).or_insert_with(|| {
-            self.lanes.push(Lane::new(group));
+            self.lanes.push(Lane::new(group, self.epoch, self.born_at));
             self.lanes.len() - 1
         })
     }
@@ -235,7 +302,7 @@ impl Lanes {
             if let Some(trunk) = trunk {
                 self.push(now, trunk, &record);
             }
-            if trunk.is_none() || self.lanes[branch].has_listeners() {
+            if (trunk.is_none() && self.sends_unheard) || self.lanes[branch].has_listeners() {
                 self.push(now, branch, &record);
             }
         }

@@ -4,16 +4,9 @@
 
 use std::time::Duration;
 
-use super::stream::Stream;
-use crate::time::ms;
+use crate::subscriber::stream::Stream;
+use crate::tuning::LANES_FIRST;
 use crate::{Instant, Position};
-
-/// With a few round trips added, how long lanes get to fill a hole. Some get up to twice as long.
-const PATIENCE: Duration = ms(10);
-
-/// A desk that is starting up, a slow application or a full queue makes round trips look long, even for a while
-/// afterwards. And twice this is as long as a lane remembers.
-const LONGEST_PATIENCE: Duration = ms(50);
 
 #[derive(Debug, Default)]
 pub(super) struct Overdue {
@@ -31,8 +24,9 @@ impl Overdue {
         self.marked_at + self.patience
     }
 
-    pub fn review(&mut self, now: Instant, streams: &[Stream], round_trip: Duration) {
-        self.patience = (PATIENCE + round_trip * 4).min(LONGEST_PATIENCE);
+    /// Lanes get `patience` to fill a hole, and for some up to twice as long.
+    pub fn review(&mut self, now: Instant, streams: &[Stream], patience: Duration) {
+        self.patience = patience;
         if now >= self.deadline() {
             self.mark(now, streams);
         }
@@ -40,27 +34,18 @@ impl Overdue {
 
     /// Makes every hole overdue, and says whether it did. A desk whose lanes keep giving up still waits.
     pub fn give_up_on_lanes(&mut self, now: Instant, streams: &[Stream]) -> bool {
-        let is_allowed = now >= self.gave_up_at + PATIENCE;
+        let is_allowed = now >= self.gave_up_at + LANES_FIRST;
         if is_allowed {
             self.gave_up_at = now;
             self.mark(now, streams);
-            self.lose_patience();
+            self.earlier.clone_from(&self.latest);
         }
         is_allowed
-    }
-
-    /// A fetch has gone unanswered, so the one after the next may be a long way off. Nothing should wait for that.
-    pub fn lose_patience(&mut self) {
-        self.earlier.clone_from(&self.latest);
     }
 
     /// The stream's holes before this are overdue.
     pub fn until(&self, index: usize, stream: &Stream) -> Position {
         self.earlier.get(index).map_or(stream.dropped_until(), |&mark| mark.max(stream.dropped_until()))
-    }
-
-    pub fn any(&self, streams: &[Stream]) -> bool {
-        streams.iter().enumerate().any(|(index, stream)| stream.has_hole() && stream.next() < self.until(index, stream))
     }
 
     fn mark(&mut self, now: Instant, streams: &[Stream]) {

@@ -1,14 +1,10 @@
 //! A lane's packets: those waiting their turn, and the latest few sent, for repairs.
 
 use std::collections::VecDeque;
-use std::net::SocketAddrV4;
-use std::time::Duration;
+use std::ops::RangeInclusive;
 
 use crate::Instant;
-use crate::time::ms;
-
-/// A lane mends recent loss only. Anything older is for a fetch, which costs the other listeners nothing.
-const KEPT_FOR: Duration = ms(100);
+use crate::tuning::LANE_MEMORY;
 
 /// The most that a lane keeps. Even at a million messages a second, it outlasts a desk's wait for its turn on a CPU.
 const KEPT_PACKETS: usize = 8192;
@@ -36,21 +32,15 @@ impl Buffers {
     }
 }
 
-/// What has been asked and done about a packet.
-#[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Demand {
-    pub last_asker: Option<SocketAddrV4>,
-    /// Since it was last multicast.
-    pub askers: u16,
-    pub multicast_at: Option<Instant>,
-}
-
 #[derive(Debug)]
 struct Packed {
     buffer: Vec<u8>,
     len: usize,
     begun_at: Instant,
-    demand: Demand,
+    /// The packets that went under one parity with it, or itself alone.
+    block: RangeInclusive<u64>,
+    /// Never, while its resend waits.
+    resent_at: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -75,7 +65,14 @@ impl History {
     pub fn push(&mut self, begun_at: Instant, records: &[u8], buffers: &mut Buffers) {
         let mut buffer = buffers.take();
         buffer[..records.len()].copy_from_slice(records);
-        self.finished.push_back(Packed { buffer, len: records.len(), begun_at, demand: Demand::default() });
+        let number = self.forgotten + self.finished.len() as u64 + 1;
+        self.finished.push_back(Packed {
+            buffer,
+            len: records.len(),
+            begun_at,
+            block: number..=number,
+            resent_at: None,
+        });
     }
 
     /// Counts the oldest waiting packet as sent, and returns when it was begun.
@@ -90,19 +87,34 @@ impl History {
         Some(&packet.buffer[..packet.len])
     }
 
-    /// The packets sent and still kept, newest first.
-    pub fn latest(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        (1..=self.sent).rev().map_while(|number| Some((number, self.get(number)?)))
+    /// Makes a block of the latest packets.
+    pub fn end_block(&mut self, packets: u16) {
+        let block = self.sent + 1 - u64::from(packets)..=self.sent;
+        for number in block.clone() {
+            if let Some(index) = self.index(number) {
+                self.finished[index].block = block.clone();
+            }
+        }
     }
 
-    pub fn demand(&mut self, number: u64) -> Option<&mut Demand> {
-        self.index(number).map(|index| &mut self.finished[index].demand)
+    /// A packet's block, if all of that is still kept. Otherwise the packet alone.
+    pub fn block_of(&self, number: u64) -> RangeInclusive<u64> {
+        let block = self.index(number).map(|index| self.finished[index].block.clone());
+        block.filter(|block| *block.start() > self.forgotten).unwrap_or(number..=number)
+    }
+
+    pub fn oldest(&self) -> u64 {
+        self.forgotten + 1
+    }
+
+    pub fn resent_at(&mut self, number: u64) -> Option<&mut Option<Instant>> {
+        self.index(number).map(|index| &mut self.finished[index].resent_at)
     }
 
     pub fn forget_old_packets(&mut self, now: Instant, buffers: &mut Buffers) {
         while self.forgotten < self.sent {
             let is_over = self.finished.len() > KEPT_PACKETS;
-            let Some(old) = self.finished.pop_front_if(|packet| is_over || now - packet.begun_at > KEPT_FOR) else {
+            let Some(old) = self.finished.pop_front_if(|packet| is_over || now - packet.begun_at > LANE_MEMORY) else {
                 return;
             };
             self.forgotten += 1;

@@ -1,0 +1,64 @@
+//! The desks that catch up together, and the speed that their leases allow each shadow.
+//!
+//! A shadow goes as fast as its slowest member may be sent it. A desk far slower than the median is no member.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+
+use crate::tuning::{LEASE_TERM, SLOWEST_IN_CROWD};
+use crate::{Group, Instant};
+
+#[derive(Debug)]
+struct Member {
+    heard_at: Instant,
+    speed: f64,
+    shadows: Vec<Group>,
+}
+
+/// What one shadow's members amount to.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Turnout {
+    pub members: u16,
+    pub speed: f64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Members {
+    members: BTreeMap<SocketAddrV4, Member>,
+    median_speed: f64,
+}
+
+impl Members {
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
+    pub fn can_keep_up(&self, speed: f64) -> bool {
+        speed >= self.median_speed * SLOWEST_IN_CROWD
+    }
+
+    pub fn renew(&mut self, now: Instant, peer: SocketAddrV4, speed: f64, shadows: Vec<Group>) {
+        self.members.insert(peer, Member { heard_at: now, speed, shadows });
+    }
+
+    pub fn remove(&mut self, peer: SocketAddrV4) {
+        self.members.remove(&peer);
+    }
+
+    /// Forgets those whose leases have lapsed, and counts the rest.
+    pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
+        self.members.retain(|_, member| now - member.heard_at < LEASE_TERM);
+        let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
+        let middle = speeds.len() / 2;
+        self.median_speed =
+            if speeds.is_empty() { 0.0 } else { *speeds.select_nth_unstable_by(middle, f64::total_cmp).1 };
+        let mut shadows = BTreeMap::new();
+        for member in self.members.values().filter(|member| self.can_keep_up(member.speed)) {
+            for &group in &member.shadows {
+                let turnout = shadows.entry(group).or_insert(Turnout { members: 0, speed: member.speed });
+                (turnout.members, turnout.speed) = (turnout.members.saturating_add(1), turnout.speed.min(member.speed));
+            }
+        }
+        shadows
+    }
+}

@@ -1,0 +1,238 @@
+//! Answers fetches from the window, never faster than their leases.
+//!
+//! Each destination has a `sweep`. A desk that is alone in what it lacks has one of its own, by unicast. A `crowd` is
+//! served on *shadows*: each branch has a second group, which is a lane like any other, with parity and NAKs, but carries
+//! only what its `members` ask for. So a desk that catches up gets the same filtering and coding as a live one.
+
+mod credit;
+mod crowd;
+mod members;
+mod sweep;
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use self::crowd::Crowds;
+use self::members::Members;
+use self::sweep::Sweep;
+use super::live::Lanes;
+use super::window::Window;
+use crate::budget::Budget;
+use crate::timers::Timers;
+use crate::tuning::{CROWD_SPAN, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP};
+use crate::wire::{self, Body, Fetch, List, Replay, ShadowEcho, Want, Writer};
+use crate::{Destination, Epoch, Group, Instant, Purpose, Settings, StreamId, Transmit};
+
+/// Fetches that would need more sweeps than this are dropped, and their senders ask again.
+const MAX_SWEEPS: usize = 4096;
+
+/// A sweep remembers what is on its way for this long after it was last asked for.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+
+/// About three quarters of a core, whatever the leases say.
+const PACKETS_PER_SECOND: u32 = 250_000;
+
+/// A sweep, and where it goes.
+#[derive(Debug)]
+struct Outlet {
+    to: Destination,
+    sweep: Sweep,
+    asked_at: Instant,
+    sent_at: Instant,
+    /// A packet is owed even if there are no records for it, so that the askers' echoes move on.
+    owes_timestamp: bool,
+    /// The rest are for a desk's own outlet.
+    replays: u64,
+    in_crowd_until: Instant,
+    is_shared: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct CatchUp {
+    epoch: Epoch,
+    born_at: Instant,
+    groups: u16,
+    outlets: Vec<Outlet>,
+    slots: FxHashMap<Destination, usize>,
+    timers: Timers,
+    budget: Budget,
+    crowds: Crowds,
+    members: Members,
+    census_at: Instant,
+    /// Each stream's shadow, and the sum of the streams' weights on each shadow.
+    shadow_of: Vec<Group>,
+    weights: FxHashMap<Group, f64>,
+    records: Vec<u8>,
+}
+
+impl CatchUp {
+    pub fn new(now: Instant, epoch: Epoch, settings: &Settings) -> Self {
+        Self {
+            epoch,
+            born_at: now,
+            groups: settings.groups,
+            outlets: Vec::new(),
+            slots: FxHashMap::default(),
+            timers: Timers::default(),
+            budget: Budget::pacer(Instant::default(), PACKETS_PER_SECOND),
+            crowds: Crowds::default(),
+            members: Members::default(),
+            census_at: now,
+            shadow_of: Vec::new(),
+            weights: FxHashMap::default(),
+            records: vec![0; wire::payload_room(settings.max_datagram)],
+        }
+    }
+
+    /// Takes in each stream's branch, and forgets the sweeps that nobody asks for.
+    pub fn tend(&mut self, now: Instant, branches: impl Iterator<Item = Group>, window: &Window) {
+        self.shadow_of.clear();
+        self.shadow_of.extend(branches.map(|branch| branch.shadow(self.groups)));
+        self.weights.clear();
+        for (stream, &shadow) in (0..).map(StreamId).zip(&self.shadow_of) {
+            *self.weights.entry(shadow).or_default() += window.weight(stream);
+        }
+        let before = self.outlets.len();
+        self.outlets.retain(|outlet| now - outlet.asked_at < FORGET_AFTER);
+        if self.outlets.len() < before {
+            self.slots = self.outlets.iter().enumerate().map(|(slot, outlet)| (outlet.to, slot)).collect();
+            (0..before)
+                .for_each(|slot| self.timers.set(slot, if slot < self.outlets.len() { now } else { Instant::NEVER }));
+        }
+    }
+
+    /// Says whether there was room for the fetch.
+    pub fn handle_fetch(
+        &mut self,
+        now: Instant,
+        peer: SocketAddrV4,
+        fetch: &Fetch<'_>,
+        window: &Window,
+        lanes: &mut Lanes,
+    ) -> bool {
+        let Some(own) = self.open(now, Destination::Peer(peer)) else { return false };
+        let mut holes = credit::holes_in(fetch.wants.clone(), window);
+        if self.crowds.has_company(now, peer, &holes, window) {
+            self.outlets[own].in_crowd_until = now + CROWD_SPAN;
+        }
+        let lease = (fetch.lease as f64).max(SMALLEST_LEASE);
+        let mut needed: Vec<_> =
+            holes.iter().filter_map(|hole| self.shadow_of.get(hole.stream.index())).copied().collect();
+        needed.sort_unstable();
+        needed.dedup();
+        let speed = lease / needed.iter().map(|shadow| self.weights[shadow]).sum::<f64>().max(1.0);
+        let is_shared = fetch.can_share && now < self.outlets[own].in_crowd_until && self.members.can_keep_up(speed);
+        credit::grant(&mut holes, fetch.credit as f64, window);
+
+        let has_joined = !fetch.shadows.is_empty();
+        match (is_shared, has_joined) {
+            (true, true) => {
+                let mut shadows: Vec<ShadowEcho> = List::new(fetch.shadows).take(u8::MAX.into()).collect();
+                shadows.retain(|shadow| needed.binary_search(&shadow.group).is_ok());
+                shadows.iter().for_each(|&shadow| self.share(now, shadow, speed, &mut holes));
+                self.members.renew(now, peer, speed, shadows.iter().map(|shadow| shadow.group).collect());
+            }
+            (true, false) => holes.clear(),
+            (false, _) => self.members.remove(peer),
+        }
+        // What is left has no shadow that the desk has joined.
+        let outlet = &mut self.outlets[own];
+        (outlet.is_shared, outlet.sweep.bytes_per_second) = (is_shared, lease);
+        outlet.owes_timestamp |= is_shared != has_joined || !holes.is_empty();
+        if holes.is_empty() {
+            outlet.sweep.cancel();
+        }
+        outlet.sweep.owe(holes.into_iter(), self.born_at + fetch.echo);
+        self.timers.set(own, if outlet.owes_timestamp { outlet.sweep.ready_at() } else { Instant::NEVER });
+        if now >= self.census_at && !self.members.is_empty() {
+            self.take_census(now, lanes);
+        }
+        true
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.timers.earliest().max(self.budget.ready_at())
+    }
+
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        window: &Window,
+        lanes: &mut Lanes,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        while let Some(slot) = self.timers.due(now).filter(|_| now >= self.budget.ready_at()) {
+            let (outlet, mut records) = (&mut self.outlets[slot], Writer::new(&mut self.records));
+            let is_ready = now >= outlet.sweep.ready_at();
+            let has_records = is_ready && outlet.sweep.fill(now, window, &mut records);
+            let is_idle = is_ready && !has_records;
+            self.timers.set(slot, if is_idle { outlet.sweep.idle_until(now, window) } else { outlet.sweep.ready_at() });
+            let len = records.finish();
+            let records = &self.records[..len];
+            let transmit = match outlet.to {
+                Destination::Group(group) if has_records => lanes.send_on_shadow(now, group, records, buffer),
+                Destination::Group(group) if outlet.owes_timestamp => lanes.probe_shadow(now, group, buffer),
+                Destination::Peer(peer) if has_records || (is_idle && outlet.owes_timestamp) => {
+                    outlet.replays += 1;
+                    let (sent_at, number, is_shared) = (now - self.born_at, outlet.replays, outlet.is_shared);
+                    let replay = Body::Replay(Replay { sent_at, number, is_shared, records: List::new(records) });
+                    Transmit::unicast(peer, replay.start(self.epoch, buffer).finish(), Purpose::CatchUp)
+                }
+                _ => continue,
+            };
+            // A shadow's own parity and probes follow its last packet. A desk's sweep must expose a lost tail itself.
+            outlet.owes_timestamp = has_records && matches!(outlet.to, Destination::Peer(_));
+            outlet.sent_at = now;
+            self.budget.spend(now);
+            return Some(transmit);
+        }
+        None
+    }
+
+    /// Moves the holes that are on a shadow into its sweep.
+    fn share(&mut self, now: Instant, ShadowEcho { group, echo }: ShadowEcho, speed: f64, holes: &mut Vec<Want>) {
+        let Some(slot) = self.open(now, Destination::Group(group)) else { return };
+        let outlet = &mut self.outlets[slot];
+        if now - outlet.sent_at >= SHADOW_PROBE_INTERVAL {
+            outlet.owes_timestamp = true;
+            // It may have had no members at the last census.
+            self.census_at =
+                self.census_at.min(if outlet.sweep.bytes_per_second == 0.0 { now } else { Instant::NEVER });
+            outlet.sweep.bytes_per_second = outlet.sweep.bytes_per_second.max(speed * self.weights[&group]);
+        }
+        let is_on_it = |hole: &mut Want| self.shadow_of.get(hole.stream.index()) == Some(&group);
+        outlet.sweep.owe(holes.extract_if(.., is_on_it), self.born_at + echo);
+        self.timers.set(slot, if outlet.owes_timestamp { now } else { outlet.sweep.ready_at() });
+    }
+
+    fn take_census(&mut self, now: Instant, lanes: &mut Lanes) {
+        self.census_at = now + STEP / 5;
+        for (group, turnout) in self.members.take_census(now) {
+            if let (Some(&slot), Some(weight)) = (self.slots.get(&Destination::Group(group)), self.weights.get(&group))
+            {
+                self.outlets[slot].sweep.bytes_per_second = turnout.speed * weight;
+                lanes.set_shadow_audience(now, group, turnout.members);
+            }
+        }
+    }
+
+    /// Finds or makes the outlet for a destination that has just been asked for.
+    fn open(&mut self, now: Instant, to: Destination) -> Option<usize> {
+        if !self.slots.contains_key(&to) && self.outlets.len() < MAX_SWEEPS {
+            self.slots.insert(to, self.outlets.len());
+            self.outlets.push(Outlet {
+                to,
+                sweep: Sweep::default(),
+                asked_at: now,
+                sent_at: Instant::default(),
+                owes_timestamp: false,
+                replays: 0,
+                in_crowd_until: now,
+                is_shared: false,
+            });
+        }
+        self.slots.get(&to).copied().inspect(|&slot| self.outlets[slot].asked_at = now)
+    }
+}

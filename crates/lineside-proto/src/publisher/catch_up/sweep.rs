@@ -1,0 +1,150 @@
+//! What is owed to one destination, and the order and pace at which it is read from the window.
+//!
+//! Each stretch that is owed has a cursor, and all cursors move through the feed's past at the same speed, as in fair
+//! queueing. So the streams of one backlog stay in step, and a small debt never waits for a large one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::publisher::window::Window;
+use crate::time::ms;
+use crate::tuning::GATHER;
+use crate::wire::{Want, Writer};
+use crate::{Instant, Position};
+
+/// Stretches beyond this many are asked for again later.
+const MAX_CURSORS: usize = 512;
+
+/// Runs older than this many are forgotten, and so may be sent twice.
+const MAX_IN_FLIGHT: usize = 1024;
+
+/// Runs that follow each other this closely are remembered as one.
+const ONE_RUN: Duration = ms(1);
+
+/// Nothing is lost of the pace if the publisher is polled this often.
+const LATE_WAKE_UP: Duration = ms(2);
+
+#[derive(Debug, Clone, Copy)]
+struct Cursor {
+    want: Want,
+    /// The cursor with the lowest goes next. It rises by the share of its stream's window that is sent.
+    turn: f64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Sweep {
+    /// Disjoint, and ordered by stream and position.
+    owed: Vec<Cursor>,
+    /// What has been sent, oldest first, with when it was begun and ended.
+    sent: VecDeque<(Instant, Instant, Want)>,
+    turn: f64,
+    pub bytes_per_second: f64,
+    paced_at: Instant,
+    unpaid_bytes: usize,
+}
+
+impl Sweep {
+    /// Owes these holes, less what has been sent since the asker's echo: that may still arrive.
+    pub fn owe(&mut self, holes: impl Iterator<Item = Want>, echo: Instant) {
+        let in_flight = self.sent.iter().rev().take_while(|(begun_at, ..)| *begun_at + ONE_RUN >= echo);
+        let mut in_flight: Vec<_> = in_flight.filter(|(_, ended_at, _)| *ended_at >= echo).map(|run| run.2).collect();
+        in_flight.sort_unstable_by_key(|run| (run.stream, run.from));
+        for mut hole in holes {
+            let of_stream = &in_flight[in_flight.partition_point(|run| run.stream < hole.stream)..];
+            let (stream, until) = (hole.stream, hole.until);
+            for run in of_stream.iter().take_while(|run| run.stream == stream && run.from < until) {
+                self.add(Want { until: run.from, ..hole });
+                hole.from = hole.from.max(run.until);
+            }
+            self.add(hole);
+        }
+    }
+
+    pub fn cancel(&mut self) {
+        self.owed.clear();
+    }
+
+    /// When the pace allows the next packet.
+    pub fn ready_at(&self) -> Instant {
+        self.paced_at + Duration::from_secs_f64(self.unpaid_bytes as f64 / self.bytes_per_second.max(1.0))
+    }
+
+    /// When to look again, if [`fill`](Self::fill) has just found nothing. Streams at the present may have more by then.
+    pub fn idle_until(&self, now: Instant, window: &Window) -> Instant {
+        self.owed.iter().map(|cursor| due_at(cursor.want, window).min(now + GATHER)).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Fills a packet with records, if any is due, and says whether it did.
+    pub fn fill(&mut self, now: Instant, window: &Window, writer: &mut Writer<'_>) -> bool {
+        let empty = writer.len();
+        // Once a packet is going anyway, it takes what is still gathering too.
+        while let Some(index) = self.next_cursor(if writer.len() == empty { now } else { now + GATHER }, window) {
+            let (cursor, before) = (&mut self.owed[index], writer.len());
+            let run = window.write_run(writer, cursor.want);
+            let bytes = (writer.len() - before) as f64;
+            self.turn = self.turn.max(cursor.turn) + bytes / window.total_weight() / 2.0;
+            cursor.turn += bytes / window.weight(run.stream);
+            cursor.want.from = run.until;
+            if run.until >= cursor.want.until {
+                self.owed.remove(index);
+            }
+            if run.from == run.until {
+                break;
+            }
+            self.remember(now, run);
+        }
+        let bytes = writer.len() - empty;
+        if bytes > 0 {
+            (self.paced_at, self.unpaid_bytes) = (self.ready_at().max(now - LATE_WAKE_UP), bytes);
+        }
+        bytes > 0
+    }
+
+    fn next_cursor(&self, by: Instant, window: &Window) -> Option<usize> {
+        let mut next: Option<(usize, f64)> = None;
+        for (index, cursor) in self.owed.iter().enumerate() {
+            if next.is_none_or(|(_, turn)| cursor.turn < turn) && due_at(cursor.want, window) <= by {
+                next = Some((index, cursor.turn));
+            }
+        }
+        next.map(|(index, _)| index)
+    }
+
+    fn add(&mut self, want: Want) {
+        if want.from >= want.until {
+            return;
+        }
+        let start = self.owed.partition_point(|it| (it.want.stream, it.want.until) < (want.stream, want.from));
+        let end = self.owed.partition_point(|it| (it.want.stream, it.want.from) <= (want.stream, want.until));
+        let joined = match self.owed[start..end] {
+            [] if self.owed.len() == MAX_CURSORS => return,
+            [] => Cursor { want, turn: self.turn },
+            [ref first, ..] => {
+                let (from, until) = (want.from.min(first.want.from), want.until.max(self.owed[end - 1].want.until));
+                // A cursor that has waited at the present has not been saving up turns.
+                Cursor { want: Want { from, until, ..want }, turn: first.turn.max(self.turn) }
+            }
+        };
+        self.owed.splice(start..end, [joined]);
+    }
+
+    fn remember(&mut self, now: Instant, run: Want) {
+        let mut latest = self.sent.iter_mut().rev().take_while(|(begun_at, ..)| now - *begun_at < ONE_RUN);
+        match latest.find(|(.., earlier)| (earlier.stream, earlier.until) == (run.stream, run.from)) {
+            Some((_, ended_at, earlier)) => (*ended_at, earlier.until) = (now, run.until),
+            None => {
+                self.sent.drain(..self.sent.len().saturating_sub(MAX_IN_FLIGHT - 1));
+                self.sent.push_back((now, now, run));
+            }
+        }
+    }
+}
+
+/// A hole is due at once. A stream that is wanted beyond its newest message is due when some have gathered.
+fn due_at(want: Want, window: &Window) -> Instant {
+    if want.until <= Position::start_of(window.newest(want.stream) + 1) {
+        return Instant::default();
+    }
+    let oldest = want.from.seq.max(window.oldest_stored(want.stream));
+    window.published_at(want.stream, oldest).map_or(Instant::NEVER, |published_at| published_at + GATHER)
+}

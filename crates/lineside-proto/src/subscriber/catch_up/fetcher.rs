@@ -1,0 +1,114 @@
+//! When to ask one publisher for the holes in its streams, and which to name.
+//!
+//! This is the path that has to work. Each fetch says all that is missing, and the publisher leaves out what is on its
+//! way. So nothing here depends on guessing when an answer should have come: a fetch too many costs only itself.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::overdue::Overdue;
+use crate::subscriber::stream::{Interest, Stream};
+use crate::tuning::STEP;
+use crate::wire::Want;
+use crate::{Instant, Position, StreamId};
+
+/// The first few fetches come quicker than a step, each twice as long after the last, since most debts are small.
+const QUICK_REPEATS: u32 = 3;
+
+/// Whatever brings a fetch forward, it follows the last by this part of a step at the least.
+const SOONEST: u32 = 32;
+
+#[derive(Debug)]
+pub struct Fetcher {
+    due_at: Instant,
+    asked_at: Instant,
+    /// Fetches since it last had nothing to ask for.
+    asked: u32,
+    /// Says where each list begins.
+    rotation: usize,
+    overdue: Overdue,
+}
+
+impl Fetcher {
+    pub fn new() -> Self {
+        Self {
+            due_at: Instant::NEVER,
+            asked_at: Instant::default(),
+            asked: 0,
+            rotation: 0,
+            overdue: Overdue::default(),
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.due_at
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.asked > 0
+    }
+
+    /// Some stream has a hole.
+    #[inline]
+    pub fn wake(&mut self, now: Instant) {
+        if self.due_at == Instant::NEVER {
+            self.due_at = now;
+        }
+    }
+
+    /// There is news for the publisher.
+    #[inline]
+    pub fn hurry(&mut self, now: Instant) {
+        self.due_at = self.due_at.min(now.max(self.asked_at + STEP / SOONEST));
+    }
+
+    /// The next few fetches may go unanswered through nobody's fault, and should be repeated quickly.
+    pub fn start_over(&mut self, now: Instant) {
+        self.asked = self.asked.min(1);
+        self.hurry(now);
+    }
+
+    /// A lane has given up, so there is no point in waiting for it.
+    pub fn give_up_on_lanes(&mut self, now: Instant, streams: &[Stream]) {
+        if self.overdue.give_up_on_lanes(now, streams) {
+            self.hurry(now);
+        }
+    }
+
+    /// The streams to ask for now. Lanes get `patience` to fill a hole. With none, there are no lanes to bring anything.
+    pub fn poll(&mut self, now: Instant, streams: &[Stream], patience: Option<Duration>) -> Vec<(StreamId, Position)> {
+        self.overdue.review(now, streams, patience.unwrap_or_default());
+        let lacking = (0..).map(StreamId).zip(streams).filter_map(|(id, stream)| {
+            let until = if patience.is_some() { self.overdue.until(id.index(), stream) } else { Position::END };
+            let is_open = patience.is_none() && stream.interest() == Interest::Following;
+            (is_open || (stream.has_hole() && stream.next() < until)).then_some((id, until))
+        });
+        let mut lacking: Vec<_> = lacking.collect();
+        if lacking.is_empty() {
+            let has_hole = streams.iter().any(Stream::has_hole);
+            (self.asked, self.due_at) = (0, if has_hole { self.overdue.deadline() } else { Instant::NEVER });
+        } else {
+            self.due_at = now + STEP / (1 << QUICK_REPEATS.saturating_sub(self.asked));
+            (self.asked, self.asked_at) = (self.asked.saturating_add(1), now);
+            // With more streams than one fetch can name, each starts somewhere else.
+            self.rotation = self.rotation.wrapping_add(0x9e37_79b1);
+            let first = self.rotation % lacking.len();
+            lacking.rotate_left(first);
+        }
+        lacking
+    }
+}
+
+/// Every stream's first hole, then every stream's second, and so on: when not all fit, the most pressing do.
+pub fn wants(lacking: &[(StreamId, Position)], streams: &[Stream]) -> impl Iterator<Item = Want> {
+    let mut turns: VecDeque<_> = lacking.iter().map(|&(id, until)| (id, streams[id.index()].holes(until))).collect();
+    std::iter::from_fn(move || {
+        loop {
+            let (stream, mut holes) = turns.pop_front()?;
+            if let Some(hole) = holes.next() {
+                turns.push_back((stream, holes));
+                return Some(Want { stream, from: hole.start, until: hole.end });
+            }
+        }
+    })
+}

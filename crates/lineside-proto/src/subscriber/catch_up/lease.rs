@@ -1,0 +1,100 @@
+//! How fast one publisher may send a desk what it has missed. This is the only congestion controller in the bus.
+//!
+//! A lease is a speed: a multiple of the feed's own rate. It doubles each step until congestion is first seen. From then
+//! on it is cut at each step that shows congestion, and grows ever faster at each that does not. It never grows beyond
+//! twice what arrives, nor beyond the feed's part of the core.
+
+use super::congestion::Signal;
+use crate::tuning::{CUT, GROWTH, SLOWEST_FEED, SMALLEST_LEASE};
+
+/// What a step of catching up was like, in bytes a second.
+#[derive(Debug, Clone, Copy)]
+pub struct Step {
+    pub signal: Signal,
+    pub is_in_debt: bool,
+    pub arrived: f64,
+    /// The most that the desk's core could take.
+    pub affordable: f64,
+}
+
+#[derive(Debug)]
+pub struct Lease {
+    speed: f64,
+    feed_bytes_per_second: f64,
+    /// Steps since the last cut, or `None` until the path has shown where its limit is.
+    clear_steps: Option<u32>,
+}
+
+impl Default for Lease {
+    fn default() -> Self {
+        Self { speed: 1.0, feed_bytes_per_second: SLOWEST_FEED, clear_steps: None }
+    }
+}
+
+impl Lease {
+    pub fn bytes_per_second(&self) -> f64 {
+        (self.speed * self.feed_bytes_per_second).max(SMALLEST_LEASE)
+    }
+
+    pub fn set_feed_rate(&mut self, bytes_per_second: f64) {
+        self.feed_bytes_per_second = bytes_per_second.max(SLOWEST_FEED);
+    }
+
+    /// Forgets what the path could take, because its load has changed or what looked like congestion was not.
+    pub fn start_over(&mut self) {
+        (self.speed, self.clear_steps) = (self.speed.max(1.0), None);
+    }
+
+    pub fn review(&mut self, step: Step) {
+        let [arrived, affordable] = [step.arrived, step.affordable].map(|rate| rate / self.feed_bytes_per_second);
+        match step.signal {
+            Signal::Unsure => {}
+            Signal::Queued | Signal::Lossy if arrived > 0.0 => {
+                (self.speed, self.clear_steps) = (CUT * arrived.clamp(self.speed / 2.0, self.speed), Some(0));
+            }
+            Signal::Queued | Signal::Lossy => self.speed *= CUT,
+            Signal::Clear => {
+                self.clear_steps = self.clear_steps.map(|steps| steps.saturating_add(1));
+                let growth =
+                    self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
+                // The constant part lets desks that share a link drift towards equal speeds.
+                let grown = self.speed * (1.0 + growth) + GROWTH.start() / 3.0;
+                let limit = if step.is_in_debt { (2.0 * arrived).max(self.speed) } else { 0.0 };
+                self.speed = grown.min(limit.max(1.0));
+                self.clear_steps.take_if(|_| !step.is_in_debt && self.speed >= 1.0);
+            }
+        }
+        self.speed = self.speed.min(affordable).max(SMALLEST_LEASE / self.feed_bytes_per_second);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The speeds over a link that has room for `room` times the feed.
+    fn speeds(room: f64, steps: usize) -> Vec<f64> {
+        let mut lease = Lease::default();
+        let mut step = || {
+            let signal = if lease.speed > room { Signal::Lossy } else { Signal::Clear };
+            let arrived = lease.speed.min(room) * SLOWEST_FEED;
+            lease.review(Step { signal, is_in_debt: true, arrived, affordable: f64::MAX });
+            lease.speed
+        };
+        (0..steps).map(|_| step()).collect()
+    }
+
+    #[test]
+    fn finds_a_wide_path_in_a_few_steps() {
+        assert_eq!(speeds(100.0, 5), [2.0, 4.0, 8.0, 16.0, 32.0]);
+    }
+
+    #[test]
+    fn uses_most_of_a_narrow_path_and_seldom_overfills_it() {
+        for room in [0.3, 1.5, 10.0] {
+            let settled = &speeds(room, 220)[20..];
+            assert!(settled.iter().map(|speed| speed.min(room)).sum::<f64>() > 0.8 * room * 200.0);
+            assert!(settled.iter().filter(|&&speed| speed > room).count() < 60);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Gets from one publisher's window what its lanes have not brought.
+//!
+//! The `fetcher` asks, as fast as the `lease` allows, and the lease follows `congestion` and the core's `load`. A desk
+//! stays on the lanes meanwhile, so that its debt only shrinks. It leaves them in two cases: its hold would not last, or
+//! they are too much for its path even with the lease cut. Then all that it gets is leased, and cannot overload anything.
+
+mod congestion;
+mod fetcher;
+mod lease;
+mod load;
+mod overdue;
+
+use std::time::Duration;
+
+pub(super) use self::congestion::Socket;
+use self::congestion::{Congestion, Signal};
+use self::fetcher::Fetcher;
+pub(super) use self::fetcher::wants;
+use self::lease::{Lease, Step};
+pub(super) use self::load::{Load, LoadMeter};
+use super::stream::Stream;
+use crate::holdoff::Holdoff;
+use crate::tuning::{BLOCK_TIMES, BUSY_CORE, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LONG_QUEUE, STEP, STRAINED_CORE};
+use crate::wire::{Fetch, List, Pressure, Replay, Tag};
+use crate::{Instant, Position, StreamId};
+
+/// What a feed owes the desk, and how busy it is.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Debt {
+    pub bytes: f64,
+    /// Of the streams that are wanted, or of all on their branches while the desk is on the shadows.
+    pub bytes_per_second: f64,
+}
+
+/// What all of a desk's feeds share, as of one step.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Room {
+    pub load: Load,
+    pub free_hold_bytes: f64,
+    /// The sum of the feeds' claims.
+    pub claims: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    OnLanes,
+    /// Off them, because what they bring could not be held until its turn.
+    OutOfRoom,
+    /// Off them, because they overload its path.
+    Overloaded,
+}
+
+#[derive(Debug)]
+pub(super) struct CatchUp {
+    pub congestion: Congestion,
+    pub fetcher: Fetcher,
+    lease: Lease,
+    place: Place,
+    rejoining: Holdoff,
+    /// Whether the publisher last said that we are served on the shadows.
+    is_shared: bool,
+    sharing: Holdoff,
+    last_replay: u64,
+    debt: Debt,
+    hold_bytes: f64,
+    /// Leased bytes: since the last step, and still to come before the last fetch's credit is half spent.
+    arrived_bytes: usize,
+    half_credit_bytes: usize,
+    reviewed_at: Instant,
+    block_time: Duration,
+    /// The highest lately, and until when that stands.
+    pressure: (Pressure, Instant),
+}
+
+impl CatchUp {
+    pub fn new(now: Instant, hold_bytes: usize) -> Self {
+        Self {
+            congestion: Congestion::new(now),
+            fetcher: Fetcher::new(),
+            lease: Lease::default(),
+            place: Place::OnLanes,
+            rejoining: Holdoff::default(),
+            is_shared: false,
+            sharing: Holdoff::default(),
+            last_replay: 0,
+            debt: Debt::default(),
+            hold_bytes: hold_bytes as f64,
+            arrived_bytes: 0,
+            half_credit_bytes: 0,
+            reviewed_at: now,
+            block_time: *BLOCK_TIMES.start(),
+            pressure: (Pressure::Easy, now),
+        }
+    }
+
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    pub fn is_on_lanes(&self) -> bool {
+        self.place == Place::OnLanes
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    /// Its vote on the publisher's block time. To be busy matters only if that could fall.
+    pub fn pressure(&self) -> Pressure {
+        match self.pressure.0 {
+            Pressure::Busy if self.block_time <= *BLOCK_TIMES.start() => Pressure::Easy,
+            pressure => pressure,
+        }
+    }
+
+    /// Its weight when the hold and the core are divided: the rate that would keep up, and pay its debt in a second.
+    pub fn claim(&self) -> f64 {
+        if self.fetcher.is_fetching() { self.debt.bytes_per_second + self.debt.bytes + 1.0 } else { 0.0 }
+    }
+
+    pub fn set_debt(&mut self, debt: Debt) {
+        self.debt = debt;
+        self.lease.set_feed_rate(debt.bytes_per_second);
+    }
+
+    pub fn hear_block_time(&mut self, block_time: Duration) {
+        let block_time = block_time.min(*BLOCK_TIMES.end());
+        if block_time > std::mem::replace(&mut self.block_time, block_time) {
+            self.congestion.start_over();
+        }
+    }
+
+    /// Records have come under the lease, in a replay or on a shadow.
+    #[inline]
+    pub fn count_leased(&mut self, now: Instant, bytes: usize) {
+        self.arrived_bytes += bytes;
+        self.half_credit_bytes = self.half_credit_bytes.saturating_sub(bytes);
+        if self.half_credit_bytes == 0 && self.fetcher.is_fetching() {
+            self.fetcher.hurry(now);
+        }
+    }
+
+    pub fn hear_replay(&mut self, now: Instant, replay: &Replay<'_>) {
+        let is_latest = replay.sent_at >= self.congestion.echo(Socket::Unicast);
+        self.congestion.hear(now, replay.sent_at, Socket::Unicast);
+        if !is_latest {
+            return;
+        }
+        let expected = std::mem::replace(&mut self.last_replay, replay.number) + 1;
+        self.congestion.count(replay.sent_at, replay.number.saturating_sub(expected));
+        if replay.number != expected && replay.number > 1 {
+            self.fetcher.hurry(now);
+        }
+        if replay.is_shared != self.is_shared && self.fetcher.is_fetching() && self.sharing.try_again(now) {
+            self.is_shared = replay.is_shared;
+            self.fetcher.start_over(now);
+        }
+    }
+
+    /// A shadow that we have joined cannot be heard.
+    pub fn stop_sharing(&mut self, now: Instant) {
+        self.is_shared = false;
+        self.sharing.fail(now);
+        self.fetcher.start_over(now);
+    }
+
+    /// The streams to fetch now, each up to a position. Call it at the fetcher's deadline.
+    pub fn poll(&mut self, now: Instant, streams: &[Stream], round_trip: Duration) -> Vec<(StreamId, Position)> {
+        let patience =
+            (LANES_FIRST + self.block_time + (round_trip + self.congestion.delay()) * 4).min(LANE_MEMORY / 2);
+        let lacking = self.fetcher.poll(now, streams, self.is_on_lanes().then_some(patience));
+        self.is_shared &= !lacking.is_empty();
+        lacking
+    }
+
+    pub fn fetch<'a>(&mut self, now: Instant, token: Tag, round_trip: Duration, shadows: &'a [u8]) -> Fetch<'a> {
+        let lease = self.lease.bytes_per_second();
+        // What follows a lost packet has to be held. Beyond that, credit is a gamble, worth taking to span a round trip.
+        let holdable = self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(self.hold_bytes);
+        let credit = (lease * (LEASE_TERM + round_trip).as_secs_f64()).min(holdable);
+        self.half_credit_bytes = (credit / 2.0) as usize;
+        let (echo, can_share) = (self.congestion.echo(Socket::Unicast), self.sharing.try_again(now));
+        Fetch { token, lease: lease as u64, credit: credit as u64, echo, can_share, shadows, wants: List::default() }
+    }
+
+    /// Ends a step.
+    pub fn review(&mut self, now: Instant, round_trip: Duration, room: Room) {
+        let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        let arrived = std::mem::take(&mut self.arrived_bytes) as f64 / elapsed.max(STEP).as_secs_f64();
+        let is_in_debt = self.fetcher.is_fetching();
+        let share = if is_in_debt { (self.claim() / room.claims).min(1.0) } else { 1.0 };
+        self.hold_bytes = (room.free_hold_bytes * share).max(LEAST_HOLD_BYTES);
+
+        let (signal, lease) = (self.congestion.review(now, round_trip, arrived > 0.0), self.lease.bytes_per_second());
+        self.lease.review(Step { signal, is_in_debt, arrived, affordable: room.load.affordable * share });
+        self.vote(now, room.load);
+        let place = self.choose_place(now, signal, room.free_hold_bytes * share);
+        if place != std::mem::replace(&mut self.place, place) {
+            self.congestion.start_over();
+            self.lease.start_over();
+            self.fetcher.start_over(now);
+        } else if is_in_debt && self.lease.bytes_per_second() != lease {
+            self.fetcher.hurry(now);
+        }
+    }
+
+    fn choose_place(&mut self, now: Instant, signal: Signal, hold_bytes: f64) -> Place {
+        if self.congestion.is_persistent() && matches!(signal, Signal::Lossy | Signal::Queued) {
+            let is_growing = signal == Signal::Queued && !self.congestion.is_level();
+            let is_overload = if is_growing { self.congestion.delay() > LONG_QUEUE } else { signal == Signal::Lossy };
+            if is_overload && self.is_on_lanes() {
+                self.rejoining.fail(now);
+                return Place::Overloaded;
+            }
+            // Nothing is left to cut, so this is how the path is.
+            if !is_growing || !self.is_on_lanes() {
+                self.congestion.accept(signal);
+                self.lease.start_over();
+            }
+        }
+        let is_current = self.debt.bytes <= self.debt.bytes_per_second * STEP.as_secs_f64();
+        match self.place {
+            // Paying a debt at the feed's own speed means holding as much again.
+            Place::OnLanes if self.fetcher.is_fetching() && self.debt.bytes > hold_bytes / 2.0 => {
+                self.rejoining.fail(now);
+                Place::OutOfRoom
+            }
+            Place::OutOfRoom | Place::Overloaded if is_current && self.rejoining.try_again(now) => Place::OnLanes,
+            place => place,
+        }
+    }
+
+    /// A single congested step may be the lease's own probing, and a desk that is off the lanes for want of room has no
+    /// complaint against them.
+    fn vote(&mut self, now: Instant, load: Load) {
+        let pressure = match self.place {
+            Place::Overloaded => Pressure::Strained,
+            Place::OnLanes if self.congestion.cuts() > 1 || load.live > STRAINED_CORE => Pressure::Strained,
+            _ if load.live > BUSY_CORE => Pressure::Busy,
+            _ => Pressure::Easy,
+        };
+        if pressure >= self.pressure.0 || now >= self.pressure.1 {
+            self.pressure = (pressure, now + LEASE_TERM);
+        }
+    }
+}
+
+/// A fetch may always be answered with a few packets. Those that come in order need no room.
+const LEAST_HOLD_BYTES: f64 = 12_000.0;

@@ -1,0 +1,38 @@
+//! How long to wait before a NAK, in case somebody else's brings the repair first, and how long before the next.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::time::{ms, us};
+
+/// A distant desk hears too late for its waiting to silence anyone, so no backoff is longer than this.
+const LONGEST: Duration = ms(5);
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Backoff {
+    /// The subscriber's own, so that one distant desk cannot slow the rest, as it does in NORM.
+    pub round_trip: Duration,
+    /// What queues add to that just now.
+    pub delay: Duration,
+    /// From 0, if the publisher finds that desks lose different packets, to 1 if they lose the same.
+    pub spread: f64,
+    /// The publisher's uptime at the end of the last outage.
+    pub resumed_at: Duration,
+}
+
+impl Backoff {
+    /// The truncated exponential of RFC 5401 section 3.2.2: few draw early, so their repair can silence the rest.
+    ///
+    /// Its length grows with the logarithm of the audience, which keeps the NAKs for a shared loss near a constant.
+    pub fn draw(self, listeners: u16, is_outage: bool, rng: &mut impl Rng) -> Duration {
+        let crowd = f64::from(listeners.max(1)).ln();
+        let share = (rng.random::<f64>() * (crowd + 1.0).exp_m1()).ln_1p() / (crowd + 1.0);
+        self.round_trip.mul_f64(crowd * 1.5).min(LONGEST).mul_f64(share * if is_outage { 1.0 } else { self.spread })
+    }
+
+    /// How long to wait for the answer to a NAK. A repeat that comes too soon costs only itself.
+    pub fn patience(self, attempts: u8) -> Duration {
+        self.round_trip * 5 / 4 + self.delay + us(100) * (1 << attempts)
+    }
+}

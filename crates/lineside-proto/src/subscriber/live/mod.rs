@@ -1,0 +1,117 @@
+//! The lanes of one publisher that the subscriber listens to. Its shadows are a second set of the same kind.
+
+mod backoff;
+mod decoder;
+mod lane;
+mod loss_meter;
+mod recent;
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+pub(super) use self::backoff::Backoff;
+pub(super) use self::lane::{Lane, Workbench};
+pub(super) use self::loss_meter::LossMeter;
+pub(super) use self::recent::Ring;
+use super::groups::Groups;
+use crate::budget::Allowance;
+use crate::time::ms;
+use crate::tuning::{NAK_SHARE, QUIET_REPAIRS, WIDEST_GAP};
+use crate::wire::{Body, List, Nak, Tag};
+use crate::{Epoch, Group, Instant};
+
+/// A lane is still heard and mended this long after it was last wanted, while whatever replaces it is being joined.
+const OVERLAP: Duration = ms(30);
+
+#[derive(Debug, Default)]
+pub(super) struct Lanes {
+    /// Ascending, and apart from the lanes so that searching them touches little memory.
+    groups: SmallVec<[Group; 16]>,
+    lanes: Vec<Lane>,
+    /// Every listener pays for a repair, so a desk that loses much must fetch the rest under its lease.
+    allowance: Allowance,
+}
+
+impl Lanes {
+    pub fn groups(&self) -> &[Group] {
+        &self.groups
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Lane> {
+        self.lanes.iter()
+    }
+
+    /// Joins the lanes that are wanted, and gives the others a moment more. Says whether it joined any.
+    pub fn tune_to(&mut self, now: Instant, mut wanted: Vec<Group>, groups: &mut Groups) -> bool {
+        wanted.sort_unstable();
+        let joined_before = self.lanes.len();
+        for &group in &wanted {
+            if let Err(index) = self.groups.binary_search(&group) {
+                self.groups.insert(index, group);
+                self.lanes.insert(index, Lane::new(now, group));
+                groups.acquire(group);
+            }
+        }
+        for lane in &mut self.lanes {
+            let is_wanted = wanted.binary_search(&lane.group).is_ok();
+            lane.leaves_at = if is_wanted { Instant::NEVER } else { lane.leaves_at.min(now + OVERLAP) };
+        }
+        self.lanes.len() > joined_before
+    }
+
+    /// Leaves the lanes that are due to be left by then, and says whether there were any.
+    pub fn leave_by(&mut self, time: Instant, groups: &mut Groups) -> bool {
+        let left = self.lanes.extract_if(.., |lane| lane.leaves_at <= time);
+        let any = left.map(|lane| groups.release(lane.group)).count() > 0;
+        if any {
+            self.groups = self.lanes.iter().map(|lane| lane.group).collect();
+        }
+        any
+    }
+
+    pub fn leave_all(&mut self, groups: &mut Groups) {
+        self.leave_by(Instant::NEVER, groups);
+    }
+
+    /// The lane that a packet has come on, if it is one of ours.
+    #[inline]
+    pub fn hear_on(&mut self, group: Group) -> Option<&mut Lane> {
+        let index = self.groups.binary_search(&group).ok()?;
+        self.allowance.earn(NAK_SHARE);
+        Some(&mut self.lanes[index])
+    }
+
+    /// Whether any lane has left packets to a fetch since the last call.
+    pub fn have_given_up(&mut self) -> bool {
+        self.lanes.iter_mut().fold(false, |any, lane| std::mem::take(&mut lane.has_given_up) | any)
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.lanes.iter().map(Lane::nak_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Writes a NAK if one is due, and returns its length.
+    pub fn poll_nak(
+        &mut self,
+        now: Instant,
+        (epoch, token, echo): (Epoch, Tag, Duration),
+        bench: &mut Workbench<'_>,
+        buffer: &mut [u8],
+    ) -> Option<usize> {
+        for lane in self.lanes.iter_mut().filter(|lane| lane.nak_at() <= now) {
+            let Some(request) = lane.nak(now, bench) else { continue };
+            if !self.allowance.try_spend(now, request.fresh as f32, QUIET_REPAIRS, WIDEST_GAP as f32) {
+                lane.give_up();
+                continue;
+            }
+            let (group, is_repeat, can_decode) =
+                (lane.group, request.fresh < request.missing.len(), request.can_decode);
+            let nak = Nak { token, group, echo, is_repeat, can_decode, missing: List::default() };
+            let mut writer = Body::Nak(nak).start(epoch, buffer);
+            _ = request.missing.iter().all(|number| writer.try_put(number));
+            return Some(writer.finish());
+        }
+        None
+    }
+}

@@ -1,0 +1,119 @@
+//! Every constant that recovery depends on, each with its reason. Bounds on memory stay beside their tables.
+//!
+//! Recovery is stable because of five invariants, not because of these numbers:
+//!
+//! 1. **Bounded.** A link carries lanes, whose overhead is capped, and leased traffic. Control aside, nothing else.
+//! 2. **Conserved.** Nothing is sent again until the asker has seen something that was sent after it.
+//! 3. **Once.** What several desks lack crosses a link once, and their differing losses are mended by coding.
+//! 4. **Cheaper under strain.** Strain may lower the cost of a message, and never raises it.
+//! 5. **Outvoted.** A desk steers its own lease. Shared settings follow a median.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::time::ms;
+
+// Repair on the lanes.
+
+/// How long a lane keeps its packets. Anything older is fetched, which costs the other listeners nothing.
+pub(crate) const LANE_MEMORY: Duration = ms(100);
+
+/// The widest gap that a lane mends, and so the most repairs that may be saved up for an outage.
+pub(crate) const WIDEST_GAP: usize = 256;
+
+/// A desk may ask lanes for this share of what they bring it: twice the loss of the worst network called healthy.
+/// Under congestion that everyone shares, it is therefore the most that repairs can add.
+pub(crate) const NAK_SHARE: f32 = 0.1;
+
+/// A lane may multicast this many repairs for each data packet, besides one for each block.
+pub(crate) const REPAIR_SHARE: f32 = 0.25;
+
+/// What a lane too quiet to earn its repairs may have anyway, in a second.
+pub(crate) const QUIET_REPAIRS: f32 = 80.0;
+
+/// With more than this missing from one block, the packets themselves are as few as parity, and need no decoding.
+pub(crate) const MOST_CODED: usize = 4;
+
+/// After this many NAKs, loss is no longer chance, and the gap is left to a fetch.
+pub(crate) const NAK_ATTEMPTS: u8 = 5;
+
+/// Chance loses a packet or two. A silence this long before a gap is an outage, which others have probably shared.
+pub(crate) const OUTAGE: Duration = ms(2);
+
+// Block time.
+
+/// From a block's first message to its parity. The shortest sets the tail under loss (`journal/parity.md`). At the
+/// longest, lanes cost no more than the messages must.
+pub(crate) const BLOCK_TIMES: RangeInclusive<Duration> = ms(1)..=ms(16);
+
+/// Block time doubles at most this often, and halves in about this long, so that it rises quickly and falls slowly.
+pub(crate) const BLOCK_TIME_DOUBLES_IN: Duration = ms(10);
+pub(crate) const BLOCK_TIME_HALVES_IN: Duration = ms(400);
+
+/// A desk wants block time kept when lanes take the first share of its core, and raised at the second. The busiest
+/// desks take a quarter more than the median one.
+pub(crate) const BUSY_CORE: f64 = 0.6;
+pub(crate) const STRAINED_CORE: f64 = 0.75;
+
+// Congestion, as a desk sees it.
+
+/// How often a desk reads its signals and repeats its fetch. A thousand desks in debt then take a tenth of a core.
+pub(crate) const STEP: Duration = ms(25);
+
+/// If even the quickest packet of a step is this late, a queue is standing. Jitter and batching stay below it.
+pub(crate) const STANDING_QUEUE: Duration = ms(3);
+
+/// A desk leaves lanes that have built a queue this long, and are still adding to it.
+pub(crate) const LONG_QUEUE: Duration = ms(30);
+
+/// Loss is congestion once this many more packets are lost than twice the usual share and this margin would explain.
+pub(crate) const EXCESS_LOSSES: f32 = 8.0;
+pub(crate) const LOSS_MARGIN: f32 = 0.04;
+
+/// More loss than this is not taken for usual until slowing down has failed to cure it.
+pub(crate) const HEALTHY_LOSS: f32 = 0.05;
+
+/// This many cuts take a lease to a quarter or less. Congestion that outlasts them is not the lease's doing.
+pub(crate) const FRUITLESS_CUTS: u8 = 4;
+
+// The lease.
+
+/// What is left of a lease after a step with congestion, as in CUBIC (RFC 9438).
+pub(crate) const CUT: f64 = 0.7;
+
+/// After a cut a lease grows by this much, then by twice this much, and so on up to the second.
+pub(crate) const GROWTH: RangeInclusive<f64> = 0.03..=0.3;
+
+/// Speeds are multiples of the feed, but of no fewer bytes a second than this, so that a quiet feed is mended promptly.
+pub(crate) const SLOWEST_FEED: f64 = 250_000.0;
+
+/// A packet every tenth of a second, without which a publisher that answers could pass for silent.
+pub(crate) const SMALLEST_LEASE: f64 = 16_000.0;
+
+/// Leases leave the rest of a desk's core free, since a socket holds only a few milliseconds at full speed.
+pub(crate) const FULL_CORE: f64 = 0.95;
+
+/// A fetch has credit for three steps, so that two may be lost. After that its sender no longer counts.
+pub(crate) const LEASE_TERM: Duration = ms(75);
+
+// Sweeps.
+
+/// How long lanes get to fill a hole, besides their block time and round trips, before it is fetched.
+pub(crate) const LANES_FIRST: Duration = ms(10);
+
+/// Desks are a crowd if three lack the same messages, and begin within this much of the feed of each other.
+pub(crate) const CROWD_SPAN: Duration = ms(500);
+
+/// A lease may be twice what arrives, so this part of the median is half of what most desks are getting.
+pub(crate) const SLOWEST_IN_CROWD: f64 = 0.25;
+
+/// A sweep that has reached the present lets messages gather this long, to fill its packets.
+pub(crate) const GATHER: Duration = ms(8);
+
+/// Four probes of a shadow can be lost by chance about never. A desk that hears none is deaf to it.
+pub(crate) const SHADOW_PROBE_INTERVAL: Duration = ms(40);
+pub(crate) const DEAF_AFTER: Duration = ms(200);
+
+/// The wait before trying again what failed. It doubles with each relapse, but only so far that normal service is back
+/// within a few seconds of the trouble's end.
+pub(crate) const HOLDOFF: RangeInclusive<Duration> = ms(100)..=ms(2400);
