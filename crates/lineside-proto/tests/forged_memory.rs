@@ -138,7 +138,11 @@ fn numbers_and_fragments_that_never_join_up() -> usize {
                 bytes,
             }
         });
-        victim.hear(&encode(epoch, Body::Replay(Replay { number: 0, records: List::default() }), records.take(8)));
+        victim.hear(&encode(
+            epoch,
+            Body::Replay(Replay { sent_at: Duration::ZERO, is_shared: false, number: 0, records: List::default() }),
+            records.take(8),
+        ));
     }
     assert!(victim.subscriber.counters().records_unheld > 0);
     victim.peak_bytes

@@ -9,11 +9,10 @@ use lineside_proto::wire::*;
 use lineside_proto::{Epoch, Group, Position, StreamId, TopicId};
 
 const EPOCH: Epoch = Epoch(0x0807_0605_0403_0201);
-const STRAIN: Strain = Strain { lost_percent: 12, delay: Duration::from_micros(100) };
 const TOKEN: Tag = Tag(0xa1a2_a3a4_a5a6_a7a8);
 const NONCE: Tag = Tag(0xb1);
 const STAMP: Tag = Tag(0xc1c2);
-const LANE: LaneHeader = LaneHeader { group: Group(5), number: 300, listeners: 150 };
+const LANE: LaneHeader = LaneHeader { group: Group(5), number: 300, listeners: 150, sent_at: us(100) };
 
 const WHOLE: Record<'_> =
     Record { stamp: Stamp(1000), topic: TopicId(3), position: Position::start_of(9), pieces: 1, bytes: b"hi" };
@@ -31,7 +30,7 @@ fn bytes(text: &str) -> Vec<u8> {
         "TOKEN" => bytes("a8 a7 a6 a5 a4 a3 a2 a1"),
         "NONCE" => bytes("b1 00 00 00 00 00 00 00"),
         "STAMP" => bytes("c2 c1 00 00 00 00 00 00"),
-        "LANE" => bytes("05  ac 02  96 01"),
+        "LANE" => bytes("05  ac 02  96 01  64"),
         "WHOLE" => bytes("d1 0f  06  09  02 68 69"),
         // Without its stamp, which depends on the record before.
         "PIECE" => bytes("01  80 01  01 04  01 78"),
@@ -78,12 +77,12 @@ fn probe_parity_and_nak() {
     let nak = Nak {
         token: TOKEN,
         group: Group(5),
-        round_trip: us(200),
+        echo: us(200),
         is_repeat: true,
-        strain: STRAIN,
+        can_decode: false,
         missing: list(&[127, 300]),
     };
-    is_written_as(Body::Nak(nak), 5, "TOKEN  05  c8 01  01  0c 64  7f  ac 02");
+    is_written_as(Body::Nak(nak), 5, "TOKEN  05  c8 01  01  00  7f  ac 02");
 }
 
 #[test]
@@ -108,10 +107,7 @@ fn heartbeat() {
         message_bytes: 100,
         typical_loss_ppm: 10_000,
         spread_percent: 50,
-        catch_up_group: Some(Group(9)),
-        must_share: false,
-        is_jammed: true,
-        is_rerun: true,
+        block_time: us(1000),
         is_hurried: false,
         first_stream: StreamId(2),
         streams: list(&[
@@ -119,8 +115,8 @@ fn heartbeat() {
             StreamState { newest: 0, repairable: 0, route: on_trunk, next_route: None },
         ]),
     };
-    let fields = "STAMP  04 66 65 65 64  c0 84 3d  c8 01  80 ad e2 04  01 f4 03  04  64  90 4e  32  01 09
-                  00  01  01  00  02
+    let fields = "STAMP  04 66 65 65 64  c0 84 3d  c8 01  80 ad e2 04  01 f4 03  04  64  90 4e  32  e8 07
+                  00  02
                   ac 02  14  05 00  01 06 01 07
                   00  00  06 01 07  00";
     is_written_as(Body::Heartbeat(heartbeat), 16, fields);
@@ -132,13 +128,13 @@ fn hello_and_welcome() {
         loss_ppm: 10_000,
         round_trip: us(200),
         backlog: 3,
-        groups: 9,
-        is_struggling: true,
+        pressure: Pressure::Strained,
+        is_off_lanes: true,
         behind_by: Some(us(500)),
     };
     let (nonce, stamp, token, lanes) = (NONCE, STAMP, TOKEN, list(&[Group(5), Group(300)]));
     let hello = Hello { nonce, stamp, token, report, interests: &[0b101], lanes };
-    is_written_as(Body::Hello(hello), 17, "NONCE STAMP TOKEN  90 4e  c8 01  03  09  01  01 f4 03  01 05  05  ac 02");
+    is_written_as(Body::Hello(hello), 17, "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  01 f4 03  01 05  05  ac 02");
     is_written_as(Body::Welcome(Welcome { nonce, stamp, token, uptime: us(500) }), 18, "NONCE STAMP TOKEN  f4 03");
 }
 
@@ -165,24 +161,19 @@ fn locate_and_located() {
 #[test]
 fn fetch_and_its_answers() {
     let wants = list(&[Want { stream: StreamId(2), from: Position { seq: 9, piece: 1 }, until: Position::END }]);
-    let fetch = Fetch {
-        token: TOKEN,
-        id: 6,
-        credit: 40,
-        pace: 10_000,
-        shared_seen: Some(300),
-        reach: 5,
-        strain: STRAIN,
-        wants,
-    };
+    let shadows = bytes("85 08  c8 01");
+    assert_eq!(List::new(&shadows).collect::<Vec<ShadowEcho>>(), [ShadowEcho { group: Group(1029), echo: us(200) }]);
+    let fetch =
+        Fetch { token: TOKEN, lease: 10_000, credit: 40, echo: us(100), can_share: true, shadows: &shadows, wants };
     is_written_as(
         Body::Fetch(fetch),
         32,
-        "TOKEN  06  28  90 4e  01 ac 02  05  0c 64   02  09 01  80 80 80 80 80 80 80 80 20 00",
+        "TOKEN  90 4e  28  64  01  04 85 08 c8 01   02  09 01  80 80 80 80 80 80 80 80 20 00",
     );
-    is_written_as(Body::Replay(Replay { number: 6, records: list(&[WHOLE]) }), 33, "06  WHOLE");
-    is_written_as(Body::Fetched(Fetched { id: 6, packets: 40, shared: 3 }), 34, "06  28  03");
-    is_written_as(Body::SharedReplay(Replay { number: 300, records: list(&[PIECE]) }), 35, "ac 02  cf 0f PIECE");
+    let replay = Replay { sent_at: us(100), number: 6, is_shared: false, records: list(&[WHOLE]) };
+    is_written_as(Body::Replay(replay), 33, "64  06  00  WHOLE");
+    let replay = Replay { sent_at: us(200), number: 300, is_shared: true, records: list(&[PIECE]) };
+    is_written_as(Body::Replay(replay), 33, "c8 01  ac 02  01  cf 0f PIECE");
 }
 
 #[test]
@@ -225,9 +216,11 @@ fn a_bad_datagram_is_refused_whole_and_with_a_reason() {
         ("4c 02 06 EPOCH", "unknown kind of packet"),
         ("4c 02 03 EPOCH 05  80 80 80 80 80 80 80 80 40  01", "number too large"),
         ("4c 02 03 EPOCH 80 80 04  01  01", "Group out of range"),
+        ("4c 02 22 EPOCH 06  28  03", "unknown kind of packet"),
+        ("4c 02 11 EPOCH NONCE STAMP TOKEN 00 00 00 03 00 00  00", "Pressure out of range"),
         ("4c 02 01 EPOCH LANE 02", "bool out of range"),
-        ("4c 02 21 EPOCH 06  01 01 01 04 04 00", "piece beyond the end of its message"),
-        ("4c 02 21 EPOCH 06  80 00 06 09 00", "record without a stamp"),
+        ("4c 02 21 EPOCH 64 06 00  01 01 01 04 04 00", "piece beyond the end of its message"),
+        ("4c 02 21 EPOCH 64 06 00  80 00 06 09 00", "record without a stamp"),
         ("4c 02 14 EPOCH 00 00  01 ff 00 00", "text is not UTF-8"),
     ] {
         assert_eq!(reason(text), Malformed::Invalid(why));

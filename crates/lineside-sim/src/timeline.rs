@@ -62,7 +62,9 @@ impl Moment {
     /// The heading for the lines of [`since`](Self::since).
     pub fn heading() -> String {
         let rates: String = DESK_RATES.iter().chain(&PUBLISHER_RATES).map(|(_, it)| format!("{it:>10}")).collect();
-        format!("     s{rates}     drops   backlog off-lanes  block ms  desk cores  publisher cores (mean, most); counts in thousands")
+        format!(
+            "     s{rates}     drops   backlog off-lanes  block ms  desk cores  publisher cores (mean, most); counts in thousands"
+        )
     }
 
     /// One line of rates since an earlier moment.
@@ -80,7 +82,8 @@ impl Moment {
             }
             let backlog = self.desks.get("backlog_messages") as f64 / 1e3;
             write!(f, "{:10.1}{backlog:10.1}", rate(self.drops, earlier.drops))?;
-            let block_ms = self.publishers.get("block_time_us") as f64 / 1e3 / self.publishers.cpu_s.len().max(1) as f64;
+            let block_ms =
+                self.publishers.get("block_time_us") as f64 / 1e3 / self.publishers.cpu_s.len().max(1) as f64;
             write!(f, "{:10}{block_ms:10.1}", self.desks.get("off_lanes"))?;
             sides.iter().try_for_each(|(now, before, _)| {
                 let cores = now.cpu_s.iter().zip(&before.cpu_s).map(|(now, before)| (now - before) / elapsed);

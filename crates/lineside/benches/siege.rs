@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use hdrhistogram::Histogram;
 use lineside::transport::{Datagram, Destination, Multicast, Purpose, Transport};
 use lineside::{Config, Event, Publisher, Subscriber};
-use lineside_proto::wire::{Body, List, Nak, Packet, Strain};
+use lineside_proto::wire::{Body, List, Nak, Packet};
 use lineside_proto::{self as proto, Membership, Transmit, trace};
 use lineside_seal::{Keyring, Opener, Route, Sealer};
 use lineside_testnet::{Direction, Link, Network};
@@ -161,9 +161,9 @@ fn act_as_desk(naks_per_second: u32, config: &Config, keys: &Keyring, start: Ins
             requests.push((peer, sealer.seal(Route::Peer(peer), &buffer[..len])));
         }
         if let Some(((publisher, token), packet)) = welcomed.zip(newest) {
-            let (group, missing) = (packet.group, List::default());
-            let nak =
-                Nak { token, group, round_trip: Duration::ZERO, is_repeat: false, strain: Strain::default(), missing };
+            // It claims to have seen every repair so far, so that each NAK calls for another.
+            let (group, echo, missing) = (packet.group, Duration::from_secs(86_400), List::default());
+            let nak = Nak { token, group, echo, is_repeat: false, can_decode: false, missing };
             let mut writer = Body::Nak(nak).start(packet.epoch, &mut buffer);
             writer.put(&packet.number);
             let len = writer.finish();

@@ -160,7 +160,10 @@ impl Config {
         let addresses = self.addresses();
         let last_group = addresses.address(Group(self.groups - 1).shadow(self.groups));
         if !addresses.first_group.is_multicast() || !last_group.is_multicast() {
-            let problem = format!("all {} groups, and as many again for catching up, must lie in 224.0.0.0/4; try 239.192.0.0", self.groups);
+            let problem = format!(
+                "all {} groups, and as many again for catching up, must lie in 224.0.0.0/4; try 239.192.0.0",
+                self.groups
+            );
             return Err(Error::bad_setting("first_group", addresses.first_group, problem));
         }
         if addresses.first_group.octets()[0] == 232 && self.sources.is_empty() {

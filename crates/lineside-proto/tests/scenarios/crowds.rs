@@ -102,9 +102,8 @@ fn a_subscriber_that_cannot_be_heard_is_never_stale_without_being_told() {
 }
 
 #[test]
-fn a_close_does_not_wait_for_a_rerun_and_what_it_skips_is_fetched_or_named() {
+fn a_close_does_not_wait_for_a_crowd_and_what_it_skips_is_fetched_or_named() {
     let mut bus = Bus::new();
-    // With so few groups, none is kept for a convoy.
     bus.settings.groups = 2;
     let desks: Vec<_> = (0..80).map(|_| bus.start_subscriber("a")).collect();
     let feed = bus.start_publisher("feed");
@@ -113,8 +112,8 @@ fn a_close_does_not_wait_for_a_rerun_and_what_it_skips_is_fetched_or_named() {
     cut_off_all(&mut bus, feed, ms(3000));
     bus.net.lose(|datagram| datagram.purpose == Purpose::CatchUp);
     bus.run(ms(1000));
-    assert_eq!(bus.publisher(feed).0.counters().reruns, 1);
-    assert!(bus.settled(desks[0], feed, "a").end() < bus.published(feed, "a").end(), "the rerun should be under way");
+    assert!(bus.publisher(feed).0.counters().catch_up_sent > 0);
+    assert!(bus.settled(desks[0], feed, "a").end() < bus.published(feed, "a").end(), "catch-up should be under way");
 
     bus.net.heal();
     bus.close(feed);

@@ -23,7 +23,7 @@ fn a_nak_flood_neither_exceeds_the_repair_budget_nor_delays_live_data() {
 #[test]
 fn repeated_naks_from_many_distant_desks_do_not_exceed_the_repair_budget() {
     let mut siege = Siege::new(40);
-    siege.flood(|siege, turn| siege.nak_from(ms(20), turn, 32));
+    siege.flood(|siege, turn| siege.nak_with(true, turn, 32));
     let repairs = siege.count_sent(|datagram| datagram.purpose == Purpose::Repair);
     assert!((25_000..=100_000 / 2 + 512).contains(&repairs), "{repairs}");
 }

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::rc::Rc;
 use std::time::Duration;
 
-use lineside_proto::wire::{Body, Fetch, Field, Hello, List, Lookup, Nak, Report, Strain, Tag, Want};
+use lineside_proto::wire::{Body, Fetch, Field, Hello, List, Lookup, Nak, Report, Tag, Want};
 use lineside_proto::{Epoch, Position, StreamId, trace};
 
 use super::{Bus, Datagram, Node, ms};
@@ -14,6 +14,10 @@ pub const TICK: Duration = Duration::from_micros(100);
 /// 100,000 a second.
 const REQUESTS_A_TICK: usize = 10;
 const TICKS: usize = 5000;
+const PACKET_BYTES: u64 = 1472;
+
+/// An echo that claims to have seen everything, so that nothing counts as still on its way.
+const ALL_SEEN: Duration = Duration::from_secs(3600);
 
 /// A busy feed, an honest desk, and desks that have their tokens and now send only what a test makes them send.
 pub struct Siege {
@@ -75,23 +79,15 @@ impl Siege {
 
     /// Asks for the latest packets, claiming that no earlier repair can still be on its way.
     pub fn nak(&self, turn: usize, width: u64) -> (SocketAddrV4, Vec<u8>) {
-        self.nak_from(Duration::ZERO, turn, width)
+        self.nak_with(false, turn, width)
     }
 
-    /// A desk with a round trip claims to be asking again.
-    pub fn nak_from(&self, round_trip: Duration, turn: usize, width: u64) -> (SocketAddrV4, Vec<u8>) {
+    pub fn nak_with(&self, is_repeat: bool, turn: usize, width: u64) -> (SocketAddrV4, Vec<u8>) {
         let (node, token) = self.mad[turn % self.mad.len()];
         let newest = self.sent.borrow().iter().rev().find_map(|datagram| trace::data_packet(&datagram.bytes));
         let Some(newest) = newest else { return (node.address(), Vec::new()) };
         let (group, last) = (newest.group, newest.number - turn as u64 % 7);
-        let nak = Nak {
-            token,
-            group,
-            round_trip,
-            is_repeat: !round_trip.is_zero(),
-            strain: Strain::default(),
-            missing: List::default(),
-        };
+        let nak = Nak { token, group, echo: ALL_SEEN, is_repeat, can_decode: false, missing: List::default() };
         (node.address(), self.encode(Body::Nak(nak), last + 1 - width..=last))
     }
 
@@ -104,17 +100,11 @@ impl Siege {
         self.fetch(token, pace, Position::start_of(1)..Position::END)
     }
 
+    /// `pace` is in packets a second.
     pub fn fetch(&self, token: Tag, pace: u32, hole: std::ops::Range<Position>) -> Vec<u8> {
-        let fetch = Fetch {
-            token,
-            id: 1,
-            credit: u16::MAX,
-            pace,
-            shared_seen: None,
-            reach: 1,
-            strain: Strain::default(),
-            wants: List::default(),
-        };
+        let (lease, credit) = (u64::from(pace) * PACKET_BYTES, u64::from(u16::MAX) * PACKET_BYTES);
+        let fetch =
+            Fetch { token, lease, credit, echo: ALL_SEEN, can_share: false, shadows: &[], wants: List::default() };
         let want = Want { stream: StreamId(0), from: hole.start, until: hole.end };
         self.encode(Body::Fetch(fetch), [want])
     }
