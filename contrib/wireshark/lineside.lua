@@ -9,22 +9,22 @@ local lineside = Proto("lineside", "Lineside")
 local MAGIC, VERSION, SEALED = 0x4c, 2, 0xe5
 
 -- Layouts, as in crates/lineside-proto/src/wire. A field is "name type", and is filtered as lineside.name.
--- A type is an encoding or another layout. Before it, ? marks an optional field and * a list that ends the datagram.
+-- A type is an encoding or another layout. Before it, ? marks an optional field, * a list that ends the datagram,
+-- and # a list that follows its length in bytes.
 local layouts = {
-    Lane = { "group number", "number number", "listeners number" },
+    Lane = { "group number", "number number", "listeners number", "sent_at time" },
     Data = { "lane Lane", "patience ?time", "record *record" },
     Parity = { "lane Lane", "span number", "row number", "symbol rest" },
-    Nak = { "token tag", "group number", "round_trip time", "is_repeat flag", "lost_percent number", "delay time", "missing *number" },
+    Nak = { "token tag", "group number", "echo time", "is_repeat flag", "can_decode flag", "missing *number" },
 
     Route = { "branch number", "trunk ?number" },
     StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route" },
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "leaving_in ?time", "topics number",
-        "message_bytes number", "typical_loss_ppm number", "spread_percent number", "catch_up_group ?number",
-        "must_share flag", "is_jammed flag", "is_rerun flag",
+        "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
         "is_hurried flag", "first_stream number", "stream_state *StreamState",
     },
-    Report = { "loss_ppm number", "round_trip time", "backlog number", "groups number", "is_struggling flag", "behind_by ?time" },
+    Report = { "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "behind_by ?time" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time" },
     Lookup = { "token tag", "first_topic number" },
@@ -37,9 +37,9 @@ local layouts = {
 
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "until Position" },
-    Fetch = { "token tag", "id number", "credit number", "pace number", "shared_seen ?number", "reach number", "lost_percent number", "delay time", "want *Want" },
-    Replay = { "number number", "record *record" },
-    Fetched = { "id number", "packets number", "shared number" },
+    ShadowEcho = { "group number", "echo time" },
+    Fetch = { "token tag", "lease number", "credit number", "echo time", "can_share flag", "shadow #ShadowEcho", "want *Want" },
+    Replay = { "sent_at time", "number number", "is_shared flag", "record *record" },
 
     Inquiry = { "token tag", "nonce tag" },
     Figures = {
@@ -56,12 +56,12 @@ local kinds = {
     [1] = { "Data" }, [2] = { "Resend", "Data" }, [3] = { "Probe", "Lane" }, [4] = { "Parity" }, [5] = { "Nak" },
     [16] = { "Heartbeat" }, [17] = { "Hello" }, [18] = { "Welcome" }, [19] = { "Lookup" }, [20] = { "Catalog" },
     [21] = { "Locate" }, [22] = { "Located" },
-    [32] = { "Fetch" }, [33] = { "Replay" }, [34] = { "Fetched" }, [35] = { "SharedReplay", "Replay" },
+    [32] = { "Fetch" }, [33] = { "Replay" },
     [48] = { "Inquiry" }, [49] = { "Status" },
 }
 
 -- The fields that the one-line summary quotes, where a packet has them.
-local SUMMARY = { "name", "group", "number", "missing", "id", "span", "backlog" }
+local SUMMARY = { "name", "group", "number", "missing", "lease", "span", "backlog" }
 
 -- Fields ---------------------------------------------------------------------------------------------------------------
 
@@ -86,7 +86,7 @@ end
 
 for _, layout in pairs(layouts) do
     for place, line in ipairs(layout) do
-        local name, mark, type = line:match("^(%S+) ([?*]?)(%S+)$")
+        local name, mark, type = line:match("^(%S+) ([?*#]?)(%S+)$")
         layout[place] = { name = name, mark = mark, type = type }
         field(name, type)
     end
@@ -200,6 +200,10 @@ function read_layout(reader, tree, layout)
                 if spec.type == "record" and reader.tvb(reader.at, 1):uint() == 0 then return encodings.rest(reader) end
                 read_field(reader, tree, spec)
             end
+        elseif spec.mark == "#" then
+            local len = take_count(reader)
+            local list_end = reader.at + len
+            while reader.at < list_end do read_field(reader, tree, spec) end
         elseif spec.mark == "" or take_count(reader) == 1 then
             read_field(reader, tree, spec)
         end

@@ -362,10 +362,10 @@ fn a_run_proves_nothing_about_a_crash_that_missed_the_rerun() {
     let is_proven = |rerun_at| {
         let mut records = Records::honest();
         records.run.scene = Scene::Rerun;
-        records.old.push(line(rerun_at, Fact::Counter { name: "reruns", value: 1 }));
+        records.old.push(line(rerun_at, Fact::Counter { name: "catch_up_shared", value: 1 }));
         !records.verdict().untested().contains(&"feeds killed in a rerun".into())
     };
-    assert_eq!([is_proven(CRASH - SECOND), is_proven(CRASH - 9 * SECOND)], [true, false]);
+    assert_eq!([SECOND / 5, SECOND, 9 * SECOND].map(|before| is_proven(CRASH - before)), [true, false, false]);
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::chorus::Chorus;
 use crate::witness::{Witness, payload};
 
 pub const MAX_DATAGRAM: usize = 480;
+/// Their shadows are as many again.
+const GROUPS: u16 = 16;
 const HELD_BYTES: usize = 1 << 16;
 /// The hold, one largest message being assembled, and the event queue's resting size.
 const MAX_DESK_BYTES: usize = 2 * HELD_BYTES + (3 << 20);
@@ -69,7 +71,7 @@ pub fn address(host: u8) -> SocketAddrV4 {
 fn settings() -> Settings {
     let (window, close_linger) = (Duration::from_millis(400), Duration::from_millis(60));
     let (max_datagram, window_bytes, held_bytes) = (MAX_DATAGRAM, 1 << 20, HELD_BYTES);
-    Settings { groups: 16, max_datagram, window, window_bytes, held_bytes, close_linger, ..Settings::default() }
+    Settings { groups: GROUPS, max_datagram, window, window_bytes, held_bytes, close_linger, ..Settings::default() }
 }
 
 impl Rig {
@@ -230,7 +232,7 @@ impl Desk {
                 Membership::Leave(group) => self.groups.remove(&group),
             };
         }
-        assert!(self.groups.last().is_some_and(|group| group.0 < 16), "{:?} is outside the bus", self.groups);
+        assert!(self.groups.last().is_some_and(|group| group.0 < 2 * GROUPS), "{:?} is outside the bus", self.groups);
         self.subscriber.events(now).for_each(|event| self.witness.see(event));
         self.subscriber.consume_events(usize::MAX);
         assert!(self.subscriber.memory_bytes() < MAX_DESK_BYTES);

@@ -33,7 +33,8 @@ pub struct Config {
     pub first_group: Option<Ipv4Addr>,
     /// The UDP port for multicast. By default the bus's name picks it.
     pub port: Option<u16>,
-    /// How many multicast groups the bus may use in all. Keep it within what the switches can track.
+    /// How many multicast groups the bus may use for live messages. Keep it within what the switches can track.
+    /// As many addresses again follow them, and are joined only while subscribers catch up together.
     pub groups: u16,
     /// The time to live of multicast packets: 1 keeps them on the local network, and each more crosses a router.
     pub ttl: u8,

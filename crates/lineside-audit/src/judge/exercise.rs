@@ -9,8 +9,8 @@ use crate::record::{Fact, Harm, Life, Line, Micros, News, Run, SECOND, Scene};
 const FEED_COUNTERS: [&str; 5] = ["parity_sent", "repairs_sent", "catch_up_sent", "catch_up_shared", "window_full"];
 const DESK_COUNTERS: [&str; 3] = ["packets_decoded", "fell_behind", "records_unheld"];
 
-/// Nothing says when a rerun ends. But the scene's make up for 3 s at under twice the feed's rate, so outlast this.
-const SHORTEST_RERUN: Micros = 2 * SECOND;
+/// Counters are noted five times a second, so a feed's last word on what it is doing may be this old.
+const BETWEEN_SAMPLES: Micros = SECOND / 4;
 
 pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Verdict) {
     let counters: &[&str] = match (run.scene, life.is_feed) {
@@ -40,13 +40,14 @@ pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Ve
     count("name conflicts", |fact| matches!(fact, Fact::Told(News::NameConflict, _)));
 }
 
-/// When each of a feed's reruns was first seen.
+/// Each time that a feed was seen to be sending the past again, to a whole crowd.
 pub(super) fn reruns<'a>(lines: &'a [Line<'_>]) -> impl Iterator<Item = Micros> + 'a {
     let mut seen = 0;
-    samples(lines, "reruns").filter_map(move |(at, count)| (count > std::mem::replace(&mut seen, count)).then_some(at))
+    samples(lines, "catch_up_shared")
+        .filter_map(move |(at, count)| (count > std::mem::replace(&mut seen, count)).then_some(at))
 }
 
-/// `reruns` has the feed and the beginning of each.
+/// `reruns` has the feed and the time of each sighting.
 pub(super) fn count_harm_in_reruns(run: &Run, reruns: &[(&Life, Micros)], verdict: &mut Verdict) {
     if run.scene != Scene::Rerun {
         return;
@@ -59,7 +60,7 @@ pub(super) fn count_harm_in_reruns(run: &Run, reruns: &[(&Life, Micros)], verdic
     for life in &run.lives {
         let is_in_rerun = |at: &Micros| {
             let mut relevant = reruns.iter().filter(|(feed, _)| !life.is_feed || feed.record == life.record);
-            relevant.any(|&(feed, began)| (began..=feed.ending.min(began + SHORTEST_RERUN)).contains(at))
+            relevant.any(|&(feed, began)| (began..=feed.ending.min(began + BETWEEN_SAMPLES)).contains(at))
         };
         let [paused, killed, closed] = match life.is_feed {
             true => ["feeds paused in a rerun", "feeds killed in a rerun", "feeds closed in a rerun"],

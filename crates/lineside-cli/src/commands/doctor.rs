@@ -45,7 +45,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     };
     if !arguments.json {
         let (addresses, Config { bus, ttl, .. }) = (config.addresses(), config);
-        let (first, last) = (addresses.first_group, addresses.address(Group(config.groups - 1)));
+        let (first, last) = (addresses.first_group, addresses.address(Group(config.groups - 1).shadow(config.groups)));
         show(format_args!("Bus `{bus}`: groups {first} to {last}, port {}, ttl {ttl}\n", addresses.port))?;
     }
     let patience = |seconds| arguments.wait.unwrap_or(Duration::from_secs(seconds));

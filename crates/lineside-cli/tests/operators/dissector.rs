@@ -61,10 +61,10 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
     let packets = dissect(&file, [
         "udp.payload", "_ws.col.Info", "lineside.malformed", "lineside.epoch", "lineside.topic",
         "lineside.seq", "lineside.payload", "lineside.missing", "lineside.newest", "lineside.address",
-        "lineside.published_ms",
+        "lineside.published_ms", "lineside.lease",
     ]);
     let mut kinds = BTreeSet::new();
-    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps] in &packets {
+    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps, lease] in &packets {
         let bytes: Vec<_> =
             (0..bytes.len()).step_by(2).map(|at| u8::from_str_radix(&bytes[at..][..2], 16).unwrap()).collect();
         let packet = Packet::parse(&bytes).unwrap();
@@ -81,6 +81,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
             other => {
                 match other {
                     Body::Nak(nak) => assert_eq!(*missing, commas(nak.missing)),
+                    Body::Fetch(fetch) => assert_eq!(*lease, fetch.lease.to_string()),
                     Body::Heartbeat(beat) => assert_eq!(*newest, commas(beat.streams.map(|it| it.newest))),
                     Body::Status(status) => assert_eq!(*addresses, commas(status.listeners.map(|it| *it.address.ip()))),
                     _ => {}
@@ -93,7 +94,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
         assert_eq!(*payloads, commas(records.clone().map(|it| hex(it.bytes))));
         assert_eq!(*topics, commas(records.map(|it| if it.pieces > 1 { "plan" } else { "signal.17" })));
     }
-    let expected = "Data Nak Heartbeat Hello Welcome Lookup Catalog Locate Located Fetch Replay Fetched Inquiry Status";
+    let expected = "Data Nak Heartbeat Hello Welcome Lookup Catalog Locate Located Fetch Replay Inquiry Status";
     assert!(expected.split(' ').all(|kind| kinds.contains(kind)), "the capture held only {kinds:?}");
 }
 
@@ -116,6 +117,24 @@ fn on_the_sending_host_it_separates_datagrams_that_the_kernel_has_yet_to_cut_up(
     });
     assert!(packets.iter().all(|it| it[2].is_empty()), "{packets:?}");
     assert!(packets.iter().any(|it| it[3].contains("; ")), "the kernel cut everything up before the capture");
+}
+
+/// One desk is no crowd, so no other capture here holds a fetch that names shadows.
+#[test]
+fn it_reads_the_shadows_and_the_holes_of_a_fetch() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("bus.pcapng");
+    let _dumpcap = capture(&host, "lo", &file);
+    let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+    let (terms, shadows, want) = ([90, 40, 7, 1], [6, 0x85, 8, 3, 0x86, 8, 4], [2, 9, 0, 11, 0]);
+    let fetch = [&[b'L', VERSION, 32][..], &[7; 16], &terms, &shadows, &want].concat();
+    assert!(matches!(Packet::parse(&fetch).unwrap().body, Body::Fetch(fetch) if fetch.wants.clone().count() == 1));
+    let packets = eventually("it is captured", || {
+        socket.send_to(&fetch, "127.0.0.1:40000").unwrap();
+        let fields = ["lineside.group", "lineside.seq", "lineside.malformed"];
+        (file.metadata().ok()?.len() > 1000).then(|| dissect(&file, fields))
+    });
+    assert_eq!(packets[0], ["1029,1030", "9,11", ""]);
 }
 
 #[test]

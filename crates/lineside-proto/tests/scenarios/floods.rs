@@ -1,31 +1,36 @@
 //! Requests in floods, from desks that have gone mad and from addresses that are forged.
 
+use std::ops::RangeInclusive;
+
 use lineside_proto::Purpose;
 use lineside_proto::wire::{Body, List, Locate, Tag};
 
 use crate::harness::ms;
 use crate::harness::siege::{Siege, stranger};
 
+/// A flood lasts for 2,500 packets. It draws some repairs, but at most one for every four of those, and what was saved up.
+const REPAIRS_IN_A_FLOOD: RangeInclusive<usize> = 2500 / 10..=2500 / 4 + 512;
+
 #[test]
 fn a_nak_flood_neither_exceeds_the_repair_budget_nor_delays_live_data() {
     let mut peace = Siege::new(0);
     peace.flood(|_, _| (stranger(0), Vec::new()));
-    for (addresses, width, budget_a_second) in [(1, 1, 20_000), (1, 32, 20_000), (40, 1, 100_000), (40, 32, 100_000)] {
+    for (addresses, width) in [(1, 1), (1, 32), (40, 1), (40, 32)] {
         let mut siege = Siege::new(addresses);
         siege.flood(|siege, turn| siege.nak(turn, width));
         let repairs = siege.count_sent(|datagram| datagram.purpose == Purpose::Repair);
-        assert!((1000..=budget_a_second / 2 + 512).contains(&repairs), "{repairs} for {addresses} × {width}");
+        assert!(REPAIRS_IN_A_FLOOD.contains(&repairs), "{repairs} for {addresses} × {width}");
         assert!(siege.bus.worst_latency(siege.honest) <= peace.bus.worst_latency(peace.honest));
     }
 }
 
-/// Each repeat from afar earns an answer of its own, so nothing but the budget for all holds these back.
+/// Each repeat claims to have missed the last answer, so nothing but the budget for all holds these back.
 #[test]
 fn repeated_naks_from_many_distant_desks_do_not_exceed_the_repair_budget() {
     let mut siege = Siege::new(40);
     siege.flood(|siege, turn| siege.nak_with(true, turn, 32));
     let repairs = siege.count_sent(|datagram| datagram.purpose == Purpose::Repair);
-    assert!((25_000..=100_000 / 2 + 512).contains(&repairs), "{repairs}");
+    assert!(REPAIRS_IN_A_FLOOD.contains(&repairs), "{repairs}");
 }
 
 #[test]

@@ -80,7 +80,7 @@ fn a_loss_behind_a_queue_is_mended_once() {
 }
 
 #[test]
-fn heartbeats_are_brisk_only_while_many_fetch_history() {
+fn heartbeats_keep_their_pace_while_many_fetch_history() {
     let (mut bus, feed, first) = Bus::pair();
     bus.keep_publishing(feed, "a", 240, ms(3));
     bus.run(ms(3000));
@@ -96,5 +96,5 @@ fn heartbeats_are_brisk_only_while_many_fetch_history() {
         beats.take().len()
     };
     let (during, after) = (beats_after(200), beats_after(3000));
-    assert!(during > 10 && after <= 5, "{during}, {after}");
+    assert!([during, after].iter().all(|beats| (3..=5).contains(beats)), "{during}, {after}");
 }

@@ -13,6 +13,7 @@ mod floods;
 mod freshness;
 mod harness;
 mod herds;
+mod invariants;
 mod isolation;
 mod join_points;
 mod memory;

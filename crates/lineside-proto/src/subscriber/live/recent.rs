@@ -83,6 +83,6 @@ mod tests {
             busy.keep(&mut ring, number, &[9; 1333]);
             assert_eq!(quiet.get(&ring, 1), (number <= 785).then_some(&[7; 1000][..]), "after {number}");
         }
-        assert!(busy.get(&ring, 1937).is_some() && busy.get(&ring, 1936).is_none());
+        assert!(busy.get(&ring, 1873).is_some() && busy.get(&ring, 1872).is_none());
     }
 }
