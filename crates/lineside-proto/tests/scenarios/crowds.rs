@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use lineside_proto::Purpose;
+use lineside_proto::wire::{Body, Fetch, List, Want};
+use lineside_proto::{Position, Purpose, StreamId};
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Fate, NOW, Node, ms};
+use crate::harness::siege::Siege;
+use crate::harness::{Bus, Datagram, Fate, NOW, Node, ms};
 
 const TOPICS: [&str; 6] = ["north.a", "north.b", "north.c", "south.a", "south.b", "south.c"];
 
@@ -163,7 +165,28 @@ fn a_small_hole_does_not_wait_behind_history_that_is_giving_way() {
     bus.publish(feed, "live", 1);
     bus.run(ms(400));
     bus.assert_got_all(desks[0], feed, "live");
-    assert!(bus.settled(desks[0], feed, "a").count() < 300, "the history was not held back");
+}
+
+/// The lease is so small that the history would take a minute.
+#[test]
+fn a_small_hole_does_not_wait_behind_history_on_the_same_lease() {
+    let mut siege = Siege::new(1);
+    let (desk, token) = siege.mad[0];
+    siege.bus.publish(siege.feed, "live", 1);
+    let want = |stream, until| Want { stream: StreamId(stream), from: Position::start_of(1), until };
+    let wants = [want(0, Position::start_of(1000)), want(1, Position::start_of(2))];
+    for (holes, millis) in [(1, 200), (2, 400)] {
+        let (echo, shadows) = (Duration::ZERO, &[]);
+        let fetch =
+            Fetch { token, lease: 16_000, credit: 1 << 20, echo, can_share: false, shadows, wants: List::default() };
+        let fetch = siege.encode(Body::Fetch(fetch), wants[..holes].to_vec());
+        let (publisher, now) = siege.bus.publisher(siege.feed);
+        publisher.handle_datagram(now, desk.address(), &fetch);
+        siege.bus.run(ms(millis));
+    }
+    let has_topic = |it: &Datagram, topic| matches!(it.body(), Body::Replay(it) if it.records.clone().any(|it| it.topic.0 == topic));
+    assert_eq!(siege.count_sent(|it| has_topic(it, 1)), 1);
+    assert!((1..300).contains(&siege.count_sent(|it| has_topic(it, 0))), "the history was not held back");
 }
 
 /// Twenty new desks have just rewound, and all but catch-up has begun to reach them so much later.
