@@ -23,6 +23,10 @@ impl Holdoff {
         self.until = now + self.wait;
     }
 
+    pub fn wait(&self) -> Duration {
+        self.wait
+    }
+
     /// Says whether the wait is over, and takes it that the caller then tries again.
     pub fn try_again(&mut self, now: Instant) -> bool {
         let is_over = now >= self.until;

@@ -16,20 +16,22 @@ use crate::time::ms;
 // Repair on the lanes.
 
 /// How long a lane keeps its packets. Anything older is fetched, which costs the other listeners nothing.
-pub(crate) const LANE_MEMORY: Duration = ms(100);
+pub(crate) const LANE_MEMORY: Duration = ms(150);
 
 /// The widest gap that a lane mends, and so the most repairs that may be saved up for an outage.
 pub(crate) const WIDEST_GAP: usize = 256;
 
 /// A desk may ask lanes for this share of what they bring it: twice the loss of the worst network called healthy.
-/// Under congestion that everyone shares, it is therefore the most that repairs can add.
 pub(crate) const NAK_SHARE: f32 = 0.1;
 
-/// A lane may multicast this many repairs for each data packet, besides one for each block.
-pub(crate) const REPAIR_SHARE: f32 = 0.25;
+/// It sends one publisher no more NAKs than this in a second, so that a few hundred desks cannot take its core.
+pub(crate) const NAKS_PER_SECOND: u32 = 400;
+
+/// A lane may multicast this many repairs for each packet that it sends unasked.
+pub(crate) const REPAIR_SHARE: f32 = 0.3;
 
 /// What a lane too quiet to earn its repairs may have anyway, in a second.
-pub(crate) const QUIET_REPAIRS: f32 = 80.0;
+pub(crate) const QUIET_REPAIRS: f32 = 4.0;
 
 /// With more than this missing from one block, the packets themselves are as few as parity, and need no decoding.
 pub(crate) const MOST_CODED: usize = 4;
@@ -44,10 +46,13 @@ pub(crate) const OUTAGE: Duration = ms(2);
 
 /// From a block's first message to its parity. The shortest sets the tail under loss (`journal/parity.md`). At the
 /// longest, lanes cost no more than the messages must.
-pub(crate) const BLOCK_TIMES: RangeInclusive<Duration> = ms(1)..=ms(16);
+pub(crate) const BLOCK_TIMES: RangeInclusive<Duration> = ms(1)..=ms(64);
 
-/// Block time doubles at most this often, and halves in about this long, so that it rises quickly and falls slowly.
-pub(crate) const BLOCK_TIME_DOUBLES_IN: Duration = ms(10);
+/// However long its block, a message waits no longer than this for a fuller packet, on a lane or in a sweep.
+pub(crate) const LONGEST_LINGER: Duration = ms(16);
+
+/// Block time doubles after a wait within these bounds, which is longer the less there is left to gain. It halves slowly.
+pub(crate) const BLOCK_TIME_DOUBLES_IN: RangeInclusive<Duration> = ms(10)..=ms(150);
 pub(crate) const BLOCK_TIME_HALVES_IN: Duration = ms(400);
 
 /// A desk wants block time kept when lanes take the first share of its core, and raised at the second. The busiest
@@ -84,8 +89,8 @@ pub(crate) const CUT: f64 = 0.7;
 /// After a cut a lease grows by this much, then by twice this much, and so on up to the second.
 pub(crate) const GROWTH: RangeInclusive<f64> = 0.03..=0.3;
 
-/// Speeds are multiples of the feed, but of no fewer bytes a second than this, so that a quiet feed is mended promptly.
-pub(crate) const SLOWEST_FEED: f64 = 250_000.0;
+/// A lease begins at the feed's own rate, or at this many bytes a second, so that a quiet feed is mended promptly.
+pub(crate) const FIRST_LEASE: f64 = 150_000.0;
 
 /// A packet every tenth of a second, without which a publisher that answers could pass for silent.
 pub(crate) const SMALLEST_LEASE: f64 = 16_000.0;
@@ -107,8 +112,6 @@ pub(crate) const CROWD_SPAN: Duration = ms(500);
 /// A lease may be twice what arrives, so this part of the median is half of what most desks are getting.
 pub(crate) const SLOWEST_IN_CROWD: f64 = 0.25;
 
-/// A sweep that has reached the present lets messages gather this long, to fill its packets.
-pub(crate) const GATHER: Duration = ms(8);
 
 /// Four probes of a shadow can be lost by chance about never. A desk that hears none is deaf to it.
 pub(crate) const SHADOW_PROBE_INTERVAL: Duration = ms(40);

@@ -361,6 +361,7 @@ impl Publisher {
             typical_loss_ppm: self.audience.typical_loss_ppm(),
             spread_percent: self.lanes.spread_percent(),
             block_time: self.block_time.get(),
+            is_giving_way: self.block_time.deadline() < Instant::NEVER,
             is_hurried: self.lanes.is_hurried(),
             first_stream: StreamId(self.beacon.next_stream as u32),
             streams: List::default(),

@@ -267,6 +267,7 @@ impl Feed {
         let (was_on_lanes, pressure) = (self.catch_up.is_on_lanes(), self.catch_up.pressure());
         self.catch_up.review(now, self.contact.round_trip(), room);
         self.backoff.delay = self.catch_up.congestion.delay();
+        self.backoff.is_congested = self.catch_up.congestion.cuts() > 1;
         let has_moved = self.catch_up.is_on_lanes() != was_on_lanes;
         if has_moved && was_on_lanes {
             desk.counters.fell_behind += 1;
@@ -278,7 +279,8 @@ impl Feed {
         self.streams.needs_tuning |= has_moved;
         // Only while heartbeats come does a shadow's silence say anything about the shadow.
         let deaf_before = self.contact.heard_at() - (DEAF_AFTER + self.contact.answer_time());
-        if self.catch_up.is_shared() && self.shadows.iter().any(|it| it.is_wanted() && it.heard_at() < deaf_before) {
+        let is_deaf = self.shadows.iter().any(|it| it.is_wanted() && it.heard_at() < deaf_before);
+        if is_deaf && self.catch_up.is_shared() && self.catch_up.congestion.cuts() == 0 {
             self.catch_up.stop_sharing(now);
         }
         self.shadows.leave_by(now, &mut desk.groups);
@@ -393,7 +395,7 @@ impl Feed {
         };
         if let Some(missed) = missed {
             self.loss.count(missed > 0);
-            self.catch_up.congestion.count(header.sent_at, missed);
+            self.catch_up.congestion.count(header.sent_at, missed > 0);
         }
         if let Body::Parity(parity) = body {
             lane.hear_parity(parity, bench);
@@ -421,7 +423,7 @@ impl Feed {
         if !self.is_over() {
             self.topics_declared = self.topics_declared.max(beat.topics);
             self.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
-            self.catch_up.hear_block_time(beat.block_time);
+            self.catch_up.hear_block_time(beat.block_time, beat.is_giving_way);
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.message_bytes = f64::from(beat.message_bytes) + 9.0;
             let is_wanted = self.streams.wanted().next().is_some();

@@ -33,6 +33,8 @@ layout! {
         pub spread_percent: u16,
         /// How long a message may wait on a lane for its packet and its parity.
         pub block_time: Duration,
+        /// Most listeners are strained and block time has yet to rise further, so nobody should leave the lanes for that.
+        pub is_giving_way: bool,
         /// The application flushes what it publishes, so subscribers should not let it wait either.
         pub is_hurried: bool,
         /// The stream that the list begins with. A long list is spread over several heartbeats.

@@ -26,18 +26,17 @@ pub(super) struct Turnout {
 pub(super) struct Members {
     members: BTreeMap<SocketAddrV4, Member>,
     median_speed: f64,
+    /// When each desk that is too slow for its crowd last fetched.
+    stragglers: BTreeMap<SocketAddrV4, Instant>,
 }
 
 impl Members {
-    pub fn is_empty(&self) -> bool {
-        self.members.is_empty()
-    }
-
     pub fn can_keep_up(&self, speed: f64) -> bool {
         speed >= self.median_speed * SLOWEST_IN_CROWD
     }
 
     pub fn renew(&mut self, now: Instant, peer: SocketAddrV4, speed: f64, shadows: Vec<Group>) {
+        self.stragglers.remove(&peer);
         self.members.insert(peer, Member { heard_at: now, speed, shadows });
     }
 
@@ -45,9 +44,17 @@ impl Members {
         self.members.remove(&peer);
     }
 
+    /// Returns the part of its lease that a desk too slow for its crowd may have. Together they get as much as two.
+    pub fn leave_behind(&mut self, now: Instant, peer: SocketAddrV4) -> f64 {
+        self.members.remove(&peer);
+        self.stragglers.insert(peer, now);
+        (2.0 / self.stragglers.len() as f64).min(1.0)
+    }
+
     /// Forgets those whose leases have lapsed, and counts the rest.
     pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
         self.members.retain(|_, member| now - member.heard_at < LEASE_TERM);
+        self.stragglers.retain(|_, heard_at| now - *heard_at < LEASE_TERM);
         let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
         let middle = speeds.len() / 2;
         self.median_speed =

@@ -117,13 +117,14 @@ impl CatchUp {
         if self.crowds.has_company(now, peer, &holes, window) {
             self.outlets[own].in_crowd_until = now + CROWD_SPAN;
         }
-        let lease = (fetch.lease as f64).max(SMALLEST_LEASE);
+        let mut lease = (fetch.lease as f64).max(SMALLEST_LEASE);
         let mut needed: Vec<_> =
             holes.iter().filter_map(|hole| self.shadow_of.get(hole.stream.index())).copied().collect();
         needed.sort_unstable();
         needed.dedup();
         let speed = lease / needed.iter().map(|shadow| self.weights[shadow]).sum::<f64>().max(1.0);
-        let is_shared = fetch.can_share && now < self.outlets[own].in_crowd_until && self.members.can_keep_up(speed);
+        let is_in_crowd = fetch.can_share && now < self.outlets[own].in_crowd_until;
+        let is_shared = is_in_crowd && self.members.can_keep_up(speed);
         credit::grant(&mut holes, fetch.credit as f64, window);
 
         let has_joined = !fetch.shadows.is_empty();
@@ -135,6 +136,7 @@ impl CatchUp {
                 self.members.renew(now, peer, speed, shadows.iter().map(|shadow| shadow.group).collect());
             }
             (true, false) => holes.clear(),
+            (false, _) if is_in_crowd => lease *= self.members.leave_behind(now, peer),
             (false, _) => self.members.remove(peer),
         }
         // What is left has no shadow that the desk has joined.
@@ -146,7 +148,7 @@ impl CatchUp {
         }
         outlet.sweep.owe(holes.into_iter(), self.born_at + fetch.echo);
         self.timers.set(own, if outlet.owes_timestamp { outlet.sweep.ready_at() } else { Instant::NEVER });
-        if now >= self.census_at && !self.members.is_empty() {
+        if now >= self.census_at {
             self.take_census(now, lanes);
         }
         true
@@ -172,7 +174,13 @@ impl CatchUp {
             let len = records.finish();
             let records = &self.records[..len];
             let transmit = match outlet.to {
-                Destination::Group(group) if has_records => lanes.send_on_shadow(now, group, records, buffer),
+                Destination::Group(group) if has_records => {
+                    let data = lanes.send_on_shadow(now, group, records, buffer);
+                    if outlet.sweep.is_empty() {
+                        lanes.close_block(now, group);
+                    }
+                    data
+                }
                 Destination::Group(group) if outlet.owes_timestamp => lanes.probe_shadow(now, group, buffer),
                 Destination::Peer(peer) if has_records || (is_idle && outlet.owes_timestamp) => {
                     outlet.replays += 1;

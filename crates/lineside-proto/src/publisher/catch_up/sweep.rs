@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::publisher::window::Window;
 use crate::time::ms;
-use crate::tuning::GATHER;
+use crate::tuning::LONGEST_LINGER;
 use crate::wire::{Want, Writer};
 use crate::{Instant, Position};
 
@@ -60,6 +60,10 @@ impl Sweep {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.owed.is_empty()
+    }
+
     pub fn cancel(&mut self) {
         self.owed.clear();
     }
@@ -71,14 +75,14 @@ impl Sweep {
 
     /// When to look again, if [`fill`](Self::fill) has just found nothing. Streams at the present may have more by then.
     pub fn idle_until(&self, now: Instant, window: &Window) -> Instant {
-        self.owed.iter().map(|cursor| due_at(cursor.want, window).min(now + GATHER)).min().unwrap_or(Instant::NEVER)
+        self.owed.iter().map(|cursor| due_at(cursor.want, window).min(now + LONGEST_LINGER)).min().unwrap_or(Instant::NEVER)
     }
 
     /// Fills a packet with records, if any is due, and says whether it did.
     pub fn fill(&mut self, now: Instant, window: &Window, writer: &mut Writer<'_>) -> bool {
         let empty = writer.len();
         // Once a packet is going anyway, it takes what is still gathering too.
-        while let Some(index) = self.next_cursor(if writer.len() == empty { now } else { now + GATHER }, window) {
+        while let Some(index) = self.next_cursor(if writer.len() == empty { now } else { now + LONGEST_LINGER }, window) {
             let (cursor, before) = (&mut self.owed[index], writer.len());
             let run = window.write_run(writer, cursor.want);
             let bytes = (writer.len() - before) as f64;
@@ -146,5 +150,5 @@ fn due_at(want: Want, window: &Window) -> Instant {
         return Instant::default();
     }
     let oldest = want.from.seq.max(window.oldest_stored(want.stream));
-    window.published_at(want.stream, oldest).map_or(Instant::NEVER, |published_at| published_at + GATHER)
+    window.published_at(want.stream, oldest).map_or(Instant::NEVER, |published_at| published_at + LONGEST_LINGER)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::holdoff::Holdoff;
-use crate::tuning::{BLOCK_TIME_DOUBLES_IN, BLOCK_TIME_HALVES_IN, BLOCK_TIMES};
+use crate::tuning::{BLOCK_TIME_DOUBLES_IN, BLOCK_TIME_HALVES_IN, BLOCK_TIMES, LONGEST_LINGER};
 use crate::wire::Pressure;
 
 #[derive(Debug)]
@@ -38,7 +38,9 @@ impl BlockTime {
     /// When it will rise, if the strain lasts.
     pub fn deadline(&self) -> Instant {
         let may_rise = self.strained_since.is_some() && self.time < *BLOCK_TIMES.end();
-        if may_rise { self.doubled_at + BLOCK_TIME_DOUBLES_IN } else { Instant::NEVER }
+        let wait = self.time.mul_f64(self.time.div_duration_f64(*BLOCK_TIMES.start()));
+        let wait = wait.clamp(*BLOCK_TIME_DOUBLES_IN.start(), *BLOCK_TIME_DOUBLES_IN.end());
+        if may_rise { self.doubled_at + wait } else { Instant::NEVER }
     }
 
     pub fn review(&mut self, now: Instant, pressure: Pressure) {
@@ -50,11 +52,11 @@ impl BlockTime {
                 (self.time, self.doubled_at) = ((self.time * 2).min(*BLOCK_TIMES.end()), now);
             }
             // Moving off a trunk means hearing both routes for a moment, so it is the last resort.
-            self.has_trunks &= now - since < BLOCK_TIME_HALVES_IN / 2;
+            self.has_trunks &= now - since < *BLOCK_TIME_DOUBLES_IN.end();
         } else if pressure == Pressure::Easy && self.holdoff.try_again(now) {
             let kept = (-elapsed.div_duration_f64(BLOCK_TIME_HALVES_IN)).exp2();
             self.time = self.time.mul_f64(kept).max(*BLOCK_TIMES.start());
-            self.has_trunks |= self.time < *BLOCK_TIMES.end() / 4;
+            self.has_trunks |= self.time < LONGEST_LINGER / 4;
         }
     }
 }

@@ -103,6 +103,10 @@ impl History {
         block.filter(|block| *block.start() > self.forgotten).unwrap_or(number..=number)
     }
 
+    pub fn len(&self) -> usize {
+        self.finished.len()
+    }
+
     pub fn oldest(&self) -> u64 {
         self.forgotten + 1
     }

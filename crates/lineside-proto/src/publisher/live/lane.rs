@@ -11,7 +11,7 @@ use super::repair::{Repair, Repairs};
 use crate::publisher::audience::LaneAudience;
 use crate::rate::Rate;
 use crate::time::{ms, us};
-use crate::tuning::BLOCK_TIMES;
+use crate::tuning::{BLOCK_TIMES, LONGEST_LINGER};
 use crate::wire::{Body, Data, LaneHeader, List, Parity, Record, Rest};
 use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
@@ -37,7 +37,7 @@ const BUSY_PACKETS_PER_SECOND: f64 = 5000.0;
 /// Loss rarer than this cannot reach the 99.9th percentile, and is not worth a quick probe or more than two.
 const CLEAN: f64 = 0.0003;
 
-/// How long after a lane's last packet each probe follows the one before, or a block time if that is longer.
+/// How long after a lane's last packet each probe follows the one before. Long blocks have only the first, and later.
 const PROBE_GAPS: [Duration; 4] = [ms(1), ms(4), ms(8), ms(16)];
 
 #[derive(Debug)]
@@ -162,13 +162,13 @@ impl Lane {
 
     pub fn send_data(&mut self, now: Instant, buffer: &mut [u8]) -> Transmit {
         let begun_at = self.history.mark_next_sent();
-        self.repairs.earn_by_data();
+        self.repairs.earn();
         let parity_by = begun_at + if self.is_quiet() { QUIET_BLOCK_TIME } else { self.protection.block_time() };
         let lane = self.header(now, self.history.newest());
         let records = self.history.get(lane.number).expect("packets are kept until they are sent");
         let patience = self.protection.add_packet(now, records.len(), parity_by);
         self.next_probe = self.first_probe(patience.is_some());
-        self.probe_at = now + PROBE_GAPS[self.next_probe].max(self.protection.block_time());
+        self.probe_at = now + PROBE_GAPS[self.next_probe].max(self.protection.block_time().min(LONGEST_LINGER * 2));
         let data = Body::Data(Data { lane, patience, records: List::new(records) });
         Transmit::multicast(self.group, data.start(self.epoch, buffer).finish(), Purpose::Data)
     }
@@ -177,7 +177,7 @@ impl Lane {
     pub fn send_parity(&mut self, now: Instant, buffer: &mut [u8]) -> Option<(Transmit, usize)> {
         let (packets, span) = self.protection.end_block(now)?;
         self.history.end_block(packets);
-        self.repairs.earn_by_block();
+        self.repairs.earn();
         let last = self.history.newest();
         let (len, coded_bytes) =
             self.write_parity(now, last + 1 - u64::from(span.min(Parity::MAX_SPAN))..=last, buffer);
@@ -188,14 +188,18 @@ impl Lane {
     pub fn send_probe(&mut self, now: Instant, buffer: &mut [u8]) -> Transmit {
         self.next_probe += 1;
         let gaps = if self.audience.loss() > CLEAN { &PROBE_GAPS[..] } else { &PROBE_GAPS[..2] };
-        let gap = gaps.get(self.next_probe).map(|&gap| gap.max(self.protection.block_time()));
-        self.probe_at = gap.map_or(Instant::NEVER, |gap| now + gap);
+        let gap = gaps.get(self.next_probe).filter(|&&gap| gap > self.protection.block_time());
+        self.probe_at = gap.map_or(Instant::NEVER, |&gap| now + gap);
         self.write_probe(now, buffer)
     }
 
     pub fn write_probe(&self, now: Instant, buffer: &mut [u8]) -> Transmit {
         let probe = Body::Probe(self.header(now, self.history.newest()));
         Transmit::multicast(self.group, probe.start(self.epoch, buffer).finish(), Purpose::Probe)
+    }
+
+    pub fn close_block(&mut self, now: Instant) {
+        self.protection.close_block(now);
     }
 
     /// Somebody is waiting to see a packet that was sent after a repair, to know that the repair was lost.
@@ -255,8 +259,8 @@ impl Lane {
         match (self.is_quiet(), self.protection.is_on()) {
             _ if !self.has_listeners() => LONG_LINGER,
             (true, _) => QUIET_LINGER,
-            (false, true) => self.protection.block_time(),
-            (false, false) => self.protection.block_time() * LINGER_PERCENT / 100,
+            (false, true) => self.protection.block_time().min(LONGEST_LINGER),
+            (false, false) => self.protection.block_time().min(LONGEST_LINGER) * LINGER_PERCENT / 100,
         }
     }
 

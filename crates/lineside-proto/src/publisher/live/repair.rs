@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use super::history::History;
 use crate::Instant;
 use crate::budget::Allowance;
-use crate::tuning::{MOST_CODED, QUIET_REPAIRS, REPAIR_SHARE, WIDEST_GAP};
+use crate::tuning::{MOST_CODED, NAK_ATTEMPTS, QUIET_REPAIRS, REPAIR_SHARE, WIDEST_GAP};
 
 /// Parity older than this many is forgotten, and so may be sent twice.
 const MAX_REMEMBERED: usize = 64;
@@ -36,12 +36,8 @@ pub(super) struct Repairs {
 }
 
 impl Repairs {
-    pub fn earn_by_data(&mut self) {
+    pub fn earn(&mut self) {
         self.allowance.earn(REPAIR_SHARE);
-    }
-
-    pub fn earn_by_block(&mut self) {
-        self.allowance.earn(1.0);
     }
 
     /// `may_cause_one` is asked before each repair, so that one desk cannot spend the lane's whole allowance.
@@ -52,6 +48,8 @@ impl Repairs {
         history: &mut History,
         mut may_cause_one: impl FnMut() -> bool,
     ) -> Outcome {
+        // Enough for an outage as long as the lane remembers, and for a quiet lane's last packet to be lost a few times.
+        let most_saved = (history.len().min(2 * WIDEST_GAP) + usize::from(NAK_ATTEMPTS)) as f32;
         let mut outcome = Outcome::default();
         while let Some(&first) = missing.first() {
             let block = history.block_of(first);
@@ -69,7 +67,7 @@ impl Repairs {
                 if parity_in_flight > 0 {
                     parity_in_flight -= 1;
                 } else if !(may_cause_one()
-                    && self.allowance.try_spend(now, 1.0, QUIET_REPAIRS, WIDEST_GAP as f32 * 1.25))
+                    && self.allowance.try_spend(now, 1.0, QUIET_REPAIRS, most_saved))
                 {
                     return Outcome { is_refused: true, ..outcome };
                 } else if is_coded {

@@ -83,7 +83,7 @@ impl Congestion {
         self.delay
     }
 
-    /// How many steps running have shown congestion.
+    /// How many steps have lately shown congestion.
     pub fn cuts(&self) -> u8 {
         self.cuts
     }
@@ -108,44 +108,44 @@ impl Congestion {
         }
     }
 
-    /// Counts a numbered packet, and those found missing before it. An outage counts as a few, however long it was.
+    /// Counts a numbered packet, and whether a gap came before it. An outage is one gap, however long it was.
     #[inline]
-    pub fn count(&mut self, sent_at: Duration, missing: u64) {
+    pub fn count(&mut self, sent_at: Duration, follows_gap: bool) {
         if sent_at < self.cut_shows_at {
             return;
         }
-        let lost = (missing as f32).min(EXCESS_LOSSES / 2.0);
+        let lost = f32::from(u8::from(follows_gap));
         self.excess_losses = (self.excess_losses + lost - (2.0 * self.usual_loss + LOSS_MARGIN)).max(0.0);
         // The floors keep a long clean run out of the subnormal numbers, which are slow.
         self.recent_loss = (self.recent_loss + (lost - self.recent_loss) / RECENT_PACKETS).max(1e-9);
         let learnt = (self.usual_loss + (lost - self.usual_loss) / USUAL_PACKETS).max(1e-9);
         if self.may_learn_loss || self.usual_loss > HEALTHY_LOSS {
-            self.usual_loss = learnt.min(self.usual_loss.max(HEALTHY_LOSS).max(self.recent_loss.min(self.usual_loss)));
+            self.usual_loss = learnt.min(self.usual_loss.max(HEALTHY_LOSS));
         }
     }
 
     /// Ends a step. Loss is not learnt while leased traffic comes, or each probe for room would make more of it usual.
     pub fn review(&mut self, now: Instant, round_trip: Duration, has_leased_traffic: bool) -> Signal {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
-        self.may_learn_loss = !has_leased_traffic;
+        self.may_learn_loss = !has_leased_traffic && self.cuts == 0;
         self.base = self.base.saturating_add(nanos(elapsed) / DRIFT);
         let least = std::mem::replace(&mut self.least, [i64::MAX; 2]).into_iter().filter(|&least| least < i64::MAX);
         self.base = least.clone().fold(self.base, i64::min);
         let Some(slowest) = least.max() else { return Signal::Unsure };
         let delay = Duration::from_nanos(slowest.abs_diff(self.base));
-        let is_draining = delay + LEVEL < std::mem::replace(&mut self.delay, delay);
+        let is_draining = delay + LEVEL + delay / 16 < std::mem::replace(&mut self.delay, delay);
         let signal = match delay > STANDING_QUEUE {
             _ if self.excess_losses >= EXCESS_LOSSES => Signal::Lossy,
             true if !is_draining => Signal::Queued,
-            false if self.excess_losses < EXCESS_LOSSES / 2.0 => Signal::Clear,
+            false if self.excess_losses < EXCESS_LOSSES / 3.0 => Signal::Clear,
             _ => Signal::Unsure,
         };
         match signal {
-            Signal::Clear => self.cuts = 0,
-            Signal::Unsure => self.cuts = if is_draining { 0 } else { self.cuts },
+            Signal::Clear => self.cuts = self.cuts.min(FRUITLESS_CUTS) / 2,
+            Signal::Unsure => {}
             Signal::Queued | Signal::Lossy => {
                 self.delay_at_first_cut = if self.cuts == 0 { delay } else { self.delay_at_first_cut };
-                (self.cuts, self.excess_losses) = (self.cuts.saturating_add(1), 0.0);
+                (self.cuts, self.excess_losses) = (self.cuts.saturating_add(1), self.excess_losses.min(EXCESS_LOSSES / 2.0));
                 let uptime =
                     Duration::from_nanos(nanos(now - Instant::default()).saturating_sub(self.base).max(0) as u64);
                 self.cut_shows_at = uptime + round_trip + STEP / 5;

@@ -1,11 +1,11 @@
 //! How fast one publisher may send a desk what it has missed. This is the only congestion controller in the bus.
 //!
-//! A lease is a speed: a multiple of the feed's own rate. It doubles each step until congestion is first seen. From then
-//! on it is cut at each step that shows congestion, and grows ever faster at each that does not. It never grows beyond
-//! twice what arrives, nor beyond the feed's part of the core.
+//! A lease begins at the feed's own rate, and doubles each step until congestion is first seen. From then on it is cut at
+//! each step that shows congestion, and grows ever faster at each that does not. It never grows beyond twice what
+//! arrives, nor beyond the feed's part of the core.
 
 use super::congestion::Signal;
-use crate::tuning::{CUT, GROWTH, SLOWEST_FEED, SMALLEST_LEASE};
+use crate::tuning::{CUT, FIRST_LEASE, GROWTH, SMALLEST_LEASE};
 
 /// What a step of catching up was like, in bytes a second.
 #[derive(Debug, Clone, Copy)]
@@ -15,56 +15,60 @@ pub struct Step {
     pub arrived: f64,
     /// The most that the desk's core could take.
     pub affordable: f64,
+    /// The least that congestion may cut it to.
+    pub floor: f64,
 }
 
+/// In bytes a second.
 #[derive(Debug)]
 pub struct Lease {
-    speed: f64,
-    feed_bytes_per_second: f64,
+    rate: f64,
+    first: f64,
     /// Steps since the last cut, or `None` until the path has shown where its limit is.
     clear_steps: Option<u32>,
 }
 
 impl Default for Lease {
     fn default() -> Self {
-        Self { speed: 1.0, feed_bytes_per_second: SLOWEST_FEED, clear_steps: None }
+        Self { rate: FIRST_LEASE, first: FIRST_LEASE, clear_steps: None }
     }
 }
 
 impl Lease {
     pub fn bytes_per_second(&self) -> f64 {
-        (self.speed * self.feed_bytes_per_second).max(SMALLEST_LEASE)
+        self.rate
     }
 
+    /// A lease that is at rest follows it.
     pub fn set_feed_rate(&mut self, bytes_per_second: f64) {
-        self.feed_bytes_per_second = bytes_per_second.max(SLOWEST_FEED);
+        let is_at_rest = self.rate == self.first;
+        self.first = bytes_per_second.max(FIRST_LEASE);
+        self.rate = if is_at_rest { self.first } else { self.rate };
     }
 
     /// Forgets what the path could take, because its load has changed or what looked like congestion was not.
     pub fn start_over(&mut self) {
-        (self.speed, self.clear_steps) = (self.speed.max(1.0), None);
+        (self.rate, self.clear_steps) = (self.rate.max(self.first), None);
     }
 
-    pub fn review(&mut self, step: Step) {
-        let [arrived, affordable] = [step.arrived, step.affordable].map(|rate| rate / self.feed_bytes_per_second);
-        match step.signal {
+    pub fn review(&mut self, Step { signal, is_in_debt, arrived, affordable, floor }: Step) {
+        match signal {
             Signal::Unsure => {}
             Signal::Queued | Signal::Lossy if arrived > 0.0 => {
-                (self.speed, self.clear_steps) = (CUT * arrived.clamp(self.speed / 2.0, self.speed), Some(0));
+                (self.rate, self.clear_steps) = (CUT * arrived.clamp(self.rate / 2.0, self.rate), Some(0));
             }
-            Signal::Queued | Signal::Lossy => self.speed *= CUT,
+            Signal::Queued | Signal::Lossy => self.rate *= CUT,
             Signal::Clear => {
                 self.clear_steps = self.clear_steps.map(|steps| steps.saturating_add(1));
-                let growth =
-                    self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
+                let growth = self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
                 // The constant part lets desks that share a link drift towards equal speeds.
-                let grown = self.speed * (1.0 + growth) + GROWTH.start() / 3.0;
-                let limit = if step.is_in_debt { (2.0 * arrived).max(self.speed) } else { 0.0 };
-                self.speed = grown.min(limit.max(1.0));
-                self.clear_steps.take_if(|_| !step.is_in_debt && self.speed >= 1.0);
+                let grown = self.rate * (1.0 + growth) + self.first * GROWTH.start() / 3.0;
+                let limit = if is_in_debt { (2.0 * arrived).max(self.rate) } else { 0.0 };
+                self.rate = grown.min(limit.max(self.first));
+                self.clear_steps.take_if(|_| !is_in_debt && self.rate == self.first);
             }
         }
-        self.speed = self.speed.min(affordable).max(SMALLEST_LEASE / self.feed_bytes_per_second);
+        self.rate = self.rate.max(floor).min(affordable).max(SMALLEST_LEASE);
     }
 }
 
@@ -76,10 +80,10 @@ mod tests {
     fn speeds(room: f64, steps: usize) -> Vec<f64> {
         let mut lease = Lease::default();
         let mut step = || {
-            let signal = if lease.speed > room { Signal::Lossy } else { Signal::Clear };
-            let arrived = lease.speed.min(room) * SLOWEST_FEED;
-            lease.review(Step { signal, is_in_debt: true, arrived, affordable: f64::MAX });
-            lease.speed
+            let signal = if lease.rate / FIRST_LEASE > room { Signal::Lossy } else { Signal::Clear };
+            let arrived = lease.rate.min(room * FIRST_LEASE);
+            lease.review(Step { signal, is_in_debt: true, arrived, affordable: f64::MAX, floor: 0.0 });
+            lease.rate / FIRST_LEASE
         };
         (0..steps).map(|_| step()).collect()
     }

@@ -20,10 +20,11 @@ use self::lease::{Lease, Step};
 pub(super) use self::load::{Load, LoadMeter};
 use super::stream::Stream;
 use crate::holdoff::Holdoff;
-use crate::tuning::{BLOCK_TIMES, BUSY_CORE, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LONG_QUEUE, STEP, STRAINED_CORE};
+use crate::tuning::{BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LONG_QUEUE, STEP, STRAINED_CORE};
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
 
+static DBG: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("DBG").is_ok());
 /// What a feed owes the desk, and how busy it is.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Debt {
@@ -57,6 +58,7 @@ pub(super) struct CatchUp {
     lease: Lease,
     place: Place,
     rejoining: Holdoff,
+    insisting: Holdoff,
     /// Whether the publisher last said that we are served on the shadows.
     is_shared: bool,
     sharing: Holdoff,
@@ -67,7 +69,10 @@ pub(super) struct CatchUp {
     arrived_bytes: usize,
     half_credit_bytes: usize,
     reviewed_at: Instant,
+    /// The publisher's, as of then.
+    uptime: Duration,
     block_time: Duration,
+    is_giving_way: bool,
     /// The highest lately, and until when that stands.
     pressure: (Pressure, Instant),
 }
@@ -80,6 +85,7 @@ impl CatchUp {
             lease: Lease::default(),
             place: Place::OnLanes,
             rejoining: Holdoff::default(),
+            insisting: Holdoff::default(),
             is_shared: false,
             sharing: Holdoff::default(),
             last_replay: 0,
@@ -88,7 +94,9 @@ impl CatchUp {
             arrived_bytes: 0,
             half_credit_bytes: 0,
             reviewed_at: now,
+            uptime: Duration::ZERO,
             block_time: *BLOCK_TIMES.start(),
+            is_giving_way: false,
             pressure: (Pressure::Easy, now),
         }
     }
@@ -123,11 +131,8 @@ impl CatchUp {
         self.lease.set_feed_rate(debt.bytes_per_second);
     }
 
-    pub fn hear_block_time(&mut self, block_time: Duration) {
-        let block_time = block_time.min(*BLOCK_TIMES.end());
-        if block_time > std::mem::replace(&mut self.block_time, block_time) {
-            self.congestion.start_over();
-        }
+    pub fn hear_block_time(&mut self, block_time: Duration, is_giving_way: bool) {
+        (self.block_time, self.is_giving_way) = (block_time.min(*BLOCK_TIMES.end()), is_giving_way);
     }
 
     /// Records have come under the lease, in a replay or on a shadow.
@@ -147,7 +152,7 @@ impl CatchUp {
             return;
         }
         let expected = std::mem::replace(&mut self.last_replay, replay.number) + 1;
-        self.congestion.count(replay.sent_at, replay.number.saturating_sub(expected));
+        self.congestion.count(replay.sent_at, replay.number > expected);
         if replay.number != expected && replay.number > 1 {
             self.fetcher.hurry(now);
         }
@@ -167,7 +172,7 @@ impl CatchUp {
     /// The streams to fetch now, each up to a position. Call it at the fetcher's deadline.
     pub fn poll(&mut self, now: Instant, streams: &[Stream], round_trip: Duration) -> Vec<(StreamId, Position)> {
         let patience =
-            (LANES_FIRST + self.block_time + (round_trip + self.congestion.delay()) * 4).min(LANE_MEMORY / 2);
+            (LANES_FIRST + self.block_time + (round_trip + self.congestion.delay()) * 4).min(LANE_MEMORY * 2 / 3);
         let lacking = self.fetcher.poll(now, streams, self.is_on_lanes().then_some(patience));
         self.is_shared &= !lacking.is_empty();
         lacking
@@ -192,9 +197,11 @@ impl CatchUp {
         self.hold_bytes = (room.free_hold_bytes * share).max(LEAST_HOLD_BYTES);
 
         let (signal, lease) = (self.congestion.review(now, round_trip, arrived > 0.0), self.lease.bytes_per_second());
-        self.lease.review(Step { signal, is_in_debt, arrived, affordable: room.load.affordable * share });
+        let floor = if self.insists(now) { self.debt.bytes_per_second } else { 0.0 };
+        self.lease.review(Step { signal, is_in_debt, arrived, affordable: room.load.affordable * share, floor });
         self.vote(now, room.load);
-        let place = self.choose_place(now, signal, room.free_hold_bytes * share);
+        if *DBG && (is_in_debt || !matches!(signal, Signal::Clear | Signal::Unsure)) { eprintln!("D {:x} t {:.3} {:?} {signal:?} cuts {} delay {:?} lease {:.0} arr {arrived:.0} feed {:.0} debt {:.0} sh {} aff {:.0} live {:.2} floor {floor:.0}", self as *const _ as usize >> 4 & 0xfffffff, self.uptime.as_secs_f64() - 1.0, self.place, self.congestion.cuts(), self.congestion.delay(), self.lease.bytes_per_second(), self.debt.bytes_per_second, self.debt.bytes, self.is_shared, room.load.affordable * share, room.load.live); }
+        let place = self.choose_place(now, signal, room.free_hold_bytes * share, floor > 0.0);
         if place != std::mem::replace(&mut self.place, place) {
             self.congestion.start_over();
             self.lease.start_over();
@@ -204,28 +211,43 @@ impl CatchUp {
         }
     }
 
-    fn choose_place(&mut self, now: Instant, signal: Signal, hold_bytes: f64) -> Place {
-        if self.congestion.is_persistent() && matches!(signal, Signal::Lossy | Signal::Queued) {
-            let is_growing = signal == Signal::Queued && !self.congestion.is_level();
-            let is_overload = if is_growing { self.congestion.delay() > LONG_QUEUE } else { signal == Signal::Lossy };
-            if is_overload && self.is_on_lanes() {
+    /// Lanes give way to nothing, so a desk that had left them and gave way would starve beside neighbours that had not.
+    /// It keeps up with the feed regardless, for twice as long as it takes those to leave too.
+    fn insists(&mut self, now: Instant) -> bool {
+        let insists = !self.is_on_lanes() && self.is_shared && self.insisting.try_again(now);
+        if insists && self.congestion.cuts() >= 2 * FRUITLESS_CUTS {
+            self.insisting.fail(now);
+            self.congestion.start_over();
+        }
+        insists
+    }
+
+    fn choose_place(&mut self, now: Instant, signal: Signal, hold_bytes: f64, has_insisted: bool) -> Place {
+        let is_congested = matches!(signal, Signal::Lossy | Signal::Queued);
+        if is_congested && self.congestion.is_persistent() && !has_insisted {
+            let is_level = signal == Signal::Queued && self.congestion.is_level();
+            let is_overload = !is_level && (signal == Signal::Lossy || self.congestion.delay() > LONG_QUEUE);
+            if is_level || (!self.is_on_lanes() && self.congestion.cuts() >= 2 * FRUITLESS_CUTS) {
+                // Nothing is left to cut, so this is how the path is.
+                self.congestion.accept(signal);
+                self.lease.start_over();
+            } else if is_overload && self.is_on_lanes() && !self.is_giving_way {
                 self.rejoining.fail(now);
                 return Place::Overloaded;
             }
-            // Nothing is left to cut, so this is how the path is.
-            if !is_growing || !self.is_on_lanes() {
-                self.congestion.accept(signal);
-                self.lease.start_over();
-            }
         }
-        let is_current = self.debt.bytes <= self.debt.bytes_per_second * STEP.as_secs_f64();
+        // Desks behind one link must try the lanes together, or one of them always would be. They go by the publisher's clock.
+        let uptime = self.congestion.echo(Socket::Multicast);
+        let period = |uptime: Duration| uptime.as_nanos() / self.rejoining.wait().as_nanos().max(1);
+        let is_time = period(uptime) != period(std::mem::replace(&mut self.uptime, uptime));
+        let is_current = self.debt.bytes <= self.debt.bytes_per_second * (2 * STEP).as_secs_f64();
         match self.place {
             // Paying a debt at the feed's own speed means holding as much again.
             Place::OnLanes if self.fetcher.is_fetching() && self.debt.bytes > hold_bytes / 2.0 => {
                 self.rejoining.fail(now);
                 Place::OutOfRoom
             }
-            Place::OutOfRoom | Place::Overloaded if is_current && self.rejoining.try_again(now) => Place::OnLanes,
+            Place::OutOfRoom | Place::Overloaded if is_current && is_time && self.rejoining.try_again(now + self.rejoining.wait() / 2) => Place::OnLanes,
             place => place,
         }
     }

@@ -213,7 +213,7 @@ impl Lane {
     }
 
     /// The lane has reached the header's number, and what has not arrived before `gap_end` is missing.
-    /// Returns how many packets that is, unless they were lost in an outage too long for the lane to mend.
+    /// Returns how many packets that is.
     #[inline]
     fn advance(
         &mut self,
@@ -237,10 +237,10 @@ impl Lane {
         let is_forgotten = !is_chance && header.sent_at.saturating_sub(sent_after) > LANE_MEMORY;
         if is_forgotten || width > (WIDEST_GAP - self.missing.len()) as u64 {
             self.has_given_up = true;
-            return if is_forgotten { 0 } else { width };
+            return width;
         }
         self.has_failed_to_decode &= !self.missing.is_empty();
-        let patience = patience.filter(|_| is_chance).map(|it| it.min(*BLOCK_TIMES.end() * 2) + PARITY_SLACK);
+        let patience = patience.filter(|_| is_chance).map(|it| it.min(*BLOCK_TIMES.end()) + PARITY_SLACK);
         let is_outage = !is_chance || sent_after < bench.backoff.resumed_at;
         let nak_at = now + patience.unwrap_or_default() + bench.backoff.draw(self.listeners, is_outage, bench.rng);
         // Packets from before the first one heard may be long gone, and are not worth insisting on.

@@ -15,22 +15,30 @@ pub(super) use self::lane::{Lane, Workbench};
 pub(super) use self::loss_meter::LossMeter;
 pub(super) use self::recent::Ring;
 use super::groups::Groups;
-use crate::budget::Allowance;
+use crate::budget::{Allowance, Budget};
 use crate::time::ms;
-use crate::tuning::{NAK_SHARE, QUIET_REPAIRS, WIDEST_GAP};
+use crate::tuning::{NAK_SHARE, NAKS_PER_SECOND, QUIET_REPAIRS, WIDEST_GAP};
 use crate::wire::{Body, List, Nak, Tag};
 use crate::{Epoch, Group, Instant};
 
 /// A lane is still heard and mended this long after it was last wanted, while whatever replaces it is being joined.
 const OVERLAP: Duration = ms(30);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Lanes {
     /// Ascending, and apart from the lanes so that searching them touches little memory.
     groups: SmallVec<[Group; 16]>,
     lanes: Vec<Lane>,
     /// Every listener pays for a repair, so a desk that loses much must fetch the rest under its lease.
     allowance: Allowance,
+    naks: Budget,
+}
+
+impl Default for Lanes {
+    fn default() -> Self {
+        let naks = Budget::new(NAKS_PER_SECOND, NAKS_PER_SECOND / 8);
+        Self { groups: SmallVec::new(), lanes: Vec::new(), allowance: Allowance::default(), naks }
+    }
 }
 
 impl Lanes {
@@ -88,7 +96,7 @@ impl Lanes {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.lanes.iter().map(Lane::nak_at).min().unwrap_or(Instant::NEVER)
+        self.lanes.iter().map(Lane::nak_at).min().unwrap_or(Instant::NEVER).max(self.naks.ready_at())
     }
 
     /// Writes a NAK if one is due, and returns its length.
@@ -99,9 +107,13 @@ impl Lanes {
         bench: &mut Workbench<'_>,
         buffer: &mut [u8],
     ) -> Option<usize> {
-        for lane in self.lanes.iter_mut().filter(|lane| lane.nak_at() <= now) {
+        while let Some(lane) = self.lanes.iter_mut().min_by_key(|lane| lane.nak_at()) {
+            if now < lane.nak_at().max(self.naks.ready_at()) {
+                break;
+            }
             let Some(request) = lane.nak(now, bench) else { continue };
-            if !self.allowance.try_spend(now, request.fresh as f32, QUIET_REPAIRS, WIDEST_GAP as f32) {
+            // Repairs are not leased, so on a congested path they would only push out something else.
+            if bench.backoff.is_congested || !self.allowance.try_spend(now, request.fresh as f32, QUIET_REPAIRS, WIDEST_GAP as f32) {
                 lane.give_up();
                 continue;
             }
@@ -110,6 +122,7 @@ impl Lanes {
             let nak = Nak { token, group, echo, is_repeat, can_decode, missing: List::default() };
             let mut writer = Body::Nak(nak).start(epoch, buffer);
             _ = request.missing.iter().all(|number| writer.try_put(number));
+            self.naks.spend(now);
             return Some(writer.finish());
         }
         None
