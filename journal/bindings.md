@@ -69,13 +69,14 @@ Copying in `payload()` alone would have been half a cure, since a kept `Message`
 and `run` now give messages that never change, and lending needs `pollBorrowed` and `borrowPayload()`. Python was
 already safe, and has a test that says so.
 
-| One real run at 411,000 msg/s, load average 30, with ages | Rust | Rust again | Java | Java, borrowed | Python, batches |
+| Real, 411,000 msg/s: ns a message (times Rust) | Rust | Rust again | Java | Java, borrowed | Python, batches |
 |---|---|---|---|---|---|
-| ns a message | 817 | 830 | 1,061 | 957 | 1,470 |
-| times Rust | 1.00 | 1.02 | 1.30 | 1.17 | 1.80 |
+| a draft of ages, load average 30 | 817 | 830 (1.02) | 1,061 (1.30) | 957 (1.17) | 1,470 (1.80) |
+| a9aa16a, load average 39 | 668 | 673 (1.01) | 1,223 (1.83) | 799 (1.20) | 1,195 (1.79) |
 
 That is `make bench-bindings BINDINGS_FLAGS="1 10 rust-again java java-borrowed python-batches"`. Only the borrowing
-way meets the aim of 1.25. We take that price for a default that cannot show a wrong signal.
+way meets the aim of 1.25. The safe way kept up in both runs; why its cost varied so much was not looked into. We take
+that price for a default that cannot show a wrong signal.
 
 A misspelt variable was the same kind of trap: `LINESIDE_KEYFILE` sent in clear. Every language loads its settings
 through one function, which now refuses any `LINESIDE_*` name that it does not know. So no tool may use that prefix.
