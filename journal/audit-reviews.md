@@ -140,3 +140,12 @@ From 60df21d to 6b9b78c tests were only added, and the judge changed only as in 
 | The first reading of the scheduler is taken again (6931511) | Sound, by reading. It still takes only a whole reading, and still fails if there is none |
 | `a_publisher_that_crashes_before_its_lanes_open_is_still_announced` | It guards the cure: it fails on 60df21d. It has only a near desk with no loss |
 | `a_desk_comes_back_if_it_hears_of_the_crowd_just_after_leaving` | It is the test that was missing above. It was only read |
+
+With the scene `slow`, the judge was wrong four times. Each was corrected before the scene joined the audit, and no second reader has checked these yet:
+
+| It demanded | Why that was wrong | Now |
+|---|---|---|
+| `Silent` of a publisher that the desk no longer wanted anything of | Nothing of it is on the screen | Only of one that is wanted. In the older scenes every desk always wants something of every feed |
+| No `Deaf` while a closed publisher lingers | It has closed | It counts as heard until its close |
+| `Deaf` 500 ms after a feed's end, behind a full queue of 200 ms | Its packets were still arriving | 500 ms and the queue |
+| `Behind` for a topic declared during a cut | Its name cannot have come | From its first message or notice, or 500 ms of clear time after its declaration |

@@ -72,6 +72,14 @@ From the requirements, the README, [promises.md](../docs/promises.md), the other
 | Never mixed, nor revived by stragglers | `Unmixed` | Nothing after a successor, a close or an open notice |
 | A crash ends openly, a close exactly | `Ended` | An open notice for each stream, or `Closed` with none, not even for `>`, if the close could be heard for 300 ms |
 | Twins are kept apart and reported | `Twins` | `NameConflict` for both and `has_twin` at both, within 1 s, and never for a restart |
+| Behind a narrow link, from 1.3x | `Spared`, `CaughtUp`, `Prompt` | [Below](#the-narrow-family) |
+| A message carries its age, which errs old | `NeverYounger`, `LittleOlder` | Never below the true age, and nothing excuses that. At most 50 ms above it, beside queues and starvation |
+| `Behind` whenever the bus cannot show that all of a topic was handed over up to 250 ms ago, also while nothing is delivered | `BehindTold` | Whenever an owed message is that late, or the publisher has been out of reach so long, `Behind` stands for the topic or for `>`. It may take 50 ms of running time, and the application's work on one message. A topic is taken for known as in promise 2 |
+| Warnings overtake messages | `WarnedFirst` | A poll that is called when a message is already 250 ms old does not hand it over unwarned. Nothing excuses that |
+| `Current` when that ends; a quiet topic stays current | `BehindTrue`, `Alternating` | `Current` within 1 s of the trouble's end, in `medley` and `slow`. In `slow`, no `Behind` without a cause. The two alternate, and unsubscribing forgets a topic |
+| The application can ask how fresh a topic is | `AnswerTrue` | Asked every 10 ms in `slow`. The lag is never below the true one, and from 250 ms it is called behind |
+| `Silent` is never said of a publisher whose packets lie unread | `SilenceTrue` | In `slow`, a desk's own slowness or pause is no cause for it |
+| A desk that hears nobody for half a second, or only another key, is told | `DeafTold`, `DeafTrue` | `Deaf` within the same 50 ms. `OtherKey` within 1 s, and only where there is one. `Hearing` within 1 s |
 | Without the key nobody reads or forges; keys change live; buses do not mix | `Private` | No event crosses to or from a stranger. No message is legible on a tapped cable, where without a key they are |
 
 ## Not audited here
@@ -82,14 +90,15 @@ These rest on the tests that their documents name.
 |---|---|
 | Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed, and the 200 after which a desk begs; the 1.5 s after which a delay is the path's length; the half second of a rationed fetch; that a new publisher or topic sets off no questions; brisker heartbeats while many fetch history; that lanes which make room add only 10 ms, and only until 5 s after the queue |
 | Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met, such as [one that crashes in its first few milliseconds](#the-twelfth-audit) |
-| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; a publisher's own link that is full; a cut of under a second behind a narrow link, that twice the room is enough, that a light crowd stays on the lanes unless its hole grows, and that lanes drop their parity when most desks are behind a queue; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
+| Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; that a light crowd stays on the lanes unless its hole grows, and that lanes drop their parity when most desks are behind a queue; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
-| Other ways in | Threads that share a publisher, or none that calls it; an application that stops polling while its process runs; that a subscriber does no work unless polled; foreign event loops and limited batches; C, Python and Java; the operator's tools; running as an ordinary user; the README's two commands |
+| Other ways in | Threads that share a publisher, or none that calls it; that a subscriber does no work unless polled; foreign event loops and limited batches; Python and Java; the freshness query in C; that `top`, `stat` and the metrics agree with `Behind`; other values of `behind_after`; the operator's tools; running as an ordinary user; the README's two commands |
 
 ## A run
 
-There are four scenes. `make audit` runs each without a key and with one, in about eight minutes.
+`make audit` runs five scenes, each without a key and with one, and then [the narrow family](#the-narrow-family), in about 13 minutes.
+`SCENE=slow` or `CASE=uplink` runs a part. The program needs only `ip`, `bridge`, `tc` and `nft` beside it, and keeps up to 0.6 GB of records for a narrow case that fails.
 
 **`medley`.** Ten feeds and 25 desks run for 65 s, in namespaces on four racks, with the real window of 10 s. The feeds publish
 about 22,000 messages a second, from empty to 1 MiB. Each desk loses 3%, and 1% more is lost at each feed. A seed deals
@@ -108,6 +117,9 @@ kill, a close and a pause each struck a feed, and a desk, within 2 s of the star
 **`jam`.** The crowd at 300 messages a second, on a link with about 1.7 times the room. It was the first draft of `crowd`, whose link we had
 meant to be wider. Until c830ec3 `make audit` left it out. Its limits, timing and workload have not changed.
 
+**`slow`.** Three feeds, of 2,500, 200 and 5 messages a second, start a second or two after 20 desks, and nothing is lost. For some seconds seven applications, one of them in C, take from 0.4 ms to 1 s
+over each message, with the usual socket, a small one or a small hold. Others are paused, cut off or congested, rewind, keep changing topics or have the wrong key. One feed is paused, killed, muted and closed.
+
 Clients write down every call and every event, and conclude nothing. A feed's record is on disk before each `publish`.
 A medley has some 1.4 million messages and 12 million deliveries. It passes only if the counters show that parity, resends,
 shared catch-up, changes of lanes, full holds and a full window all happened, and every rule was applied.
@@ -122,9 +134,39 @@ the length of the window are never excused.
 took them for cured. Three of them failed on 17bc7d5, with 4 to 13% excused. So only rows with little excused can be compared.
 Give the audit 12 cores or more, and distrust a pass on speed with over 20% excused.
 
+## The narrow family
+
+Forty-eight desks in two racks all want all of one feed: 10,000 messages a second, of 80 to 400 bytes, on 50 topics. Every client calls the C functions. There is no key and no injected loss.
+`tbf` narrows one rack's uplink or the publisher's own link to a multiple of **21.2 Mbit/s.** That is what `round-1` put on the wire with no fault (`make audit CASE=calm` on its bus: 21.19, 21.20 and 21.35), and it stays fixed.
+There is one fault, and the feed runs on until 2 s after the desks are due to be current. A stopped feed then publishes at once all that fell due.
+
+Four cases are fixed, and in them the desks wait for the feed. A seed draws eight more, in which the desks join a running feed: five cuts, of one desk up to all, two stops, and one cut whose backlog cannot beat the window.
+Widths go from 1.3x to 3x, and queues are 20 or 200 ms. Backlogs that need between 4 and 10 s of all the spare capacity are not drawn, to keep the family to 3.5 minutes.
+
+| Rule | What is demanded |
+|---|---|
+| `Spared` | A desk with no fault is delivered every message. A publisher's stop is no fault of a desk's |
+| `CaughtUp` | After a fault of length d on a link of m times the wire rate, no desk has a message over 250 ms late from 2d / (m − 1) + 1 s on. So a relapse fails |
+| `Prompt` | From 1.5x, each desk with no fault has a p99.9 within 50 ms and the queue. What is published between a stop and the time to be current is left out |
+
+All other rules bind too, with three differences. `Prompt` takes the place of `Undisturbed`. A desk whose backlog cannot beat the window is let off `Repaired`. A subscription may start earlier, an age be older and `Deaf` come later, by the length of the queue.
+Limits count clear time, and each figure is also printed with nothing excused. A case is not proven if it passes only by its excuses while over a fifth of the time was excused.
+
+**`round-1` failed 11 cases of 12** (seed 9291083, real processes on 24 shared cores). Only a cut of all 48 desks passed. In this run the desks of the fixed cases too joined a running feed.
+
+| Case | Link and fault | Current after (limit) | p99.9 with no fault (limit) | Lost with no fault | Excused |
+|---|---|---|---|---|---|
+| `uplink` | A rack's at 2x; 3 desks cut for 2 s | never (5.1 s) | 0.80 s (0.07) | 0 | 37% |
+| `tight` | The publisher's at 1.5x; 4 cut for 1 s | never (5.1 s) | 7.9 s (0.07) | 3,105,402 | 7% |
+| `roomy` | The publisher's at 3x; 2 cut for 3 s | never (4.1 s) | 0.71 s (0.07) | 0 | 5% |
+| `stop` | The publisher's at 1.3x; it stops for 0.3 s | never (3.0 s) | 7.2 s (none) | 3,057,071 | 1% |
+
+"Never" is while the feed ran, and what a desk still lacked when the feed closed counts as lost. With the cases as they are now, on 8 shared cores with 16 to 66% excused, ten failed, the same one passed,
+and `roomy` was not proven: its two desks were never current, but 62% of the time was excused. In some drawn cases the link collapsed before the fault, from the desks' joining alone.
+
 ## It can fail
 
-`make test` hands the judge a faultless record and 41 tamperings, at least one for each rule, and 13 more of a record with a notice for `>`.
+`make test` hands the judge a faultless record and tamperings of it, at least one for each rule. It does the same with a record that has a notice for `>`, and one behind a narrow link.
 Four builds of the bus were also sabotaged, and run once each with seed 5. All exited with 1.
 
 | Sabotage | Breaches |
@@ -393,3 +435,14 @@ The probes above were repeated. Lives of 10, 15 and 20 ms are told again, one of
 | *With 0.1 ms and 1% loss,* lives of 500 that are not told: of 10, 20 and 25 ms | 14, 0, 0 | 500, 500, 5 | 30, 30, 0 |
 
 Every life that was announced had its messages delivered or named, and an open notice.
+
+### The thirteenth audit
+
+The first of freshness, on 2137777 (`make audit SCENE=slow SEED=9291083`). No age was too young, no answer of `freshness` understated a lag, and no `Behind` was false.
+
+| Seen | How |
+|---|---|
+| **A slow application is told `Behind` late,** and meanwhile is handed old messages on a topic that is still current | At 0.8 ms a message it was up to 0.2 s late, and at 20 ms, 2.7 s. A batch of notices is handled quickly, and the next batch is then a large one. At 1 s a message, the rest of the batch in hand came first |
+| `Deaf` comes about 0.87 s after a cut, where half a second is promised | Every scene with a cut of that length |
+| `Silent`, and `Back` 0.1 ms later, of a healthy publisher | Once in seven runs of `slow`, at the slow desk with a small socket, after a batch that took it 0.3 s |
+| A topic that is declared while a desk is cut off, or far behind in its socket, is not called behind, and neither is `>` | Up to 33 s, in `medley`. Nothing of such a topic is on the screen, so the judge allows it, as it does for promise 2 |

@@ -93,6 +93,8 @@ pub enum Fact<'a> {
         topic: &'a str,
         seq: u64,
         digest: u64,
+        /// As of a moment no earlier than the line's own.
+        age: Option<Micros>,
     },
     Loss {
         source: Source<'a>,
@@ -114,6 +116,29 @@ pub enum Fact<'a> {
     Finished,
     /// A feed's `has_twin` has become true.
     HasTwin,
+
+    /// The events that follow came from a poll that was called now.
+    Polled,
+    Behind {
+        topic: &'a str,
+    },
+    Current {
+        topic: &'a str,
+    },
+    Deaf {
+        is_other_key: bool,
+    },
+    Hearing,
+    /// What `freshness` answered, when asked no earlier than the line's time.
+    Asked {
+        topic: &'a str,
+        lag: Option<Micros>,
+        is_behind: bool,
+    },
+    /// The application has been at work on one message since then.
+    Worked {
+        since: Micros,
+    },
 }
 
 /// One life of a publisher.
@@ -182,6 +207,8 @@ pub enum Scene {
     Rerun,
     /// The crowd on a link with little room to spare.
     Jam,
+    /// Applications that cannot keep up, and desks that hear nobody.
+    Slow,
     /// A family of short cases: clients of the C API, one narrow link and one fault.
     Narrow,
 }
@@ -239,6 +266,9 @@ pub struct Life {
     pub is_stranger: bool,
     /// Its `window_bytes` if it is a feed, or else its `held_bytes`.
     pub memory_cap: usize,
+    /// It was not running before then.
+    #[serde(default)]
+    pub started: Micros,
     /// It was running until then.
     pub ending: Micros,
     /// It was gone by then.
@@ -280,6 +310,8 @@ pub enum Harm {
     Lossy,
     /// Its port is far slower than its feeds.
     Congested,
+    /// Its application takes longer over each message than its feeds leave it.
+    Slow,
     /// SIGKILL, and a new life afterwards.
     Kill,
     /// A clean end, and a new life afterwards.

@@ -9,6 +9,9 @@ use lineside_audit::record::{Bottleneck, Fact, Fault, Harm, Life, Line, MS, Micr
 const OLD: Source = Source { publisher: "signals", epoch: 11 };
 const NEW: Source = Source { publisher: "signals", epoch: 22 };
 const TOPIC: &str = "signal.north";
+const BEHIND: Fact = Fact::Behind { topic: TOPIC };
+const CURRENT: Fact = Fact::Current { topic: TOPIC };
+const DEAF: Fact = Fact::Deaf { is_other_key: false };
 const SUBSCRIBED: Micros = 1_050 * MS;
 const CUT: (Micros, Micros) = (15_050 * MS, 28_050 * MS);
 const BLINK: (Micros, Micros) = (3_050 * MS, 4_050 * MS);
@@ -30,7 +33,7 @@ fn line(at: Micros, fact: Fact<'static>) -> Line<'static> {
 }
 
 fn message(source: Source<'static>, seq: u64) -> Fact<'static> {
-    Fact::Message { source, stream: TOPIC, topic: TOPIC, seq, digest: source.epoch * 1_000 + seq }
+    Fact::Message { source, stream: TOPIC, topic: TOPIC, seq, digest: source.epoch * 1_000 + seq, age: None }
 }
 
 fn loss(first: u64, last: Option<u64>) -> Fact<'static> {
@@ -39,6 +42,11 @@ fn loss(first: u64, last: Option<u64>) -> Fact<'static> {
 
 fn unnamed(source: Source<'static>) -> Fact<'static> {
     Fact::Loss { source, stream: Loss::UNNAMED, first: 1, last: None, is_expired: false }
+}
+
+/// For a desk that hears nothing from then on, and is current again at `until`.
+fn warnings(from: Micros, until: Micros) -> [Line<'static>; 4] {
+    [line(from + 250 * MS, BEHIND), line(from + 500 * MS, DEAF), line(until, Fact::Hearing), line(until, CURRENT)]
 }
 
 fn declaration(at: Micros, topic: &'static str) -> Line<'static> {
@@ -67,6 +75,7 @@ fn life(record: &str, is_feed: bool, ending: Micros, ended: Micros) -> Life {
         is_feed,
         is_stranger: false,
         memory_cap: 32 << 20,
+        started: if record == "new" { RESTART } else { 0 },
         ending,
         ended,
         was_killed: ending == CRASH,
@@ -97,6 +106,8 @@ impl Records {
             line(CLOSE + MS, Fact::Told(News::Closed, NEW)),
             line(55 * SECOND, Fact::Finished),
         ];
+        desk.extend(warnings(CUT.0, CUT.1 + 2 * MS).into_iter().chain(warnings(CRASH, RESTART + 2 * MS)));
+        desk.push(line(CLOSE + SECOND, DEAF));
         desk.extend((11..=150).map(|seq| line(time_of(seq) + MS, message(OLD, seq))));
         desk.extend((181..=450).map(|seq| line(time_of(seq).max(CUT.1) + MS, message(OLD, seq))));
         desk.extend((1..=40).map(|seq| line(RESTART + time_of(seq) + MS, message(NEW, seq))));
@@ -134,6 +145,7 @@ impl Records {
             line(0, Fact::Subscribed),
             line(0, Fact::Told(News::NewEpoch, OLD)),
             line(close + MS, Fact::Told(News::Closed, OLD)),
+            line(close + SECOND, DEAF),
             line(end, Fact::Finished),
         ];
         neighbour.extend((1..=200).map(|seq| line(time_of(seq) + MS, message(OLD, seq))));
@@ -143,6 +155,8 @@ impl Records {
             line(BLINK.0 + 400 * MS, Fact::Told(News::Silent, OLD)),
             line(BLINK.1, Fact::Told(News::Back, OLD)),
         ]);
+        desk.extend(warnings(BLINK.0, BLINK.1));
+        desk.last_mut().expect("Current is the last warning").at = close;
         let bottleneck = Some(Bottleneck { width_percent: 150, queue: 20 * MS });
         let run = Run { scene: Scene::Narrow, lives, faults, bottleneck, ..Run::default() };
         Self { run, old, new: Vec::new(), desk, neighbour }
@@ -150,6 +164,12 @@ impl Records {
 
     fn event(&mut self, fact: Fact<'_>) -> &mut Line<'static> {
         self.desk.iter_mut().find(|line| line.fact == fact).expect("the honest record has it")
+    }
+
+    fn set_age(&mut self, seq: u64, to: Micros) {
+        if let Fact::Message { age, .. } = &mut self.event(message(OLD, seq)).fact {
+            *age = Some(to);
+        }
     }
 
     fn remove(&mut self, fact: Fact<'_>) {
@@ -186,7 +206,7 @@ const TAMPERINGS: &[Tampering] = &[
     (Rule::Numbered, "a number is skipped", |r| r.old[3].fact = Fact::Accepted { seq: 2 }),
     (Rule::Genuine, "another life's bytes", |r| {
         r.event(message(NEW, 7)).fact =
-            Fact::Message { source: NEW, stream: TOPIC, topic: TOPIC, seq: 7, digest: 11_007 };
+            Fact::Message { source: NEW, stream: TOPIC, topic: TOPIC, seq: 7, digest: 11_007, age: None };
     }),
     (Rule::Genuine, "an epoch that never was", |r| r.add(9 * SECOND, message(Source { epoch: 33, ..OLD }, 1))),
     (Rule::InOrder, "a duplicate", |r| r.add(time_of(50) + 2 * MS, message(OLD, 50))),
@@ -244,6 +264,41 @@ const TAMPERINGS: &[Tampering] = &[
     (Rule::Ended, "a crash passes for a close", |r| r.event(loss(451, None)).fact = Fact::Told(News::Closed, OLD)),
     (Rule::Twins, "a restart passes for a conflict", |r| r.add(47 * SECOND, Fact::Told(News::NameConflict, NEW))),
     (Rule::Twins, "a feed takes its last life for a twin", |r| r.new.push(line(47 * SECOND, Fact::HasTwin))),
+    (Rule::NeverYounger, "an age leaves out the time in a cut", |r| r.set_age(200, MS)),
+    (Rule::LittleOlder, "a fresh message is called old", |r| r.set_age(50, 60 * MS)),
+    (Rule::BehindTold, "Behind is late", |r| r.event(BEHIND).at += 51 * MS),
+    (Rule::BehindTold, "Current is early", |r| r.event(CURRENT).at -= 60 * MS),
+    (Rule::BehindTold, "a crash leaves a topic current", |r| {
+        r.desk.retain(|line| line.at < CRASH || ![BEHIND, CURRENT].contains(&line.fact));
+    }),
+    (Rule::WarnedFirst, "a desk wakes, and hands over old messages as live", |r| {
+        freeze(r);
+        r.add(time_of(54) - 1, Fact::Starved { since: time_of(50) });
+        r.add(time_of(54) - 1, Fact::Polled);
+    }),
+    (Rule::BehindTrue, "Current is late", |r| r.event(CURRENT).at += 2_100 * MS),
+    (Rule::BehindTrue, "a false alarm where nothing is lost", |r| {
+        r.run.scene = Scene::Slow;
+        r.add(5 * SECOND, BEHIND);
+        r.add(5 * SECOND + MS, CURRENT);
+    }),
+    (Rule::SilenceTrue, "a slow application blames its publisher", |r| {
+        (r.run.scene, r.run.faults[0].harm) = (Scene::Slow, Harm::Slow);
+    }),
+    (Rule::AnswerTrue, "a lag is understated", |r| {
+        r.add(CUT.0 + SECOND, Fact::Asked { topic: TOPIC, lag: Some(990 * MS), is_behind: true });
+    }),
+    (Rule::AnswerTrue, "a long lag is called current", |r| {
+        r.add(CUT.0 + SECOND, Fact::Asked { topic: TOPIC, lag: Some(SECOND), is_behind: false });
+    }),
+    (Rule::DeafTold, "Deaf is late", |r| r.event(DEAF).at += 51 * MS),
+    (Rule::DeafTold, "a desk with the wrong key hears only that there is nobody", |r| {
+        r.run.lives[2].is_stranger = true
+    }),
+    (Rule::DeafTrue, "Hearing is late", |r| r.event(Fact::Hearing).at += 2 * SECOND),
+    (Rule::DeafTrue, "a cut is blamed on the key", |r| r.event(DEAF).fact = Fact::Deaf { is_other_key: true }),
+    (Rule::Alternating, "Behind comes twice", |r| r.add(CUT.0 + SECOND, BEHIND)),
+    (Rule::Alternating, "Hearing ends nothing", |r| r.add(5 * SECOND, Fact::Hearing)),
     (Rule::Private, "a stranger is believed", |r| r.run.lives[1].is_stranger = true),
     (Rule::Private, "a message is legible", |r| r.run.legible_datagrams = 1),
 ];
@@ -311,6 +366,16 @@ fn a_faultless_bus_passes() {
 }
 
 #[test]
+fn true_ages_and_answers_pass() {
+    let mut records = Records::honest();
+    records.set_age(50, 2 * MS);
+    records.set_age(200, CUT.1 + 2 * MS - time_of(200));
+    records.add(CUT.1, Fact::Polled);
+    records.add(CUT.0 + SECOND, Fact::Asked { topic: TOPIC, lag: Some(SECOND), is_behind: true });
+    assert_eq!(records.broken(), []);
+}
+
+#[test]
 fn every_tampering_breaks_its_rule() {
     assert_each_breaks_its_rule(TAMPERINGS, Records::honest);
 }
@@ -338,6 +403,7 @@ fn a_desk_that_was_starved_until_the_feed_ended_proves_nothing() {
     let verdict = records.verdict();
     assert_eq!(verdict.broken(), []);
     assert!(verdict.untested().contains(&"enough clear time to catch up in".into()));
+    assert!(verdict.untested().contains(&"a machine idle enough to judge speed by".into()));
 }
 
 fn assert_each_breaks_its_rule(tamperings: &[Tampering], honest: fn() -> Records) {

@@ -1,13 +1,15 @@
 //! A subscriber that writes down every event and draws no conclusions.
 
 use anyhow::{Result, ensure};
-use lineside::{Cause, Config, Event, Subscriber, SubscriptionId};
+use lineside::{Cause, Config, Deafness, Event, Subscriber, SubscriptionId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Client, Desk, POLL_TIMEOUT};
 use crate::record::{Fact, MS, Micros, News, SECOND, Source, duration};
+
+const QUESTIONS_EVERY: Micros = 10 * MS;
 
 pub(super) fn run(client: &mut Client, config: &Config, desk: &Desk) -> Result<()> {
     let mut subscriber = Subscriber::open(config)?;
@@ -16,10 +18,20 @@ pub(super) fn run(client: &mut Client, config: &Config, desk: &Desk) -> Result<(
     }
     let mut passing: Option<(&str, SubscriptionId)> = None;
     let mut change_due = client.clock.now() + SECOND;
+    let mut question_due = 0;
     while client.is_running() {
-        let batch = subscriber.poll(duration(POLL_TIMEOUT))?;
+        let polled = client.clock.now();
+        client.handle(polled, subscriber.poll(duration(POLL_TIMEOUT))?.filter_map(fact_of), desk.labour);
         let now = client.clock.now();
-        batch.filter_map(fact_of).for_each(|fact| client.recorder.note(now, fact));
+        if now >= question_due {
+            question_due = now + QUESTIONS_EVERY;
+            for topic in &desk.watched {
+                let answer = subscriber.freshness(topic);
+                let lag = answer.as_ref().map(|answer| answer.lag.as_micros() as Micros);
+                let is_behind = answer.is_some_and(|answer| answer.is_behind);
+                client.recorder.note(now, Fact::Asked { topic, lag, is_behind });
+            }
+        }
         client.note_counters_if_due(|| subscriber.counters().entries().map(|counter| (counter.name, counter.value)));
         if now < change_due {
             continue;
@@ -56,6 +68,7 @@ fn fact_of(event: Event<'_>) -> Option<Fact<'_>> {
             topic: message.topic,
             seq: message.seq.0,
             digest: xxh3_64(message.payload),
+            age: Some(message.age.as_micros() as Micros),
         },
         Event::Loss(loss) => Fact::Loss {
             source: source(loss.source),
@@ -69,6 +82,10 @@ fn fact_of(event: Event<'_>) -> Option<Fact<'_>> {
         Event::Back(of) => Fact::Told(News::Back, source(of)),
         Event::Closed(of) => Fact::Told(News::Closed, source(of)),
         Event::NameConflict(of) => Fact::Told(News::NameConflict, source(of)),
+        Event::Behind(behind) => Fact::Behind { topic: behind.topic },
+        Event::Current(current) => Fact::Current { topic: current.topic },
+        Event::Deaf(cause) => Fact::Deaf { is_other_key: cause == Deafness::OtherKey },
+        Event::Hearing => Fact::Hearing,
         _ => return None,
     })
 }

@@ -37,7 +37,7 @@ pub(crate) enum Role {
     Feed(Feed),
     Desk(Desk),
     FeedInC { messages_per_s: i64 },
-    DeskInC,
+    DeskInC(Desk),
 }
 
 impl Role {
@@ -55,13 +55,24 @@ pub(crate) struct Feed {
     pub has_watermarks: bool,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Desk {
     /// Held for life.
     pub patterns: Vec<String>,
     pub rewind: Micros,
     /// Taken up and dropped again, all the time.
     pub passing_patterns: Vec<String>,
+    /// Topics whose freshness it keeps asking for.
+    pub watched: Vec<String>,
+    pub labour: Option<Labour>,
+}
+
+/// A time in which the application takes long over each message.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Labour {
+    pub from: Micros,
+    pub until: Micros,
+    pub per_message: Micros,
 }
 
 /// Plays one life, until SIGTERM.
@@ -94,7 +105,7 @@ pub fn run(orders: &Orders) -> Result<()> {
         Role::Feed(feed) => feed::run(&mut client, &config, feed)?,
         Role::Desk(desk) => desk::run(&mut client, &config, desk)?,
         Role::FeedInC { messages_per_s } => c::feed::run(&mut client, &orders.settings, *messages_per_s)?,
-        Role::DeskInC => c::desk::run(&mut client, &orders.settings)?,
+        Role::DeskInC(desk) => c::desk::run(&mut client, &orders.settings, desk)?,
     }
     client.note(Fact::Finished);
     client.recorder.flush();
@@ -116,6 +127,24 @@ impl Client {
 
     fn note(&self, fact: Fact<'_>) {
         self.recorder.note(self.clock.now(), fact);
+    }
+
+    /// Writes down the events of a poll that was called at `polled`, and works on them as the application would.
+    fn handle<'a>(&self, polled: Micros, facts: impl Iterator<Item = Fact<'a>>, labour: Option<Labour>) {
+        let mut now = self.clock.now();
+        for (number, fact) in facts.enumerate() {
+            if number == 0 {
+                self.recorder.note(polled, Fact::Polled);
+            }
+            self.recorder.note(now, fact);
+            if let (Fact::Message { .. }, Some(Labour { from, until, per_message })) = (fact, labour)
+                && (from..until).contains(&now)
+            {
+                self.clock.sleep_until(until.min(now + per_message));
+                let since = std::mem::replace(&mut now, self.clock.now());
+                self.recorder.note(now, Fact::Worked { since });
+            }
+        }
     }
 
     fn note_counters_if_due<I: IntoIterator<Item = (&'static str, u64)>>(&mut self, counters: impl FnOnce() -> I) {

@@ -8,3 +8,9 @@ pub(super) const TIME_TO_MEET: Micros = 500 * MS;
 pub(super) const TIME_TO_NOTICE: Micros = SECOND;
 /// The greatest latency, in clear time, of a pair that has no trouble of its own.
 pub(super) const CURRENT: Micros = 250 * MS;
+/// Running time in which a warning that has fallen due must reach an application that is polling.
+pub(super) const TIME_TO_WARN: Micros = 50 * MS;
+/// Four heartbeats. With less trouble than this in the second before, `Silent` or `Deaf` is a false alarm.
+pub(super) const CAUSE_FOR_SILENCE: Micros = 200 * MS;
+/// A desk that was held up may still be reading old heartbeats for this long.
+pub(super) const TIME_TO_DRAIN: Micros = SECOND;

@@ -2,11 +2,14 @@
 
 mod epoch;
 mod exercise;
+mod freshness;
 mod hardship;
+mod hearing;
 mod interest;
 mod limits;
 mod narrow;
 mod pair;
+mod screen;
 mod spans;
 mod story;
 mod tidings;
@@ -18,9 +21,11 @@ use lineside::MAX_MESSAGE_BYTES;
 
 use crate::record::{Life, Line, Run, Scene};
 use epoch::Epoch;
+use freshness::Freshness;
 use hardship::Hardship;
 use interest::Interest;
 use pair::Pair;
+use screen::Screen;
 use spans::NEVER;
 use story::{Reader, Story};
 use verdict::seconds;
@@ -32,7 +37,7 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     if run.is_keyed {
         let legible = run.legible_datagrams;
         verdict.check(Rule::Private, legible == 0, || format!("{legible} datagrams could be read without the key"));
-    } else if run.scene != Scene::Narrow {
+    } else if !matches!(run.scene, Scene::Narrow | Scene::Slow) {
         verdict.count("legible datagrams", run.legible_datagrams);
     }
     if let Some(bits_per_s) = run.carried_bits_per_s {
@@ -95,9 +100,6 @@ fn judge_desk<'a>(
     let mut reader = Reader { desk, epochs, verdict, stories: BTreeMap::new() };
     lines.iter().for_each(|&line| reader.read(line));
     let stories = reader.stories;
-    if desk.is_stranger {
-        return;
-    }
 
     let untold = Story::default();
     let members = epochs.values().filter(|epoch| !epoch.life.is_stranger);
@@ -114,6 +116,12 @@ fn judge_desk<'a>(
             hindered: hardship.hindered.iter().chain(epoch.hardship.hindered.iter()).collect(),
         })
         .collect();
+    let screen = Screen::read(desk, lines, &mut interest, verdict);
+    hearing::check(&pairs, &screen, began, verdict);
+    if desk.is_stranger {
+        return;
+    }
+    Freshness { lines, pairs: &pairs, screen: &screen }.check(&mut interest, verdict);
     for pair in &pairs {
         pair.check_messages(&mut interest, verdict);
         pair.check_tidings(&mut interest, verdict);

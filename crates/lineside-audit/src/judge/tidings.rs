@@ -1,17 +1,13 @@
 //! Whether a desk was told in time that a publisher had fallen silent, come back, closed, crashed or got a twin.
 
 use super::interest::Interest;
-use super::limits::{TIME_TO_MEET, TIME_TO_NOTICE};
+use super::limits::{CAUSE_FOR_SILENCE, TIME_TO_DRAIN, TIME_TO_MEET, TIME_TO_NOTICE};
 use super::pair::Pair;
 use super::spans::{NEVER, Spans};
 use super::verdict::{Rule, Verdict, seconds};
-use crate::record::{MS, Micros, SECOND};
+use crate::record::{Harm, MS, Micros, SECOND, Scene};
 
 const SILENT_WITHIN: Micros = 500 * MS;
-/// Four heartbeats. With less trouble than this in the second before, `Silent` is a false alarm.
-const CAUSE_FOR_SILENCE: Micros = 200 * MS;
-/// A desk that was held up may still be reading old heartbeats for this long.
-const TIME_TO_DRAIN: Micros = SECOND;
 /// Clear time, out of a linger of 500 ms, in which a close cannot be missed.
 const TIME_TO_HEAR_CLOSE: Micros = 300 * MS;
 
@@ -19,7 +15,7 @@ impl<'a> Pair<'a, '_> {
     pub fn check_tidings(&self, interest: &mut Interest<'a>, verdict: &mut Verdict) {
         let Some(announced) = self.story.announced else { return };
         let end = self.story.ended().unwrap_or(self.desk_end);
-        self.check_silence_is_told(announced, end, verdict);
+        self.check_silence_is_told(announced, end, interest, verdict);
         self.check_silence_is_true(end, verdict);
         self.check_ending(interest, verdict);
         self.check_names_had_no_time(verdict);
@@ -34,7 +30,13 @@ impl<'a> Pair<'a, '_> {
         }
     }
 
-    fn check_silence_is_told(&self, announced: Micros, end: Micros, verdict: &mut Verdict) {
+    fn check_silence_is_told(
+        &self,
+        announced: Micros,
+        end: Micros,
+        interest: &mut Interest<'a>,
+        verdict: &mut Verdict,
+    ) {
         let desk = self.desk_hardship;
         let severed: Spans = desk.severed.iter().chain(self.epoch.hardship.severed.iter()).collect();
         for (from, until) in severed.iter().filter(|(from, _)| (announced..end).contains(from)) {
@@ -44,7 +46,10 @@ impl<'a> Pair<'a, '_> {
             let standing = warnings.filter(|(_, back)| back.is_none_or(|back| back > from + SILENT_WITHIN));
             let told = standing.map(|(told, _)| *told).min().unwrap_or(NEVER);
             let took = desk.stopped.outside(from, told.min(until).min(end));
-            if !is_draining {
+            let mut topics = self.epoch.streams.values().flat_map(|stream| &stream.topics);
+            let is_wanted = topics
+                .any(|topic| interest.hold_at(topic, from).is_some_and(|hold| hold.dropped > from + SILENT_WITHIN));
+            if !is_draining && is_wanted {
                 verdict.measure("wait for Silent", took);
                 verdict.check(Rule::SilenceTold, took <= SILENT_WITHIN, || {
                     format!("{}: severed at {}, and not Silent for {}", self.name(), seconds(from), seconds(took))
@@ -56,6 +61,9 @@ impl<'a> Pair<'a, '_> {
     fn check_silence_is_true(&self, end: Micros, verdict: &mut Verdict) {
         for &(silent, back) in &self.story.silences {
             let trouble = self.hindered.within(silent - SECOND, silent);
+            if self.run.scene == Scene::Slow {
+                self.check_silence_is_not_our_own(silent, verdict);
+            }
             let lingered = self.clear(silent, back.unwrap_or(end));
             verdict.measure("wait for Back", lingered);
             verdict.check(Rule::SilenceTrue, trouble >= CAUSE_FOR_SILENCE && lingered <= TIME_TO_NOTICE, || {
@@ -67,6 +75,17 @@ impl<'a> Pair<'a, '_> {
                 )
             });
         }
+    }
+
+    /// A desk that is slow or paused has the publisher's packets in its own socket.
+    fn check_silence_is_not_our_own(&self, silent: Micros, verdict: &mut Verdict) {
+        let own = self.run.faults.iter().filter(|fault| fault.nodes.contains(&self.desk.node));
+        let on_its_link = own.filter(|fault| !matches!(fault.harm, Harm::Slow | Harm::Pause));
+        let trouble: Spans =
+            on_its_link.map(|fault| fault.at_most).chain(self.epoch.hardship.hindered.iter()).collect();
+        verdict.check(Rule::SilenceTrue, trouble.within(silent - SECOND, silent) >= CAUSE_FOR_SILENCE, || {
+            format!("{}: Silent at {}, of a publisher whose packets were arriving", self.name(), seconds(silent))
+        });
     }
 
     fn check_ending(&self, interest: &mut Interest<'a>, verdict: &mut Verdict) {

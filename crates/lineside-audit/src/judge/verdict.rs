@@ -6,10 +6,17 @@ use std::fmt;
 use crate::record::{MS, Micros, Scene};
 
 const EXAMPLES_KEPT: usize = 5;
+/// With more excused than this, a figure that only the excuses bring within its limit proves nothing.
+const MOST_STARVED_PERCENT: Micros = 20;
 
 /// They bind a crowd too, but it has no twins, no full window and no fault that outlasts one.
 const NOT_PROVOKED_BY_CROWD: [Rule; 4] = [Rule::Twins, Rule::RefusedOnlyWhenFull, Rule::FullWindow, Rule::NoStall];
 
+/// They bind every scene, but only one is sure to provoke them all.
+const PROVOKED_BY_SLOW: [Rule; 9] = {
+    use Rule::*;
+    [NeverYounger, LittleOlder, BehindTold, WarnedFirst, BehindTrue, AnswerTrue, DeafTold, DeafTrue, Alternating]
+};
 /// Which of these apply depends on the link's width, and on who was struck.
 const ONLY_BEHIND_A_BOTTLENECK: [Rule; 3] = [Rule::Spared, Rule::CaughtUp, Rule::Prompt];
 /// What every case of the narrow family puts to the test. The other rules bind it too.
@@ -58,6 +65,15 @@ rules! {
     Unmixed: "5", "nothing of an epoch follows its successor or its close";
     Ended: "5", "a crash ends in open notices, and a close in Closed";
     Twins: "5", "NameConflict and has_twin tell of two live epochs of one name, and of no others";
+    NeverYounger: "live", "a message is never older than its age says";
+    LittleOlder: "live", "nor younger by more than 50 ms and the network's delay";
+    BehindTold: "live", "a topic that lacks something 250 ms old, or cannot know, is Behind";
+    WarnedFirst: "live", "no poll hands over a message 250 ms old on a topic that is not Behind";
+    BehindTrue: "live", "Behind is said only in trouble, even of a quiet topic, and Current follows";
+    AnswerTrue: "live", "freshness never understates a topic's lag";
+    DeafTold: "live", "a desk that hears nobody for 500 ms, or only another key, is told so";
+    DeafTrue: "live", "Deaf and its cause are true, and Hearing follows";
+    Alternating: "live", "Behind and Current alternate, and so do Deaf and Hearing";
     Private: "key", "nothing passes to or from a stranger, and a key hides every message";
 }
 
@@ -65,7 +81,8 @@ rules! {
 #[derive(Default)]
 pub struct Verdict {
     scene: Scene,
-    tallies: [Tally; Rule::ALL.len()],
+    /// One for each rule.
+    tallies: Vec<Tally>,
     /// Sums that show what the run really put the bus through.
     exercised: BTreeMap<&'static str, u64>,
     /// The nearest that the bus came to each limit on time.
@@ -107,16 +124,26 @@ impl Verdict {
         let rules = Rule::ALL.iter().filter(|&&rule| self.tallies[rule as usize].checked == 0);
         let rules = rules.filter(|rule| match self.scene {
             Scene::Narrow => PROVOKED_BY_NARROW.contains(rule),
-            _ if ONLY_BEHIND_A_BOTTLENECK.contains(rule) => false,
+            Scene::Slow => PROVOKED_BY_SLOW.contains(rule),
+            _ if ONLY_BEHIND_A_BOTTLENECK.contains(rule) || PROVOKED_BY_SLOW.contains(rule) => false,
             Scene::Medley => true,
             _ => !NOT_PROVOKED_BY_CROWD.contains(rule),
         });
+        let was_starved = self.starved_percent() > MOST_STARVED_PERCENT;
+        let mut figures = self.figures.values();
+        let rests_on_excuses =
+            was_starved && figures.any(|figure| figure.limit.is_some_and(|limit| figure.by_the_clock > limit));
         let parts = self.exercised.iter().filter(|(_, count)| **count == 0).map(|(name, _)| name);
+        let parts = parts.chain(rests_on_excuses.then_some(&"a machine idle enough to judge speed by"));
         rules.map(|rule| format!("{rule:?}")).chain(parts.chain(&self.doubts).map(|name| name.to_string())).collect()
     }
 
+    fn starved_percent(&self) -> Micros {
+        100 - 100 * self.counted / self.shared.max(1)
+    }
+
     pub(super) fn new(scene: Scene) -> Self {
-        Self { scene, ..Self::default() }
+        Self { scene, tallies: Rule::ALL.iter().map(|_| Tally::default()).collect(), ..Self::default() }
     }
 
     pub(super) fn check(&mut self, rule: Rule, is_kept: bool, breach: impl FnOnce() -> String) -> bool {
@@ -172,11 +199,7 @@ impl fmt::Display for Verdict {
         let exercised: Vec<_> = self.exercised.iter().map(|(what, count)| format!("{what} {count}")).collect();
         let longest: Vec<_> = self.longest.iter().map(|(what, length)| format!("{what} {} ms", length / MS)).collect();
         writeln!(f, "Exercised: {}", exercised.join(", "))?;
-        writeln!(
-            f,
-            "The machine starved a desk or its feed for {}% of the time",
-            100 - 100 * self.counted / self.shared.max(1)
-        )?;
+        writeln!(f, "The machine starved a desk or its feed for {}% of the time", self.starved_percent())?;
         writeln!(f, "Longest, less faults and starvation: {}", longest.join(", "))?;
         for (what, Figure { clear, by_the_clock, limit }) in &self.figures {
             let limit = limit.map_or("no limit".into(), |limit| format!("limit {}", seconds(limit)));

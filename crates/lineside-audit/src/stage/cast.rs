@@ -21,6 +21,8 @@ pub(super) struct Cast {
     pub shared_cut: Option<(Vec<usize>, Mishap)>,
     /// Every host loses a few packets all the time.
     pub is_lossy: bool,
+    /// If there is one. That takes 42 s.
+    pub is_key_replaced: bool,
     /// The host of a desk whose packets are repeated, reordered and played again later.
     pub tapped_host: Option<usize>,
     /// Fewer than there are streams, so that streams share them and have reason to move.
@@ -35,6 +37,7 @@ pub(super) struct Node {
     pub role: Role,
     pub standing: Standing,
     pub memory_cap: Option<usize>,
+    pub socket_bytes: Option<usize>,
     pub starts_at: Micros,
     pub mishaps: Vec<Mishap>,
     pub seed: u64,
@@ -66,6 +69,7 @@ impl Cast {
             narrow_link: None,
             shared_cut: None,
             is_lossy: true,
+            is_key_replaced: true,
             tapped_host: None,
             groups: 96,
             feeds_end,
@@ -89,6 +93,7 @@ impl Cast {
             role,
             standing: Standing::Member,
             memory_cap: None,
+            socket_bytes: None,
             starts_at: self.random.random_range(0..SECOND),
             mishaps: Vec::new(),
             seed: self.random.random(),

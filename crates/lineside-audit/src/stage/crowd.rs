@@ -81,5 +81,5 @@ impl Cast {
 }
 
 fn desk(patterns: &[&str]) -> Desk {
-    Desk { patterns: patterns.iter().map(|&pattern| pattern.into()).collect(), rewind: 0, passing_patterns: Vec::new() }
+    Desk { patterns: patterns.iter().map(|&pattern| pattern.into()).collect(), ..Desk::default() }
 }

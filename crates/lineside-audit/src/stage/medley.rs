@@ -37,7 +37,7 @@ impl Cast {
                 has_watermarks: false,
             };
             cast.add(format!("{name}-feed"), FEED_RACK, Role::Feed(impostor)).standing = standing;
-            let desk = Desk { patterns: vec!["f1.>".into()], rewind: 0, passing_patterns: Vec::new() };
+            let desk = Desk { patterns: vec!["f1.>".into()], ..Desk::default() };
             cast.add(format!("{name}-desk"), 1, Role::Desk(desk)).standing = standing;
         }
         cast
@@ -96,7 +96,7 @@ impl Cast {
         patterns.extend(self.patterns(3));
         let passing_patterns = self.patterns(if is_fickle { 6 } else { 0 });
         let rewind = if self.random.random() { 0 } else { 2 * SECOND };
-        self.add(name, rack, Role::Desk(Desk { patterns, rewind, passing_patterns }))
+        self.add(name, rack, Role::Desk(Desk { patterns, rewind, passing_patterns, ..Desk::default() }))
     }
 
     fn patterns(&mut self, count: usize) -> Vec<String> {

@@ -6,6 +6,7 @@ mod keys;
 mod meddler;
 mod medley;
 mod narrow;
+mod slow;
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -39,6 +40,7 @@ pub fn perform(scene: Scene, seed: u64, is_keyed: bool, folder: &Path) -> Result
         Scene::Crowd => Cast::crowd(seed, crowd::NARROW),
         Scene::Rerun => Cast { groups: crowd::TOO_FEW_GROUPS, ..Cast::crowd(seed, crowd::NARROW) },
         Scene::Jam => Cast::crowd(seed, crowd::TOO_NARROW),
+        Scene::Slow => Cast::slow(seed),
         Scene::Narrow => bail!("this scene is performed one case at a time"),
     };
     perform_with(cast, Run { scene, is_keyed, ..Run::default() }, seed, folder)
@@ -75,7 +77,8 @@ fn perform_with(cast: Cast, run: Run, seed: u64, folder: &Path) -> Result<Run> {
         threads.push(scope.spawn(|| stage.cut_together()));
         threads.push(scope.spawn(|| stage.watch_tap()));
         threads.push(scope.spawn(|| stage.meter_bottleneck()));
-        threads.extend(stage.keys.as_ref().map(|keys| scope.spawn(|| keys.rotate(stage.clock))));
+        let keys = stage.keys.as_ref().filter(|_| stage.cast.is_key_replaced);
+        threads.extend(keys.map(|keys| scope.spawn(|| keys.rotate(stage.clock))));
         threads.into_iter().try_for_each(|thread| thread.join().expect("the stage does not panic"))
     })?;
     let run = std::mem::take(&mut *stage.run.lock());
@@ -107,18 +110,21 @@ impl Stage<'_> {
     fn play(&self, node: &Node) -> Result<()> {
         self.clock.sleep_until(node.starts_at);
         let mut number = 0;
+        let mut started = self.clock.now();
         let mut process = self.start(node, number)?;
         for &mishap in &node.mishaps {
             self.clock.sleep_until(mishap.at);
             let nodes = vec![node.name.clone()];
             match mishap.harm {
                 Harm::Kill | Harm::Close => {
-                    self.end(node, number, process, mishap.harm)?;
+                    self.end(node, (number, started), process, mishap.harm)?;
                     thread::sleep(duration(mishap.lasts));
-                    number += 1;
+                    (number, started) = (number + 1, self.clock.now());
                     process = self.start(node, number)?;
                 }
                 Harm::Pause => self.inflict(nodes, mishap, |on| if on { process.pause() } else { process.resume() })?,
+                // The client does this to itself.
+                Harm::Slow => self.inflict(nodes, mishap, |_| Ok(()))?,
                 Harm::Unplugged => {
                     self.inflict(nodes, mishap, |on| self.network.host(node.host).set_interface_up(!on))?
                 }
@@ -127,7 +133,7 @@ impl Stage<'_> {
         }
         let is_feed = node.role.is_feed();
         self.clock.sleep_until(if is_feed { self.cast.feeds_end } else { self.cast.desks_end() });
-        self.end(node, number, process, Harm::Close)
+        self.end(node, (number, started), process, Harm::Close)
     }
 
     fn trouble_uplink(&self) -> Result<()> {
@@ -225,6 +231,7 @@ impl Stage<'_> {
         ];
         let cap = if node.role.is_feed() { "window_bytes" } else { "held_bytes" };
         settings.extend(node.memory_cap.map(|bytes| (cap, bytes.to_string())));
+        settings.extend(node.socket_bytes.map(|bytes| ("socket_buffer_bytes", bytes.to_string())));
         match &self.keys {
             Some(keys) => {
                 settings.extend(keys.file_for(node.standing).map(|file| ("key_file", file.display().to_string())))
@@ -234,7 +241,7 @@ impl Stage<'_> {
         settings
     }
 
-    fn end(&self, node: &Node, number: u64, mut process: Process, how: Harm) -> Result<()> {
+    fn end(&self, node: &Node, (number, started): (u64, Micros), mut process: Process, how: Harm) -> Result<()> {
         let ending = self.clock.now();
         if how == Harm::Close {
             process.terminate()?;
@@ -254,6 +261,7 @@ impl Stage<'_> {
             is_feed,
             is_stranger: node.standing != Standing::Member,
             memory_cap: node.memory_cap.unwrap_or(if is_feed { defaults.window_bytes } else { defaults.held_bytes }),
+            started,
             ending,
             ended: self.clock.now(),
             was_killed: how == Harm::Kill,

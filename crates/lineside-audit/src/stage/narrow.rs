@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::cast::{Cast, FEED_RACK, Mishap};
-use crate::clients::Role;
+use crate::clients::{Desk, Role};
 use crate::record::{Bottleneck, Harm, MS, Micros, SECOND, WINDOW};
 
 /// What the feed took on its own link with no fault, framing included, at the tag `round-1`. Widths are multiples of
@@ -127,7 +127,8 @@ impl Case {
         let buffer_bytes = self.bits_per_s() / 8 * self.bottleneck.queue as u64 / SECOND as u64;
         cast.narrow_link = Some((link.0, link.1, Rate { bits_per_s: self.bits_per_s(), buffer_bytes }));
 
-        let add = |number| cast.add(format!("desk-{number}"), NARROW_RACK + 2 * number / DESKS, Role::DeskInC).host;
+        let desk = Role::DeskInC(Desk { patterns: vec!["steady.>".into()], ..Desk::default() });
+        let add = |number| cast.add(format!("desk-{number}"), NARROW_RACK + 2 * number / DESKS, desk.clone()).host;
         let hosts: Vec<_> = (0..DESKS).map(add).collect();
         if let Blow::Cut(desks) = self.blow {
             cast.shared_cut = Some((hosts[..desks].to_vec(), mishap(Harm::Cut)));

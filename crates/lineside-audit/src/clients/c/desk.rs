@@ -1,22 +1,21 @@
-//! A subscriber to everything, which writes down every event.
+//! A subscriber that holds its patterns for life, with no rewind, and writes down every event.
 
 use anyhow::Result;
 
 use super::handles::Subscriber;
-use crate::clients::{Client, POLL_TIMEOUT};
+use crate::clients::{Client, Desk, POLL_TIMEOUT};
 use crate::record::Fact;
 
-const PATTERN: &str = "steady.>";
-
-pub(in crate::clients) fn run(client: &mut Client, settings: &[(String, String)]) -> Result<()> {
+pub(in crate::clients) fn run(client: &mut Client, settings: &[(String, String)], desk: &Desk) -> Result<()> {
     let mut subscriber = Subscriber::open(settings)?;
-    client.note(Fact::Subscribing { pattern: PATTERN, rewind: 0 });
-    subscriber.subscribe(PATTERN)?;
-    client.note(Fact::Subscribed);
+    for pattern in &desk.patterns {
+        client.note(Fact::Subscribing { pattern, rewind: 0 });
+        subscriber.subscribe(pattern)?;
+        client.note(Fact::Subscribed);
+    }
     while client.is_running() {
-        let facts = subscriber.poll(POLL_TIMEOUT)?;
-        let now = client.clock.now();
-        facts.for_each(|fact| client.recorder.note(now, fact));
+        let polled = client.clock.now();
+        client.handle(polled, subscriber.poll(POLL_TIMEOUT)?, desk.labour);
         client.note_counters_if_due(|| subscriber.counters());
     }
     Ok(())

@@ -129,7 +129,14 @@ unsafe fn fact_of(event: &Event) -> Fact<'_> {
     };
     let source = Source { publisher, epoch: event.epoch };
     match event.kind {
-        event::LINESIDE_MESSAGE => Fact::Message { source, stream, topic, seq: event.seq, digest: xxh3_64(payload) },
+        event::LINESIDE_MESSAGE => Fact::Message {
+            source,
+            stream,
+            topic,
+            seq: event.seq,
+            digest: xxh3_64(payload),
+            age: Some(event::lineside_age_ns(Some(event)) as Micros / 1_000),
+        },
         event::LINESIDE_LOSS => Fact::Loss {
             source,
             stream,
@@ -142,6 +149,10 @@ unsafe fn fact_of(event: &Event) -> Fact<'_> {
         event::LINESIDE_BACK => Fact::Told(News::Back, source),
         event::LINESIDE_CLOSED => Fact::Told(News::Closed, source),
         event::LINESIDE_NAME_CONFLICT => Fact::Told(News::NameConflict, source),
+        event::LINESIDE_BEHIND => Fact::Behind { topic },
+        event::LINESIDE_CURRENT => Fact::Current { topic },
+        event::LINESIDE_DEAF => Fact::Deaf { is_other_key: event.cause == event::LINESIDE_CAUSE_OTHER_KEY },
+        event::LINESIDE_HEARING => Fact::Hearing,
         _ => Fact::Counter { name: "unknown_events", value: 1 },
     }
 }
