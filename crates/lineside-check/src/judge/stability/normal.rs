@@ -58,34 +58,40 @@ pub(super) fn judge(
 
     let calm = |span| Calm::of(terms, audits, run, span);
     let [before, after] = times.map(calm);
-    let compare = |figure: fn(&Calm) -> f64| {
-        if before.packets >= AMPLE_PACKETS {
-            return [figure(&before), figure(&after)];
-        }
-        let length = interval_length(terms.plan);
-        let each = |span: Span| {
-            (span.from..span.until)
-                .step_by(length as usize)
-                .map(move |from| figure(&calm(Span { from, until: from + length })))
-        };
-        [each(times[0]).fold(0.0, f64::max), each(times[1]).fold(f64::INFINITY, f64::min)]
+    let length = interval_length(terms.plan);
+    let intervals = times.map(|span| {
+        (span.from..span.until)
+            .step_by(length as usize)
+            .map(|from| calm(Span { from, until: from + length }))
+            .collect::<Vec<_>>()
+    });
+    // Gives the figure before and after, and in words the range of its intervals, which shows if an excess lasts.
+    let compare = |figure: fn(&Calm) -> f64, digits: usize| {
+        let [[low_before, high_before], [low_after, high_after]] = intervals.each_ref().map(|intervals| {
+            intervals.iter().map(figure).fold([f64::INFINITY, 0.0], |[low, high], own| [own.min(low), own.max(high)])
+        });
+        let [was, is] =
+            if before.packets >= AMPLE_PACKETS { [figure(&before), figure(&after)] } else { [high_before, low_after] };
+        let ranges = format!(
+            "{low_after:.digits$} to {high_after:.digits$} against {low_before:.digits$} to {high_before:.digits$}"
+        );
+        (was, is, format!("{is:.digits$} against {was:.digits$} (by interval, {ranges})"))
     };
 
     let mut failures = Vec::new();
-    let [packets_before, packets_after] = compare(|calm| calm.packets as f64 / calm.length_s);
+    let (was, is, words) = compare(|calm| calm.packets as f64 / calm.length_s, 0);
     if before.packets.max(after.packets) < FEWEST_PACKETS {
         pass_over("packets being back to normal", "there are too few");
-    } else if packets_after > TOLERANCE * packets_before * load.max(1.0) {
-        failures.push(format!("{packets_after:.0} packets a second against {packets_before:.0}"));
+    } else if is > TOLERANCE * was * load.max(1.0) {
+        failures.push(format!("packets a second were {words}"));
     }
-    let [tail_before, tail_after] = compare(|calm| calm.latencies.quantile_ms(0.999).unwrap_or(0.0));
+    let (was, is, words) = compare(|calm| calm.latencies.quantile_ms(0.999).unwrap_or(0.0), 2);
     if before.latencies.pairs() < FEWEST_PAIRS {
         pass_over("p99.9 being back to normal", "there are too few deliveries");
-    } else if tail_after > (TOLERANCE * tail_before).max(tail_before + TOLERANCE_MS) {
-        failures.push(format!("a p99.9 of {tail_after:.2} ms against {tail_before:.2}"));
+    } else if is > (TOLERANCE * was).max(was + TOLERANCE_MS) {
+        failures.push(format!("p99.9 in ms was {words}"));
     }
-    (!failures.is_empty())
-        .then(|| format!("from {:.1} s there was {}", seconds(times[1].from), failures.join(", and ")))
+    (!failures.is_empty()).then(|| format!("from {:.1} s, {}", seconds(times[1].from), failures.join(", and ")))
 }
 
 impl Calm {
