@@ -109,10 +109,21 @@ impl<'a> Audit<'a> {
         for (index, holding) in record.holdings.iter().enumerate() {
             for debt in debts(world, holding.topic, audit.held(holding)) {
                 audit.owed += length(&debt.owed);
-                match visits.get(&(index, debt.stream, debt.life.epoch)) {
+                let visit_in = |holding: usize| visits.get(&(holding, debt.stream, debt.life.epoch));
+                let mut tail = match visit_in(index) {
                     Some((visit, holes)) => audit.check_visit(&debt, visit, holes),
-                    None => audit.check_tail(&debt, debt.owed.clone()),
+                    None => debt.owed.clone(),
+                };
+                // What comes after a topic has been taken up again is on record under the new holding.
+                let mut later = (index + 1..record.holdings.len()).filter_map(visit_in);
+                while !tail.is_empty()
+                    && let Some((visit, holes)) = later.next().filter(|(it, _)| debt.index(it.first) <= tail.start)
+                {
+                    let is_of_tail = |hole: &&Hole| debt.index(hole.first) < tail.end;
+                    let holes: Vec<_> = holes.iter().copied().filter(is_of_tail).collect();
+                    tail = audit.check_visit(&Debt { owed: tail.clone(), ..debt }, visit, &holes);
                 }
+                audit.check_tail(&debt, tail);
             }
         }
         audit.check_overdue();
@@ -145,7 +156,8 @@ impl<'a> Audit<'a> {
         }
     }
 
-    fn check_visit(&mut self, debt: &Debt<'a>, visit: &Visit, holes: &[&Hole]) {
+    /// Returns the owed pairs that come after the visit.
+    fn check_visit(&mut self, debt: &Debt<'a>, visit: &Visit, holes: &[&Hole]) -> Range<u64> {
         let head = common(&debt.owed, &(0..debt.index(visit.first)));
         if let Some(lost) = self.lose(debt, head.clone(), None) {
             let detail = format_args!("began at {}, but {} were owed too", visit.first, debt.numbers(&head));
@@ -158,9 +170,7 @@ impl<'a> Audit<'a> {
                 self.check_notice(debt, hole, lost);
             }
         }
-        if !visit.closed {
-            self.check_tail(debt, common(&debt.owed, &(debt.index(visit.next)..u64::MAX)));
-        }
+        if visit.closed { 0..0 } else { common(&debt.owed, &(debt.index(visit.next)..u64::MAX)) }
     }
 
     /// `owed` is when the owed messages among those that it names were scheduled.
@@ -170,6 +180,11 @@ impl<'a> Audit<'a> {
         let newest = notice.last.map(|last| debt.timetable.time_of(debt.index(last)));
         let publisher_lives = notice.at + error < debt.life.span.until;
         let subscribing = Span { from: debt.held.from - MARGIN, until: debt.held.from + MARGIN };
+        // An earlier subscription to the topic may still be owed its notice.
+        let was_held = || {
+            let topic = self.plan().streams[debt.stream].topic;
+            self.record.holdings.iter().any(|holding| holding.topic == topic && holding.span.contains(oldest))
+        };
 
         let (breach, why) = if newest.is_some_and(|newest| newest > debt.life.dead_by.min(notice.at + error)) {
             (Breach::WrongRange, "names messages that had not been published".to_owned())
@@ -179,7 +194,7 @@ impl<'a> Audit<'a> {
             newest.filter(|newest| publisher_lives && notice.at + error < newest + self.plan().window)
         {
             (Breach::EarlyNotice, format!("came {:.6} s after the last was scheduled", seconds(notice.at - newest)))
-        } else if oldest < subscribing.from - error && impaired.gaps_in(subscribing) == [subscribing] {
+        } else if oldest < subscribing.from - error && impaired.gaps_in(subscribing) == [subscribing] && !was_held() {
             (Breach::WrongRange, format!("reaches {:.3} s before the subscription", seconds(debt.held.from - oldest)))
         } else if let Some(due) =
             owed.map(|owed| self.deadline(debt.publisher, owed.from)).filter(|&due| notice.at > due)
@@ -210,7 +225,7 @@ impl<'a> Audit<'a> {
         let impaired_to_the_end = impaired.contains(plan.end);
         let hopeless = impaired.around(oldest).is_some_and(|span| span.until > plan.end);
 
-        self.waiting |= left == FOREVER && !never_heard_of && !hopeless;
+        self.waiting |= (left == FOREVER || !left_first && self.stopped.is_none()) && !never_heard_of && !hopeless;
         self.lose(debt, tail.clone(), Some(if never_heard_of { debt.life.span.until } else { left }));
         if left_first || never_heard_of || impaired_to_the_end {
             self.let_off += length(&tail);

@@ -111,6 +111,31 @@ fn a_topic_dropped_before_it_was_settled_needs_an_impairment() {
 }
 
 #[test]
+fn what_a_dropped_topic_was_owed_counts_though_it_comes_after_the_topic_is_taken_up_again() {
+    for (is_withheld, breaches) in [(false, &[][..]), (true, &[Unsettled])] {
+        let mut bus = Bus::with(&[]);
+        if is_withheld {
+            bus.withhold(0, 0.0, 1.5);
+        }
+        bus.stall(-1.0, 3.0);
+        bus.add(2.0, Event::Unsubscribe(0));
+        bus.add(2.5, Event::Subscribe(0));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn a_notice_may_reach_back_into_an_earlier_subscription_but_not_into_the_time_between() {
+    for (lost_from_s, breaches) in [(3.7, &[][..]), (4.051, &[WrongRange])] {
+        let mut bus = Bus::with(&[]);
+        bus.lose(lost_from_s, 4.5, 4.51 + lineside_workload::seconds(bus.plan.window));
+        bus.add(4.05, Event::Unsubscribe(0));
+        bus.add(4.5, Event::Subscribe(0));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
 fn a_notice_comes_after_the_window_and_within_a_second_of_it() {
     for (noticed_s, breaches) in [(6.1, &[EarlyNotice][..]), (6.5, &[]), (7.2, &[Late])] {
         let mut bus = Bus::with(&[]);
