@@ -50,7 +50,7 @@ From the requirements, the README, [promises.md](../docs/promises.md), the other
 | 1. In order, once, whole | `InOrder`, `Genuine` | Numbers only rise, through overlapping and changing subscriptions. Topic and digest are what that epoch published |
 | Copies, reordering and recordings change nothing | `InOrder`, `Unmixed` | The same, at a desk whose cable is meddled with |
 | Streams count from 1; a refusal uses no number | `Numbered` | Of every call to `publish` |
-| Only what was asked for | `Wanted` | Of every message, and every notice that names a stream. Nothing comes after `unsubscribe` |
+| Only what was asked for | `Wanted` | Of every message, and every notice that names a stream. After `unsubscribe` a message must be older than the call, and a notice must follow trouble |
 | 2. No silent gap, from the call to `subscribe` | `NoSilentGap` | Every owed message is delivered or named before its stream moves on or its epoch ends. That includes late topics and rewinds |
 | Notices are exact | `ExactNotice`, `NoHistory` | They name published messages, with the true cause. Nothing starts over 100 ms early |
 | Topics whose names never arrived are told of, as the stream `>` | `ExactNotice`, `Unmixed` | The epoch is over or has a twin, and has a stream that the desk was told nothing of, declared under 500 ms of clear time before. It comes once, and last. It settles no message, and stands in for no other notice, nor for `Silent` |

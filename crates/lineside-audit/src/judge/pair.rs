@@ -71,8 +71,14 @@ impl<'a> Pair<'a, '_> {
                     let holds = stream.topics.iter().filter_map(|topic| interest.hold_at(topic, at));
                     let oldest = holds.min_by_key(|hold| hold.asked);
                     let wanted = if fate == Fate::Delivered { interest.hold_at(message.topic, at) } else { oldest };
-                    verdict.check(Rule::Wanted, wanted.is_some(), case);
-                    self.check_start(oldest, message, (at, fate), verdict, case);
+                    let is_wanted = wanted.is_some() || self.is_parting(interest, stream, message, (at, fate));
+                    verdict.check(Rule::Wanted, is_wanted, case);
+                    // What an earlier subscription was owed is no history of a later one.
+                    let is_owed_earlier =
+                        interest.hold_at(message.topic, message.offered).is_some_and(|hold| hold.dropped < at);
+                    if !is_owed_earlier {
+                        self.check_start(oldest, message, (at, fate), verdict, case);
+                    }
                 }
                 let holds = interest.holds(message.topic);
                 if let Some(&hold) = holds.iter().rfind(|hold| self.is_owed(hold, message)) {
@@ -84,6 +90,22 @@ impl<'a> Pair<'a, '_> {
                 moved_on = fate.map_or(moved_on, |(at, _)| at);
             }
         }
+    }
+
+    /// After a topic is dropped, a message may come only if it is older than the call, and a notice only through trouble.
+    fn is_parting(
+        &self,
+        interest: &mut Interest<'a>,
+        stream: &Stream<'a>,
+        message: &Published<'a>,
+        (at, fate): (Micros, Fate),
+    ) -> bool {
+        let mut dropped = |topic| interest.holds(topic).iter().map(|hold| hold.dropped).rfind(|&dropped| dropped < at);
+        if fate == Fate::Delivered {
+            return dropped(message.topic).is_some_and(|dropped| message.offered < dropped);
+        }
+        let mut since = stream.topics.iter().filter_map(|topic| Some(dropped(topic)? - TIME_TO_MEET));
+        since.any(|since| self.clear(since, at) < at - since)
     }
 
     pub fn is_owed(&self, hold: &Hold, message: &Published<'_>) -> bool {
