@@ -385,7 +385,7 @@ enum lineside_status lineside_subscribe(struct lineside_subscriber *subscriber,
                                         uint64_t *subscription_id);
 
 /**
- * Ends a subscription.
+ * Ends a subscription. A subscriber that is behind still gets what was published before the call, or notices for it.
  */
 enum lineside_status lineside_unsubscribe(struct lineside_subscriber *subscriber, uint64_t subscription_id);
 

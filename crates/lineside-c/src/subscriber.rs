@@ -58,7 +58,7 @@ pub unsafe extern "C" fn lineside_subscribe(
     })
 }
 
-/// Ends a subscription.
+/// Ends a subscription. A subscriber that is behind still gets what was published before the call, or notices for it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_unsubscribe(subscriber: Option<&mut Subscriber>, subscription_id: u64) -> Status {
     guard(|| {

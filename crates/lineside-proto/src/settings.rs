@@ -16,9 +16,9 @@ pub const MAX_TOPICS: usize = 1 << 16;
 /// How often a publisher describes itself on the control group.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = ms(50);
 
-/// Desks take no names from a publisher until it has welcomed them. So a new one multicasts its names at these uptimes: when
-/// most have been welcomed, in case it is about to crash, and when all have.
-pub(crate) const FIRST_NAMES_AT: [Duration; 2] = [ms(8), ms(20)];
+/// A new publisher multicasts its names at once, in case it is about to crash, and again at this uptime, when all desks
+/// have been welcomed, for those that lost them or had no room to keep them until then.
+pub(crate) const NAMES_AGAIN_AT: Duration = ms(20);
 
 /// What describes a bus and bounds a process's memory.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -45,6 +45,15 @@ found! {
     large_messages_on_two_lanes_are_put_together_side_by_side,
     messages_of_two_pieces_do_not_wait_for_large_ones,
     one_feed_does_not_keep_the_room_for_large_messages,
+    a_topic_dropped_during_an_outage_is_still_owed,
+    a_late_desk_that_drops_a_topic_is_still_owed,
+}
+
+#[test]
+fn publishers_that_restart_together_do_not_swamp_their_desks() {
+    let outcome = trial(include_str!("found/publishers_that_restart_together_do_not_swamp_their_desks.toml"));
+    let report = outcome.unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 10.0), "{report}");
 }
 
 #[test]

@@ -87,6 +87,8 @@ impl Subscriber {
     }
 
     /// Ends a subscription, and says whether it existed.
+    ///
+    /// A subscriber that is behind still gets what was published before the call, or notices for it.
     pub fn unsubscribe(&mut self, id: SubscriptionId) -> Result<bool> {
         self.take_back_events();
         let now = clock::now();

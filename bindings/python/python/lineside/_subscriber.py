@@ -61,7 +61,10 @@ class Subscriber:
         return self._native.subscribe(pattern, timedelta(seconds=_seconds(rewind)))
 
     def unsubscribe(self, subscription: int) -> bool:
-        """Ends a subscription, and says whether it existed. A batch that iteration has begun is still finished."""
+        """Ends a subscription, and says whether it existed. A batch that iteration has begun is still finished.
+
+        A subscriber that is behind still gets what was published before the call, or notices for it.
+        """
         return self._native.unsubscribe(subscription)
 
     def poll(self, timeout: Span | None = None) -> list[Event]:

@@ -6,11 +6,14 @@ use rand::Rng;
 
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
-use crate::time::ms;
+use crate::time::{ms, us};
 
 /// News is repeated quickly, so that one lost heartbeat does not cost a subscriber a whole interval.
 const QUICK_INTERVAL: Duration = ms(8);
 const QUICK_BEATS: u8 = 4;
+
+/// The beats after the very first, by uptime. Each carries the names declared since, so that a short life is known by them.
+const EARLY_BEATS: [Duration; 4] = [us(100), ms(1), ms(3), QUICK_INTERVAL];
 
 const BRISKNESS: u32 = 3;
 
@@ -20,6 +23,7 @@ const PAGES_PER_BEAT: u8 = 16;
 #[derive(Debug)]
 pub(super) struct Beacon {
     interval: Duration,
+    born_at: Instant,
     last_at: Instant,
     next_at: Instant,
     quick_beats_left: u8,
@@ -35,6 +39,7 @@ impl Beacon {
         Self {
             // Publishers that start together must drift apart, or their heartbeats would reach a full queue as one burst.
             interval: HEARTBEAT_INTERVAL.mul_f64(rng.random_range(0.9..1.0)),
+            born_at: now,
             last_at: now - QUICK_INTERVAL,
             next_at: now,
             quick_beats_left: QUICK_BEATS,
@@ -70,8 +75,12 @@ impl Beacon {
         let is_brisk = self.is_brisk && self.pages_sent == 1;
         let usual = if is_brisk { self.interval / BRISKNESS } else { self.interval };
         self.pages_sent = 0;
-        self.quick_beats_left = self.quick_beats_left.saturating_sub(1);
         self.last_at = now;
+        if let Some(at) = EARLY_BEATS.map(|uptime| self.born_at + uptime).into_iter().find(|&at| at > now) {
+            (self.next_at, self.quick_beats_left) = (at, QUICK_BEATS - 1);
+            return;
+        }
+        self.quick_beats_left = self.quick_beats_left.saturating_sub(1);
         self.next_at = now + if self.quick_beats_left > 0 { QUICK_INTERVAL } else { usual };
     }
 }

@@ -9,7 +9,7 @@ use super::catalog::Catalog;
 use super::fetch::write_run;
 use super::playhead::Playhead;
 use super::window::Window;
-use crate::settings::FIRST_NAMES_AT;
+use crate::settings::NAMES_AGAIN_AT;
 use crate::time::ms;
 use crate::wire::{Body, Data, LaneHeader, List, Want};
 use crate::{Epoch, Group, Instant, Position, Purpose, StreamId, Transmit};
@@ -28,7 +28,8 @@ struct Debutant {
 #[derive(Debug)]
 pub(super) struct Debut {
     epoch: Epoch,
-    begins_at: Instant,
+    /// Desks drop names that come before an epoch's first heartbeat.
+    has_beaten: bool,
     repeats_at: Option<Instant>,
     topics_named: u32,
     streams_named: usize,
@@ -39,11 +40,10 @@ pub(super) struct Debut {
 
 impl Debut {
     pub fn new(now: Instant, epoch: Epoch) -> Self {
-        let [begins_at, repeats_at] = FIRST_NAMES_AT.map(|uptime| now + uptime);
         Self {
             epoch,
-            begins_at,
-            repeats_at: Some(repeats_at),
+            has_beaten: false,
+            repeats_at: Some(now + NAMES_AGAIN_AT),
             topics_named: 0,
             streams_named: 0,
             debutants: Vec::new(),
@@ -67,7 +67,7 @@ impl Debut {
         if self.repeats_at.take_if(|at| now >= *at).is_some() {
             self.topics_named = 0;
         }
-        if now >= self.begins_at && self.has_news(catalog) {
+        if self.has_beaten && self.has_news(catalog) {
             let streams = (self.streams_named..window.stream_count()).map(|index| StreamId(index as u32));
             let (next, until) = (Position::start_of(1), now + LASTS);
             self.debutants.extend(streams.map(|stream| Debutant { stream, next, until }));
@@ -92,6 +92,6 @@ impl Debut {
     }
 
     pub fn end_beat(&mut self) {
-        self.has_had_turn = false;
+        (self.has_had_turn, self.has_beaten) = (false, true);
     }
 }

@@ -75,6 +75,7 @@ impl Lanes {
 
     pub fn open_at(&mut self, time: Instant) {
         self.opens_at = time;
+        self.playhead.open_at(time);
     }
 
     pub fn count_heard(&self) -> usize {

@@ -23,6 +23,7 @@ mod lanes;
 mod layout;
 mod log;
 mod map;
+mod opening;
 mod playhead;
 mod protection;
 mod ration;

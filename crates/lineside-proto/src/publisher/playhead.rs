@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::opening::Opening;
 use super::window::Window;
 use crate::budget::Budget;
 use crate::time::ms;
@@ -38,11 +39,16 @@ pub(super) struct Playhead {
     /// After a stop: the pace, and until when it holds.
     throttle: Option<(Budget, Instant)>,
     rerun: Option<Schedule>,
+    opening: Option<Opening>,
 }
 
 impl Playhead {
     pub fn add_stream(&mut self) {
         self.next.push(Position::start_of(1));
+    }
+
+    pub fn open_at(&mut self, time: Instant) {
+        self.opening = Some(Opening::new(time));
     }
 
     /// Takes note of a message that was just added to the window.
@@ -111,6 +117,18 @@ impl Playhead {
         loop {
             let stream = *self.waiting.front().filter(|_| now >= self.not_before)?;
             let next = &mut self.next[stream.index()];
+            if let Some(opening) = &mut self.opening
+                && let Some(address) = window.address(stream, next.seq)
+            {
+                match opening.release_at(window.published_at(address)) {
+                    Some(at) if now < at => {
+                        self.not_before = at;
+                        return None;
+                    }
+                    Some(_) => {}
+                    None => self.opening = None,
+                }
+            }
             if let Some(Schedule { since, starts_at }) = self.rerun
                 && let Some(address) = window.address(stream, next.seq)
             {
@@ -133,6 +151,7 @@ impl Playhead {
     #[inline]
     fn finish_message(&mut self, now: Instant) {
         self.waiting.pop_front();
+        self.opening.take_if(|_| self.waiting.is_empty());
         if self.is_drained() && self.rerun.take().is_some() {
             self.waiting.shrink_to_fit();
         }

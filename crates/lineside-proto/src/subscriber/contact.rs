@@ -8,7 +8,7 @@ use rand::Rng;
 use super::baseline::Baseline;
 use super::retry::Retry;
 use crate::Instant;
-use crate::settings::FIRST_NAMES_AT;
+use crate::settings::NAMES_AGAIN_AT;
 use crate::time::{ms, us};
 use crate::wire::{Hello, List, Report, Strain, Tag, Welcome};
 
@@ -52,13 +52,15 @@ pub(super) struct Contact {
 }
 
 impl Contact {
-    pub fn new(now: Instant, address: SocketAddrV4, rng: &mut impl Rng) -> Self {
+    pub fn new(now: Instant, address: SocketAddrV4, uptime: Duration, rng: &mut impl Rng) -> Self {
         let stagger = us(rng.random_range(0..8000));
+        // A life that ends before it has answered is never told, and the young are the likeliest to crash.
+        let greets_at = if uptime < NAMES_AGAIN_AT { now } else { now + stagger };
         Self {
             address,
             token: None,
             nonce: Tag(rng.random()),
-            hello: Retry::at(now + stagger),
+            hello: Retry::at(greets_at),
             stagger,
             news_at: now,
             round_trip: Duration::ZERO,
@@ -111,7 +113,7 @@ impl Contact {
 
     /// A time of ours by which the publisher has multicast its first names. Before then they are not worth asking for.
     pub fn named_by(&self) -> Instant {
-        self.clock.0 + (FIRST_NAMES_AT[1] + NAMES_WITHIN) - self.clock.1
+        self.clock.0 + (NAMES_AGAIN_AT + NAMES_WITHIN) - self.clock.1
     }
 
     /// A time of ours at which the publisher had certainly not yet died.

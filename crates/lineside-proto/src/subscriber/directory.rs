@@ -64,6 +64,10 @@ impl Directory {
         self.streams[stream.index()].wanted_topics > 0
     }
 
+    pub fn wanted_topics(&self, stream: StreamId) -> usize {
+        self.streams[stream.index()].wanted_topics as usize
+    }
+
     /// Returns the topic's stream.
     pub fn set_wanted(&mut self, topic: TopicId, is_wanted: bool) -> StreamId {
         let entry = &mut self.topics[topic.0 as usize];

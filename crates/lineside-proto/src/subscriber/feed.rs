@@ -10,6 +10,7 @@ use super::contact::Contact;
 use super::convoy::Convoy;
 use super::desk::Desk;
 use super::directory::Directory;
+use super::early_names::EarlyNames;
 use super::fetcher::{Fetcher, Terms};
 use super::freshness::Monitor;
 use super::hunger::Hunger;
@@ -63,6 +64,7 @@ pub(super) struct Feed {
     company: Company,
     narrator: Narrator,
     topics_declared: u32,
+    early_names: EarlyNames,
     streams: Streams,
     lanes: Lanes,
     tuned_at: Instant,
@@ -72,20 +74,29 @@ pub(super) struct Feed {
     hunger: Hunger,
     convoy: Convoy,
     lookup: Retry,
+    /// The first name that is worth asking for.
+    next_name: u32,
     locator: Locator,
     wake_at: Instant,
 }
 
 impl Feed {
-    pub fn new(now: Instant, slot: usize, epoch: Epoch, name: &str, address: SocketAddrV4, desk: &mut Desk) -> Self {
+    pub fn new(
+        now: Instant,
+        slot: usize,
+        epoch: Epoch,
+        beat: &Heartbeat<'_>,
+        address: SocketAddrV4,
+        desk: &mut Desk,
+    ) -> Self {
         Self {
             epoch,
-            name: name.into(),
-            name_hash: xxh3_128(name.as_bytes()),
+            name: beat.name.into(),
+            name_hash: xxh3_128(beat.name.as_bytes()),
             standing: Standing::Pending,
             found_at: now,
             ended_at: Instant::NEVER,
-            contact: Contact::new(now, address, &mut desk.rng),
+            contact: Contact::new(now, address, beat.uptime, &mut desk.rng),
             pulse: Pulse::default(),
             survey: Survey::default(),
             has_stirred: false,
@@ -95,6 +106,7 @@ impl Feed {
             company: Company::Few,
             narrator: Narrator::new(slot),
             topics_declared: 0,
+            early_names: EarlyNames::default(),
             streams: Streams::new(slot),
             lanes: Lanes::default(),
             tuned_at: now,
@@ -103,6 +115,7 @@ impl Feed {
             hunger: Hunger::default(),
             convoy: Convoy::default(),
             lookup: Retry::IDLE,
+            next_name: 0,
             locator: Locator::new(&mut desk.rng),
             wake_at: now,
         }
@@ -194,8 +207,8 @@ impl Feed {
 
     /// A subscription with this pattern has begun or ended.
     pub fn reconsider(&mut self, now: Instant, pattern: &str, desk: &mut Desk) {
-        self.streams.reconsider(pattern, desk);
-        if self.streams.needs_tuning {
+        self.streams.reconsider(now, pattern, self.is_over(), &self.survey.clock, desk);
+        if self.streams.needs_tuning || self.lacks_names() {
             self.follow_up(now, desk);
         }
     }
@@ -294,7 +307,7 @@ impl Feed {
 
     /// Shows the monitor how far the application lags on each of its topics.
     pub fn survey(&mut self, now: Instant, monitor: &mut Monitor, desk: &mut Desk) {
-        let lacks_names = self.lacks_names();
+        let lacks_names = self.streams.skim.may_lack_wanted(self.directory().topic_count(), self.topics_declared);
         let (directory, streams) = self.streams.with_names();
         self.survey.update(self.standing == Standing::Current, lacks_names, streams);
         let (owed_for, notices) = (|| desk.subscriptions.owed_for(now), &mut desk.inbox.notices);
@@ -358,7 +371,7 @@ impl Feed {
         match body {
             Body::Replay(_) | Body::SharedReplay(_) => true,
             Body::Located(located) => located.streams.clone().next().is_some(),
-            Body::Catalog(page) => self.lookup.is_waiting() && page.first_topic <= self.directory().topic_count(),
+            Body::Catalog(page) => self.lookup.is_waiting() && page.first_topic <= self.next_name,
             _ => false,
         }
     }
@@ -412,12 +425,15 @@ impl Feed {
             self.contact.hear(now, welcome.uptime);
             self.survey.clock.learn(now, Instant::from_nanos(welcome.stamp.0), welcome.uptime);
             self.lanes.backoff.round_trip = self.contact.round_trip();
+            std::mem::take(&mut self.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
             self.follow_up(now, desk);
         }
     }
 
     fn handle_catalog(&mut self, now: Instant, page: &Catalog<'_>, desk: &mut Desk) {
-        if self.contact.token().is_some() && self.streams.learn_names(page, desk) {
+        if self.contact.token().is_none() {
+            self.early_names.keep(page);
+        } else if self.streams.learn_names(page, &self.contact, desk) {
             self.lookup = Retry::IDLE;
             if page.more {
                 self.lookup.sent(now, self.contact.answer_time());
@@ -432,7 +448,9 @@ impl Feed {
         if self.is_over() {
             return;
         }
-        if self.lacks_names() && desk.topic_room > 0 {
+        let kept = self.directory().topic_count();
+        if let Some(next_name) = self.streams.skim.next_name(kept, desk.topic_room, self.topics_declared) {
+            self.next_name = next_name;
             self.lookup.request_by(now.max(self.contact.named_by()));
         } else {
             self.lookup = Retry::IDLE;
@@ -442,6 +460,7 @@ impl Feed {
         }
         self.tell(desk);
         self.streams.start_those_owed_everything(&self.contact, desk);
+        self.streams.finish_partings(desk);
         self.locator.reconsider(now, &self.streams);
         if self.lag.is_behind() || self.streams.all().iter().any(Stream::has_hole) {
             self.fetcher.wake(now);
@@ -469,8 +488,9 @@ impl Feed {
 
     fn tell(&mut self, desk: &mut Desk) {
         if self.standing == Standing::Current {
-            let is_wanted = self.streams.wanted().next().is_some();
-            let facts = Facts { is_wanted, has_twin: self.has_twin, is_silent: self.is_stale() };
+            let is_shut_out = self.streams.skim.is_shut_out(self.directory().topic_count(), desk.topic_room);
+            let is_wanted = is_shut_out || self.streams.wanted().next().is_some();
+            let facts = Facts { is_wanted, has_twin: self.has_twin, is_silent: is_shut_out || self.is_stale() };
             self.narrator.tell(facts, &mut desk.inbox);
         }
     }
@@ -496,7 +516,7 @@ impl Feed {
         }
         if now >= self.lookup.due_at() {
             self.lookup.sent(now, self.contact.answer_time());
-            let lookup = Lookup { token, first_topic: self.directory().topic_count() };
+            let lookup = Lookup { token, first_topic: self.next_name };
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
         if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, desk, buffer) {

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use super::feed::Feed;
 use super::freshness::{Notice, Notices};
+use super::parting::GRACE;
 use crate::wire::{Record, Stamp};
 use crate::{Cause, Event, Instant, Loss, Message, Seq, StreamId, TopicId};
 
@@ -90,12 +91,13 @@ impl Inbox {
         }
     }
 
-    /// Withdraws the messages and losses that nobody subscribes to any more.
-    pub fn withdraw_unwanted(&mut self, feeds: &[Option<Feed>]) {
+    /// Withdraws the messages that nobody subscribes to any more, unless they are old enough to be owed.
+    pub fn withdraw_unwanted(&mut self, now: Instant, feeds: &[Option<Feed>]) {
         self.entries.drain(..std::mem::take(&mut self.taken));
         self.entries.retain(|(slot, happening)| match (happening, &feeds[*slot]) {
-            (Happening::Message { topic, .. }, Some(feed)) => feed.directory().is_wanted(*topic),
-            (Happening::Loss { stream, .. }, Some(feed)) => feed.directory().is_stream_wanted(*stream),
+            (&Happening::Message { topic, stamp, .. }, Some(feed)) => {
+                feed.directory().is_wanted(topic) || feed.survey.clock.age(now, stamp.uptime()) > GRACE
+            }
             _ => true,
         });
     }

@@ -74,7 +74,7 @@ impl Locator {
         self.sent += 1;
         let nonce = Tag(self.secret.wrapping_add(self.sent));
         // A stream is not started before all its names are known, unless there is no room for more.
-        let topics = if desk.topic_room == 0 { MAX_TOPICS as u32 } else { streams.directory.topic_count() };
+        let topics = if streams.has_room(desk) { streams.directory.topic_count() } else { MAX_TOPICS as u32 };
         let mut writer = Body::Locate(Locate { token, nonce, topics, streams: List::default() }).start(epoch, buffer);
         for (stream, join) in streams.locating() {
             if !writer.try_put(&Since { stream, uptime: contact.uptime_at(join.since), rewind: join.rewind }) {

@@ -13,6 +13,7 @@ mod convoy;
 mod decoder;
 mod desk;
 mod directory;
+mod early_names;
 mod feed;
 mod fetcher;
 mod freshness;
@@ -28,12 +29,14 @@ mod loss_meter;
 mod narrator;
 mod overdue;
 mod pace;
+mod parting;
 mod pulse;
 mod reading;
 mod recent;
 mod reordering;
 mod retry;
 mod shelf;
+mod skim;
 mod strain_meter;
 mod stream;
 mod streams;
@@ -73,7 +76,7 @@ use crate::{
 const MAX_FEEDS: usize = 1024;
 const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
 
-/// Topic names known at once, over all publishers. Topics beyond that cannot be subscribed to, and are counted.
+/// Topic names known at once, over all publishers. Those that do not fit are counted, and `skim` reads them.
 const MAX_KNOWN_TOPICS: usize = 1 << 18;
 
 const REVIEW_INTERVAL: Duration = ms(25);
@@ -121,7 +124,7 @@ impl Subscriber {
             hearing: Hearing::default(),
             is_hurried: false,
             desk: Desk {
-                subscriptions: Subscriptions::default(),
+                subscriptions: Subscriptions::new(settings.window),
                 inbox: Inbox::default(),
                 hold: Hold::new(settings.held_bytes),
                 ring: Ring::default(),
@@ -152,11 +155,14 @@ impl Subscriber {
         Ok(id)
     }
 
-    /// Ends a subscription, and withdraws waiting events that only it wanted. Says whether it existed.
+    /// Ends a subscription, and says whether it existed.
+    ///
+    /// It is still owed what was published up to 250 ms ago. Unless all that is known to have been told, its messages
+    /// and notices go on coming, as far as this call. Otherwise newer messages that are waiting are withdrawn.
     pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
-        let Some(pattern) = self.desk.subscriptions.remove(id) else { return false };
+        let Some(pattern) = self.desk.subscriptions.remove(now, id) else { return false };
         self.each_feed(|feed, desk| feed.reconsider(now, &pattern, desk));
-        self.desk.inbox.withdraw_unwanted(&self.feeds);
+        self.desk.inbox.withdraw_unwanted(now, &self.feeds);
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.monitor.forget_unwanted(is_wanted, &mut self.desk.inbox.notices);
         true
@@ -311,7 +317,7 @@ impl Subscriber {
                 self.feeds.push(None);
                 self.feeds.len() - 1
             });
-            self.feeds[slot] = Some(Feed::new(now, slot, epoch, beat.name, from, &mut self.desk));
+            self.feeds[slot] = Some(Feed::new(now, slot, epoch, beat, from, &mut self.desk));
             self.slots.insert(epoch, slot);
             return Some(slot);
         };
@@ -398,7 +404,9 @@ impl Subscriber {
         let is_crowded = self.feeds.iter().flatten().filter(|feed| is_proven(feed)).count() > NEARLY_FULL;
         let silent = self.feeds.iter_mut().flatten().filter(|feed| is_proven(feed) && feed.pulse.is_silent());
         let longest = silent.max_by_key(|feed| feed.pulse.quiet())?;
-        (is_crowded || (self.desk.topic_room == 0 && longest.pulse.has_expired(now, &longest.contact))).then(|| {
+        let is_spent = longest.pulse.has_expired(now, &longest.contact);
+        let room = self.desk.topic_room;
+        (is_crowded || (room <= skim::RESERVE && is_spent) || (room == 0 && longest.is_over())).then(|| {
             longest.end(now, &mut self.desk);
             longest.epoch
         })

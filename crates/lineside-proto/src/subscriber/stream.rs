@@ -13,6 +13,7 @@ use super::desk::Desk;
 use super::directory::Directory;
 use super::freshness::Progress;
 use super::inbox::Happening;
+use super::parting::Partings;
 use super::shelf::Shelf;
 use super::subscriptions::JoinPoint;
 use crate::wire::Record;
@@ -45,6 +46,9 @@ pub(super) struct Stream {
     held: Shelf,
     interest: Interest,
     pub progress: Progress,
+    /// It goes no further than this for now, because a topic has been dropped there.
+    stop: u64,
+    partings: Partings,
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
     /// Messages from here on were published after we met the epoch, so no old recording has them.
@@ -70,6 +74,8 @@ impl Stream {
             id,
             interest: Interest::None,
             progress: Progress::new(born_after.unwrap_or_default()),
+            stop: u64::MAX,
+            partings: Partings::default(),
             next: start,
             known: start,
             owed_from: 1,
@@ -91,9 +97,15 @@ impl Stream {
         self.next
     }
 
+    /// The first message that it has not heard of, whole or in part.
+    pub fn unheard_of(&self) -> u64 {
+        self.known.seq
+    }
+
     /// Everything before this should have arrived.
+    #[inline]
     pub fn due(&self) -> Position {
-        self.known.min(self.horizon)
+        self.known.min(self.horizon).min(Position::start_of(self.stop))
     }
 
     pub fn dropped_until(&self) -> Position {
@@ -103,7 +115,7 @@ impl Stream {
     /// Whether something is owed, has not been delivered, and is worth asking for.
     #[inline]
     pub fn has_hole(&self) -> bool {
-        self.next < self.known && self.next < self.horizon && self.interest == Interest::Following && !self.is_parked()
+        self.next < self.known && self.next < self.due() && self.interest == Interest::Following && !self.is_parked()
     }
 
     /// Whether everything known to be owed has been delivered or reported lost.
@@ -139,6 +151,53 @@ impl Stream {
         }
         if let Interest::Locating(join) = self.interest {
             self.progress.owe_from(join.since, join.rewind);
+        }
+    }
+
+    /// The moment that the publisher must turn into a message number: where to start, or else where to stop.
+    pub fn question(&self) -> Option<JoinPoint> {
+        match self.interest {
+            Interest::None => None,
+            Interest::Locating(join) => Some(join),
+            Interest::Following => self.partings.question(),
+        }
+    }
+
+    pub fn answer(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
+        if self.interest == Interest::Following {
+            self.change_partings(|partings| partings.answer(seq));
+            self.run_on(outlet);
+        } else {
+            self.start_at(seq, outlet);
+        }
+    }
+
+    pub fn partings(&self) -> &Partings {
+        &self.partings
+    }
+
+    /// If this moves the stop on, `run_on` must follow.
+    pub fn change_partings<T>(&mut self, change: impl FnOnce(&mut Partings) -> T) -> T {
+        let result = change(&mut self.partings);
+        self.stop = self.partings.stop();
+        result
+    }
+
+    /// Delivers what has waited at a stop.
+    pub fn run_on(&mut self, outlet: &mut Outlet<'_>) {
+        if self.interest == Interest::Following {
+            self.deliver_held(outlet);
+        }
+    }
+
+    /// The publisher can no longer say where a topic was dropped, so what is held from there on may be too new to
+    /// deliver. It is named in a notice instead, which errs wide.
+    pub fn settle_past_stop(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
+        self.settle_before(seq, cause, outlet);
+        if self.interest == Interest::Following && self.next.seq < seq {
+            self.report_loss(Some(seq - 1), cause, outlet);
+            self.abandon_assembly(outlet.desk);
+            self.next = Position::start_of(seq);
         }
     }
 
@@ -183,7 +242,7 @@ impl Stream {
         }
         let is_news = record.position >= self.known;
         self.known = self.known.max(record.end());
-        if record.position == self.next && self.interest == Interest::Following {
+        if record.position == self.next && self.interest == Interest::Following && self.next.seq < self.stop {
             self.deliver(record, outlet);
             if !self.held.is_empty() {
                 self.deliver_held(outlet);
@@ -198,6 +257,7 @@ impl Stream {
 
     /// Gives up on whatever is missing before message `seq`, and delivers what did arrive, with notices in between.
     pub fn settle_before(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
+        let seq = seq.min(self.stop);
         while self.interest == Interest::Following && self.next.seq < seq {
             let after_next = Position::start_of(self.next.seq + 1);
             let resume = self.held.positions(after_next..).map(|(at, _)| at).find(|at| at.piece == 0);
@@ -226,7 +286,7 @@ impl Stream {
         self.forget_what_may_be_recorded(outlet.desk);
         self.start_at(self.owed_from, outlet);
         if self.interest == Interest::Following {
-            self.settle_before(self.known.seq, Cause::PublisherGone, outlet);
+            self.settle_past_stop(self.known.seq, Cause::PublisherGone, outlet);
             self.abandon_assembly(outlet.desk);
             self.drop_held(outlet.desk);
             if !is_exact {
@@ -273,7 +333,9 @@ impl Stream {
     }
 
     fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
-        while let Some((position, held)) = self.held.take_due(self.next) {
+        while self.next.seq < self.stop
+            && let Some((position, held)) = self.held.take_due(self.next)
+        {
             if position == self.next {
                 self.deliver(&held.as_record(position), outlet);
             }

@@ -6,11 +6,14 @@ use super::chart::Chart;
 use super::contact::Contact;
 use super::desk::Desk;
 use super::directory::Directory;
+use super::freshness::PublisherClock;
+use super::parting::{GRACE, Partings};
+use super::skim::Skim;
 use super::stream::{Interest, Outlet, Stream};
 use super::subscriptions::JoinPoint;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::wire::{Catalog, Heartbeat, List, Record, Start};
-use crate::{Cause, Group, Position, StreamId, TopicId};
+use crate::{Cause, Group, Instant, Position, StreamId, TopicId};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -26,6 +29,7 @@ pub(super) struct Backlog {
 pub(super) struct Streams {
     slot: usize,
     pub directory: Directory,
+    pub skim: Skim,
     chart: Chart,
     streams: Vec<Stream>,
     /// The latest uptime at which a heartbeat showed that we had every name. Any stream that comes now is younger.
@@ -39,6 +43,7 @@ impl Streams {
         Self {
             slot,
             directory: Directory::default(),
+            skim: Skim::default(),
             chart: Chart::default(),
             streams: Vec::new(),
             had_all_names_at: None,
@@ -58,12 +63,9 @@ impl Streams {
         (0..).map(StreamId).zip(&self.streams).filter(|(_, stream)| stream.interest() != Interest::None)
     }
 
-    /// The streams that wait to hear where their subscriptions begin.
+    /// The streams that wait to hear where their subscriptions begin or end.
     pub fn locating(&self) -> impl Iterator<Item = (StreamId, JoinPoint)> {
-        self.wanted().filter_map(|(id, stream)| match stream.interest() {
-            Interest::Locating(join) => Some((id, join)),
-            _ => None,
-        })
+        self.wanted().filter_map(|(id, stream)| Some((id, stream.question()?)))
     }
 
     pub fn lanes_wanted(&self, joined: &[Group]) -> Vec<Group> {
@@ -96,12 +98,18 @@ impl Streams {
         self.wanted().all(|(id, it)| self.chart.is_final(id) && it.is_settled())
     }
 
-    /// Adds the page's topics, if they come next. Says whether any did.
-    pub fn learn_names(&mut self, page: &Catalog<'_>, desk: &mut Desk) -> bool {
+    /// Whether another of its names may be kept.
+    pub fn has_room(&self, desk: &Desk) -> bool {
+        self.skim.has_room(self.directory.topic_count(), desk.topic_room)
+    }
+
+    /// Adds the page's topics if they come next, or reads them if there is no room. Says whether any was new.
+    pub fn learn_names(&mut self, page: &Catalog<'_>, contact: &Contact, desk: &mut Desk) -> bool {
         let known = self.directory.topic_count();
-        let Some(repeated) = known.checked_sub(page.first_topic) else { return false };
-        for entry in page.entries.clone().skip(repeated as usize) {
-            if desk.topic_room == 0 {
+        let repeated = known.checked_sub(page.first_topic).map_or(usize::MAX, |count| count as usize);
+        let declared_after = self.had_all_names_at.unwrap_or_default();
+        for entry in page.entries.clone().skip(repeated) {
+            if !self.has_room(desk) {
                 desk.counters.dropped_table_full += 1;
                 break;
             }
@@ -114,17 +122,52 @@ impl Streams {
                 self.streams.push(Stream::new(entry.stream, self.had_all_names_at));
                 self.chart.add_stream();
             }
-            if desk.subscriptions.join_point(entry.topic).is_some() {
+            // A subscription can have ended before a name comes, and still be owed something.
+            let live = desk.subscriptions.join_point(entry.topic);
+            let ended = desk.subscriptions.ended(entry.topic, |at| contact.uptime_at(at - GRACE) > declared_after);
+            if let Some(join) = live.into_iter().chain(ended.map(|(join, _)| join)).reduce(JoinPoint::earliest) {
                 self.streams[entry.stream.index()].skip_passed_over();
-                self.reconsider_topic(topic, desk);
+                self.take_up(topic, join, desk);
+            }
+            if let (None, Some((_, at))) = (live, ended) {
+                self.streams[entry.stream.index()].change_partings(|partings| partings.begin(topic, at, 0));
             }
         }
-        self.directory.topic_count() > known
+        let (kept, subscriptions) = (self.directory.topic_count(), &desk.subscriptions);
+        let has_read =
+            !self.has_room(desk) && self.skim.read(page, kept, |name| subscriptions.join_point(name).is_some());
+        kept > known || has_read
     }
 
     /// A subscription with this pattern has begun or ended.
-    pub fn reconsider(&mut self, pattern: &str, desk: &mut Desk) {
-        self.directory.topics_matching(pattern).into_iter().for_each(|topic| self.reconsider_topic(topic, desk));
+    pub fn reconsider(&mut self, now: Instant, pattern: &str, is_over: bool, clock: &PublisherClock, desk: &mut Desk) {
+        self.skim.reconsider();
+        for topic in self.directory.topics_matching(pattern) {
+            if let Some(join) = desk.subscriptions.join_point(self.directory.names(topic).0) {
+                self.take_up(topic, join, desk);
+                continue;
+            }
+            let Some(id) = self.directory.stream_of(topic) else { continue };
+            let stream = &mut self.streams[id.index()];
+            if is_over || stream.progress.unsettled_for(now, clock, stream.next().seq) <= GRACE {
+                self.let_go(topic, desk);
+            } else {
+                let known = stream.unheard_of();
+                stream.change_partings(|partings| partings.begin(topic, now, known));
+                self.needs_tuning = true;
+            }
+        }
+    }
+
+    /// Lets go of the dropped topics that have had all that they were owed.
+    pub fn finish_partings(&mut self, desk: &mut Desk) {
+        for index in 0..self.streams.len() {
+            while let (next, stream) = (self.streams[index].next().seq, &mut self.streams[index])
+                && let Some(topic) = stream.change_partings(|partings| partings.take_finished(next))
+            {
+                self.let_go(topic, desk);
+            }
+        }
     }
 
     /// Takes in a heartbeat's list, and gives up on whatever has left the window.
@@ -138,6 +181,7 @@ impl Streams {
         if !knows_all_names {
             self.chart.foresee(beat);
         }
+        let at = contact.time_of(beat.uptime);
         let listed = (0..).map(StreamId).zip(&mut self.streams).skip(beat.first_stream.index());
         for ((id, stream), state) in listed.zip(beat.streams.clone()) {
             self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());
@@ -146,7 +190,15 @@ impl Streams {
             if knows_all_names && is_owed_nothing_by(stream, beat.uptime, contact) {
                 stream.pass_over(state.newest);
             }
-            stream.settle_before((state.newest + 1).saturating_sub(state.repairable), Cause::Expired, outlet);
+            let oldest = (state.newest + 1).saturating_sub(state.repairable);
+            stream.settle_before(oldest, Cause::Expired, outlet);
+            // Of a drop that has left the window, the publisher's answer would err early.
+            if stream.interest() == Interest::Following
+                && stream.question().is_some_and(|end| at - end.since > beat.window)
+            {
+                stream.settle_past_stop(oldest, Cause::Expired, outlet);
+                stream.answer(oldest, outlet);
+            }
         }
     }
 
@@ -161,11 +213,11 @@ impl Streams {
         }
     }
 
-    /// Starts a stream where the publisher says, unless it was asked about a join point that no longer holds.
+    /// Starts or stops a stream where the publisher says, unless it was asked about a moment that no longer holds.
     pub fn start(&mut self, start: &Start, asked: JoinPoint, desk: &mut Desk) {
         let stream = &mut self.streams[start.stream.index()];
-        if stream.interest() == Interest::Locating(asked) {
-            stream.start_at(start.seq, &mut Outlet { desk, directory: &self.directory, slot: self.slot });
+        if stream.question() == Some(asked) {
+            stream.answer(start.seq, &mut Outlet { desk, directory: &self.directory, slot: self.slot });
         }
     }
 
@@ -199,6 +251,9 @@ impl Streams {
         for (id, stream) in (0..).map(StreamId).zip(&mut self.streams) {
             stream.end(self.chart.is_final(id), outlet);
         }
+        for index in 0..self.streams.len() {
+            self.streams[index].change_partings(Partings::take_all).for_each(|topic| self.let_go(topic, desk));
+        }
     }
 
     pub fn drop_held(&mut self, desk: &mut Desk) {
@@ -231,14 +286,21 @@ impl Streams {
         self.streams.iter_mut().filter(|it| is_owed_nothing_by(it, gone_by, contact)).for_each(|it| it.drop_held(desk));
     }
 
-    fn reconsider_topic(&mut self, topic: TopicId, desk: &mut Desk) {
-        let join = desk.subscriptions.join_point(self.directory.names(topic).0);
-        let id = self.directory.set_wanted(topic, join.is_some());
+    fn take_up(&mut self, topic: TopicId, join: JoinPoint, desk: &mut Desk) {
+        let stream = &mut self.streams[self.directory.set_wanted(topic, true).index()];
+        stream.want(join);
+        stream.change_partings(|partings| partings.cancel(topic));
+        stream.run_on(&mut Outlet { desk, directory: &self.directory, slot: self.slot });
+        self.needs_tuning = true;
+    }
+
+    fn let_go(&mut self, topic: TopicId, desk: &mut Desk) {
+        let id = self.directory.set_wanted(topic, false);
         let stream = &mut self.streams[id.index()];
-        match join {
-            Some(join) => stream.want(join),
-            None if !self.directory.is_stream_wanted(id) => stream.ignore(desk),
-            None => {}
+        if self.directory.is_stream_wanted(id) {
+            stream.run_on(&mut Outlet { desk, directory: &self.directory, slot: self.slot });
+        } else {
+            stream.ignore(desk);
         }
         self.needs_tuning = true;
     }

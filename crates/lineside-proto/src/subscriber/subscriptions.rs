@@ -1,8 +1,9 @@
 //! What the application has asked for, and since when.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
+use super::parting::GRACE;
 use crate::{Instant, SubscriptionId, topic};
 
 /// Where a subscription joins each stream.
@@ -14,18 +15,26 @@ pub(super) struct JoinPoint {
 
 #[derive(Debug, Default)]
 pub(super) struct Subscriptions {
-    patterns: HashMap<SubscriptionId, String>,
+    patterns: HashMap<SubscriptionId, (String, JoinPoint)>,
     /// Patterns without wildcards, which are most, and can be looked up.
     exact: HashMap<String, Vec<(SubscriptionId, JoinPoint)>>,
     wild: BTreeMap<SubscriptionId, (String, JoinPoint)>,
     issued: u64,
+    /// With the time of each one's end, oldest first. A name that comes late may show that they are owed something.
+    ended: VecDeque<(String, JoinPoint, Instant)>,
+    window: Duration,
 }
 
 impl Subscriptions {
+    /// Those that end are remembered for a window.
+    pub fn new(window: Duration) -> Self {
+        Self { window, ..Self::default() }
+    }
+
     pub fn add(&mut self, pattern: &str, join: JoinPoint) -> SubscriptionId {
         self.issued += 1;
         let id = SubscriptionId(self.issued);
-        self.patterns.insert(id, pattern.to_owned());
+        self.patterns.insert(id, (pattern.to_owned(), join));
         if topic::has_wildcard(pattern) {
             self.wild.insert(id, (pattern.to_owned(), join));
         } else {
@@ -35,8 +44,12 @@ impl Subscriptions {
     }
 
     /// Returns the subscription's pattern, if it existed.
-    pub fn remove(&mut self, id: SubscriptionId) -> Option<String> {
-        let pattern = self.patterns.remove(&id)?;
+    pub fn remove(&mut self, now: Instant, id: SubscriptionId) -> Option<String> {
+        let (pattern, join) = self.patterns.remove(&id)?;
+        while self.ended.pop_front_if(|(_, _, at)| now - *at > self.window).is_some() {}
+        if now - join.since > GRACE {
+            self.ended.push_back((pattern.clone(), join, now));
+        }
         self.wild.remove(&id);
         if let Some(holders) = self.exact.get_mut(&pattern) {
             holders.retain(|(holder, _)| *holder != id);
@@ -58,6 +71,14 @@ impl Subscriptions {
         let exact = self.exact.get(name).into_iter().flatten().map(|(_, join)| *join);
         let wild = self.wild.values().filter(|(pattern, _)| topic::matches(pattern, name)).map(|(_, join)| *join);
         exact.chain(wild).reduce(JoinPoint::earliest)
+    }
+
+    /// From the first beginning to the last end of the ended subscriptions that selected a topic, and ended late enough.
+    pub fn ended(&self, name: &str, is_late_enough: impl Fn(Instant) -> bool) -> Option<(JoinPoint, Instant)> {
+        let recent = self.ended.iter().rev().take_while(|(_, _, at)| is_late_enough(*at));
+        let selecting =
+            recent.filter(|(pattern, _, _)| topic::matches(pattern, name)).map(|(_, join, at)| (*join, *at));
+        selecting.reduce(|(later, last_end), (join, _)| (later.earliest(join), last_end))
     }
 }
 

@@ -7,7 +7,7 @@ use super::freshness::{Monitor, Notices, PublisherClock};
 use super::inbox::Happening;
 use super::stream::{Interest, Stream};
 use crate::wire::Heartbeat;
-use crate::{Instant, Loss, TopicId};
+use crate::{Instant, Loss, StreamId, TopicId};
 
 #[derive(Debug, Default)]
 pub(super) struct Survey {
@@ -64,8 +64,11 @@ impl Survey {
         if self.is_spent {
             return 0;
         }
-        let wanted = streams.iter().filter(|stream| stream.interest() != Interest::None);
-        self.behind_by = wanted.map(|it| it.progress.lag(now, &self.clock)).filter(|&lag| monitor.weigh(lag)).max();
+        // A topic that has been dropped is on no screen, whatever it is still owed.
+        let wanted =
+            (0..).map(StreamId).zip(streams).filter(|(id, it)| it.partings().count() < directory.wanted_topics(*id));
+        self.behind_by =
+            wanted.map(|(_, it)| it.progress.lag(now, &self.clock)).filter(|&lag| monitor.weigh(lag)).max();
         let mut news = 0;
         if self.behind_by.is_some() {
             for topic in (0..directory.topic_count()).map(TopicId) {
@@ -83,7 +86,8 @@ impl Survey {
     /// Absent if the topic is not wanted, or nothing more can come of it.
     pub fn lag_of(&self, now: Instant, topic: TopicId, directory: &Directory, streams: &[Stream]) -> Option<Duration> {
         let stream = directory.stream_of(topic).filter(|_| !self.is_spent && directory.is_wanted(topic))?;
-        Some(streams[stream.index()].progress.lag(now, &self.clock))
+        let stream = &streams[stream.index()];
+        (!stream.partings().has(topic)).then(|| stream.progress.lag(now, &self.clock))
     }
 
     /// Any of the topics whose names have not come may be one that is wanted.

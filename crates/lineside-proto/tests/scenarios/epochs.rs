@@ -1,10 +1,12 @@
 //! The fifth promise: every life of a publisher is an epoch of its own, and the end of each is told.
 
+use std::time::Duration;
+
 use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::{self, *};
-use crate::harness::{Bus, Datagram, Node, ms};
+use crate::harness::{Bus, Datagram, Fate, Node, ms};
 
 /// A pair whose subscriber has had three messages.
 fn three_delivered() -> (Bus, Node, Node) {
@@ -88,6 +90,22 @@ fn a_crash_loop_is_told_life_by_life() {
         bus.run(ms(250));
         expected.pop();
         assert_eq!(bus.story(desk), expected, "lives of {life} ms");
+    }
+}
+
+/// Its heartbeat must reach the desk, and the desk's nonce come back. Nothing less could tell it from a recording.
+#[test]
+fn a_life_that_lasts_one_round_trip_is_told() {
+    for (seed, one_way_us) in (0..).zip([100, 1100, 2100, 5100, 10_100, 40_100]) {
+        let (mut bus, one_way) = (Bus::seeded(seed), Duration::from_micros(one_way_us));
+        bus.net.filter(move |_, _| Fate::Late(one_way - Duration::from_micros(100)));
+        let (desk, brief) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.run(one_way * 2 + Duration::from_micros(10));
+        bus.crash(brief);
+        let new = start_again(&mut bus);
+        bus.run(ms(1000));
+        let story = [NewEpoch(brief), GoneFrom(brief, 1), NewEpoch(new), Got(new, 1..=2)];
+        assert_eq!(without_silences(bus.story(desk)), story, "{one_way:?} each way");
     }
 }
 

@@ -16,6 +16,8 @@ mod herds;
 mod isolation;
 mod join_points;
 mod memory;
+mod names;
+mod partings;
 mod recordings;
 mod right_of_way;
 mod silence;

@@ -75,6 +75,12 @@ impl Progress {
         clock.age(now, self.handed).min((now - since).saturating_add(rewind))
     }
 
+    /// The age of the oldest message since the subscription that may not have left the stream, whose cursor is at `next`.
+    pub fn unsettled_for(&mut self, now: Instant, clock: &PublisherClock, next: u64) -> Duration {
+        self.settle(next);
+        clock.age(now, self.settled.max(self.last_stamp.uptime())).min(now - self.owed_since.0)
+    }
+
     #[inline]
     fn settle(&mut self, next: u64) {
         if next > self.latest_claim.newest {

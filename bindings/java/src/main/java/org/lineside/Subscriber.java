@@ -77,6 +77,8 @@ public final class Subscriber implements AutoCloseable {
     /**
      * Ends a subscription. A batch that has been begun is still finished.
      *
+     * <p>A subscriber that is behind still gets what was published before the call, or notices for it.
+     *
      * @param subscription what {@code subscribe} returned
      * @return whether it existed
      */
