@@ -6,11 +6,14 @@ use rand::Rng;
 
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
-use crate::time::ms;
+use crate::time::{ms, us};
 
 /// News is repeated quickly, so that one lost heartbeat does not cost a subscriber a whole interval.
 const QUICK_INTERVAL: Duration = ms(8);
 const QUICK_BEATS: u8 = 4;
+
+/// The beats after the very first, by uptime. Each carries the names declared since, so that a short life is known by them.
+const EARLY_BEATS: [Duration; 4] = [us(100), ms(1), ms(3), QUICK_INTERVAL];
 
 /// A publisher with more streams than this many packets can list takes several beats over them.
 const PAGES_PER_BEAT: u8 = 16;
@@ -18,6 +21,7 @@ const PAGES_PER_BEAT: u8 = 16;
 #[derive(Debug)]
 pub(super) struct Beacon {
     interval: Duration,
+    born_at: Instant,
     last_at: Instant,
     next_at: Instant,
     quick_beats_left: u8,
@@ -31,6 +35,7 @@ impl Beacon {
         Self {
             // Publishers that start together must drift apart, or their heartbeats would reach a full queue as one burst.
             interval: HEARTBEAT_INTERVAL.mul_f64(rng.random_range(0.9..1.0)),
+            born_at: now,
             last_at: now - QUICK_INTERVAL,
             next_at: now,
             quick_beats_left: QUICK_BEATS,
@@ -62,8 +67,12 @@ impl Beacon {
             return;
         }
         self.pages_sent = 0;
-        self.quick_beats_left = self.quick_beats_left.saturating_sub(1);
         self.last_at = now;
+        if let Some(at) = EARLY_BEATS.map(|uptime| self.born_at + uptime).into_iter().find(|&at| at > now) {
+            (self.next_at, self.quick_beats_left) = (at, QUICK_BEATS - 1);
+            return;
+        }
+        self.quick_beats_left = self.quick_beats_left.saturating_sub(1);
         self.next_at = now + if self.quick_beats_left > 0 { QUICK_INTERVAL } else { self.interval };
     }
 }
