@@ -69,7 +69,7 @@ pub(crate) const STEP: Duration = ms(25);
 pub(crate) const STANDING_QUEUE: Duration = ms(3);
 
 /// A desk leaves lanes that have built a queue this long, and are still adding to it.
-pub(crate) const LONG_QUEUE: Duration = ms(30);
+pub(crate) const LONG_QUEUE: Duration = ms(100);
 
 /// Loss is congestion once this many more packets are lost than twice the usual share and this margin would explain.
 pub(crate) const EXCESS_LOSSES: f32 = 8.0;
@@ -78,8 +78,11 @@ pub(crate) const LOSS_MARGIN: f32 = 0.04;
 /// More loss than this is not taken for usual until slowing down has failed to cure it.
 pub(crate) const HEALTHY_LOSS: f32 = 0.05;
 
-/// This many cuts take a lease to a quarter or less. Congestion that outlasts them is not the lease's doing.
-pub(crate) const FRUITLESS_CUTS: u8 = 4;
+/// This many cuts take a lease to a sixth or less. Congestion that outlasts them is not the lease's doing.
+pub(crate) const FRUITLESS_CUTS: u8 = 5;
+
+/// Delay or loss that has been taken for the nature of the path is doubted again, by half in this time.
+pub(crate) const TOLERANCE_HALVES_IN: Duration = ms(5000);
 
 // The lease.
 
@@ -98,8 +101,13 @@ pub(crate) const SMALLEST_LEASE: f64 = 16_000.0;
 /// Leases leave the rest of a desk's core free, since a socket holds only a few milliseconds at full speed.
 pub(crate) const FULL_CORE: f64 = 0.95;
 
-/// A fetch has credit for three steps, so that two may be lost. After that its sender no longer counts.
-pub(crate) const LEASE_TERM: Duration = ms(75);
+/// A fetch is repeated each step, unless that would be oftener than once for so many bytes: requests must stay small
+/// beside their answers. The longest wait is still short of what passes for silence.
+pub(crate) const BYTES_BETWEEN_FETCHES: f64 = 16_000.0;
+pub(crate) const FETCH_INTERVALS: RangeInclusive<Duration> = STEP..=ms(75);
+
+/// A fetch has credit for so many intervals, so that two may be lost. After that its sender no longer counts.
+pub(crate) const LEASE_TERM: u32 = 3;
 
 // Sweeps.
 
@@ -111,7 +119,6 @@ pub(crate) const CROWD_SPAN: Duration = ms(500);
 
 /// A lease may be twice what arrives, so this part of the median is half of what most desks are getting.
 pub(crate) const SLOWEST_IN_CROWD: f64 = 0.25;
-
 
 /// Four probes of a shadow can be lost by chance about never. A desk that hears none is deaf to it.
 pub(crate) const SHADOW_PROBE_INTERVAL: Duration = ms(40);

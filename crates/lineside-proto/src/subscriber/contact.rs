@@ -9,7 +9,6 @@ use super::retry::Retry;
 use crate::Instant;
 use crate::settings::NAMES_AGAIN_AT;
 use crate::time::{ms, us};
-use crate::tuning::LONG_QUEUE;
 use crate::wire::{Hello, List, Report, Tag, Welcome};
 
 const REPORT_INTERVAL: Duration = ms(1000);
@@ -22,6 +21,9 @@ const FIRST_ANSWER_TIME: Duration = ms(5);
 
 /// A new publisher's names come with the first of its quick heartbeats after they are due.
 const NAMES_WITHIN: Duration = ms(16);
+
+/// A longer delay is more likely a pause of our own, and over.
+const LONGEST_QUEUE: Duration = ms(30);
 
 /// Two clocks are assumed to drift apart by less than one part in this many.
 const DRIFT: u32 = 2000;
@@ -82,7 +84,7 @@ impl Contact {
 
     /// How long an answer should take just now. To ask again while it sits in a full queue would add another to it.
     pub fn answer_time(&self) -> Duration {
-        self.round_trip + self.delay.min(LONG_QUEUE)
+        self.round_trip + self.delay.min(LONGEST_QUEUE)
     }
 
     pub fn heard_at(&self) -> Instant {

@@ -143,7 +143,7 @@ impl Feed {
         let bytes = backlog.messages as f64 * self.message_bytes + backlog.unassembled_bytes as f64;
         let bytes_per_second = self.streams.messages_per_second(self.catch_up.is_shared()) * self.message_bytes;
         self.backlog = backlog.messages;
-        self.catch_up.set_debt(Debt { bytes, bytes_per_second });
+        self.catch_up.set_debt(Debt { bytes, bytes_per_second, window: self.pulse.window() });
         if self.is_stale() || self.is_over() { 0.0 } else { self.catch_up.claim() }
     }
 
@@ -395,8 +395,9 @@ impl Feed {
     fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
         self.hear_time(now, header.sent_at);
         let is_shadow = desk.groups.is_shadow(header.group);
+        let bytes = if let Body::Data(data) = body { data.records.as_bytes().len() } else { 0 };
         if is_shadow {
-            self.count_leased(now, if let Body::Data(data) = body { data.records.as_bytes().len() } else { 0 }, desk);
+            self.count_leased(now, bytes, desk);
         }
         let lanes = if is_shadow { &mut self.shadows } else { &mut self.lanes };
         let Some(lane) = lanes.hear_on(header.group) else { return };
@@ -406,9 +407,14 @@ impl Feed {
             Body::Data(data) | Body::Resend(data) => lane.hear_data(now, data, bench),
             _ => lane.hear_probe(now, header, bench),
         };
-        if let Some(missed) = missed {
-            self.loss.count(missed > 0);
-            self.catch_up.congestion.count(header.sent_at, missed > 0);
+        match missed {
+            Some(missed) => {
+                self.catch_up.congestion.count(header.sent_at, bytes, missed > 0);
+                // What congestion loses must not bring more parity.
+                self.loss.count(missed > 0 && self.catch_up.congestion.cuts() == 0);
+            }
+            None if matches!(body, Body::Data(_)) => self.catch_up.congestion.count_overtaken(),
+            None => {}
         }
         if let Body::Parity(parity) = body {
             lane.hear_parity(parity, bench);

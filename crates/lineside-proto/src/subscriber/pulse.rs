@@ -38,6 +38,10 @@ pub(super) struct Pulse {
 }
 
 impl Pulse {
+    pub fn window(&self) -> Duration {
+        self.window
+    }
+
     pub fn quiet(&self) -> Duration {
         self.quiet
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::codec::layout;
 use super::{List, Record, Tag};
+use crate::tuning::{BYTES_BETWEEN_FETCHES, FETCH_INTERVALS};
 use crate::{Group, Position, StreamId};
 
 layout! {
@@ -23,6 +24,14 @@ layout! {
         pub shadows: &'a [u8],
         /// What is missing.
         pub wants: List<'a, Want>,
+    }
+}
+
+impl Fetch<'_> {
+    /// How long until its sender repeats it, at the most.
+    pub(crate) fn interval(&self) -> Duration {
+        let interval = Duration::from_secs_f64(BYTES_BETWEEN_FETCHES / self.lease.max(1) as f64);
+        interval.clamp(*FETCH_INTERVALS.start(), *FETCH_INTERVALS.end())
     }
 }
 

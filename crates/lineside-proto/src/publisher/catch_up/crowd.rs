@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 
 use crate::Instant;
 use crate::publisher::window::Window;
-use crate::tuning::{CROWD_SPAN, LEASE_TERM};
+use crate::tuning::{CROWD_SPAN, FETCH_INTERVALS};
 use crate::wire::Want;
 
 #[derive(Debug, Clone, Copy)]
@@ -28,7 +28,10 @@ impl Crowds {
             let is_alike = |other: &Asker| {
                 let apart = (published_at - other.published_at).max(other.published_at - published_at);
                 let overlaps = other.hole.from < hole.until && hole.from < other.hole.until;
-                other.peer != peer && now - other.asked_at < LEASE_TERM && overlaps && apart < CROWD_SPAN
+                other.peer != peer
+                    && now - other.asked_at < *FETCH_INTERVALS.end() * 2
+                    && overlaps
+                    && apart < CROWD_SPAN
             };
             let last_two @ [earlier, later] = self.0[hole.stream.index()];
             let other = if later.is_some_and(|later| later.peer == peer) { earlier } else { later };

@@ -5,12 +5,12 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
-use crate::tuning::{LEASE_TERM, SLOWEST_IN_CROWD};
+use crate::tuning::SLOWEST_IN_CROWD;
 use crate::{Group, Instant};
 
 #[derive(Debug)]
 struct Member {
-    heard_at: Instant,
+    lapses_at: Instant,
     speed: f64,
     shadows: Vec<Group>,
 }
@@ -26,7 +26,7 @@ pub(super) struct Turnout {
 pub(super) struct Members {
     members: BTreeMap<SocketAddrV4, Member>,
     median_speed: f64,
-    /// When each desk that is too slow for its crowd last fetched.
+    /// When the lease lapses of each desk that is too slow for its crowd.
     stragglers: BTreeMap<SocketAddrV4, Instant>,
 }
 
@@ -35,9 +35,9 @@ impl Members {
         speed >= self.median_speed * SLOWEST_IN_CROWD
     }
 
-    pub fn renew(&mut self, now: Instant, peer: SocketAddrV4, speed: f64, shadows: Vec<Group>) {
+    pub fn renew(&mut self, peer: SocketAddrV4, lapses_at: Instant, speed: f64, shadows: Vec<Group>) {
         self.stragglers.remove(&peer);
-        self.members.insert(peer, Member { heard_at: now, speed, shadows });
+        self.members.insert(peer, Member { lapses_at, speed, shadows });
     }
 
     pub fn remove(&mut self, peer: SocketAddrV4) {
@@ -45,16 +45,16 @@ impl Members {
     }
 
     /// Returns the part of its lease that a desk too slow for its crowd may have. Together they get as much as two.
-    pub fn leave_behind(&mut self, now: Instant, peer: SocketAddrV4) -> f64 {
+    pub fn leave_behind(&mut self, peer: SocketAddrV4, lapses_at: Instant) -> f64 {
         self.members.remove(&peer);
-        self.stragglers.insert(peer, now);
+        self.stragglers.insert(peer, lapses_at);
         (2.0 / self.stragglers.len() as f64).min(1.0)
     }
 
     /// Forgets those whose leases have lapsed, and counts the rest.
     pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
-        self.members.retain(|_, member| now - member.heard_at < LEASE_TERM);
-        self.stragglers.retain(|_, heard_at| now - *heard_at < LEASE_TERM);
+        self.members.retain(|_, member| now < member.lapses_at);
+        self.stragglers.retain(|_, lapses_at| now < *lapses_at);
         let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
         let middle = speeds.len() / 2;
         self.median_speed =

@@ -21,7 +21,7 @@ use super::live::Lanes;
 use super::window::Window;
 use crate::budget::Budget;
 use crate::timers::Timers;
-use crate::tuning::{CROWD_SPAN, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP};
+use crate::tuning::{CROWD_SPAN, LEASE_TERM, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP};
 use crate::wire::{self, Body, Fetch, List, Replay, ShadowEcho, Want, Writer};
 use crate::{Destination, Epoch, Group, Instant, Purpose, Settings, StreamId, Transmit};
 
@@ -118,6 +118,7 @@ impl CatchUp {
             self.outlets[own].in_crowd_until = now + CROWD_SPAN;
         }
         let mut lease = (fetch.lease as f64).max(SMALLEST_LEASE);
+        let lapses_at = now + fetch.interval() * LEASE_TERM;
         let mut needed: Vec<_> =
             holes.iter().filter_map(|hole| self.shadow_of.get(hole.stream.index())).copied().collect();
         needed.sort_unstable();
@@ -133,10 +134,10 @@ impl CatchUp {
                 let mut shadows: Vec<ShadowEcho> = List::new(fetch.shadows).take(u8::MAX.into()).collect();
                 shadows.retain(|shadow| needed.binary_search(&shadow.group).is_ok());
                 shadows.iter().for_each(|&shadow| self.share(now, shadow, speed, &mut holes));
-                self.members.renew(now, peer, speed, shadows.iter().map(|shadow| shadow.group).collect());
+                self.members.renew(peer, lapses_at, speed, shadows.iter().map(|shadow| shadow.group).collect());
             }
             (true, false) => holes.clear(),
-            (false, _) if is_in_crowd => lease *= self.members.leave_behind(now, peer),
+            (false, _) if is_in_crowd => lease *= self.members.leave_behind(peer, lapses_at),
             (false, _) => self.members.remove(peer),
         }
         // What is left has no shadow that the desk has joined.
@@ -174,13 +175,7 @@ impl CatchUp {
             let len = records.finish();
             let records = &self.records[..len];
             let transmit = match outlet.to {
-                Destination::Group(group) if has_records => {
-                    let data = lanes.send_on_shadow(now, group, records, buffer);
-                    if outlet.sweep.is_empty() {
-                        lanes.close_block(now, group);
-                    }
-                    data
-                }
+                Destination::Group(group) if has_records => lanes.send_on_shadow(now, group, records, buffer),
                 Destination::Group(group) if outlet.owes_timestamp => lanes.probe_shadow(now, group, buffer),
                 Destination::Peer(peer) if has_records || (is_idle && outlet.owes_timestamp) => {
                     outlet.replays += 1;

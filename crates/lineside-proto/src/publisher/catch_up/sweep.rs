@@ -60,10 +60,6 @@ impl Sweep {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.owed.is_empty()
-    }
-
     pub fn cancel(&mut self) {
         self.owed.clear();
     }
@@ -75,14 +71,19 @@ impl Sweep {
 
     /// When to look again, if [`fill`](Self::fill) has just found nothing. Streams at the present may have more by then.
     pub fn idle_until(&self, now: Instant, window: &Window) -> Instant {
-        self.owed.iter().map(|cursor| due_at(cursor.want, window).min(now + LONGEST_LINGER)).min().unwrap_or(Instant::NEVER)
+        self.owed
+            .iter()
+            .map(|cursor| due_at(cursor.want, window).min(now + LONGEST_LINGER))
+            .min()
+            .unwrap_or(Instant::NEVER)
     }
 
     /// Fills a packet with records, if any is due, and says whether it did.
     pub fn fill(&mut self, now: Instant, window: &Window, writer: &mut Writer<'_>) -> bool {
         let empty = writer.len();
         // Once a packet is going anyway, it takes what is still gathering too.
-        while let Some(index) = self.next_cursor(if writer.len() == empty { now } else { now + LONGEST_LINGER }, window) {
+        while let Some(index) = self.next_cursor(if writer.len() == empty { now } else { now + LONGEST_LINGER }, window)
+        {
             let (cursor, before) = (&mut self.owed[index], writer.len());
             let run = window.write_run(writer, cursor.want);
             let bytes = (writer.len() - before) as f64;

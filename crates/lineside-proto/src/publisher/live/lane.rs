@@ -198,10 +198,6 @@ impl Lane {
         Transmit::multicast(self.group, probe.start(self.epoch, buffer).finish(), Purpose::Probe)
     }
 
-    pub fn close_block(&mut self, now: Instant) {
-        self.protection.close_block(now);
-    }
-
     /// Somebody is waiting to see a packet that was sent after a repair, to know that the repair was lost.
     pub fn probe_soon(&mut self, now: Instant) {
         self.probe_at = self.probe_at.min(now + QUIET_BLOCK_TIME);

@@ -176,13 +176,6 @@ impl Lanes {
         Transmit { purpose: Purpose::CatchUp, ..self.send_data(now, index, buffer) }
     }
 
-    /// A shadow has nothing more to send, so its last packets should not wait for their parity.
-    pub fn close_block(&mut self, now: Instant, shadow: Group) {
-        let index = self.lane_for(shadow);
-        self.lanes[index].close_block(now);
-        self.timers.set(index, self.lanes[index].deadline());
-    }
-
     pub fn probe_shadow(&mut self, now: Instant, shadow: Group, buffer: &mut [u8]) -> Transmit {
         let index = self.lane_for(shadow);
         self.lanes[index].write_probe(now, buffer)

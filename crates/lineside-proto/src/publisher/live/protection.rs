@@ -74,7 +74,8 @@ impl Protection {
         let is_on = audience.weighted_losers > LOSERS_TO_START * margin || (is_lossy_for_all && !mends_quickly);
         // Listeners that need longer blocks need fewer packets, whatever they lose.
         let stretch = block_time.div_duration_f64(*BLOCK_TIMES.start());
-        let block_limit = (LOSSY_BLOCKS / audience.loss()).clamp((stretch / 2.0).clamp(FEWEST_IN_BLOCK, 2.0 * FEWEST_IN_BLOCK), MOST_IN_BLOCK);
+        let block_limit = (LOSSY_BLOCKS / audience.loss())
+            .clamp((stretch / 2.0).clamp(FEWEST_IN_BLOCK, 2.0 * FEWEST_IN_BLOCK), MOST_IN_BLOCK);
         (self.is_on, self.block_limit, self.block_time) = (is_on, block_limit as u16, block_time);
         self.packet_price = (PACKET_PRICE * stretch * stretch) as usize;
     }
@@ -115,11 +116,6 @@ impl Protection {
         if !self.is_on && self.block_time == *BLOCK_TIMES.start() {
             self.block.get_or_insert(Block { packets: 0, longest_bytes: 0, parity_at: now });
         }
-    }
-
-    /// Brings the open block's parity forward, since nothing more is going to join it.
-    pub fn close_block(&mut self, now: Instant) {
-        self.block.iter_mut().for_each(|block| block.parity_at = now);
     }
 
     /// Counts a packet that is being sent, and that needs its parity by `latest`. Returns the patience to ask for.

@@ -66,9 +66,7 @@ impl Repairs {
                 };
                 if parity_in_flight > 0 {
                     parity_in_flight -= 1;
-                } else if !(may_cause_one()
-                    && self.allowance.try_spend(now, 1.0, QUIET_REPAIRS, most_saved))
-                {
+                } else if !(may_cause_one() && self.allowance.try_spend(now, 1.0, QUIET_REPAIRS, most_saved)) {
                     return Outcome { is_refused: true, ..outcome };
                 } else if is_coded {
                     self.parity.drain(..self.parity.len().saturating_sub(MAX_REMEMBERED - 1));

@@ -2,17 +2,21 @@
 //!
 //! Delay is taken when a packet is read, so a full socket or a slow application counts like a full link. Desks behind
 //! one link see the same packets, so they give way together, and nobody has to find out who shares what.
+//!
+//! A path can also be long, unsteady or lossy by nature. What giving way does not cure is tolerated for a while.
 
 use std::time::Duration;
 
 use crate::Instant;
 use crate::time::ms;
-use crate::tuning::{EXCESS_LOSSES, FRUITLESS_CUTS, HEALTHY_LOSS, LOSS_MARGIN, STANDING_QUEUE, STEP};
+use crate::tuning::{
+    EXCESS_LOSSES, FRUITLESS_CUTS, HEALTHY_LOSS, LOSS_MARGIN, STANDING_QUEUE, STEP, TOLERANCE_HALVES_IN,
+};
 
 /// Two clocks are assumed to drift apart by less than one part in this many.
 const DRIFT: i64 = 2000;
 
-/// A queue is growing or draining if it changes by more than this in a step.
+/// A queue is growing or draining if it changes by more than this, and a sixteenth of itself.
 const LEVEL: Duration = ms(1);
 
 /// About how many packets the two averages of loss remember.
@@ -27,6 +31,8 @@ pub enum Signal {
     Unsure,
     Queued,
     Lossy,
+    /// What looked like congestion is the nature of the path.
+    Tolerated,
 }
 
 /// Multicast and unicast come through different sockets, and either may be the one that is full.
@@ -47,13 +53,20 @@ pub struct Congestion {
     cut_shows_at: Duration,
     reviewed_at: Instant,
     delay: Duration,
+    tolerated_delay: Duration,
+    is_growing: bool,
     /// A cumulative sum of the losses that chance does not explain (Page's test).
     excess_losses: f32,
     recent_loss: f32,
     usual_loss: f32,
-    may_learn_loss: bool,
+    tolerated_loss: f32,
+    is_idle: bool,
+    /// Steps that have lately shown congestion, and how many running have shown a level queue.
     cuts: u8,
-    delay_at_first_cut: Duration,
+    level_steps: u8,
+    /// The bytes that have come in this step, and the most in a second since congestion began.
+    bytes: usize,
+    peak_rate: f64,
 }
 
 impl Congestion {
@@ -65,12 +78,17 @@ impl Congestion {
             cut_shows_at: Duration::ZERO,
             reviewed_at: now,
             delay: Duration::ZERO,
+            tolerated_delay: Duration::ZERO,
+            is_growing: false,
             excess_losses: 0.0,
             recent_loss: 0.0,
             usual_loss: HEALTHY_LOSS / 2.0,
-            may_learn_loss: true,
+            tolerated_loss: 0.0,
+            is_idle: true,
             cuts: 0,
-            delay_at_first_cut: Duration::ZERO,
+            level_steps: 0,
+            bytes: 0,
+            peak_rate: 0.0,
         }
     }
 
@@ -78,103 +96,113 @@ impl Congestion {
         self.echoes[socket as usize]
     }
 
-    /// How much longer packets take than the path should.
+    /// How much longer packets take than they have at best.
     pub fn delay(&self) -> Duration {
         self.delay
     }
 
-    /// How many steps have lately shown congestion.
+    pub fn is_growing(&self) -> bool {
+        self.is_growing
+    }
+
     pub fn cuts(&self) -> u8 {
         self.cuts
-    }
-
-    /// Whether giving way has had its chance.
-    pub fn is_persistent(&self) -> bool {
-        self.cuts >= FRUITLESS_CUTS
-    }
-
-    /// Whether the delay is about what it was when congestion began. A queue would have grown, drained or overflowed.
-    pub fn is_level(&self) -> bool {
-        self.delay.abs_diff(self.delay_at_first_cut) < LEVEL + self.delay / 16
     }
 
     #[inline]
     pub fn hear(&mut self, now: Instant, sent_at: Duration, socket: Socket) {
         let echo = &mut self.echoes[socket as usize];
-        *echo = sent_at.max(*echo);
+        if sent_at < *echo {
+            // Queues keep their order, so this much of any delay may be the path's own.
+            self.tolerated_delay = self.tolerated_delay.max(*echo - sent_at);
+        } else {
+            *echo = sent_at;
+        }
         if sent_at >= self.cut_shows_at {
             let least = &mut self.least[socket as usize];
-            *least = offset(now, sent_at).min(*least);
+            *least = (now.as_nanos() as i64).saturating_sub(nanos(sent_at)).min(*least);
         }
     }
 
     /// Counts a numbered packet, and whether a gap came before it. An outage is one gap, however long it was.
     #[inline]
-    pub fn count(&mut self, sent_at: Duration, follows_gap: bool) {
+    pub fn count(&mut self, sent_at: Duration, bytes: usize, follows_gap: bool) {
+        self.bytes += bytes;
         if sent_at < self.cut_shows_at {
             return;
         }
         let lost = f32::from(u8::from(follows_gap));
-        self.excess_losses = (self.excess_losses + lost - (2.0 * self.usual_loss + LOSS_MARGIN)).max(0.0);
+        let explained = (2.0 * self.usual_loss).max(self.tolerated_loss) + LOSS_MARGIN;
+        self.excess_losses = (self.excess_losses + lost - explained).max(0.0);
         // The floors keep a long clean run out of the subnormal numbers, which are slow.
         self.recent_loss = (self.recent_loss + (lost - self.recent_loss) / RECENT_PACKETS).max(1e-9);
-        let learnt = (self.usual_loss + (lost - self.usual_loss) / USUAL_PACKETS).max(1e-9);
-        if self.may_learn_loss || self.usual_loss > HEALTHY_LOSS {
-            self.usual_loss = learnt.min(self.usual_loss.max(HEALTHY_LOSS));
+        if self.is_idle {
+            self.usual_loss = (self.usual_loss + (lost - self.usual_loss) / USUAL_PACKETS).clamp(1e-9, HEALTHY_LOSS);
         }
+    }
+
+    /// A packet that left a gap has come after all.
+    pub fn count_overtaken(&mut self) {
+        self.excess_losses = (self.excess_losses - 1.0).max(0.0);
     }
 
     /// Ends a step. Loss is not learnt while leased traffic comes, or each probe for room would make more of it usual.
     pub fn review(&mut self, now: Instant, round_trip: Duration, has_leased_traffic: bool) -> Signal {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
-        self.may_learn_loss = !has_leased_traffic && self.cuts == 0;
+        let kept = (-elapsed.div_duration_f32(TOLERANCE_HALVES_IN)).exp2();
+        (self.tolerated_delay, self.tolerated_loss) = (self.tolerated_delay.mul_f32(kept), self.tolerated_loss * kept);
+        self.is_idle = !has_leased_traffic && self.cuts == 0;
+        let rate = std::mem::take(&mut self.bytes) as f64 / elapsed.max(STEP).as_secs_f64();
+        self.peak_rate = if self.cuts == 0 { rate } else { self.peak_rate.max(rate) };
+
         self.base = self.base.saturating_add(nanos(elapsed) / DRIFT);
         let least = std::mem::replace(&mut self.least, [i64::MAX; 2]).into_iter().filter(|&least| least < i64::MAX);
         self.base = least.clone().fold(self.base, i64::min);
         let Some(slowest) = least.max() else { return Signal::Unsure };
-        let delay = Duration::from_nanos(slowest.abs_diff(self.base));
-        let is_draining = delay + LEVEL + delay / 16 < std::mem::replace(&mut self.delay, delay);
-        let signal = match delay > STANDING_QUEUE {
-            _ if self.excess_losses >= EXCESS_LOSSES => Signal::Lossy,
-            true if !is_draining => Signal::Queued,
-            false if self.excess_losses < EXCESS_LOSSES / 3.0 => Signal::Clear,
-            _ => Signal::Unsure,
-        };
+        let signal = self.read(Duration::from_nanos(slowest.abs_diff(self.base)));
         match signal {
-            Signal::Clear => self.cuts = self.cuts.min(FRUITLESS_CUTS) / 2,
-            Signal::Unsure => {}
+            Signal::Clear => (self.cuts, self.level_steps) = (self.cuts.min(FRUITLESS_CUTS) / 2, 0),
+            Signal::Unsure | Signal::Tolerated => {}
             Signal::Queued | Signal::Lossy => {
-                self.delay_at_first_cut = if self.cuts == 0 { delay } else { self.delay_at_first_cut };
-                (self.cuts, self.excess_losses) = (self.cuts.saturating_add(1), self.excess_losses.min(EXCESS_LOSSES / 2.0));
-                let uptime =
-                    Duration::from_nanos(nanos(now - Instant::default()).saturating_sub(self.base).max(0) as u64);
-                self.cut_shows_at = uptime + round_trip + STEP / 5;
+                self.cuts = self.cuts.saturating_add(1);
+                self.excess_losses = self.excess_losses.min(EXCESS_LOSSES / 2.0);
+                let uptime = (now.as_nanos() as i64).saturating_sub(self.base).max(0) as u64;
+                self.cut_shows_at = Duration::from_nanos(uptime) + round_trip + STEP / 5;
+                return self.doubt(signal, rate);
             }
         }
         signal
     }
 
-    /// Starts counting cuts afresh, since something else has given way and must have its chance too.
-    pub fn start_over(&mut self) {
-        self.cuts = 0;
+    fn read(&mut self, delay: Duration) -> Signal {
+        let (before, level) = (std::mem::replace(&mut self.delay, delay), LEVEL + delay / 16);
+        self.is_growing = delay > before + level;
+        match delay > STANDING_QUEUE + self.tolerated_delay {
+            _ if self.excess_losses >= EXCESS_LOSSES => Signal::Lossy,
+            true if delay + level >= before => Signal::Queued,
+            false if self.excess_losses < EXCESS_LOSSES / 3.0 => Signal::Clear,
+            _ => Signal::Unsure,
+        }
     }
 
-    /// Takes the present delay, or loss, for the nature of the path.
-    pub fn accept(&mut self, signal: Signal) {
-        self.cuts = 0;
-        if signal == Signal::Lossy {
-            self.usual_loss = self.usual_loss.max(self.recent_loss);
+    /// A queue would have grown, drained or overflowed by now, and loss would have ended when so much less came.
+    fn doubt(&mut self, signal: Signal, rate: f64) -> Signal {
+        self.level_steps = if signal == Signal::Queued && !self.is_growing { self.level_steps + 1 } else { 0 };
+        if self.level_steps >= FRUITLESS_CUTS {
+            self.tolerated_delay = self.delay * 3 / 2;
+        } else if signal == Signal::Lossy && self.cuts > FRUITLESS_CUTS && rate < self.peak_rate / 4.0 {
+            (self.tolerated_loss, self.excess_losses) = (self.recent_loss * 1.5, 0.0);
         } else {
-            self.base = self.base.saturating_add(nanos(std::mem::take(&mut self.delay)));
+            if signal == Signal::Lossy && self.delay > STANDING_QUEUE && self.recent_loss > 4.0 * HEALTHY_LOSS {
+                self.tolerated_delay /= 2;
+            }
+            return signal;
         }
+        (self.cuts, self.level_steps) = (0, 0);
+        Signal::Tolerated
     }
 }
 
 fn nanos(duration: Duration) -> i64 {
     i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX)
-}
-
-#[inline]
-fn offset(now: Instant, sent_at: Duration) -> i64 {
-    (now.as_nanos() as i64).saturating_sub(nanos(sent_at))
 }

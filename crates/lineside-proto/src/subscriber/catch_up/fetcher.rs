@@ -48,6 +48,13 @@ impl Fetcher {
         self.asked > 0
     }
 
+    /// What `poll` returned has been asked for. No answer can come sooner than a round trip.
+    pub fn repeat_in(&mut self, interval: Duration, round_trip: Duration) {
+        let quick = STEP / (1 << (QUICK_REPEATS + 1).saturating_sub(self.asked));
+        self.due_at =
+            self.asked_at + if self.asked > QUICK_REPEATS { interval } else { interval.min(quick + round_trip) };
+    }
+
     /// Some stream has a hole.
     #[inline]
     pub fn wake(&mut self, now: Instant) {
@@ -88,7 +95,6 @@ impl Fetcher {
             let has_hole = streams.iter().any(Stream::has_hole);
             (self.asked, self.due_at) = (0, if has_hole { self.overdue.deadline() } else { Instant::NEVER });
         } else {
-            self.due_at = now + STEP / (1 << QUICK_REPEATS.saturating_sub(self.asked));
             (self.asked, self.asked_at) = (self.asked.saturating_add(1), now);
             // With more streams than one fetch can name, each starts somewhere else.
             self.rotation = self.rotation.wrapping_add(0x9e37_79b1);

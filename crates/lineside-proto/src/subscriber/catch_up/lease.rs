@@ -54,13 +54,15 @@ impl Lease {
     pub fn review(&mut self, Step { signal, is_in_debt, arrived, affordable, floor }: Step) {
         match signal {
             Signal::Unsure => {}
+            Signal::Tolerated => self.start_over(),
             Signal::Queued | Signal::Lossy if arrived > 0.0 => {
                 (self.rate, self.clear_steps) = (CUT * arrived.clamp(self.rate / 2.0, self.rate), Some(0));
             }
             Signal::Queued | Signal::Lossy => self.rate *= CUT,
             Signal::Clear => {
                 self.clear_steps = self.clear_steps.map(|steps| steps.saturating_add(1));
-                let growth = self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
+                let growth =
+                    self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
                 // The constant part lets desks that share a link drift towards equal speeds.
                 let grown = self.rate * (1.0 + growth) + self.first * GROWTH.start() / 3.0;
                 let limit = if is_in_debt { (2.0 * arrived).max(self.rate) } else { 0.0 };

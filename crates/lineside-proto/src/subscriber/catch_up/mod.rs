@@ -20,7 +20,10 @@ use self::lease::{Lease, Step};
 pub(super) use self::load::{Load, LoadMeter};
 use super::stream::Stream;
 use crate::holdoff::Holdoff;
-use crate::tuning::{BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LONG_QUEUE, STEP, STRAINED_CORE};
+use crate::tuning::{
+    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LONG_QUEUE,
+    LONGEST_LINGER, STEP, STRAINED_CORE,
+};
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
 
@@ -31,6 +34,8 @@ pub(super) struct Debt {
     pub bytes: f64,
     /// Of the streams that are wanted, or of all on their branches while the desk is on the shadows.
     pub bytes_per_second: f64,
+    /// The publisher's.
+    pub window: Duration,
 }
 
 /// What all of a desk's feeds share, as of one step.
@@ -128,7 +133,8 @@ impl CatchUp {
 
     pub fn set_debt(&mut self, debt: Debt) {
         self.debt = debt;
-        self.lease.set_feed_rate(debt.bytes_per_second);
+        // A feed that has gone quiet still loses its past to the window's edge, as fast as that was published.
+        self.lease.set_feed_rate(debt.bytes_per_second.max(2.0 * debt.bytes / debt.window.max(STEP).as_secs_f64()));
     }
 
     pub fn hear_block_time(&mut self, block_time: Duration, is_giving_way: bool) {
@@ -149,10 +155,10 @@ impl CatchUp {
         let is_latest = replay.sent_at >= self.congestion.echo(Socket::Unicast);
         self.congestion.hear(now, replay.sent_at, Socket::Unicast);
         if !is_latest {
-            return;
+            return self.congestion.count_overtaken();
         }
         let expected = std::mem::replace(&mut self.last_replay, replay.number) + 1;
-        self.congestion.count(replay.sent_at, replay.number > expected);
+        self.congestion.count(replay.sent_at, replay.records.as_bytes().len(), replay.number > expected);
         if replay.number != expected && replay.number > 1 {
             self.fetcher.hurry(now);
         }
@@ -179,13 +185,20 @@ impl CatchUp {
     }
 
     pub fn fetch<'a>(&mut self, now: Instant, token: Tag, round_trip: Duration, shadows: &'a [u8]) -> Fetch<'a> {
-        let lease = self.lease.bytes_per_second();
+        let (lease, round_trip) = (self.lease.bytes_per_second(), self.without_queue(round_trip));
+        let (echo, can_share) = (self.congestion.echo(Socket::Unicast), self.sharing.try_again(now));
+        let fetch = Fetch { token, lease: lease as u64, credit: 0, echo, can_share, shadows, wants: List::default() };
         // What follows a lost packet has to be held. Beyond that, credit is a gamble, worth taking to span a round trip.
         let holdable = self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(self.hold_bytes);
-        let credit = (lease * (LEASE_TERM + round_trip).as_secs_f64()).min(holdable);
+        let credit = (lease * (fetch.interval() * LEASE_TERM + round_trip).as_secs_f64()).min(holdable);
         self.half_credit_bytes = (credit / 2.0) as usize;
-        let (echo, can_share) = (self.congestion.echo(Socket::Unicast), self.sharing.try_again(now));
-        Fetch { token, lease: lease as u64, credit: credit as u64, echo, can_share, shadows, wants: List::default() }
+        self.fetcher.repeat_in(fetch.interval(), round_trip);
+        Fetch { credit: credit as u64, ..fetch }
+    }
+
+    /// Credit for a round trip that includes a queue would keep that queue full.
+    fn without_queue(&self, round_trip: Duration) -> Duration {
+        if self.congestion.cuts() > 0 { round_trip.saturating_sub(self.congestion.delay()) } else { round_trip }
     }
 
     /// Ends a step.
@@ -196,58 +209,86 @@ impl CatchUp {
         let share = if is_in_debt { (self.claim() / room.claims).min(1.0) } else { 1.0 };
         self.hold_bytes = (room.free_hold_bytes * share).max(LEAST_HOLD_BYTES);
 
-        let (signal, lease) = (self.congestion.review(now, round_trip, arrived > 0.0), self.lease.bytes_per_second());
-        let floor = if self.insists(now) { self.debt.bytes_per_second } else { 0.0 };
+        let (signal, lease) =
+            (self.congestion.review(now, self.without_queue(round_trip), arrived > 0.0), self.lease.bytes_per_second());
+        let floor = self.floor(now, signal, arrived);
         self.lease.review(Step { signal, is_in_debt, arrived, affordable: room.load.affordable * share, floor });
         self.vote(now, room.load);
-        if *DBG && (is_in_debt || !matches!(signal, Signal::Clear | Signal::Unsure)) { eprintln!("D {:x} t {:.3} {:?} {signal:?} cuts {} delay {:?} lease {:.0} arr {arrived:.0} feed {:.0} debt {:.0} sh {} aff {:.0} live {:.2} floor {floor:.0}", self as *const _ as usize >> 4 & 0xfffffff, self.uptime.as_secs_f64() - 1.0, self.place, self.congestion.cuts(), self.congestion.delay(), self.lease.bytes_per_second(), self.debt.bytes_per_second, self.debt.bytes, self.is_shared, room.load.affordable * share, room.load.live); }
-        let place = self.choose_place(now, signal, room.free_hold_bytes * share, floor > 0.0);
+        if *DBG && (is_in_debt || !matches!(signal, Signal::Clear | Signal::Unsure)) {
+            eprintln!(
+                "D {:x} t {:.3} {:?} {signal:?} cuts {} delay {:?} lease {:.0} arr {arrived:.0} feed {:.0} debt {:.0} sh {} aff {:.0} live {:.2} floor {floor:.0}",
+                self as *const _ as usize >> 4 & 0xfffffff,
+                self.uptime.as_secs_f64() - 1.0,
+                self.place,
+                self.congestion.cuts(),
+                self.congestion.delay(),
+                self.lease.bytes_per_second(),
+                self.debt.bytes_per_second,
+                self.debt.bytes,
+                self.is_shared,
+                room.load.affordable * share,
+                room.load.live
+            );
+        }
+        let place = self.choose_place(now, signal, room.free_hold_bytes * share);
         if place != std::mem::replace(&mut self.place, place) {
-            self.congestion.start_over();
             self.lease.start_over();
             self.fetcher.start_over(now);
-        } else if is_in_debt && self.lease.bytes_per_second() != lease {
+        } else if is_in_debt && (self.lease.bytes_per_second() / lease - 1.0).abs() > 0.25 {
             self.fetcher.hurry(now);
         }
     }
 
-    /// Lanes give way to nothing, so a desk that had left them and gave way would starve beside neighbours that had not.
-    /// It keeps up with the feed regardless, for twice as long as it takes those to leave too.
-    fn insists(&mut self, now: Instant) -> bool {
-        let insists = !self.is_on_lanes() && self.is_shared && self.insisting.try_again(now);
-        if insists && self.congestion.cuts() >= 2 * FRUITLESS_CUTS {
+    /// The least that this step may cut the lease to.
+    fn floor(&mut self, now: Instant, signal: Signal, arrived: f64) -> f64 {
+        let to_keep_up = if self.is_on_lanes() { 0.0 } else { self.debt.bytes_per_second };
+        if self.congestion.cuts() >= 2 * FRUITLESS_CUTS {
             self.insisting.fail(now);
-            self.congestion.start_over();
         }
-        insists
+        // Lanes give way to nothing, so a desk that had left them and gave way would starve beside neighbours that had
+        // not. It keeps up with the feed regardless, for twice as long as it takes those to leave too.
+        if self.is_shared && !self.is_on_lanes() && self.insisting.try_again(now) {
+            return to_keep_up;
+        }
+        // Delay may be the path's own, and is never worth losing messages for.
+        let to_beat_window = self.debt.bytes / self.debt.window.max(STEP).as_secs_f64();
+        if signal == Signal::Queued { (to_keep_up + 2.0 * to_beat_window).min(2.0 * arrived) } else { 0.0 }
     }
 
-    fn choose_place(&mut self, now: Instant, signal: Signal, hold_bytes: f64, has_insisted: bool) -> Place {
-        let is_congested = matches!(signal, Signal::Lossy | Signal::Queued);
-        if is_congested && self.congestion.is_persistent() && !has_insisted {
-            let is_level = signal == Signal::Queued && self.congestion.is_level();
-            let is_overload = !is_level && (signal == Signal::Lossy || self.congestion.delay() > LONG_QUEUE);
-            if is_level || (!self.is_on_lanes() && self.congestion.cuts() >= 2 * FRUITLESS_CUTS) {
-                // Nothing is left to cut, so this is how the path is.
-                self.congestion.accept(signal);
-                self.lease.start_over();
-            } else if is_overload && self.is_on_lanes() && !self.is_giving_way {
-                self.rejoining.fail(now);
-                return Place::Overloaded;
+    fn choose_place(&mut self, now: Instant, signal: Signal, hold_bytes: f64) -> Place {
+        let is_overloaded = match signal {
+            Signal::Lossy => self.congestion.cuts() >= FRUITLESS_CUTS,
+            Signal::Queued => {
+                self.congestion.cuts() > 2 && self.congestion.is_growing() && self.congestion.delay() > LONG_QUEUE
             }
-        }
+            _ => false,
+        };
         // Desks behind one link must try the lanes together, or one of them always would be. They go by the publisher's clock.
         let uptime = self.congestion.echo(Socket::Multicast);
         let period = |uptime: Duration| uptime.as_nanos() / self.rejoining.wait().as_nanos().max(1);
         let is_time = period(uptime) != period(std::mem::replace(&mut self.uptime, uptime));
         let is_current = self.debt.bytes <= self.debt.bytes_per_second * (2 * STEP).as_secs_f64();
+        // Paying a debt at the feed's own speed means holding as much again.
+        let would_hold = |part: f64| self.debt.bytes <= hold_bytes * part;
+        // Lanes that have given way cost no more than the shadows, and a link is spared carrying both.
+        let is_worth_trying = is_current || (self.block_time >= LONGEST_LINGER && would_hold(0.25));
         match self.place {
-            // Paying a debt at the feed's own speed means holding as much again.
-            Place::OnLanes if self.fetcher.is_fetching() && self.debt.bytes > hold_bytes / 2.0 => {
+            Place::OnLanes if is_overloaded && !self.is_giving_way => {
+                self.rejoining.fail(now);
+                Place::Overloaded
+            }
+            Place::OnLanes if self.fetcher.is_fetching() && !would_hold(0.5) => {
                 self.rejoining.fail(now);
                 Place::OutOfRoom
             }
-            Place::OutOfRoom | Place::Overloaded if is_current && is_time && self.rejoining.try_again(now + self.rejoining.wait() / 2) => Place::OnLanes,
+            Place::OutOfRoom | Place::Overloaded
+                if is_time
+                    && is_worth_trying
+                    && self.congestion.cuts() <= 1
+                    && self.rejoining.try_again(now + self.rejoining.wait() / 2) =>
+            {
+                Place::OnLanes
+            }
             place => place,
         }
     }
@@ -258,11 +299,13 @@ impl CatchUp {
         let pressure = match self.place {
             Place::Overloaded => Pressure::Strained,
             Place::OnLanes if self.congestion.cuts() > 1 || load.live > STRAINED_CORE => Pressure::Strained,
-            _ if load.live > BUSY_CORE => Pressure::Busy,
+            _ if load.live > BUSY_CORE || self.congestion.cuts() > 0 => Pressure::Busy,
             _ => Pressure::Easy,
         };
         if pressure >= self.pressure.0 || now >= self.pressure.1 {
-            self.pressure = (pressure, now + LEASE_TERM);
+            let pressure = if self.pressure.0 == Pressure::Strained { pressure.max(Pressure::Busy) } else { pressure };
+            self.pressure =
+                (pressure, now + if pressure == Pressure::Strained { STEP * 2 } else { BLOCK_TIME_HALVES_IN });
         }
     }
 }
