@@ -22,7 +22,7 @@ local layouts = {
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "leaving_in ?time", "topics number",
         "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
-        "is_hurried flag", "first_stream number", "stream_state *StreamState",
+        "is_giving_way flag", "is_hurried flag", "first_stream number", "stream_state *StreamState",
     },
     Report = { "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "behind_by ?time" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },

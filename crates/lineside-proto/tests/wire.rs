@@ -108,6 +108,7 @@ fn heartbeat() {
         typical_loss_ppm: 10_000,
         spread_percent: 50,
         block_time: us(1000),
+        is_giving_way: true,
         is_hurried: false,
         first_stream: StreamId(2),
         streams: list(&[
@@ -116,7 +117,7 @@ fn heartbeat() {
         ]),
     };
     let fields = "STAMP  04 66 65 65 64  c0 84 3d  c8 01  80 ad e2 04  01 f4 03  04  64  90 4e  32  e8 07
-                  00  02
+                  01  00  02
                   ac 02  14  05 00  01 06 01 07
                   00  00  06 01 07  00";
     is_written_as(Body::Heartbeat(heartbeat), 16, fields);

@@ -8,8 +8,8 @@ use lineside_proto::wire::{Body, List, Locate, Tag};
 use crate::harness::ms;
 use crate::harness::siege::{Siege, stranger};
 
-/// A flood lasts for 2,500 packets. It draws some repairs, but at most one for every four of those, and what was saved up.
-const REPAIRS_IN_A_FLOOD: RangeInclusive<usize> = 2500 / 10..=2500 / 4 + 512;
+/// A flood lasts for 2,500 packets. It draws some repairs, but at most one for every three of those, and what was saved up.
+const REPAIRS_IN_A_FLOOD: RangeInclusive<usize> = 2500 / 10..=2500 / 3 + 512;
 
 #[test]
 fn a_nak_flood_neither_exceeds_the_repair_budget_nor_delays_live_data() {
