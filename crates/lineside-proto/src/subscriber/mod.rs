@@ -8,6 +8,7 @@ mod chart;
 mod contact;
 mod desk;
 mod directory;
+mod early_names;
 mod feed;
 mod freshness;
 mod groups;
@@ -17,10 +18,12 @@ mod inbox;
 mod live;
 mod locator;
 mod narrator;
+mod parting;
 mod pulse;
 mod reading;
 mod retry;
 mod shelf;
+mod skim;
 mod stream;
 mod streams;
 mod subscriptions;
@@ -58,7 +61,7 @@ use crate::{
 const MAX_FEEDS: usize = 1024;
 const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
 
-/// Topic names known at once, over all publishers. Topics beyond that cannot be subscribed to, and are counted.
+/// Topic names known at once, over all publishers. Those that do not fit are counted, and `skim` reads them.
 const MAX_KNOWN_TOPICS: usize = 1 << 18;
 
 /// A longer break between reviews means that we were not running, which says nothing about any publisher.
@@ -101,7 +104,7 @@ impl Subscriber {
             hearing: Hearing::default(),
             is_hurried: false,
             desk: Desk {
-                subscriptions: Subscriptions::default(),
+                subscriptions: Subscriptions::new(settings.window),
                 inbox: Inbox::default(),
                 hold: Hold::new(settings.held_bytes),
                 ring: Ring::default(),
@@ -125,11 +128,14 @@ impl Subscriber {
         Ok(id)
     }
 
-    /// Ends a subscription, and withdraws waiting events that only it wanted. Says whether it existed.
+    /// Ends a subscription, and says whether it existed.
+    ///
+    /// It is still owed what was published up to 250 ms ago. Unless all that is known to have been told, its messages
+    /// and notices go on coming, as far as this call. Otherwise newer messages that are waiting are withdrawn.
     pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
-        let Some(pattern) = self.desk.subscriptions.remove(id) else { return false };
+        let Some(pattern) = self.desk.subscriptions.remove(now, id) else { return false };
         self.each_feed(|feed, desk| feed.reconsider(now, &pattern, desk));
-        self.desk.inbox.withdraw_unwanted(&self.feeds);
+        self.desk.inbox.withdraw_unwanted(now, &self.feeds);
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.monitor.forget_unwanted(is_wanted, &mut self.desk.inbox.notices);
         true
@@ -291,7 +297,7 @@ impl Subscriber {
                 self.feeds.push(None);
                 self.feeds.len() - 1
             });
-            self.feeds[slot] = Some(Feed::new(now, slot, epoch, beat.name, from, &mut self.desk));
+            self.feeds[slot] = Some(Feed::new(now, slot, epoch, beat, from, &mut self.desk));
             self.slots.insert(epoch, slot);
             return Some(slot);
         };
@@ -371,7 +377,9 @@ impl Subscriber {
         let is_crowded = self.feeds.iter().flatten().filter(|feed| is_proven(feed)).count() > NEARLY_FULL;
         let silent = self.feeds.iter_mut().flatten().filter(|feed| is_proven(feed) && feed.pulse.is_silent());
         let longest = silent.max_by_key(|feed| feed.pulse.quiet())?;
-        (is_crowded || (self.desk.topic_room == 0 && longest.pulse.has_expired(now, &longest.contact))).then(|| {
+        let is_spent = longest.pulse.has_expired(now, &longest.contact);
+        let room = self.desk.topic_room;
+        (is_crowded || (room <= skim::RESERVE && is_spent) || (room == 0 && longest.is_over())).then(|| {
             longest.end(now, &mut self.desk);
             longest.epoch
         })

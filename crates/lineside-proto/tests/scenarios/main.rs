@@ -17,6 +17,8 @@ mod invariants;
 mod isolation;
 mod join_points;
 mod memory;
+mod names;
+mod partings;
 mod recordings;
 mod right_of_way;
 mod silence;

@@ -5,6 +5,7 @@ mod draft;
 mod effort;
 mod history;
 mod lane;
+mod opening;
 mod playhead;
 mod protection;
 mod repair;
@@ -102,6 +103,7 @@ impl Lanes {
 
     pub fn open_at(&mut self, time: Instant) {
         self.opens_at = time;
+        self.playhead.open_at(time);
     }
 
     pub fn count_heard(&self) -> usize {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::opening::Opening;
 use crate::budget::Budget;
 use crate::publisher::window::Window;
 use crate::wire::Record;
@@ -24,11 +25,16 @@ pub struct Playhead {
     not_before: Instant,
     /// After a stop: the pace, and until when it holds.
     throttle: Option<(Budget, Instant)>,
+    opening: Option<Opening>,
 }
 
 impl Playhead {
     pub fn add_stream(&mut self) {
         self.next.push(Position::start_of(1));
+    }
+
+    pub fn open_at(&mut self, time: Instant) {
+        self.opening = Some(Opening::new(time));
     }
 
     /// Takes note of a message that was just added to the window.
@@ -68,6 +74,18 @@ impl Playhead {
         loop {
             let stream = *self.waiting.front().filter(|_| now >= self.not_before)?;
             let next = &mut self.next[stream.index()];
+            if let Some(opening) = &mut self.opening
+                && let Some(published_at) = window.published_at(stream, next.seq)
+            {
+                match opening.release_at(published_at) {
+                    Some(at) if now < at => {
+                        self.not_before = at;
+                        return None;
+                    }
+                    Some(_) => {}
+                    None => self.opening = None,
+                }
+            }
             let record = window.record(stream, *next);
             *next = record.map_or(Position::start_of(next.seq + 1), |record| record.end());
             if next.piece == 0 {
@@ -82,6 +100,7 @@ impl Playhead {
     #[inline]
     fn finish_message(&mut self, now: Instant) {
         self.waiting.pop_front();
+        self.opening.take_if(|_| self.waiting.is_empty());
         self.throttle.take_if(|(_, until)| now >= *until);
         if let Some((budget, _)) = &mut self.throttle {
             budget.spend(now);
