@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{self, Receiver};
 
-use lineside_testnet::{Direction, Link, PATIENCE, Packet, Tap};
+use lineside_testnet::{Direction, Link, PATIENCE, Packet, Tap, mortal};
 
 use crate::scene::{Kind, Scene, exchange, finish, meet};
 
@@ -130,4 +130,29 @@ fn a_message_of_a_mebibyte_arrives_whole_through_loss_and_without_ip_fragments()
     assert!(scene.network.dropped(Link::Host(1), Direction::Down).unwrap() > 0);
     assert_eq!(scene.network.dropped(Link::Host(0), Direction::Up).unwrap(), 0);
     finish(&mut feed, &[&desk]);
+}
+
+/// The first desk gets nothing long but by a shadow. The other two get nothing long at all, and so keep the crowd going.
+#[test]
+fn a_crowd_is_served_on_shadows_even_with_a_key_and_named_sources() {
+    let (scene, directory) = (Scene::new(4), tempfile::tempdir().unwrap());
+    let (key, source) = (directory.path().join("key"), scene.network.host(0).address().to_string());
+    assert!(mortal(env!("CARGO_BIN_EXE_lineside")).arg("keygen").arg(&key).output().unwrap().status.success());
+    let key = ("LINESIDE_KEY_FILE", key.to_str().unwrap());
+    let bus = [key, ("LINESIDE_FIRST_GROUP", "232.7.0.0"), ("LINESIDE_SOURCES", &source)];
+    let mut feed = scene.feed_with(0, "north", &bus);
+    let [first, second, third] = &[1, 2, 3].map(|host| scene.desk_with(host, &bus));
+    meet(&feed, &[first, second, third]);
+    for (host, rule) in
+        [(1, "ip daddr != 232.7.4.0/22 udp length > 900"), (2, "udp length > 900"), (3, "udp length > 900")]
+    {
+        scene.network.drop_matching(Link::Host(host), Direction::Down, rule).unwrap();
+    }
+    feed.padding = 1000;
+    let numbers = feed.send(5);
+    first.expect_messages(&feed, numbers.clone());
+    assert!(scene.network.dropped(Link::Host(1), Direction::Down).unwrap() >= 5);
+    (1..4).for_each(|host| scene.network.heal(Link::Host(host)).unwrap());
+    [second, third].iter().for_each(|desk| desk.expect_messages(&feed, numbers.clone()));
+    finish(&mut feed, &[first, second, third]);
 }
