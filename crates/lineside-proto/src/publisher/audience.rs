@@ -8,10 +8,10 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
 
-use crate::budget::Budget;
+use crate::budget::Allowance;
 use crate::rate::Rate;
 use crate::time::ms;
-use crate::tuning::WIDEST_GAP;
+use crate::tuning::{NAK_SHARE, QUIET_REPAIRS, WIDEST_GAP};
 use crate::wire::{Hello, ListenerState, Pressure, Report, Tag};
 use crate::{Group, Instant, StreamId};
 
@@ -32,22 +32,27 @@ const ABSENT_FOR: Duration = ms(600_000);
 /// No one desk counts as losing more than this, or than three times what the typical desk loses.
 const LOSS_CAP_PPM: u32 = 20_000;
 
-/// A desk keeps to its share of NAKs by itself. This is for one that does not.
-const REPAIRS_PER_SECOND: u32 = 4000;
-
 /// What one subscriber's NAKs may cost, so that it cannot spend what the others need.
 #[derive(Debug)]
 pub(super) struct Asker {
-    pub repairs: Budget,
+    repairs: Allowance,
+    earned_until: u64,
     /// Whether this NAK has a say in everyone's backoff. In a crowd, one desk has little.
     pub may_vote: bool,
     votes_again_at: Instant,
 }
 
 impl Asker {
+    /// A desk keeps to its share of the `packets` multicast so far by itself. This is for one that does not.
+    pub fn may_cause_repair(&mut self, now: Instant, packets: u64) -> bool {
+        self.repairs.earn(NAK_SHARE * (packets - std::mem::replace(&mut self.earned_until, packets)) as f32);
+        self.repairs.try_spend(now, 1.0, 20.0 * QUIET_REPAIRS, WIDEST_GAP as f32)
+    }
+
     fn new() -> Self {
         Self {
-            repairs: Budget::new(REPAIRS_PER_SECOND, WIDEST_GAP as u32 * 2),
+            repairs: Allowance::default(),
+            earned_until: 0,
             may_vote: false,
             votes_again_at: Instant::default(),
         }

@@ -184,8 +184,9 @@ impl Lanes {
     pub fn handle_nak(&mut self, now: Instant, nak: &Nak<'_>, asker: &mut Asker, counters: &mut PublisherCounters) {
         let Some(&index) = self.by_group.get(&nak.group) else { return counters.naks_refused += 1 };
         let (lane, missing) = (&mut self.lanes[index], Vec::from_iter(nak.missing.clone().take(WIDEST_GAP)));
+        let packets = counters.data_sent + counters.catch_up_shared;
         let request = (&missing[..], self.born_at + nak.echo, nak.can_decode);
-        let outcome = lane.repairs.handle_nak(now, request, &mut lane.history, || asker.repairs.try_spend(now));
+        let outcome = lane.repairs.handle_nak(now, request, &mut lane.history, || asker.may_cause_repair(now, packets));
         self.repairs.extend(std::iter::repeat_n(index, outcome.queued));
         let is_redundant = outcome.queued == 0 && !outcome.is_refused;
         counters.naks_refused += u64::from(outcome.is_refused);
