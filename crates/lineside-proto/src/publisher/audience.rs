@@ -50,12 +50,7 @@ impl Asker {
     }
 
     fn new() -> Self {
-        Self {
-            repairs: Allowance::default(),
-            earned_until: 0,
-            may_vote: false,
-            votes_again_at: Instant::default(),
-        }
+        Self { repairs: Allowance::default(), earned_until: 0, may_vote: false, votes_again_at: Instant::default() }
     }
 }
 

@@ -276,7 +276,10 @@ impl Publisher {
         match kind {
             Answer::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
             Answer::Reply => self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer),
-            Answer::CatchUp => self.catch_up.poll_transmit(now, &self.window, &mut self.lanes, buffer),
+            Answer::CatchUp => {
+                let admits_backlogs = self.right_of_way.admits_backlogs();
+                self.catch_up.poll_transmit(now, admits_backlogs, &self.window, &mut self.lanes, buffer)
+            }
         }
     }
 

@@ -40,6 +40,11 @@ impl RightOfWay {
         if must_yield { &ROTA[self.run / ONE_IN % 3..][..3] } else { &[] }
     }
 
+    /// A desk with a backlog is behind anyway, so busy lanes give it only some of the turns that they yield.
+    pub fn admits_backlogs(&self) -> bool {
+        self.run.is_multiple_of(ONE_IN * ONE_IN)
+    }
+
     /// The same, when the lanes have nothing to send.
     pub fn after_lanes(&mut self) -> &'static [Answer] {
         self.run = 0;

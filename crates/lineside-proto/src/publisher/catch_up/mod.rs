@@ -4,6 +4,7 @@
 //! served on *shadows*: each branch has a second group, which is a lane like any other, with parity and NAKs, but carries
 //! only what its `members` ask for. So a desk that catches up gets the same filtering and coding as a live one.
 
+mod agenda;
 mod credit;
 mod crowd;
 mod members;
@@ -14,13 +15,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::agenda::Agenda;
 use self::crowd::Crowds;
 use self::members::Members;
 use self::sweep::Sweep;
 use super::live::Lanes;
 use super::window::Window;
 use crate::budget::Budget;
-use crate::timers::Timers;
 use crate::tuning::{CROWD_SPAN, LEASE_TERM, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP};
 use crate::wire::{self, Body, Fetch, List, Replay, ShadowEcho, Want, Writer};
 use crate::{Destination, Epoch, Group, Instant, Purpose, Settings, StreamId, Transmit};
@@ -30,6 +31,9 @@ const MAX_SWEEPS: usize = 4096;
 
 /// A sweep remembers what is on its way for this long after it was last asked for.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
+
+/// A desk that lacks more than this has a backlog.
+const SMALL_DEBT_BYTES: f64 = 100_000.0;
 
 /// About three quarters of a core, whatever the leases say.
 const PACKETS_PER_SECOND: u32 = 250_000;
@@ -43,6 +47,7 @@ struct Outlet {
     sent_at: Instant,
     /// A packet is owed even if there are no records for it, so that the askers' echoes move on.
     owes_timestamp: bool,
+    is_backlog: bool,
     /// The rest are for a desk's own outlet.
     replays: u64,
     in_crowd_until: Instant,
@@ -56,7 +61,7 @@ pub(super) struct CatchUp {
     groups: u16,
     outlets: Vec<Outlet>,
     slots: FxHashMap<Destination, usize>,
-    timers: Timers,
+    agenda: Agenda,
     budget: Budget,
     crowds: Crowds,
     members: Members,
@@ -75,7 +80,7 @@ impl CatchUp {
             groups: settings.groups,
             outlets: Vec::new(),
             slots: FxHashMap::default(),
-            timers: Timers::default(),
+            agenda: Agenda::default(),
             budget: Budget::pacer(Instant::default(), PACKETS_PER_SECOND),
             crowds: Crowds::default(),
             members: Members::default(),
@@ -98,8 +103,9 @@ impl CatchUp {
         self.outlets.retain(|outlet| now - outlet.asked_at < FORGET_AFTER);
         if self.outlets.len() < before {
             self.slots = self.outlets.iter().enumerate().map(|(slot, outlet)| (outlet.to, slot)).collect();
-            (0..before)
-                .for_each(|slot| self.timers.set(slot, if slot < self.outlets.len() { now } else { Instant::NEVER }));
+            (0..before).for_each(|slot| {
+                self.agenda.set(slot, false, if slot < self.outlets.len() { now } else { Instant::NEVER })
+            });
         }
     }
 
@@ -126,6 +132,7 @@ impl CatchUp {
         let speed = lease / needed.iter().map(|shadow| self.weights[shadow]).sum::<f64>().max(1.0);
         let is_in_crowd = fetch.can_share && now < self.outlets[own].in_crowd_until;
         let is_shared = is_in_crowd && self.members.can_keep_up(speed);
+        let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > SMALL_DEBT_BYTES;
         credit::grant(&mut holes, fetch.credit as f64, window);
 
         let has_joined = !fetch.shadows.is_empty();
@@ -133,7 +140,7 @@ impl CatchUp {
             (true, true) => {
                 let mut shadows: Vec<ShadowEcho> = List::new(fetch.shadows).take(u8::MAX.into()).collect();
                 shadows.retain(|shadow| needed.binary_search(&shadow.group).is_ok());
-                shadows.iter().for_each(|&shadow| self.share(now, shadow, speed, &mut holes));
+                shadows.iter().for_each(|&shadow| self.share(now, shadow, speed, is_backlog, &mut holes));
                 self.members.renew(peer, lapses_at, speed, shadows.iter().map(|shadow| shadow.group).collect());
             }
             (true, false) => holes.clear(),
@@ -142,13 +149,13 @@ impl CatchUp {
         }
         // What is left has no shadow that the desk has joined.
         let outlet = &mut self.outlets[own];
-        (outlet.is_shared, outlet.sweep.bytes_per_second) = (is_shared, lease);
+        (outlet.is_shared, outlet.is_backlog, outlet.sweep.bytes_per_second) = (is_shared, is_backlog, lease);
         outlet.owes_timestamp |= is_shared != has_joined || !holes.is_empty();
         if holes.is_empty() {
             outlet.sweep.cancel();
         }
         outlet.sweep.owe(holes.into_iter(), self.born_at + fetch.echo);
-        self.timers.set(own, if outlet.owes_timestamp { outlet.sweep.ready_at() } else { Instant::NEVER });
+        self.agenda.set(own, is_backlog, if outlet.owes_timestamp { outlet.sweep.ready_at() } else { Instant::NEVER });
         if now >= self.census_at {
             self.take_census(now, lanes);
         }
@@ -156,22 +163,27 @@ impl CatchUp {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.timers.earliest().max(self.budget.ready_at())
+        self.agenda.earliest().max(self.budget.ready_at())
     }
 
     pub fn poll_transmit(
         &mut self,
         now: Instant,
+        admits_backlogs: bool,
         window: &Window,
         lanes: &mut Lanes,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        while let Some(slot) = self.timers.due(now).filter(|_| now >= self.budget.ready_at()) {
+        while let Some(slot) = self.agenda.due(now, admits_backlogs).filter(|_| now >= self.budget.ready_at()) {
             let (outlet, mut records) = (&mut self.outlets[slot], Writer::new(&mut self.records));
             let is_ready = now >= outlet.sweep.ready_at();
             let has_records = is_ready && outlet.sweep.fill(now, window, &mut records);
             let is_idle = is_ready && !has_records;
-            self.timers.set(slot, if is_idle { outlet.sweep.idle_until(now, window) } else { outlet.sweep.ready_at() });
+            self.agenda.set(
+                slot,
+                outlet.is_backlog,
+                if is_idle { outlet.sweep.idle_until(now, window) } else { outlet.sweep.ready_at() },
+            );
             let len = records.finish();
             let records = &self.records[..len];
             let transmit = match outlet.to {
@@ -195,7 +207,14 @@ impl CatchUp {
     }
 
     /// Moves the holes that are on a shadow into its sweep.
-    fn share(&mut self, now: Instant, ShadowEcho { group, echo }: ShadowEcho, speed: f64, holes: &mut Vec<Want>) {
+    fn share(
+        &mut self,
+        now: Instant,
+        ShadowEcho { group, echo }: ShadowEcho,
+        speed: f64,
+        is_backlog: bool,
+        holes: &mut Vec<Want>,
+    ) {
         let Some(slot) = self.open(now, Destination::Group(group)) else { return };
         let outlet = &mut self.outlets[slot];
         if now - outlet.sent_at >= SHADOW_PROBE_INTERVAL {
@@ -207,7 +226,8 @@ impl CatchUp {
         }
         let is_on_it = |hole: &mut Want| self.shadow_of.get(hole.stream.index()) == Some(&group);
         outlet.sweep.owe(holes.extract_if(.., is_on_it), self.born_at + echo);
-        self.timers.set(slot, if outlet.owes_timestamp { now } else { outlet.sweep.ready_at() });
+        outlet.is_backlog = is_backlog;
+        self.agenda.set(slot, is_backlog, if outlet.owes_timestamp { now } else { outlet.sweep.ready_at() });
     }
 
     fn take_census(&mut self, now: Instant, lanes: &mut Lanes) {
@@ -231,6 +251,7 @@ impl CatchUp {
                 asked_at: now,
                 sent_at: Instant::default(),
                 owes_timestamp: false,
+                is_backlog: false,
                 replays: 0,
                 in_crowd_until: now,
                 is_shared: false,
