@@ -36,7 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let began = Instant::now();
         for (stream, seq, payload) in &due {
             let (publisher, topic) = (&plan.publishers[stream.publisher].name, &plan.topics[stream.topic].name);
-            let delivery = Delivery { publisher, epoch: 1, topic, seq: *seq, payload };
+            let delivery = Delivery { publisher, epoch: 1, topic, seq: *seq, payload, age: lineside_workload::SECOND };
             audiences[stream.topic]
                 .iter()
                 .for_each(|&index| checkers[index].message(now, std::hint::black_box(delivery)));

@@ -6,10 +6,13 @@ use serde::{Deserialize, Serialize};
 use crate::histogram::{Histogram, Sketch};
 use crate::physics::CpuCosts;
 use crate::usage::{HostTraffic, Usage};
-use crate::violation::Violations;
+use crate::violation::{Breach, Violations};
 
 /// A `publish` that takes this long has waited for something. A busy machine's scheduler explains anything less.
 const LONGEST_PUBLISH: Nanos = 500 * MILLISECOND;
+
+/// A message that is published within this time of its schedule is not recorded as late.
+pub(crate) const PUNCTUAL: Nanos = 10 * MILLISECOND;
 
 /// Everything gathered from one run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,6 +63,10 @@ pub struct PublisherRecord {
     pub ended: Option<Nanos>,
     pub(crate) longest_call: Nanos,
     pub(crate) longest_lag: Nanos,
+    /// When a message was overdue for publication.
+    pub(crate) tardy: Spans,
+    /// When the last message that this record knows to be published was scheduled.
+    pub(crate) last_scheduled: Option<Nanos>,
     pub(crate) waits: Vec<Span>,
     pub(crate) refusals: u64,
     pub(crate) first_refusal: Option<(Nanos, String)>,
@@ -83,6 +90,8 @@ pub struct SubscriberRecord {
     /// Each publisher and epoch that it was told of.
     pub(crate) epochs: Vec<(usize, u64)>,
     pub(crate) timing: Timing,
+    pub(crate) claims: Vec<Claim>,
+    pub(crate) long_alarms: Vec<Alarm>,
     pub(crate) violations: Violations,
 }
 
@@ -137,6 +146,25 @@ pub(crate) struct Hole {
     pub(crate) noticed: bool,
 }
 
+/// The bus's word that a message was published no earlier than some time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// What it is if it is wrong.
+    pub(crate) breach: Breach,
+    pub(crate) at: Nanos,
+    /// Its stream, epoch and number.
+    pub(crate) message: (usize, u64, u64),
+    pub(crate) not_before: Nanos,
+}
+
+/// From `Behind` to `Current`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Alarm {
+    /// None stands for all.
+    pub(crate) topic: Option<usize>,
+    pub(crate) span: Span,
+}
+
 /// How long a subscriber's messages took.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timing {
@@ -173,9 +201,19 @@ impl PublisherRecord {
     pub fn published(&mut self, scheduled: Nanos, began: Nanos, returned: Nanos) {
         self.longest_lag = self.longest_lag.max(began - scheduled);
         self.longest_call = self.longest_call.max(returned - began);
+        self.last_scheduled = Some(scheduled);
+        if returned - scheduled > PUNCTUAL {
+            self.tardy.insert(Span { from: scheduled, until: returned });
+        }
         if returned - began >= LONGEST_PUBLISH {
             self.waits.push(Span { from: began, until: returned });
         }
+    }
+
+    /// The latest at which a message can have been published, if it is known to have been.
+    pub(crate) fn published_by(&self, scheduled: Nanos) -> Option<Nanos> {
+        let by = || self.tardy.around(scheduled).map_or(scheduled, |span| span.until).max(scheduled + PUNCTUAL);
+        (scheduled < self.last_scheduled?).then(by)
     }
 
     /// Notes that `publish` gave an error. The same message must be tried again.

@@ -37,16 +37,23 @@ pub enum Breach {
     UnannouncedEpoch,
     /// A call to `publish` did not return promptly.
     PublishWaited,
+    /// A topic was not called behind, though a message older than the limit had yet to be handed over.
+    Stale,
+    /// A message was older than its stated age.
+    TooYoung,
+    /// `Behind` stood for long without a cause, or it and `Current` did not take turns.
+    FalseAlarm,
 }
 
 /// The promises, and what breaks each.
-pub(crate) const PROMISES: [(&str, &[Breach]); 6] = [
+pub(crate) const PROMISES: [(&str, &[Breach]); 7] = [
     ("Subscribers get what was published", &[Breach::Content, Breach::Unwanted]),
     ("In order, without duplicates", &[Breach::Duplicate, Breach::Order]),
     ("No gap is skipped silently", &[Breach::SilentGap, Breach::Unsettled, Breach::Late, Breach::WrongRange]),
     ("Repairable for the whole window", &[Breach::EarlyNotice]),
     ("No publisher waits", &[Breach::PublishWaited]),
     ("Epochs are announced and never mixed", &[Breach::MixedEpochs, Breach::UnannouncedEpoch]),
+    ("An old screen never passes for a live one", &[Breach::Stale, Breach::TooYoung, Breach::FalseAlarm]),
 ];
 
 /// One broken promise.

@@ -163,7 +163,11 @@ impl Subscriber {
             let nap = self.load.nap(now).min(patience);
             std::thread::sleep(nap);
             match self.link.transport.wait(patience - nap) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {
+                    now = clock::now();
+                    self.protocol.check_freshness(now);
+                    return Ok(now);
+                }
                 outcome => outcome.doing("wait for datagrams")?,
             }
             // Datagrams come before timers: what looks overdue may be waiting in the socket.

@@ -58,12 +58,15 @@ impl Ledger {
         }
     }
 
-    pub(super) fn new_epoch(&mut self, now: Nanos, name: &str, epoch: u64) {
-        match self.plan.publishers.iter().position(|publisher| publisher.name == name) {
+    /// Says which publisher it is.
+    pub(super) fn new_epoch(&mut self, now: Nanos, name: &str, epoch: u64) -> Option<usize> {
+        let publisher = self.plan.publishers.iter().position(|publisher| publisher.name == name);
+        match publisher {
             Some(publisher) if self.record.epochs.contains(&(publisher, epoch)) => {}
             Some(publisher) => self.record.epochs.push((publisher, epoch)),
             None => self.flag(Breach::Content, now, format_args!("news of an epoch of {name}, which does not exist")),
         }
+        publisher
     }
 
     /// Checks a message that its slot did not expect. If it counts as a delivery, readies the slot for the next.
@@ -78,13 +81,16 @@ impl Ledger {
         Some(class)
     }
 
-    pub(super) fn loss(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) {
+    /// Says which stream the notice is of, if it counts.
+    pub(super) fn loss(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) -> Option<usize> {
         self.record.notices += 1;
-        if let Err((breach, why)) = self.place_notice(slots, now, notice) {
+        let placed = self.place_notice(slots, now, notice);
+        if let Err((breach, why)) = placed {
             let Notice { publisher, stream, first, last, .. } = notice;
             let last = last.map_or(String::new(), |last| last.to_string());
             self.flag(breach, now, format_args!("the notice of {first}..{last} on {stream} from {publisher} {why}"));
         }
+        placed.ok()
     }
 
     #[cold]
@@ -164,7 +170,7 @@ impl Ledger {
         Ok(visit)
     }
 
-    fn place_notice(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) -> Result<(), Refusal> {
+    fn place_notice(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) -> Result<usize, Refusal> {
         let Notice { epoch, first, last, .. } = notice;
         let plan = &self.plan;
         let publisher = plan.publishers.iter().find(|publisher| publisher.name == notice.publisher);
@@ -184,7 +190,7 @@ impl Ledger {
         let visit = &mut self.record.visits[index];
         (visit.next, visit.closed) = (last.map_or(first, |last| last + 1), last.is_none());
         self.record.holes.push(Hole { visit: index, first, last, at: now, noticed: true });
-        Ok(())
+        Ok(stream)
     }
 
     fn holding_for(&self, stream: usize) -> Result<usize, Refusal> {
@@ -237,7 +243,7 @@ impl Ledger {
         (class, edges.fold(impaired.next_edge(stamp.at), Nanos::min).min(span.until))
     }
 
-    fn flag(&mut self, breach: Breach, now: Nanos, detail: fmt::Arguments) {
+    pub(super) fn flag(&mut self, breach: Breach, now: Nanos, detail: fmt::Arguments) {
         self.record.violations.add(breach, &self.plan.subscribers[self.record.subscriber].name, now, detail);
     }
 }

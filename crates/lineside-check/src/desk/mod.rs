@@ -4,17 +4,20 @@
 //! what is needed to see that in half a cache line. Anything else goes to the [`Ledger`], which has the rules.
 
 mod ledger;
+mod screen;
 mod stopwatch;
 
 use std::sync::Arc;
 
-use lineside_workload::{Nanos, Plan, Stamp};
+use lineside_workload::{FOREVER, Nanos, Plan, Stamp};
 use serde::{Deserialize, Serialize};
 
 use self::ledger::Ledger;
+pub(crate) use self::screen::LONG_ALARM;
+use self::screen::{LIMIT, Screen};
 pub(crate) use self::stopwatch::{CURRENT, interval_length, slice_length};
 use self::stopwatch::{Class, Stopwatch};
-use crate::record::SubscriberRecord;
+use crate::record::{PUNCTUAL, SubscriberRecord, Visit};
 use crate::violation::Breach;
 
 /// Checks everything that one life of one subscriber is handed. Every `now` is run time on that process's clock.
@@ -27,6 +30,7 @@ pub struct Checker {
     latest_latency: Nanos,
     stopwatch: Stopwatch,
     ledger: Box<Ledger>,
+    screen: Screen,
 }
 
 /// A message, as the application got it.
@@ -42,6 +46,8 @@ pub struct Delivery<'a> {
     pub seq: u64,
     /// Its bytes.
     pub payload: &'a [u8],
+    /// How old the bus said that it was.
+    pub age: Nanos,
 }
 
 /// A loss notice, as the application got it.
@@ -94,6 +100,7 @@ impl Checker {
             latest_latency: 0,
             stopwatch: Stopwatch::new(&plan, subscriber),
             ledger: Box::new(Ledger::new(Arc::clone(&plan), subscriber, now)),
+            screen: Screen::new(&plan),
             plan,
         }
     }
@@ -101,21 +108,41 @@ impl Checker {
     /// The application has subscribed to a topic.
     pub fn subscribed(&mut self, now: Nanos, topic: usize) {
         self.ledger.subscribed(&mut self.slots, now, topic);
+        self.screen.subscribed(&self.plan, now, topic);
     }
 
     /// The application has dropped a topic.
     pub fn unsubscribed(&mut self, now: Nanos, topic: usize) {
         self.ledger.unsubscribed(&mut self.slots, now, topic);
+        self.screen.unsubscribed(&self.plan, now, topic);
     }
 
     /// The application has been told of an epoch.
     pub fn new_epoch(&mut self, now: Nanos, publisher: &str, epoch: u64) {
-        self.ledger.new_epoch(now, publisher, epoch);
+        if let Some(publisher) = self.ledger.new_epoch(now, publisher, epoch) {
+            self.screen.new_epoch(now, publisher);
+        }
     }
 
     /// The application has a loss notice.
     pub fn loss(&mut self, now: Nanos, notice: Notice) {
-        self.ledger.loss(&mut self.slots, now, notice);
+        if let Some(stream) = self.ledger.loss(&mut self.slots, now, notice) {
+            self.screen.loss(&self.plan, (stream, notice.epoch, notice.first));
+        }
+    }
+
+    /// The application has been told `Behind` or `Current`, of one topic or of all.
+    pub fn freshness(&mut self, now: Nanos, topic: Option<&str>, is_behind: bool) {
+        if let Err(why) = self.screen.told(now, topic, is_behind) {
+            let (topic, word) = (topic.unwrap_or("every topic"), if is_behind { "behind" } else { "current" });
+            self.ledger.flag(Breach::FalseAlarm, now, format_args!("{topic} was called {word}, but {why}"));
+        }
+    }
+
+    /// A poll that began at this time has had its say about freshness: it was empty, or has come to another kind of event.
+    #[inline]
+    pub fn polled(&mut self, began: Nanos) {
+        self.screen.polled_at = began;
     }
 
     /// The application has a message.
@@ -135,6 +162,9 @@ impl Checker {
         } else {
             return;
         };
+        if (now - message.age).max(self.screen.polled_at - LIMIT) > stamp.at + PUNCTUAL {
+            self.screen.doubt(&self.plan, now, (stamp.stream, message.epoch, message.seq), stamp.at, message.age);
+        }
         self.latest_latency = self.stopwatch.delivered(&self.plan, now, stamp, class);
     }
 
@@ -145,11 +175,16 @@ impl Checker {
 
     /// The life so far. A process that may be killed should save one several times a second.
     pub fn record(&self, now: Nanos) -> SubscriberRecord {
+        let record = self.ledger.record(&self.slots);
+        let is_open = |visit: &&Visit| !visit.closed && record.holdings[visit.holding].span.until == FOREVER;
+        let awaited = record.visits.iter().filter(is_open).map(|visit| (visit.stream, visit.epoch, visit.next));
         SubscriberRecord {
             until: now,
             delivered: self.delivered,
             timing: self.stopwatch.timing(),
-            ..self.ledger.record(&self.slots)
+            claims: self.screen.claims(&self.plan, awaited),
+            long_alarms: self.screen.long_alarms(now),
+            ..record
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The half of the checking that needs everyone's records.
 
 mod audit;
+mod freshness;
 mod lives;
 mod load;
 mod recovery;
@@ -77,6 +78,7 @@ fn report(plan: &Plan, run: &Run, stability_with: Option<Hold>) -> Report {
     let physics = Physics::new(plan, run.cpu_costs);
     let mut violations = check_publishers(&world, run);
     audits.iter().for_each(|audit| violations.merge(&audit.violations));
+    audits.iter().for_each(|audit| violations.merge(&freshness::check(&world, &run.publishers, audit)));
     let scores = Scores::new(plan, &audits);
     let (overall, worst) = (scores.all.latency("all"), scores.worst());
     let worst_subscriber = worst.map(|index| scores.by_subscriber[index].latency(&plan.subscribers[index].name));

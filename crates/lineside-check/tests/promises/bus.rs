@@ -23,6 +23,8 @@ pub enum Event {
     NewEpoch { publisher: usize, epoch: u64 },
     Message(Message),
     Loss { stream: usize, epoch: u64, first: u64, last: Option<u64> },
+    Poll,
+    Told { topic: usize, is_behind: bool },
 }
 
 /// A message as published, and what the bus says about it.
@@ -42,6 +44,8 @@ pub struct Bus {
     /// What happens at desk 0, which is the one that tests meddle with. Events of one instant keep their order.
     pub events: Vec<(Nanos, Event)>,
     pub clock_error: Nanos,
+    /// No message is said to be older than this.
+    pub oldest_age: Nanos,
 }
 
 pub fn epoch_of(publisher: usize, life: u16) -> u64 {
@@ -72,7 +76,7 @@ impl Bus {
                 publishers.push(record);
             }
         }
-        let mut bus = Bus { plan, publishers, events: Vec::new(), clock_error: 0 };
+        let mut bus = Bus { plan, publishers, events: Vec::new(), clock_error: 0, oldest_age: FOREVER };
         bus.events = bus.faultless(0);
         bus
     }
@@ -129,11 +133,11 @@ impl Bus {
         taken
     }
 
-    /// Nothing but its own subscribing happens at the desk between two times: it all comes at the second.
+    /// Nothing but its own subscribing and polling happens at the desk between two times: it all comes at the second.
     pub fn stall(&mut self, from_s: f64, until_s: f64) {
         for (at, event) in &mut self.events {
             if (nanos(from_s)..nanos(until_s)).contains(at)
-                && !matches!(event, Event::Subscribe(_) | Event::Unsubscribe(_))
+                && !matches!(event, Event::Subscribe(_) | Event::Unsubscribe(_) | Event::Poll)
             {
                 *at = nanos(until_s);
             }
@@ -196,8 +200,11 @@ impl Bus {
                     let (publisher, topic) = names(stream);
                     sent.write_payload(&mut payload);
                     payload[sent.size - 1] ^= u8::from(garbled);
-                    checker.message(now, Delivery { publisher, epoch, topic, seq, payload: &payload });
+                    let age = (now - sent.at).min(self.oldest_age);
+                    checker.message(now, Delivery { publisher, epoch, topic, seq, payload: &payload, age });
                 }
+                Event::Poll => checker.polled(now),
+                Event::Told { topic, is_behind } => checker.freshness(now, Some(&plan.topics[topic].name), is_behind),
                 Event::Loss { stream, epoch, first, last } => {
                     let (publisher, stream) = names(stream);
                     checker.loss(now, Notice { publisher, epoch, stream, first, last });

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use lineside_check::{Checker, Delivery, Notice};
 use lineside_proto::{Event, Loss, Settings, Subscriber, SubscriptionId};
-use lineside_workload::{Change, Nanos, Plan};
+use lineside_workload::{Change, MILLISECOND, Nanos, Plan};
 
 use super::cpu::Cpu;
 use super::io::{BATCH, Io};
+
+/// A slow application is lent about this much work at a time, as by the real library.
+const PORTION: Nanos = 10 * MILLISECOND;
 
 pub(super) struct Desk {
     pub subscriber: Subscriber,
@@ -67,18 +70,26 @@ impl Desk {
 
     #[inline]
     fn deliver(&mut self, io: &mut Io<'_>, time_per_message: Nanos) {
-        let mut delivered = 0;
-        for event in self.subscriber.events(io.cpu.instant()) {
-            if !io.may_go_on() {
-                break;
+        let (began, mut delivered) = (io.cpu.now, 0);
+        self.subscriber.check_freshness(io.cpu.instant());
+        let mut events = self.subscriber.events(io.cpu.instant());
+        while io.may_go_on() && io.cpu.now - began < PORTION {
+            events.set_time(io.cpu.instant());
+            let event = events.next();
+            if !matches!(event, Some(Event::Behind(_) | Event::Current(_) | Event::Deaf(_) | Event::Hearing)) {
+                self.checker.polled(began);
             }
+            let Some(event) = event else { break };
             delivered += 1;
             match event {
+                Event::Behind(it) => self.checker.freshness(io.cpu.now, named(it.topic), true),
+                Event::Current(it) => self.checker.freshness(io.cpu.now, named(it.topic), false),
                 Event::Message(message) => {
                     io.cpu.charge(io.cpu.message);
                     let (publisher, epoch) = (message.source.publisher, message.source.epoch.0);
                     let (topic, seq, payload) = (message.topic, message.seq.0, message.payload);
-                    self.checker.message(io.cpu.now, Delivery { publisher, epoch, topic, seq, payload });
+                    let age = message.age.as_nanos() as Nanos;
+                    self.checker.message(io.cpu.now, Delivery { publisher, epoch, topic, seq, payload, age });
                     io.cpu.now += time_per_message;
                 }
                 // It names no stream, so it excuses nothing.
@@ -110,4 +121,8 @@ impl Desk {
             self.checker.subscribed(cpu.now, topic);
         }
     }
+}
+
+fn named(topic: &str) -> Option<&str> {
+    (topic != Loss::UNNAMED).then_some(topic)
 }

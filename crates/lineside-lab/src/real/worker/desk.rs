@@ -99,14 +99,24 @@ impl Desk<'_> {
 
     /// Returns how many there were.
     fn take_events(&mut self, limit: usize, give_up_at: Nanos) -> anyhow::Result<usize> {
+        let began = self.clock.now();
         let events = self.bus.poll_at_most(limit, self.clock.until(give_up_at))?;
         let (now, count) = (self.clock.now(), events.len());
-        for event in events {
+        if count == 0 {
+            self.checker.polled(began);
+        }
+        for event in events.all_at_once() {
+            if !matches!(event, Event::Behind(_) | Event::Current(_) | Event::Deaf(_) | Event::Hearing) {
+                self.checker.polled(began);
+            }
             match event {
+                Event::Behind(it) => self.checker.freshness(now, named(it.topic), true),
+                Event::Current(it) => self.checker.freshness(now, named(it.topic), false),
                 Event::Message(message) => {
                     let (publisher, epoch) = (message.source.publisher, message.source.epoch.0);
                     let (topic, seq, payload) = (message.topic, message.seq.0, message.payload);
-                    self.checker.message(now, Delivery { publisher, epoch, topic, seq, payload });
+                    let age = message.age.as_nanos() as Nanos;
+                    self.checker.message(now, Delivery { publisher, epoch, topic, seq, payload, age });
                 }
                 // It names no stream, so it excuses nothing.
                 Event::Loss(loss) if loss.stream == Loss::UNNAMED => {}
@@ -142,4 +152,8 @@ impl Desk<'_> {
             ..Status::default()
         }
     }
+}
+
+fn named(topic: &str) -> Option<&str> {
+    (topic != Loss::UNNAMED).then_some(topic)
 }

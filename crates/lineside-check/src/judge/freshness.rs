@@ -1,0 +1,63 @@
+//! Holds ages, `Behind` and `Current` against the true clock.
+
+use lineside_workload::{Effect, MILLISECOND, Nanos, Process, Span, Spans, nanos, seconds};
+
+use super::audit::Audit;
+use super::{World, stream_name};
+use crate::desk::LONG_ALARM;
+use crate::record::{Claim, PublisherRecord};
+use crate::violation::{Breach, Violations};
+
+/// A quiet topic lags by a heartbeat and a round trip, so behind a longer link it may rightly be called behind.
+const LONG_LINK: Nanos = 20 * MILLISECOND;
+
+pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit) -> Violations {
+    let (plan, record) = (world.plan, audit.record);
+    let (name, mut violations) = (&plan.subscribers[record.subscriber].name, Violations::default());
+    for &Claim { breach, at, message: (stream, epoch, seq), not_before } in &record.claims {
+        let Some(life) = publishers.iter().find(|life| life.epoch == epoch) else { continue };
+        let timetable = plan.timetable(stream);
+        let scheduled = timetable.time_of(timetable.count_before(life.from).saturating_add(seq - 1));
+        if let Some(by) = life.published_by(scheduled).filter(|by| by + record.clock_error < not_before) {
+            let (stream, old, said) = (stream_name(plan, stream), seconds(at - by), seconds(at - not_before));
+            let how =
+                if breach == Breach::Stale { "had not come, and the topic was current to" } else { "was given as" };
+            let detail = format_args!("on {stream}, message {seq} was {old:.3} s old or more, but {how} {said:.3} s");
+            violations.add(breach, name, at, detail);
+        }
+    }
+    // How late a lost message was is not recorded, so it could be the cause of any alarm.
+    if !record.long_alarms.is_empty() && audit.losses.is_empty() {
+        let late = record.timing.behind.iter().fold(Spans::default(), |all, late| all.union(late));
+        let own = late.union(&distant(world, Process::Subscriber(record.subscriber)));
+        let causes: Vec<Spans> = (audit.impaired.iter().enumerate())
+            .map(|(index, impaired)| own.union(impaired).union(&distant(world, Process::Publisher(index))))
+            .collect();
+        for alarm in &record.long_alarms {
+            let streams = alarm.topic.map_or(0..plan.streams.len(), |topic| plan.topics[topic].streams.clone());
+            // Once the feeds have stopped, no message is there to show that something is wrong.
+            let mut unexplained = vec![Span { from: alarm.span.from, until: alarm.span.until.min(plan.duration) }];
+            for cause in streams.map(|stream| &causes[plan.streams[stream].publisher]) {
+                unexplained.retain(|span| span.until - span.from > LONG_ALARM);
+                unexplained = unexplained.iter().flat_map(|&span| cause.gaps_in(span)).collect();
+            }
+            if let Some(span) = unexplained.iter().find(|span| span.until - span.from > LONG_ALARM) {
+                let topic = alarm.topic.map_or("every topic", |topic| &plan.topics[topic].name);
+                let detail = format_args!("{topic} was behind until {:.3} s, with nothing late", seconds(span.until));
+                violations.add(Breach::FalseAlarm, name, span.from, detail);
+            }
+        }
+    }
+    violations
+}
+
+/// When a process is at the end of a long link.
+fn distant(world: &World, process: Process) -> Spans {
+    let is_long = |delay_us: f64| nanos(delay_us / 1e6) > LONG_LINK;
+    let faults = world.plan.faults_of(process).filter(|fault| match fault.effect {
+        Effect::Link(link) => is_long(link.delay_us.unwrap_or(world.plan.network.delay_us)),
+        _ => false,
+    });
+    let always = is_long(world.plan.network.delay_us).then_some(Span { from: 0, until: world.ended });
+    faults.map(|fault| fault.span).chain(always).collect()
+}

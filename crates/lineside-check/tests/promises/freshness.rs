@@ -1,0 +1,78 @@
+//! Ages, `Behind` and `Current`.
+
+use lineside_check::Breach::*;
+use lineside_workload::{MILLISECOND, nanos};
+
+use crate::assert_breaches;
+use crate::bus::{Bus, Event};
+
+/// Its desk polls every 10 ms, and its publishers are never late.
+fn attentive() -> Bus {
+    let mut bus = Bus::with(&[]);
+    bus.events.extend((0..1200).map(|poll| (poll * 10 * MILLISECOND, Event::Poll)));
+    bus.publishers.iter_mut().for_each(|life| life.published(nanos(12.0), nanos(12.0), nanos(12.0)));
+    bus
+}
+
+fn warn(bus: &mut Bus, from_s: f64, until_s: f64) {
+    for topic in 0..8 {
+        bus.add(from_s, Event::Told { topic, is_behind: true });
+        bus.events.push((nanos(until_s), Event::Told { topic, is_behind: false }));
+    }
+}
+
+#[test]
+fn a_stall_must_be_told_in_time_and_for_as_long_as_it_lasts() {
+    assert_breaches(&attentive(), &[]);
+    for (from_s, until_s, breaches) in [(4.25, 6.0, &[][..]), (4.4, 6.0, &[Stale]), (4.25, 5.9, &[Stale])] {
+        let mut bus = attentive();
+        bus.stall(4.0, 6.0);
+        warn(&mut bus, from_s, until_s);
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn so_must_a_stall_that_ends_in_a_notice_or_never() {
+    let mut bus = attentive();
+    bus.withhold(0, 4.1, 13.0);
+    bus.events.retain(|(at, event)| *at < nanos(5.0) || !matches!(event, Event::Poll));
+    assert_breaches(&bus, &[Unsettled, Stale]);
+
+    let mut bus = attentive();
+    let lost = bus.withhold(0, 4.0, 6.2);
+    let (first, last) = (lost[0].seq, Some(lost[lost.len() - 1].seq));
+    bus.add(6.2, Event::Loss { stream: 0, epoch: lost[0].epoch, first, last });
+    assert_breaches(&bus, &[EarlyNotice, Stale]);
+}
+
+#[test]
+fn a_message_is_not_stale_for_having_been_published_late() {
+    let mut bus = attentive();
+    bus.stall(4.0, 6.0);
+    for life in &mut bus.publishers {
+        life.published(nanos(3.9), nanos(6.0), nanos(6.0));
+    }
+    assert_breaches(&bus, &[]);
+}
+
+#[test]
+fn an_age_must_not_be_too_young() {
+    let mut bus = attentive();
+    bus.stall(4.0, 4.2);
+    assert_breaches(&bus, &[]);
+    bus.oldest_age = 100 * MILLISECOND;
+    assert_breaches(&bus, &[TooYoung]);
+}
+
+#[test]
+fn behind_must_have_a_cause_and_take_turns_with_current() {
+    for (until_s, breaches) in [(4.5, &[][..]), (6.0, &[FalseAlarm])] {
+        let mut bus = attentive();
+        warn(&mut bus, 4.0, until_s);
+        assert_breaches(&bus, breaches);
+    }
+    let mut bus = attentive();
+    bus.add(4.0, Event::Told { topic: 0, is_behind: false });
+    assert_breaches(&bus, &[FalseAlarm]);
+}
