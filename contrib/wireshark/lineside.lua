@@ -24,6 +24,8 @@ local layouts = {
         "must_share flag", "is_jammed flag", "is_rerun flag",
         "is_hurried flag", "first_stream number", "stream_state *StreamState",
     },
+    Move = { "still number", "newest number" },
+    Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
     Report = { "loss_ppm number", "round_trip time", "backlog number", "groups number", "is_struggling flag", "behind_by ?time" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time" },
@@ -55,7 +57,7 @@ local layouts = {
 local kinds = {
     [1] = { "Data" }, [2] = { "Resend", "Data" }, [3] = { "Probe", "Lane" }, [4] = { "Parity" }, [5] = { "Nak" },
     [16] = { "Heartbeat" }, [17] = { "Hello" }, [18] = { "Welcome" }, [19] = { "Lookup" }, [20] = { "Catalog" },
-    [21] = { "Locate" }, [22] = { "Located" },
+    [21] = { "Locate" }, [22] = { "Located" }, [23] = { "Digest" },
     [32] = { "Fetch" }, [33] = { "Replay" }, [34] = { "Fetched" }, [35] = { "SharedReplay", "Replay" },
     [48] = { "Inquiry" }, [49] = { "Status" },
 }

@@ -127,6 +127,13 @@ fn heartbeat() {
 }
 
 #[test]
+fn digest() {
+    let moves = list(&[Move { still: 0, newest: 300 }, Move { still: 200, newest: 7 }]);
+    let digest = Digest { since: us(100), until: us(500), first_stream: StreamId(2), moves };
+    is_written_as(Body::Digest(digest), 23, "64  f4 03  02   00  ac 02   c8 01  07");
+}
+
+#[test]
 fn hello_and_welcome() {
     let report = Report {
         loss_ppm: 10_000,

@@ -168,3 +168,39 @@ fn two_subscribers_on_a_host_that_the_switch_has_forgotten_make_it_remember() {
     network.switches().shell(forget).unwrap();
     all_hear(b"after");
 }
+
+#[test]
+fn an_application_that_dawdles_sees_true_ages_and_is_told_before_its_next_batch() {
+    const DAWDLE: Duration = Duration::from_millis(300);
+    on_two_hosts(0.0, |publisher, mut subscriber| {
+        subscriber.subscribe("a").unwrap();
+        assert_eq!(subscriber.freshness("a"), None);
+        let topic = publisher.declare("a").unwrap();
+        publisher.publish(topic, b"").unwrap();
+        collect(&mut subscriber, 1);
+
+        let began = Instant::now();
+        (0..2000).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
+        let (mut has_dawdled, mut is_behind, mut taken) = (false, false, 0);
+        while taken < 2000 || is_behind {
+            assert!(began.elapsed() < PATIENCE);
+            let must_know = has_dawdled;
+            for event in subscriber.poll(Duration::from_secs(1)).unwrap() {
+                match event {
+                    Event::Behind(_) | Event::Current(_) => is_behind = matches!(event, Event::Behind(_)),
+                    Event::Message(message) if has_dawdled => {
+                        assert!(message.age >= DAWDLE && (is_behind || !must_know), "{message:?}");
+                        taken += 1;
+                    }
+                    Event::Message(_) => {
+                        thread::sleep(DAWDLE);
+                        (has_dawdled, taken) = (true, 1);
+                    }
+                    _ => {}
+                }
+            }
+            assert!(!has_dawdled || taken == 2000 || subscriber.freshness("a").unwrap().is_behind);
+            assert!(must_know || taken < 2000, "one batch had them all, so no notice could come in time");
+        }
+    });
+}

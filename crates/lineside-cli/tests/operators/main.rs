@@ -2,6 +2,7 @@
 
 mod dissector;
 mod doctor;
+mod freshness;
 mod pub_sub;
 mod recordings;
 mod routing;

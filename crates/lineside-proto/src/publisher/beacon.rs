@@ -30,6 +30,8 @@ pub(super) struct Beacon {
     pages_sent: u8,
     /// Desks see a queue by how late heartbeats are. Set while they need to see it sooner.
     pub is_brisk: bool,
+    /// Whether a beat has ever ended before every stream was listed.
+    pub is_outgrown: bool,
     /// The stream that the next page begins with.
     pub next_stream: usize,
 }
@@ -45,6 +47,7 @@ impl Beacon {
             quick_beats_left: QUICK_BEATS,
             pages_sent: 0,
             is_brisk: false,
+            is_outgrown: false,
             next_stream: 0,
         }
     }
@@ -71,6 +74,7 @@ impl Beacon {
         } else if self.pages_sent < PAGES_PER_BEAT {
             return;
         }
+        self.is_outgrown |= self.next_stream > 0;
         // A beat of several pages would add to the queue that it is meant to show.
         let is_brisk = self.is_brisk && self.pages_sent == 1;
         let usual = if is_brisk { self.interval / BRISKNESS } else { self.interval };

@@ -12,6 +12,7 @@ mod catch_up;
 mod convoy;
 mod crowd;
 mod debut;
+mod digest;
 mod doorman;
 mod draft;
 mod effort;
@@ -50,6 +51,7 @@ use self::beacon::Beacon;
 use self::catalog::Catalog;
 use self::catch_up::CatchUp;
 use self::debut::Debut;
+use self::digest::Digest;
 use self::doorman::Doorman;
 use self::jam::Jam;
 use self::lanes::Lanes;
@@ -88,6 +90,7 @@ pub struct Publisher {
     map: Map,
     lanes: Lanes,
     beacon: Beacon,
+    digest: Digest,
     audience: Audience,
     bulletin: Bulletin,
     doorman: Doorman,
@@ -130,6 +133,7 @@ impl Publisher {
             map: Map::new(now, name, &settings),
             lanes: Lanes::new(&settings, epoch),
             beacon: Beacon::new(now, &mut rng),
+            digest: Digest::default(),
             audience: Audience::new(rng.random()),
             bulletin: Bulletin::new(),
             doorman: Doorman::new(),
@@ -231,7 +235,7 @@ impl Publisher {
         match Packet::parse(bytes) {
             Err(reason) => self.counters.count_malformed(reason),
             Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, epoch, &beat),
-            Ok(Packet { body: Body::Catalog(_) | Body::Resend(_), .. }) => {}
+            Ok(Packet { body: Body::Catalog(_) | Body::Resend(_) | Body::Digest(_), .. }) => {}
             Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, from, body),
             Ok(_) => self.counters.dropped_unknown_epoch += 1,
         }
@@ -251,7 +255,8 @@ impl Publisher {
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
     pub fn next_deadline(&self) -> Instant {
-        self.beacon.deadline().min(self.lanes.deadline()).min(self.replies.deadline()).min(self.catch_up.deadline())
+        let announce_at = if self.digest.is_due() { self.born_at } else { self.beacon.deadline() };
+        announce_at.min(self.lanes.deadline()).min(self.replies.deadline()).min(self.catch_up.deadline())
     }
 
     /// This life's epoch.
@@ -321,6 +326,11 @@ impl Publisher {
 
     /// Tells the control group of new topics, and then the state of every stream.
     fn announce(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        if self.digest.is_due() {
+            let (uptimes, newest) = ((now - self.born_at, self.sent_until(now)), |id| self.lanes.playhead.newest(id));
+            let len = self.digest.write_page(self.epoch, uptimes, self.window.stream_count(), newest, buffer);
+            return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
+        }
         if now < self.beacon.deadline() {
             return None;
         }
@@ -385,13 +395,17 @@ impl Publisher {
         (self.counters.bytes_published / self.counters.messages_published.max(1)) as u32
     }
 
+    /// Every message published before this uptime has been handed to the lanes.
+    fn sent_until(&self, now: Instant) -> Duration {
+        self.lanes.playhead.waiting_since(&self.window).unwrap_or(now).min(self.collected_until).min(now) - self.born_at
+    }
+
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
-        let sent_until = self.lanes.playhead.waiting_since(&self.window).unwrap_or(now).min(self.collected_until);
         let heartbeat = Heartbeat {
             bus: Tag(self.settings.bus_tag()),
             name: &self.name,
             uptime: now - self.born_at,
-            unsent_for: now - sent_until.max(self.born_at),
+            unsent_for: now - self.born_at - self.sent_until(now),
             window: self.settings.window,
             leaving_in: if let Life::Lingering { until } = self.life { Some(until - now) } else { None },
             topics: self.catalog.topic_count(),
@@ -420,6 +434,9 @@ impl Publisher {
         self.beacon.page_sent(now, self.window.stream_count());
         if self.beacon.is_between_beats() {
             self.debut.end_beat();
+            if self.beacon.is_outgrown {
+                self.digest.begin();
+            }
         }
         writer.finish()
     }

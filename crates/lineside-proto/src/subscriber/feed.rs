@@ -188,6 +188,7 @@ impl Feed {
                 self.fetcher.handle_fetched(now, &fetched, desk);
                 self.wake_at = self.wake_at.min(self.fetcher.deadline());
             }
+            Body::Digest(digest) => Survey::hear_digest(&digest, self.streams.with_names().1),
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
             Body::Located(located) => {
                 self.locator.handle_located(&located, &mut self.streams, desk);

@@ -6,7 +6,7 @@ use super::directory::Directory;
 use super::freshness::{Monitor, Notices, PublisherClock};
 use super::inbox::Happening;
 use super::stream::{Interest, Stream};
-use crate::wire::Heartbeat;
+use crate::wire::{Digest, Heartbeat};
 use crate::{Instant, Loss, StreamId, TopicId};
 
 #[derive(Debug, Default)]
@@ -30,6 +30,16 @@ impl Survey {
         let uptime = beat.uptime.saturating_sub(beat.unsent_for);
         for (stream, state) in streams.iter_mut().skip(beat.first_stream.index()).zip(beat.streams.clone()) {
             stream.progress.note_claim(uptime, state.newest, stream.next().seq);
+        }
+    }
+
+    pub fn hear_digest(digest: &Digest<'_>, streams: &mut [Stream]) {
+        let mut streams = streams.iter_mut().skip(digest.first_stream.index());
+        for listed in digest.moves.clone() {
+            let passed_over = streams.by_ref().take(listed.still.into());
+            passed_over.for_each(|stream| stream.progress.note_stillness(digest.since, digest.until));
+            let Some(stream) = streams.next() else { return };
+            stream.progress.note_claim(digest.until, listed.newest, stream.next().seq);
         }
     }
 

@@ -4,6 +4,7 @@
 
 mod catch_up;
 mod codec;
+mod digest;
 mod discovery;
 mod lane;
 mod record;
@@ -13,6 +14,7 @@ mod strain;
 
 pub use catch_up::{Fetch, Fetched, Replay, Want};
 pub use codec::{Field, List, Reader, Tag, Writer};
+pub use digest::{Digest, Move};
 pub use discovery::{
     Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Report, Route, Since, Start, StreamState, Welcome,
 };
@@ -113,6 +115,8 @@ bodies! {
     21 => Locate(Locate<'a>),
     /// Where they begin.
     22 => Located(Located<'a>),
+    /// Which streams have moved lately.
+    23 => Digest(Digest<'a>),
     /// Asks for missing messages.
     32 => Fetch(Fetch<'a>),
     /// Messages from the window.

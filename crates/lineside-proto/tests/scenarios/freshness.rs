@@ -90,6 +90,34 @@ fn a_quiet_topic_stays_current_and_so_does_a_new_one() {
 }
 
 #[test]
+fn among_very_many_topics_quiet_ones_stay_current_and_a_hole_is_still_told() {
+    let (mut bus, feed, _) = Bus::pair();
+    (0..30_000).for_each(|n| bus.declare(feed, &format!("t.{n}"), &[&format!("t.{n}")]));
+    let desk = bus.start_subscriber("t.17");
+    bus.subscribe(desk, "t.20000", NOW);
+    bus.run(ms(2000));
+    let told = bus.screen(desk).signs.len();
+    (0..30_000).step_by(20).for_each(|n| bus.keep_publishing(feed, &format!("t.{n}"), 10, ms(700)));
+    bus.run(ms(2000));
+    assert_eq!(bus.screen(desk).signs[told..], []);
+    assert!(lag(&mut bus, desk, ">").unwrap() < ms(80));
+
+    bus.stop_publishing();
+    bus.net.lose(|datagram| datagram.purpose != Purpose::Control);
+    bus.publish(feed, "t.17", 1);
+    bus.run(LIMIT);
+    assert_eq!(bus.screen(desk).signs[told..], [behind("t.17")]);
+    // Having missed the digests that listed it, the desk must not take later ones for news that it is complete.
+    bus.net.lose(|datagram| datagram.is_multicast);
+    bus.publish(feed, "t.20000", 1);
+    bus.run(ms(380));
+    bus.net.heal();
+    bus.net.lose(|datagram| datagram.purpose != Purpose::Control);
+    bus.run(ms(1000));
+    assert_eq!(bus.screen(desk).signs[told..], [behind("t.17"), behind("t.20000")]);
+}
+
+#[test]
 fn a_cut_is_told_within_the_limit_though_nothing_is_delivered() {
     for offset in (0..200).step_by(7) {
         let (mut bus, _, desk) = Bus::pair();

@@ -31,7 +31,12 @@ pub struct Progress {
 impl Progress {
     /// Of a stream that had no message before this uptime.
     pub fn new(born_after: Duration) -> Self {
-        Self { settled: born_after, handed: born_after, ..Self::default() }
+        Self {
+            latest_claim: Claim { uptime: born_after, newest: 0 },
+            settled: born_after,
+            handed: born_after,
+            ..Self::default()
+        }
     }
 
     /// A subscription has begun to want the stream.
@@ -50,6 +55,14 @@ impl Progress {
         self.settle(next);
         if uptime > self.latest_claim.uptime {
             self.latest_claim = Claim { uptime, newest };
+        }
+    }
+
+    /// The stream had no message between these uptimes, which extends a claim that reaches the first of them.
+    #[inline]
+    pub fn note_stillness(&mut self, since: Duration, until: Duration) {
+        if self.latest_claim.uptime >= since {
+            self.latest_claim.uptime = self.latest_claim.uptime.max(until);
         }
     }
 
