@@ -56,8 +56,15 @@ Kernel timestamps would say exactly how far a desk has read, but they are of the
 read emptied the sockets, and only time up to then counts as silence. Succession still counts all the time that the
 desk was running, or one that never caught up would never admit a restarted publisher.
 
+## The checker
+
+A desk keeps each age, and each poll that left a topic current, that looks wrong against the schedule. The judge drops
+those that a late publisher explains. With streams made to ignore their holes, 97 of 1,000 seeds of
+`swarm --promises-only` fail.
+
 ## What went wrong
 
+- The first test of a slow desk passed with the old rule for silence. Its toy network had one socket, so nothing overtook.
 - Every page of names began a survey of all topics, which made a flood of names quadratic. Now news waits for the next
   regular survey, unless an event is about to be handed over.
 - `a_path_that_has_become_longer_is_not_rationed_for_good` failed until the estimates of a message's size on the wire

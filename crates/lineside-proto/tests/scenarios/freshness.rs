@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lineside_proto::wire::Body;
 use lineside_proto::{Deafness, Purpose};
 
 use crate::harness::Told::*;
@@ -39,6 +40,19 @@ fn a_slow_application_is_told_behind_and_its_healthy_publisher_is_not_called_sil
     assert_eq!(bus.screen(desk).signs, [behind("a"), current("a")]);
     assert!(bus.screen(desk).oldest_unwarned <= LIMIT);
     assert!(bus.screen(desk).worst_excess_age < ms(10));
+}
+
+#[test]
+fn a_publisher_is_called_silent_only_once_its_last_packets_have_been_read() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.slow_down(desk, ms(2));
+    bus.keep_publishing(feed, "a", 100, ms(1));
+    // As a full socket would.
+    bus.net.lose(|datagram| matches!(datagram.body(), Body::Heartbeat(_)));
+    bus.run(ms(2000));
+    bus.stop_publishing();
+    bus.run(ms(3000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, bus.published(feed, "a")), Silent(feed)]);
 }
 
 #[test]
@@ -219,7 +233,7 @@ fn a_topic_that_is_dropped_while_behind_is_not_called_current() {
 #[test]
 fn topics_whose_names_do_not_come_are_behind_as_one() {
     let (mut bus, feed, desk) = Bus::pair();
-    bus.net.lose(|datagram| matches!(datagram.body(), lineside_proto::wire::Body::Catalog(_)));
+    bus.net.lose(|datagram| matches!(datagram.body(), Body::Catalog(_)));
     bus.publish(feed, "b", 1);
     bus.run(LIMIT);
     assert_eq!(bus.screen(desk).signs, [behind(">")]);

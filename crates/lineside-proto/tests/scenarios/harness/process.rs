@@ -70,7 +70,10 @@ impl Process {
     }
 
     pub fn enqueue(&mut self, datagram: Datagram) {
-        if self.is_running || self.socket.len() < SOCKET_DATAGRAMS {
+        if !self.time_per_message.is_zero() && !datagram.is_multicast {
+            // Unicast has a socket of its own, and so overtakes a backlog.
+            self.socket.insert(self.socket.iter().take_while(|it| !it.is_multicast).count(), datagram);
+        } else if self.is_running || self.socket.len() < SOCKET_DATAGRAMS {
             self.socket.push_back(datagram);
         }
     }
