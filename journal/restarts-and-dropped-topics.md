@@ -16,7 +16,7 @@ overflowed every desk's port, and the repairs filled the publishers' cores. Now 
 | Times that a stream was left unsettled | 11,953 | 0 | **0** |
 | Healthy pairs lost | 757,893 | 0 | **0** |
 | Their p99, ms | 401 | 1.26 | **1.15** |
-| Freeze, ms | infinite | 11.9 | **11.5** |
+| Freeze, ms | infinite | 11.9 | **14.9** |
 | Current after the restart, s | 0.73 | 0.14 | **0.14** |
 
 The slower speed leaves room on a port that is two thirds full. It does not help one that the new epochs' parity fills by itself: with
@@ -38,7 +38,12 @@ a life never answered the desk, which no bus could tell from a recording.
 
 **The judges had to learn this.** The checker filed whatever came after a topic was taken up again under the new subscription, and so called delivered
 messages unsettled, and an owed notice too wide. It also ended a run while a dropped topic was still being fetched. The audit forbade anything after
-`unsubscribe`. It now allows a message that is older than the call, and a notice if the pair had trouble at the time.
+`unsubscribe`. It now allows a message that is older than the call, and a notice if the pair had trouble at the time. Its first run after that (`medley`, seed 4086368928)
+broke `NoHistory`: notices that an earlier subscription was owed were held against a later one. One of them reached a second past the drop, since its publisher
+was cut off for a whole window. The judge now files both with the earlier subscription, and passes the same records on that rule.
+
+**Not mended:** subscribing again before a dropped topic is paid up joins the two subscriptions, so a late desk can be given up to a window of messages that it did not ask for.
+To skip them, a stream would need a queue of starts as well as of stops.
 
 ## How short a life is told
 
@@ -68,7 +73,7 @@ Draws that fail, with the swarm's own hold and timers for that seed. The two tha
 |---|---|---|
 | 40652575, unsettled | 26 of 100 | **0** |
 | 844895, unsettled | 7 of 100 | **0** |
-| 976105 | 52 of 1,000 | 55 |
-| 3289503 | 60 of 100 | 53 |
-| 32126008 | 86 of 100 | 82 |
+| 976105 | 1 of 100, and 52 of 1,000 more | 3 of 100, and on a draft 55 of the 1,000 |
+| 3289503 | 60 of 100 | 50 |
+| 32126008 | 86 of 100 | 87 |
 | 42047215 | 10 of 10 | 10 |

@@ -73,12 +73,19 @@ impl<'a> Pair<'a, '_> {
                     let wanted = if fate == Fate::Delivered { interest.hold_at(message.topic, at) } else { oldest };
                     let is_wanted = wanted.is_some() || self.is_parting(interest, stream, message, (at, fate));
                     verdict.check(Rule::Wanted, is_wanted, case);
-                    // What an earlier subscription was owed is no history of a later one.
-                    let is_owed_earlier =
-                        interest.hold_at(message.topic, message.offered).is_some_and(|hold| hold.dropped < at);
-                    if !is_owed_earlier {
-                        self.check_start(oldest, message, (at, fate), verdict, case);
-                    }
+                    // One that was dropped after the message was published may still be owed it. And a notice errs wide
+                    // of a drop, as of a start, if the publisher could not be asked about it for a whole window.
+                    let is_owed_to = |hold: &Hold| {
+                        message.offered.min(at) <= hold.dropped
+                            || fate == Fate::Expired
+                                && message.offered < hold.dropped + WINDOW
+                                && self.clear(hold.dropped, hold.dropped + WINDOW) < TIME_TO_MEET
+                    };
+                    let owing = stream.topics.iter().filter_map(|topic| {
+                        let holds = interest.holds(topic).iter();
+                        holds.copied().find(|hold| hold.asked <= at && is_owed_to(hold))
+                    });
+                    self.check_start(owing.min_by_key(|hold| hold.asked), message, (at, fate), verdict, case);
                 }
                 let holds = interest.holds(message.topic);
                 if let Some(&hold) = holds.iter().rfind(|hold| self.is_owed(hold, message)) {
