@@ -26,6 +26,8 @@ pub(super) struct Beacon {
     next_at: Instant,
     quick_beats_left: u8,
     pages_sent: u8,
+    /// Whether a beat has ever ended before every stream was listed.
+    pub is_outgrown: bool,
     /// The stream that the next page begins with.
     pub next_stream: usize,
 }
@@ -40,6 +42,7 @@ impl Beacon {
             next_at: now,
             quick_beats_left: QUICK_BEATS,
             pages_sent: 0,
+            is_outgrown: false,
             next_stream: 0,
         }
     }
@@ -66,6 +69,7 @@ impl Beacon {
         } else if self.pages_sent < PAGES_PER_BEAT {
             return;
         }
+        self.is_outgrown |= self.next_stream > 0;
         self.pages_sent = 0;
         self.last_at = now;
         if let Some(at) = EARLY_BEATS.map(|uptime| self.born_at + uptime).into_iter().find(|&at| at > now) {

@@ -181,6 +181,7 @@ impl Feed {
                 self.count_leased(now, replay.records.as_bytes().len(), desk);
                 self.receive(now, replay.records, desk);
             }
+            Body::Digest(digest) => Survey::hear_digest(&digest, self.streams.with_names().1),
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
             Body::Located(located) => {
                 self.locator.handle_located(&located, &mut self.streams, desk);

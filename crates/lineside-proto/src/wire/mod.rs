@@ -4,6 +4,7 @@
 
 mod catch_up;
 mod codec;
+mod digest;
 mod discovery;
 mod lane;
 mod record;
@@ -12,6 +13,7 @@ mod status;
 
 pub use catch_up::{Fetch, Replay, ShadowEcho, Want};
 pub use codec::{Field, List, Reader, Tag, Writer};
+pub use digest::{Digest, Move};
 pub use discovery::{
     Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Pressure, Report, Route, Since, Start,
     StreamState, Welcome,
@@ -112,6 +114,8 @@ bodies! {
     21 => Locate(Locate<'a>),
     /// Where they begin.
     22 => Located(Located<'a>),
+    /// Which streams have moved lately.
+    23 => Digest(Digest<'a>),
     /// Asks for missing messages.
     32 => Fetch(Fetch<'a>),
     /// Messages from the window, for one subscriber.

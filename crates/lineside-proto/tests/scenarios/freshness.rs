@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lineside_proto::wire::Body;
 use lineside_proto::{Deafness, Purpose};
 
 use crate::harness::Told::*;
@@ -39,6 +40,19 @@ fn a_slow_application_is_told_behind_and_its_healthy_publisher_is_not_called_sil
     assert_eq!(bus.screen(desk).signs, [behind("a"), current("a")]);
     assert!(bus.screen(desk).oldest_unwarned <= LIMIT);
     assert!(bus.screen(desk).worst_excess_age < ms(10));
+}
+
+#[test]
+fn a_publisher_is_called_silent_only_once_its_last_packets_have_been_read() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.slow_down(desk, ms(2));
+    bus.keep_publishing(feed, "a", 100, ms(1));
+    // As a full socket would.
+    bus.net.lose(|datagram| matches!(datagram.body(), Body::Heartbeat(_)));
+    bus.run(ms(2000));
+    bus.stop_publishing();
+    bus.run(ms(3000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, bus.published(feed, "a")), Silent(feed)]);
 }
 
 #[test]
@@ -87,6 +101,34 @@ fn a_quiet_topic_stays_current_and_so_does_a_new_one() {
     assert_eq!([&bus.screen(desk).signs[..], &bus.screen(late).signs].concat(), []);
     assert!(lag(&mut bus, desk, ">").unwrap() < ms(80));
     assert_eq!([lag(&mut bus, desk, "nobodys"), lag(&mut bus, late, "b")], [None, None]);
+}
+
+#[test]
+fn among_very_many_topics_quiet_ones_stay_current_and_a_hole_is_still_told() {
+    let (mut bus, feed, _) = Bus::pair();
+    (0..30_000).for_each(|n| bus.declare(feed, &format!("t.{n}"), &[&format!("t.{n}")]));
+    let desk = bus.start_subscriber("t.17");
+    bus.subscribe(desk, "t.20000", NOW);
+    bus.run(ms(2000));
+    let told = bus.screen(desk).signs.len();
+    (0..30_000).step_by(20).for_each(|n| bus.keep_publishing(feed, &format!("t.{n}"), 10, ms(700)));
+    bus.run(ms(2000));
+    assert_eq!(bus.screen(desk).signs[told..], []);
+    assert!(lag(&mut bus, desk, ">").unwrap() < ms(80));
+
+    bus.stop_publishing();
+    bus.net.lose(|datagram| datagram.purpose != Purpose::Control);
+    bus.publish(feed, "t.17", 1);
+    bus.run(LIMIT);
+    assert_eq!(bus.screen(desk).signs[told..], [behind("t.17")]);
+    // Having missed the digests that listed it, the desk must not take later ones for news that it is complete.
+    bus.net.lose(|datagram| datagram.is_multicast);
+    bus.publish(feed, "t.20000", 1);
+    bus.run(ms(380));
+    bus.net.heal();
+    bus.net.lose(|datagram| datagram.purpose != Purpose::Control);
+    bus.run(ms(1000));
+    assert_eq!(bus.screen(desk).signs[told..], [behind("t.17"), behind("t.20000")]);
 }
 
 #[test]
@@ -191,7 +233,7 @@ fn a_topic_that_is_dropped_while_behind_is_not_called_current() {
 #[test]
 fn topics_whose_names_do_not_come_are_behind_as_one() {
     let (mut bus, feed, desk) = Bus::pair();
-    bus.net.lose(|datagram| matches!(datagram.body(), lineside_proto::wire::Body::Catalog(_)));
+    bus.net.lose(|datagram| matches!(datagram.body(), Body::Catalog(_)));
     bus.publish(feed, "b", 1);
     bus.run(LIMIT);
     assert_eq!(bus.screen(desk).signs, [behind(">")]);
