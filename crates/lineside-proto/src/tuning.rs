@@ -42,6 +42,9 @@ pub(crate) const NAK_ATTEMPTS: u8 = 5;
 /// Chance loses a packet or two. A silence this long before a gap is an outage, which others have probably shared.
 pub(crate) const OUTAGE: Duration = ms(2);
 
+/// Repairs are not paced, so what is lost in a longer outage than this, block time aside, is fetched under a lease.
+pub(crate) const LONGEST_OUTAGE: Duration = ms(20);
+
 // Block time.
 
 /// From a block's first message to its parity. The shortest sets the tail under loss (`journal/parity.md`). At the
@@ -108,6 +111,9 @@ pub(crate) const FETCH_INTERVALS: RangeInclusive<Duration> = STEP..=ms(75);
 
 /// A fetch has credit for so many intervals, so that two may be lost. After that its sender no longer counts.
 pub(crate) const LEASE_TERM: u32 = 3;
+
+/// A desk that is off the lanes and only kept up with the feed would never pay its debt.
+pub(crate) const LEAST_GAIN: f64 = 1.25;
 
 // Sweeps.
 

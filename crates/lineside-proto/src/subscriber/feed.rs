@@ -71,6 +71,8 @@ pub(super) struct Feed {
     tuned_at: Instant,
     shadows: Lanes,
     backoff: Backoff,
+    /// Set at the end of a silence, until a gap has been put down to it.
+    has_resumed: bool,
     loss: LossMeter,
     catch_up: CatchUp,
     hunger: Hunger,
@@ -113,6 +115,7 @@ impl Feed {
             tuned_at: now,
             shadows: Lanes::default(),
             backoff: Backoff::default(),
+            has_resumed: false,
             loss: LossMeter::default(),
             catch_up: CatchUp::new(now, desk.hold.limit_bytes()),
             hunger: Hunger::default(),
@@ -281,7 +284,6 @@ impl Feed {
         let (was_on_lanes, pressure) = (self.catch_up.is_on_lanes(), self.catch_up.pressure());
         self.catch_up.review(now, self.contact.round_trip(), room);
         self.backoff.delay = self.catch_up.congestion.delay();
-        self.backoff.is_congested = self.catch_up.congestion.cuts() > 1;
         let has_moved = self.catch_up.is_on_lanes() != was_on_lanes;
         if has_moved && was_on_lanes {
             desk.counters.fell_behind += 1;
@@ -374,7 +376,7 @@ impl Feed {
     #[inline]
     fn hear_time(&mut self, now: Instant, sent_at: Duration) {
         if sent_at > self.catch_up.congestion.echo(Socket::Multicast) + OUTAGE {
-            self.backoff.resumed_at = sent_at;
+            (self.backoff.resumed_at, self.has_resumed) = (sent_at, true);
         }
         self.catch_up.congestion.hear(now, sent_at, Socket::Multicast);
     }
@@ -404,13 +406,17 @@ impl Feed {
         let Some(lane) = lanes.hear_on(header.group) else { return };
         let Desk { ring, rng, counters, .. } = desk;
         let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters };
+        let was_cut_short = lane.newest_sent_at() < self.backoff.resumed_at;
         let missed = match body {
             Body::Data(data) | Body::Resend(data) => lane.hear_data(now, data, bench),
             _ => lane.hear_probe(now, header, bench),
         };
         match missed {
             Some(missed) => {
-                self.catch_up.congestion.count(header.sent_at, bytes, missed > 0);
+                // An outage leaves a gap in every lane, and is still one event.
+                let is_new = missed > 0 && (!was_cut_short || std::mem::take(&mut self.has_resumed));
+                self.catch_up.congestion.count(header.sent_at, bytes, is_new);
+                self.backoff.is_congested = self.catch_up.congestion.is_losing();
                 // What congestion loses must not bring more parity.
                 self.loss.count(missed > 0 && self.catch_up.congestion.cuts() == 0);
             }
@@ -443,6 +449,7 @@ impl Feed {
         if !self.is_over() {
             self.topics_declared = self.topics_declared.max(beat.topics);
             self.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
+            self.backoff.block_time = beat.block_time;
             self.catch_up.hear_block_time(beat.block_time, beat.is_giving_way);
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.message_bytes = f64::from(beat.message_bytes) + 9.0;

@@ -84,6 +84,8 @@ layout! {
         pub is_repeat: bool,
         /// Whether parity would do. If not, it needs the very packets.
         pub can_decode: bool,
+        /// The packets were lost together. That may be the sender's trouble alone, which others should not pay for.
+        pub is_of_outage: bool,
         /// The packets it needs, ascending. With the parity it has or expects, they will give it any others it lacks.
         pub missing: List<'a, u64>,
     }

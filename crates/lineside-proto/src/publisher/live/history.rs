@@ -41,6 +41,8 @@ struct Packed {
     block: RangeInclusive<u64>,
     /// Never, while its resend waits.
     resent_at: Option<Instant>,
+    /// Whether some desk has lost it in an outage.
+    is_lacked: bool,
 }
 
 #[derive(Debug, Default)]
@@ -72,6 +74,7 @@ impl History {
             begun_at,
             block: number..=number,
             resent_at: None,
+            is_lacked: false,
         });
     }
 
@@ -109,6 +112,11 @@ impl History {
 
     pub fn oldest(&self) -> u64 {
         self.forgotten + 1
+    }
+
+    /// A desk has lost a packet in an outage. Says whether another had already.
+    pub fn is_also_lacked(&mut self, number: u64) -> bool {
+        self.index(number).is_some_and(|index| std::mem::replace(&mut self.finished[index].is_lacked, true))
     }
 
     pub fn resent_at(&mut self, number: u64) -> Option<&mut Option<Instant>> {

@@ -90,6 +90,10 @@ impl Lane {
         self.audience.listeners > 0
     }
 
+    pub fn listeners(&self) -> u16 {
+        self.audience.listeners
+    }
+
     pub fn add_listener(&mut self) {
         self.audience.listeners = self.audience.listeners.max(1);
     }

@@ -183,18 +183,21 @@ impl Lanes {
 
     pub fn handle_nak(&mut self, now: Instant, nak: &Nak<'_>, asker: &mut Asker, counters: &mut PublisherCounters) {
         let Some(&index) = self.by_group.get(&nak.group) else { return counters.naks_refused += 1 };
-        let (lane, missing) = (&mut self.lanes[index], Vec::from_iter(nak.missing.clone().take(WIDEST_GAP)));
+        let (lane, mut missing) = (&mut self.lanes[index], Vec::from_iter(nak.missing.clone().take(WIDEST_GAP)));
         let packets = counters.data_sent + counters.catch_up_shared;
+        if nak.is_of_outage && lane.listeners() > 2 {
+            missing.retain(|&number| lane.history.is_also_lacked(number));
+        }
         let request = (&missing[..], self.born_at + nak.echo, nak.can_decode);
         let outcome = lane.repairs.handle_nak(now, request, &mut lane.history, || asker.may_cause_repair(now, packets));
         self.repairs.extend(std::iter::repeat_n(index, outcome.queued));
-        let is_redundant = outcome.queued == 0 && !outcome.is_refused;
+        let is_redundant = outcome.queued == 0 && !missing.is_empty() && !outcome.is_refused;
         counters.naks_refused += u64::from(outcome.is_refused);
         counters.naks_redundant += u64::from(is_redundant);
         if nak.is_repeat && is_redundant {
             lane.probe_soon(now);
             self.timers.set(index, lane.deadline());
-        } else if !nak.is_repeat && asker.may_vote {
+        } else if !nak.is_repeat && !nak.is_of_outage && asker.may_vote {
             self.spread = (self.spread + if is_redundant { SPREAD_STEP } else { -SPREAD_STEP }).clamp(0.0, 1.0);
         }
     }

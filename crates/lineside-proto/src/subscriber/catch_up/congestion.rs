@@ -105,6 +105,11 @@ impl Congestion {
         self.is_growing
     }
 
+    /// Whether loss is beyond chance at this very moment, or has been for more than a step.
+    pub fn is_losing(&self) -> bool {
+        self.excess_losses >= EXCESS_LOSSES || (self.cuts > 0 && self.excess_losses >= EXCESS_LOSSES / 2.0)
+    }
+
     pub fn cuts(&self) -> u8 {
         self.cuts
     }

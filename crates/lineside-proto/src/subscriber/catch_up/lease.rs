@@ -24,19 +24,22 @@ pub struct Step {
 pub struct Lease {
     rate: f64,
     first: f64,
+    affordable: f64,
+    /// The most that has lately arrived. A crowd's members cut one after another, and must not cut each other's cuts.
+    peak: f64,
     /// Steps since the last cut, or `None` until the path has shown where its limit is.
     clear_steps: Option<u32>,
 }
 
 impl Default for Lease {
     fn default() -> Self {
-        Self { rate: FIRST_LEASE, first: FIRST_LEASE, clear_steps: None }
+        Self { rate: FIRST_LEASE, first: FIRST_LEASE, affordable: f64::INFINITY, peak: 0.0, clear_steps: None }
     }
 }
 
 impl Lease {
     pub fn bytes_per_second(&self) -> f64 {
-        self.rate
+        self.rate.min(self.affordable).max(SMALLEST_LEASE)
     }
 
     /// A lease that is at rest follows it.
@@ -52,11 +55,12 @@ impl Lease {
     }
 
     pub fn review(&mut self, Step { signal, is_in_debt, arrived, affordable, floor }: Step) {
+        (self.affordable, self.peak) = (affordable, arrived.max(self.peak * (1.0 - *GROWTH.start() * 3.0)));
         match signal {
             Signal::Unsure => {}
             Signal::Tolerated => self.start_over(),
             Signal::Queued | Signal::Lossy if arrived > 0.0 => {
-                (self.rate, self.clear_steps) = (CUT * arrived.clamp(self.rate / 2.0, self.rate), Some(0));
+                (self.rate, self.clear_steps) = (CUT * self.peak.clamp(self.rate / 4.0, self.rate), Some(0));
             }
             Signal::Queued | Signal::Lossy => self.rate *= CUT,
             Signal::Clear => {
@@ -70,7 +74,7 @@ impl Lease {
                 self.clear_steps.take_if(|_| !is_in_debt && self.rate == self.first);
             }
         }
-        self.rate = self.rate.max(floor).min(affordable).max(SMALLEST_LEASE);
+        self.rate = self.rate.max(floor).max(SMALLEST_LEASE);
     }
 }
 

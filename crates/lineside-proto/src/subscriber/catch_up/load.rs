@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use crate::tuning::FULL_CORE;
 
+/// What a leased packet carries at the least, on average, when many come and parity is counted.
+const LEASED_PACKET_BYTES: f64 = 1000.0;
+
 /// What has been done since the last step.
 #[derive(Debug, Default)]
 pub struct LoadMeter {
@@ -27,11 +30,10 @@ impl LoadMeter {
     pub fn review(&mut self, elapsed: Duration) -> Load {
         let Self { work, packets, leased_packets, leased_bytes } = std::mem::take(self);
         let busy = work.div_duration_f64(elapsed).min(1.0);
-        let leased = busy * leased_packets as f64 / packets.max(1) as f64;
-        let (live, rate) = (busy - leased, leased_bytes as f64 / elapsed.as_secs_f64());
+        let (live, seconds) = (busy * (1.0 - leased_packets as f64 / packets.max(1) as f64), elapsed.as_secs_f64());
+        let spare_packets = (FULL_CORE - live).max(1.0 - FULL_CORE) / busy * packets as f64 / seconds;
+        let packet_bytes = (leased_bytes as f64 / leased_packets.max(1) as f64).max(LEASED_PACKET_BYTES);
         // A few packets say little about what many would cost.
-        let is_known = leased > 1.0 - FULL_CORE && leased_bytes > 0;
-        let room = (FULL_CORE - live).max(1.0 - FULL_CORE);
-        Load { live, affordable: if is_known { rate * room / leased } else { f64::INFINITY } }
+        Load { live, affordable: if busy > 1.0 - FULL_CORE { spare_packets * packet_bytes } else { f64::INFINITY } }
     }
 }

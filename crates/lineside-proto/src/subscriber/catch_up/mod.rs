@@ -21,8 +21,8 @@ pub(super) use self::load::{Load, LoadMeter};
 use super::stream::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
-    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LONG_QUEUE,
-    LONGEST_LINGER, STEP, STRAINED_CORE,
+    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LEAST_GAIN,
+    LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
 };
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
@@ -69,6 +69,8 @@ pub(super) struct CatchUp {
     sharing: Holdoff,
     last_replay: u64,
     debt: Debt,
+    /// In bytes, when the lanes could last have been tried.
+    earlier_debt: f64,
     hold_bytes: f64,
     /// Leased bytes: since the last step, and still to come before the last fetch's credit is half spent.
     arrived_bytes: usize,
@@ -95,6 +97,7 @@ impl CatchUp {
             sharing: Holdoff::default(),
             last_replay: 0,
             debt: Debt::default(),
+            earlier_debt: 0.0,
             hold_bytes: hold_bytes as f64,
             arrived_bytes: 0,
             half_credit_bytes: 0,
@@ -232,6 +235,7 @@ impl CatchUp {
         }
         let place = self.choose_place(now, signal, room.free_hold_bytes * share);
         if place != std::mem::replace(&mut self.place, place) {
+            self.earlier_debt = f64::INFINITY;
             self.lease.start_over();
             self.fetcher.start_over(now);
         } else if is_in_debt && (self.lease.bytes_per_second() / lease - 1.0).abs() > 0.25 {
@@ -241,7 +245,7 @@ impl CatchUp {
 
     /// The least that this step may cut the lease to.
     fn floor(&mut self, now: Instant, signal: Signal, arrived: f64) -> f64 {
-        let to_keep_up = if self.is_on_lanes() { 0.0 } else { self.debt.bytes_per_second };
+        let to_keep_up = if self.is_on_lanes() { 0.0 } else { self.debt.bytes_per_second * LEAST_GAIN };
         if self.congestion.cuts() >= 2 * FRUITLESS_CUTS {
             self.insisting.fail(now);
         }
@@ -269,9 +273,13 @@ impl CatchUp {
         let is_time = period(uptime) != period(std::mem::replace(&mut self.uptime, uptime));
         let is_current = self.debt.bytes <= self.debt.bytes_per_second * (2 * STEP).as_secs_f64();
         // Paying a debt at the feed's own speed means holding as much again.
-        let would_hold = |part: f64| self.debt.bytes <= hold_bytes * part;
+        let debt_bytes = self.debt.bytes;
+        let would_hold = |part: f64| debt_bytes <= hold_bytes * part;
         // Lanes that have given way cost no more than the shadows, and a link is spared carrying both.
-        let is_worth_trying = is_current || (self.block_time >= LONGEST_LINGER && would_hold(0.25));
+        // If we are losing ground, it may be beside neighbours who stayed, because the lanes alone do fit.
+        let is_losing_ground = is_time && self.debt.bytes > std::mem::replace(&mut self.earlier_debt, self.debt.bytes);
+        let is_worth_trying =
+            is_current || (would_hold(0.25) && (is_losing_ground || self.block_time >= LONGEST_LINGER));
         match self.place {
             Place::OnLanes if is_overloaded && !self.is_giving_way => {
                 self.rejoining.fail(now);
@@ -284,7 +292,7 @@ impl CatchUp {
             Place::OutOfRoom | Place::Overloaded
                 if is_time
                     && is_worth_trying
-                    && self.congestion.cuts() <= 1
+                    && (is_losing_ground || self.congestion.cuts() <= 1)
                     && self.rejoining.try_again(now + self.rejoining.wait() / 2) =>
             {
                 Place::OnLanes

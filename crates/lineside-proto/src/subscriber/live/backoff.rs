@@ -15,6 +15,7 @@ pub struct Backoff {
     pub round_trip: Duration,
     /// What queues add to that just now.
     pub delay: Duration,
+    pub block_time: Duration,
     pub is_congested: bool,
     /// From 0, if the publisher finds that desks lose different packets, to 1 if they lose the same.
     pub spread: f64,

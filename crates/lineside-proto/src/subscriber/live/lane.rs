@@ -8,7 +8,7 @@ use super::backoff::Backoff;
 use super::decoder::{Decoder, Equation};
 use super::recent::{Recent, Ring};
 use crate::time::us;
-use crate::tuning::{BLOCK_TIMES, LANE_MEMORY, NAK_ATTEMPTS, WIDEST_GAP};
+use crate::tuning::{BLOCK_TIMES, LONGEST_OUTAGE, NAK_ATTEMPTS, WIDEST_GAP};
 use crate::wire::{Data, LaneHeader, Parity};
 use crate::{Group, Instant, SubscriberCounters};
 
@@ -37,6 +37,7 @@ pub(super) struct Request {
     /// How many of those have not been asked for before.
     pub fresh: usize,
     pub can_decode: bool,
+    pub is_of_outage: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -46,6 +47,14 @@ struct Missing {
     sent_after: Duration,
     nak_at: Instant,
     attempts: u8,
+    is_of_outage: bool,
+}
+
+impl Missing {
+    /// An outage is not mended for one desk alone, which should soon go on to fetch.
+    fn most_attempts(&self) -> u8 {
+        if self.is_of_outage { 1 } else { NAK_ATTEMPTS }
+    }
 }
 
 #[derive(Debug)]
@@ -97,6 +106,10 @@ impl Lane {
 
     pub fn is_wanted(&self) -> bool {
         self.leaves_at == Instant::NEVER
+    }
+
+    pub fn newest_sent_at(&self) -> Duration {
+        self.newest_at.0
     }
 
     /// When it was last heard, or else joined.
@@ -176,14 +189,17 @@ impl Lane {
     pub(super) fn nak(&mut self, now: Instant, bench: &mut Workbench<'_>) -> Option<Request> {
         let is_due =
             |missing: &Missing, decoder: &Decoder| missing.nak_at <= now && !decoder.will_follow(missing.number);
-        if self.missing.extract_if(.., |it| is_due(it, &self.decoder) && it.attempts >= NAK_ATTEMPTS).count() > 0 {
+        if self.missing.extract_if(.., |it| is_due(it, &self.decoder) && it.attempts >= it.most_attempts()).count() > 0
+        {
             (self.decoder, self.has_given_up) = (Decoder::default(), true);
         }
         let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
+        let is_of_outage = due.clone().all(|missing| missing.is_of_outage);
         let attempts = due.map(|missing| missing.attempts).max()?.min(NAK_ATTEMPTS);
-        let retry_at = now + bench.backoff.patience(attempts) + bench.backoff.draw(self.listeners, false, bench.rng);
+        let retry_at =
+            now + bench.backoff.patience(attempts) + bench.backoff.draw(self.listeners, is_of_outage, bench.rng);
         let can_decode = !self.has_failed_to_decode && attempts + 2 < NAK_ATTEMPTS;
-        let mut request = Request { missing: Vec::new(), fresh: 0, can_decode };
+        let mut request = Request { missing: Vec::new(), fresh: 0, can_decode, is_of_outage };
         // All that has been asked for is listed again, or the publisher would count its parity twice.
         let is_listed =
             |it: &&mut Missing| (it.nak_at <= now || it.attempts > 0) && !self.decoder.will_follow(it.number);
@@ -234,8 +250,9 @@ impl Lane {
         let width = gap.end - gap.start;
         bench.counters.packets_missed = bench.counters.packets_missed.saturating_add(width);
         let is_chance = width <= PARITY_REACH;
-        let is_forgotten = !is_chance && header.sent_at.saturating_sub(sent_after) > LANE_MEMORY;
-        if is_forgotten || width > (WIDEST_GAP - self.missing.len()) as u64 {
+        let is_long =
+            !is_chance && header.sent_at.saturating_sub(sent_after) > LONGEST_OUTAGE + bench.backoff.block_time;
+        if is_long || width > (WIDEST_GAP - self.missing.len()) as u64 {
             self.has_given_up = true;
             return width;
         }
@@ -246,7 +263,13 @@ impl Lane {
         // Packets from before the first one heard may be long gone, and are not worth insisting on.
         let attempts = if previous.is_some() { 0 } else { NAK_ATTEMPTS - 2 };
         let sent_after = previous.map_or(header.sent_at, |_| sent_after);
-        self.missing.extend(gap.map(|number| Missing { number, sent_after, nak_at, attempts }));
+        self.missing.extend(gap.map(|number| Missing {
+            number,
+            sent_after,
+            nak_at,
+            attempts,
+            is_of_outage: !is_chance,
+        }));
         previous.map_or(0, |_| width)
     }
 }

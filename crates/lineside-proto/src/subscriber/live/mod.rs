@@ -121,7 +121,15 @@ impl Lanes {
             }
             let (group, is_repeat, can_decode) =
                 (lane.group, request.fresh < request.missing.len(), request.can_decode);
-            let nak = Nak { token, group, echo, is_repeat, can_decode, missing: List::default() };
+            let nak = Nak {
+                token,
+                group,
+                echo,
+                is_repeat,
+                can_decode,
+                is_of_outage: request.is_of_outage,
+                missing: List::default(),
+            };
             let mut writer = Body::Nak(nak).start(epoch, buffer);
             _ = request.missing.iter().all(|number| writer.try_put(number));
             self.naks.spend(now);
