@@ -54,6 +54,6 @@ mod tests {
             }
             (now - failed_at).as_millis()
         });
-        assert_eq!(waits, [100, 200, 400, 800, 100]);
+        assert_eq!(waits, [80, 160, 320, 640, 80]);
     }
 }

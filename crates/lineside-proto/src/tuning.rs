@@ -27,7 +27,7 @@ pub(crate) const NAK_SHARE: f32 = 0.1;
 /// It sends one publisher no more NAKs than this in a second, so that a few hundred desks cannot take its core.
 pub(crate) const NAKS_PER_SECOND: u32 = 400;
 
-/// A lane may multicast this many repairs for each packet that it sends unasked.
+/// A lane may multicast this many repairs for each data packet, besides one for each block.
 pub(crate) const REPAIR_SHARE: f32 = 0.3;
 
 /// What a lane too quiet to earn its repairs may have anyway, in a second.
@@ -37,7 +37,7 @@ pub(crate) const QUIET_REPAIRS: f32 = 4.0;
 pub(crate) const MOST_CODED: usize = 4;
 
 /// After this many NAKs, loss is no longer chance, and the gap is left to a fetch.
-pub(crate) const NAK_ATTEMPTS: u8 = 5;
+pub(crate) const NAK_ATTEMPTS: u8 = 7;
 
 /// Chance loses a packet or two. A silence this long before a gap is an outage, which others have probably shared.
 pub(crate) const OUTAGE: Duration = ms(2);
@@ -120,7 +120,7 @@ pub(crate) const LEAST_GAIN: f64 = 1.25;
 /// How long lanes get to fill a hole, besides their block time and round trips, before it is fetched.
 pub(crate) const LANES_FIRST: Duration = ms(10);
 
-/// Desks are a crowd if three lack the same messages, and begin within this much of the feed of each other.
+/// A desk stays in its crowd this long after it last seemed to be in one. One that is off the lanes will want as much more.
 pub(crate) const CROWD_SPAN: Duration = ms(500);
 
 /// A lease may be twice what arrives, so this part of the median is half of what most desks are getting.
@@ -132,4 +132,4 @@ pub(crate) const DEAF_AFTER: Duration = ms(200);
 
 /// The wait before trying again what failed. It doubles with each relapse, but only so far that normal service is back
 /// within a few seconds of the trouble's end.
-pub(crate) const HOLDOFF: RangeInclusive<Duration> = ms(100)..=ms(2400);
+pub(crate) const HOLDOFF: RangeInclusive<Duration> = ms(80)..=ms(2560);

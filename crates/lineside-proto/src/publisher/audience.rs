@@ -105,14 +105,24 @@ pub(super) struct Audience {
     typical_loss_ppm: u32,
     /// How many listeners report each pressure. It cannot wait for a census.
     pressures: [usize; Pressure::ALL.len()],
-    off_lanes: usize,
+    /// How many are off the lanes, and how many of those are strained.
+    off_lanes: (usize, usize),
 }
 
 impl Audience {
     pub fn new(token_key: [u8; 16]) -> Self {
         let (listeners, lanes) = (BTreeMap::new(), FxHashMap::default());
         let (absent, strangers) = (VecDeque::new(), Asker::new());
-        Self { token_key, listeners, absent, strangers, lanes, typical_loss_ppm: 0, pressures: [0; 3], off_lanes: 0 }
+        Self {
+            token_key,
+            listeners,
+            absent,
+            strangers,
+            lanes,
+            typical_loss_ppm: 0,
+            pressures: [0; 3],
+            off_lanes: (0, 0),
+        }
     }
 
     /// A secret that is only ever sent to this address, so a forged request cannot aim traffic at a bystander.
@@ -187,9 +197,13 @@ impl Audience {
         Pressure::ALL.into_iter().rfind(is_of_most).unwrap_or_default()
     }
 
-    /// Like the next, as of the last census.
+    /// Like the next two, as of the last census.
     pub fn is_mostly_off_lanes(&self) -> bool {
-        self.off_lanes * 2 > self.size()
+        self.off_lanes.0 * 2 > self.size()
+    }
+
+    pub fn is_strained_off_lanes(&self) -> bool {
+        self.off_lanes.1 * 2 > self.off_lanes.0
     }
 
     pub fn of_lane(&self, group: Group) -> LaneAudience {
@@ -208,10 +222,11 @@ impl Audience {
         let typical_loss = f64::from(self.typical_loss_ppm) / 1e6;
         let unheard = LaneAudience { typical_loss, ..Default::default() };
         self.lanes.clear();
-        (self.pressures, self.off_lanes) = ([0; 3], 0);
+        (self.pressures, self.off_lanes) = ([0; 3], (0, 0));
         for Listener { report, lanes, .. } in self.listeners.values() {
             self.pressures[report.pressure as usize] += 1;
-            self.off_lanes += usize::from(report.is_off_lanes);
+            self.off_lanes.0 += usize::from(report.is_off_lanes);
+            self.off_lanes.1 += usize::from(report.is_off_lanes && report.pressure == Pressure::Strained);
             // Loss that comes of congestion must not bring more parity.
             let cap = if report.pressure == Pressure::Strained { self.typical_loss_ppm } else { cap };
             let loss = f64::from(report.loss_ppm.min(cap)) / 1e6;

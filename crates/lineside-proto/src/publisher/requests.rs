@@ -31,7 +31,7 @@ impl Publisher {
             Body::Locate(locate) if locate.token == token => self.handle_locate(now, from, &locate),
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
-                self.lanes.handle_nak(now, &nak, self.audience.charge_nak(now, from), &mut self.counters);
+                self.lanes.handle_nak(now, from, &nak, self.audience.charge_nak(now, from), &mut self.counters);
                 true
             }
             Body::Fetch(fetch) if fetch.token == token => {

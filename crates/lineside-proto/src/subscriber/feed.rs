@@ -6,7 +6,7 @@ use std::time::Duration;
 use compact_str::CompactString;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::catch_up::{self, CatchUp, Debt, Place, Room, Socket};
+use super::catch_up::{self, CatchUp, Debt, Room, Socket};
 use super::contact::Contact;
 use super::desk::Desk;
 use super::directory::Directory;
@@ -24,7 +24,7 @@ use super::stream::Stream;
 use super::streams::Streams;
 use super::survey::Survey;
 use crate::time::ms;
-use crate::tuning::{DEAF_AFTER, OUTAGE};
+use crate::tuning::{DEAF_AFTER, OUTAGE, STEP};
 use crate::wire::{
     Body, Catalog, Heartbeat, LaneHeader, List, Lookup, Reader, Record, Report, ShadowEcho, Tag, Welcome, Writer,
 };
@@ -152,6 +152,15 @@ impl Feed {
 
     pub fn is_on_lanes(&self) -> bool {
         self.catch_up.is_on_lanes()
+    }
+
+    /// What cannot be fetched does not count.
+    pub fn debt(&self) -> Debt {
+        Debt { bytes: if self.is_stale() { 0.0 } else { self.catch_up.debt().bytes }, ..self.catch_up.debt() }
+    }
+
+    pub fn has_just_left_lanes(&self, now: Instant) -> bool {
+        self.catch_up.has_just_left(now)
     }
 
     pub fn deadline(&self) -> Instant {
@@ -286,11 +295,7 @@ impl Feed {
         self.backoff.delay = self.catch_up.congestion.delay();
         let has_moved = self.catch_up.is_on_lanes() != was_on_lanes;
         if has_moved && was_on_lanes {
-            desk.counters.fell_behind += 1;
-            self.lanes.leave_all(&mut desk.groups);
-            if self.catch_up.place() == Place::OutOfRoom {
-                self.streams.drop_held(desk);
-            }
+            self.leave_lanes(now, desk);
         }
         self.streams.needs_tuning |= has_moved;
         // Only while heartbeats come does a shadow's silence say anything about the shadow.
@@ -306,6 +311,12 @@ impl Feed {
         }
         self.wake_at = self.wake_at.min(self.catch_up.fetcher.deadline()).min(self.contact.hello_due_at());
         has_moved
+    }
+
+    fn leave_lanes(&mut self, now: Instant, desk: &mut Desk) {
+        desk.counters.fell_behind += 1;
+        self.lanes.leave_all(&mut desk.groups);
+        self.contact.report_soon(now);
     }
 
     /// Must be shown each of its waiting events, in order, before a survey.
@@ -396,7 +407,10 @@ impl Feed {
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
     #[inline]
     fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
-        self.hear_time(now, header.sent_at);
+        // A resend may have come by unicast, ahead of what waits in the other socket.
+        if !matches!(body, Body::Resend(_)) {
+            self.hear_time(now, header.sent_at);
+        }
         let is_shadow = desk.groups.is_shadow(header.group);
         let bytes = if let Body::Data(data) = body { data.records.as_bytes().len() } else { 0 };
         if is_shadow {
@@ -567,13 +581,26 @@ impl Feed {
         }
         let round_trip = self.contact.round_trip();
         let lacking = self.catch_up.poll(now, self.streams.all(), round_trip);
+        if !lacking.is_empty() {
+            self.reckon_debt();
+            if self.catch_up.runs_out_of_room(now) {
+                self.leave_lanes(now, desk);
+                self.streams.drop_held(desk);
+                return None;
+            }
+        }
+        if self.catch_up.must_wait_for_shadows(now) {
+            self.shadows.leave_all(&mut desk.groups);
+            self.hunger.feed();
+            self.catch_up.fetcher.repeat_in(STEP, STEP);
+            return None;
+        }
         let shared = lacking.iter().filter(|_| self.catch_up.is_shared());
         let shadows = shared.filter_map(|&(stream, _)| desk.groups.shadow_of(self.streams.branch_of(stream))).collect();
         self.shadows.tune_to(now, shadows, &mut desk.groups);
         if lacking.is_empty() {
             return None;
         }
-        self.reckon_debt();
         let mut echoes = vec![0; buffer.len() / 2];
         let (mut writer, latest) = (Writer::new(&mut echoes), self.catch_up.congestion.echo(Socket::Multicast));
         let mut joined = self.shadows.iter().filter(|shadow| shadow.is_wanted());

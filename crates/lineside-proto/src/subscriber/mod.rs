@@ -37,7 +37,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use rustc_hash::FxHashMap;
 
-use self::catch_up::{LoadMeter, Room};
+use self::catch_up::{Debt, LoadMeter, Room};
 use self::desk::Desk;
 use self::feed::{Feed, Standing};
 use self::freshness::{Hearing, Monitor};
@@ -313,7 +313,14 @@ impl Subscriber {
         self.desk.hold.review();
         let read = self.reading.take();
         let claims = self.feeds.iter_mut().flatten().map(Feed::reckon_debt).sum();
-        let room = Room { load, free_hold_bytes: self.desk.hold.free_bytes() as f64, claims };
+        let is_overloaded = self.feeds.iter().flatten().any(|feed| feed.has_just_left_lanes(now));
+        let debts = self.feeds.iter().flatten().filter(|feed| !feed.is_over()).map(Feed::debt);
+        let debt = debts.fold(Debt::default(), |sum, debt| Debt {
+            bytes: sum.bytes + debt.bytes,
+            bytes_per_second: sum.bytes_per_second + debt.bytes_per_second,
+            ..debt
+        });
+        let room = Room { load, free_hold_bytes: self.desk.hold.free_bytes() as f64, claims, debt, is_overloaded };
         self.each_feed(|feed, desk| feed.review(now, listened, read, room, desk));
         self.settle_names(now);
 

@@ -60,7 +60,7 @@ fn a_repeated_nak_is_answered_again_only_once_its_echo_has_passed_the_answer() {
     let lost = siege.sent.borrow().iter().find_map(|datagram| trace::data_packet(&datagram.bytes)).unwrap();
     let mut nak = |echo| {
         let (token, group, missing) = (siege.mad[0].1, lost.group, List::default());
-        let nak = Nak { token, group, echo, is_repeat: true, can_decode: true, missing };
+        let nak = Nak { token, group, echo, is_repeat: true, can_decode: true, is_of_outage: false, missing };
         let request = siege.encode(Body::Nak(nak), [lost.number]);
         answers_to(&mut siege, &request, Purpose::Repair).iter().map(sent_at).collect::<Vec<_>>()
     };

@@ -2,17 +2,27 @@
 
 use std::net::SocketAddrV4;
 
-use crate::Instant;
 use crate::publisher::window::Window;
 use crate::tuning::{CROWD_SPAN, FETCH_INTERVALS};
 use crate::wire::Want;
+use crate::{Instant, Position};
 
 #[derive(Debug, Clone, Copy)]
 struct Asker {
     peer: SocketAddrV4,
     asked_at: Instant,
-    hole: Want,
-    published_at: Instant,
+    /// When its first hole was published.
+    from: Instant,
+    until: Instant,
+}
+
+impl Asker {
+    /// Members are sent what the others lack too, so most of that must be of use.
+    fn is_like(&self, other: &Self) -> bool {
+        let both = self.until.min(other.until) - self.from.max(other.from);
+        let either = self.until.max(other.until) - self.from.min(other.from);
+        self.peer != other.peer && self.asked_at - other.asked_at < *FETCH_INTERVALS.end() * 2 && both * 3 >= either
+    }
 }
 
 /// The last two desks to ask for each stream. In a crowd of any size, those are very likely two of its members.
@@ -24,19 +34,14 @@ impl Crowds {
     pub fn has_company(&mut self, now: Instant, peer: SocketAddrV4, holes: &[Want], window: &Window) -> bool {
         self.0.resize(window.stream_count(), [None; 2]);
         holes.chunk_by(|a, b| a.stream == b.stream).map(|holes| holes[0]).fold(false, |has_company, hole| {
-            let published_at = window.published_at(hole.stream, hole.from.seq).unwrap_or(now);
-            let is_alike = |other: &Asker| {
-                let apart = (published_at - other.published_at).max(other.published_at - published_at);
-                let overlaps = other.hole.from < hole.until && hole.from < other.hole.until;
-                other.peer != peer
-                    && now - other.asked_at < *FETCH_INTERVALS.end() * 2
-                    && overlaps
-                    && apart < CROWD_SPAN
-            };
+            let published_at = |seq| window.published_at(hole.stream, seq).unwrap_or(now);
+            let last = hole.until.seq - u64::from(hole.until.piece == 0);
+            let until = if hole.until == Position::END { now + CROWD_SPAN } else { published_at(last) };
+            let asker = Asker { peer, asked_at: now, from: published_at(hole.from.seq), until };
             let last_two @ [earlier, later] = self.0[hole.stream.index()];
             let other = if later.is_some_and(|later| later.peer == peer) { earlier } else { later };
-            self.0[hole.stream.index()] = [other, Some(Asker { peer, asked_at: now, hole, published_at })];
-            has_company || last_two.iter().all(|other| other.as_ref().is_some_and(is_alike))
+            self.0[hole.stream.index()] = [other, Some(asker)];
+            has_company || last_two.iter().all(|other| other.is_some_and(|other| asker.is_like(&other)))
         })
     }
 }

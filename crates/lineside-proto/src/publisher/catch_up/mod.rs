@@ -176,6 +176,7 @@ impl CatchUp {
     ) -> Option<Transmit> {
         while let Some(slot) = self.agenda.due(now, admits_backlogs).filter(|_| now >= self.budget.ready_at()) {
             let (outlet, mut records) = (&mut self.outlets[slot], Writer::new(&mut self.records));
+            outlet.sweep.linger = lanes.shadow_linger();
             let is_ready = now >= outlet.sweep.ready_at();
             let has_records = is_ready && outlet.sweep.fill(now, window, &mut records);
             let is_idle = is_ready && !has_records;

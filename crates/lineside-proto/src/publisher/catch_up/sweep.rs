@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use crate::publisher::window::Window;
 use crate::time::ms;
-use crate::tuning::LONGEST_LINGER;
 use crate::wire::{Want, Writer};
 use crate::{Instant, Position};
 
@@ -39,6 +38,7 @@ pub(super) struct Sweep {
     sent: VecDeque<(Instant, Instant, Want)>,
     turn: f64,
     pub bytes_per_second: f64,
+    pub linger: Duration,
     paced_at: Instant,
     unpaid_bytes: usize,
 }
@@ -73,7 +73,7 @@ impl Sweep {
     pub fn idle_until(&self, now: Instant, window: &Window) -> Instant {
         self.owed
             .iter()
-            .map(|cursor| due_at(cursor.want, window).min(now + LONGEST_LINGER))
+            .map(|cursor| due_at(cursor.want, self.linger, window).min(now + self.linger))
             .min()
             .unwrap_or(Instant::NEVER)
     }
@@ -82,8 +82,7 @@ impl Sweep {
     pub fn fill(&mut self, now: Instant, window: &Window, writer: &mut Writer<'_>) -> bool {
         let empty = writer.len();
         // Once a packet is going anyway, it takes what is still gathering too.
-        while let Some(index) = self.next_cursor(if writer.len() == empty { now } else { now + LONGEST_LINGER }, window)
-        {
+        while let Some(index) = self.next_cursor(if writer.len() == empty { now } else { now + self.linger }, window) {
             let (cursor, before) = (&mut self.owed[index], writer.len());
             let run = window.write_run(writer, cursor.want);
             let bytes = (writer.len() - before) as f64;
@@ -108,7 +107,7 @@ impl Sweep {
     fn next_cursor(&self, by: Instant, window: &Window) -> Option<usize> {
         let mut next: Option<(usize, f64)> = None;
         for (index, cursor) in self.owed.iter().enumerate() {
-            if next.is_none_or(|(_, turn)| cursor.turn < turn) && due_at(cursor.want, window) <= by {
+            if next.is_none_or(|(_, turn)| cursor.turn < turn) && due_at(cursor.want, self.linger, window) <= by {
                 next = Some((index, cursor.turn));
             }
         }
@@ -146,10 +145,10 @@ impl Sweep {
 }
 
 /// A hole is due at once. A stream that is wanted beyond its newest message is due when some have gathered.
-fn due_at(want: Want, window: &Window) -> Instant {
+fn due_at(want: Want, linger: Duration, window: &Window) -> Instant {
     if want.until <= Position::start_of(window.newest(want.stream) + 1) {
         return Instant::default();
     }
     let oldest = want.from.seq.max(window.oldest_stored(want.stream));
-    window.published_at(want.stream, oldest).map_or(Instant::NEVER, |published_at| published_at + LONGEST_LINGER)
+    window.published_at(want.stream, oldest).map_or(Instant::NEVER, |published_at| published_at + linger)
 }

@@ -1,6 +1,7 @@
 //! A lane's packets: those waiting their turn, and the latest few sent, for repairs.
 
 use std::collections::VecDeque;
+use std::net::SocketAddrV4;
 use std::ops::RangeInclusive;
 
 use crate::Instant;
@@ -32,6 +33,13 @@ impl Buffers {
     }
 }
 
+/// When a packet was last sent again, to the lane and to one desk. It is never, while that waits.
+#[derive(Debug, Default)]
+pub(super) struct Resends {
+    pub to_all: Option<Instant>,
+    pub to_one: Option<(SocketAddrV4, Instant)>,
+}
+
 #[derive(Debug)]
 struct Packed {
     buffer: Vec<u8>,
@@ -39,10 +47,7 @@ struct Packed {
     begun_at: Instant,
     /// The packets that went under one parity with it, or itself alone.
     block: RangeInclusive<u64>,
-    /// Never, while its resend waits.
-    resent_at: Option<Instant>,
-    /// Whether some desk has lost it in an outage.
-    is_lacked: bool,
+    resends: Resends,
 }
 
 #[derive(Debug, Default)]
@@ -73,8 +78,7 @@ impl History {
             len: records.len(),
             begun_at,
             block: number..=number,
-            resent_at: None,
-            is_lacked: false,
+            resends: Resends::default(),
         });
     }
 
@@ -114,13 +118,8 @@ impl History {
         self.forgotten + 1
     }
 
-    /// A desk has lost a packet in an outage. Says whether another had already.
-    pub fn is_also_lacked(&mut self, number: u64) -> bool {
-        self.index(number).is_some_and(|index| std::mem::replace(&mut self.finished[index].is_lacked, true))
-    }
-
-    pub fn resent_at(&mut self, number: u64) -> Option<&mut Option<Instant>> {
-        self.index(number).map(|index| &mut self.finished[index].resent_at)
+    pub fn resends(&mut self, number: u64) -> Option<&mut Resends> {
+        self.index(number).map(|index| &mut self.finished[index].resends)
     }
 
     pub fn forget_old_packets(&mut self, now: Instant, buffers: &mut Buffers) {

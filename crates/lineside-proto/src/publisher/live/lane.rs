@@ -13,7 +13,7 @@ use crate::rate::Rate;
 use crate::time::{ms, us};
 use crate::tuning::{BLOCK_TIMES, LONGEST_LINGER};
 use crate::wire::{Body, Data, LaneHeader, List, Parity, Record, Rest};
-use crate::{Epoch, Group, Instant, Purpose, Transmit};
+use crate::{Destination, Epoch, Group, Instant, Purpose, Transmit};
 
 /// The part of the block time that a message on an unprotected lane may wait for others to share its packet.
 const LINGER_PERCENT: u32 = 80;
@@ -90,10 +90,6 @@ impl Lane {
         self.audience.listeners > 0
     }
 
-    pub fn listeners(&self) -> u16 {
-        self.audience.listeners
-    }
-
     pub fn add_listener(&mut self) {
         self.audience.listeners = self.audience.listeners.max(1);
     }
@@ -166,7 +162,7 @@ impl Lane {
 
     pub fn send_data(&mut self, now: Instant, buffer: &mut [u8]) -> Transmit {
         let begun_at = self.history.mark_next_sent();
-        self.repairs.earn();
+        self.repairs.earn_by_data();
         let parity_by = begun_at + if self.is_quiet() { QUIET_BLOCK_TIME } else { self.protection.block_time() };
         let lane = self.header(now, self.history.newest());
         let records = self.history.get(lane.number).expect("packets are kept until they are sent");
@@ -181,7 +177,7 @@ impl Lane {
     pub fn send_parity(&mut self, now: Instant, buffer: &mut [u8]) -> Option<(Transmit, usize)> {
         let (packets, span) = self.protection.end_block(now)?;
         self.history.end_block(packets);
-        self.repairs.earn();
+        self.repairs.earn_by_block(self.protection.block_time());
         let last = self.history.newest();
         let (len, coded_bytes) =
             self.write_parity(now, last + 1 - u64::from(span.min(Parity::MAX_SPAN))..=last, buffer);
@@ -209,15 +205,17 @@ impl Lane {
 
     /// The next repair that was asked for, unless its packets are no longer kept, and the bytes coded for it.
     pub fn send_repair(&mut self, now: Instant, buffer: &mut [u8]) -> Option<(Transmit, usize)> {
-        let (len, coded_bytes) = match self.repairs.take(now, &mut self.history)? {
-            Repair::Parity(block) => self.write_parity(now, block, buffer),
-            Repair::Resend(number) => {
-                let records = List::new(self.history.get(number)?);
-                let data = Data { lane: self.header(now, number), patience: None, records };
-                (Body::Resend(data).start(self.epoch, buffer).finish(), 0)
+        let (to, number) = match self.repairs.take(now, &mut self.history)? {
+            Repair::Resend(number) => (Destination::Group(self.group), number),
+            Repair::ResendTo(peer, number) => (Destination::Peer(peer), number),
+            Repair::Parity(block) => {
+                let (len, coded_bytes) = self.write_parity(now, block, buffer);
+                return Some((Transmit::multicast(self.group, len, Purpose::Repair), coded_bytes));
             }
         };
-        Some((Transmit::multicast(self.group, len, Purpose::Repair), coded_bytes))
+        let data =
+            Data { lane: self.header(now, number), patience: None, records: List::new(self.history.get(number)?) };
+        Some((Transmit { to, len: Body::Resend(data).start(self.epoch, buffer).finish(), purpose: Purpose::Repair }, 0))
     }
 
     /// Mixes those of the packets that are still kept, by a fresh row. Returns the length, and the bytes coded.

@@ -11,6 +11,7 @@ mod protection;
 mod repair;
 
 use std::collections::VecDeque;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -20,10 +21,11 @@ use self::effort::{Effort, EffortMeter};
 use self::history::Buffers;
 use self::lane::Lane;
 pub(super) use self::playhead::Playhead;
+use self::repair::Request;
 use super::audience::{Asker, Audience, LaneAudience};
 use super::window::Window;
 use crate::timers::Timers;
-use crate::tuning::{BLOCK_TIMES, WIDEST_GAP};
+use crate::tuning::{BLOCK_TIMES, LONGEST_LINGER, WIDEST_GAP};
 use crate::wire::{self, Nak, Record, Route};
 use crate::{Epoch, Group, Instant, PublisherCounters, Purpose, Settings, StreamId, Transmit};
 
@@ -66,6 +68,7 @@ pub(super) struct Lanes {
     spread: f32,
     opens_at: Instant,
     block_time: Duration,
+    shadow_block_time: Duration,
     typical_loss: f64,
     /// Whether a lane that nobody is known to hear is sent anyway, for any listener that cannot be heard.
     sends_unheard: bool,
@@ -93,6 +96,7 @@ impl Lanes {
             spread: 1.0,
             opens_at: Instant::NEVER,
             block_time: *BLOCK_TIMES.start(),
+            shadow_block_time: LONGEST_LINGER,
             typical_loss: 0.0,
             sends_unheard: true,
             flushing: false,
@@ -108,6 +112,11 @@ impl Lanes {
 
     pub fn count_heard(&self) -> usize {
         self.lanes.iter().filter(|lane| lane.group.0 < self.groups && lane.has_listeners()).count()
+    }
+
+    /// How long a sweep that has reached the present should let messages gather.
+    pub fn shadow_linger(&self) -> Duration {
+        (self.shadow_block_time / 2).min(LONGEST_LINGER)
     }
 
     pub fn spread_percent(&self) -> u16 {
@@ -154,6 +163,9 @@ impl Lanes {
 
     pub fn adapt_to(&mut self, now: Instant, audience: &Audience, block_time: Duration) {
         (self.block_time, self.typical_loss) = (block_time, f64::from(audience.typical_loss_ppm()) / 1e6);
+        // Shadows follow the median of those who live on them.
+        self.shadow_block_time =
+            if audience.is_strained_off_lanes() { *BLOCK_TIMES.end() } else { block_time.max(LONGEST_LINGER) };
         // When most have left the lanes, the room is needed for what they fetch.
         self.sends_unheard = !audience.is_mostly_off_lanes();
         for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.group.0 < self.groups) {
@@ -166,7 +178,7 @@ impl Lanes {
     pub fn set_shadow_audience(&mut self, now: Instant, shadow: Group, listeners: u16) {
         let (index, losers) = (self.lane_for(shadow), f64::from(listeners) * self.typical_loss);
         let audience = LaneAudience { listeners, losers, weighted_losers: losers, typical_loss: 0.0 };
-        self.lanes[index].adapt_to(now, audience, *BLOCK_TIMES.end());
+        self.lanes[index].adapt_to(now, audience, self.shadow_block_time);
     }
 
     /// Sends a packet of records at once. Its parity and repairs follow as on any lane.
@@ -181,17 +193,22 @@ impl Lanes {
         self.lanes[index].write_probe(now, buffer)
     }
 
-    pub fn handle_nak(&mut self, now: Instant, nak: &Nak<'_>, asker: &mut Asker, counters: &mut PublisherCounters) {
+    pub fn handle_nak(
+        &mut self,
+        now: Instant,
+        peer: SocketAddrV4,
+        nak: &Nak<'_>,
+        asker: &mut Asker,
+        counters: &mut PublisherCounters,
+    ) {
         let Some(&index) = self.by_group.get(&nak.group) else { return counters.naks_refused += 1 };
-        let (lane, mut missing) = (&mut self.lanes[index], Vec::from_iter(nak.missing.clone().take(WIDEST_GAP)));
+        let (lane, missing) = (&mut self.lanes[index], Vec::from_iter(nak.missing.clone().take(WIDEST_GAP)));
         let packets = counters.data_sent + counters.catch_up_shared;
-        if nak.is_of_outage && lane.listeners() > 2 {
-            missing.retain(|&number| lane.history.is_also_lacked(number));
-        }
-        let request = (&missing[..], self.born_at + nak.echo, nak.can_decode);
+        let (echo, can_decode, is_of_outage) = (self.born_at + nak.echo, nak.can_decode, nak.is_of_outage);
+        let request = Request { peer, missing: &missing, echo, can_decode, is_of_outage };
         let outcome = lane.repairs.handle_nak(now, request, &mut lane.history, || asker.may_cause_repair(now, packets));
         self.repairs.extend(std::iter::repeat_n(index, outcome.queued));
-        let is_redundant = outcome.queued == 0 && !missing.is_empty() && !outcome.is_refused;
+        let is_redundant = outcome.queued == 0 && !outcome.is_refused;
         counters.naks_refused += u64::from(outcome.is_refused);
         counters.naks_redundant += u64::from(is_redundant);
         if nak.is_repeat && is_redundant {

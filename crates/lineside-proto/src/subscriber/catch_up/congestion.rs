@@ -35,6 +35,14 @@ pub enum Signal {
     Tolerated,
 }
 
+/// How much of what comes is under the lease, and so could be cut.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Leased {
+    Nothing,
+    Some,
+    Everything,
+}
+
 /// Multicast and unicast come through different sockets, and either may be the one that is full.
 #[derive(Debug, Clone, Copy)]
 pub enum Socket {
@@ -64,8 +72,9 @@ pub struct Congestion {
     /// Steps that have lately shown congestion, and how many running have shown a level queue.
     cuts: u8,
     level_steps: u8,
-    /// The bytes that have come in this step, and the most in a second since congestion began.
+    /// The bytes that have come in this step, about how many are sent in a second, and the most since congestion began.
     bytes: usize,
+    rate: f64,
     peak_rate: f64,
 }
 
@@ -88,6 +97,7 @@ impl Congestion {
             cuts: 0,
             level_steps: 0,
             bytes: 0,
+            rate: 0.0,
             peak_rate: 0.0,
         }
     }
@@ -152,13 +162,14 @@ impl Congestion {
     }
 
     /// Ends a step. Loss is not learnt while leased traffic comes, or each probe for room would make more of it usual.
-    pub fn review(&mut self, now: Instant, round_trip: Duration, has_leased_traffic: bool) -> Signal {
+    pub fn review(&mut self, now: Instant, round_trip: Duration, leased: Leased) -> Signal {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let kept = (-elapsed.div_duration_f32(TOLERANCE_HALVES_IN)).exp2();
         (self.tolerated_delay, self.tolerated_loss) = (self.tolerated_delay.mul_f32(kept), self.tolerated_loss * kept);
-        self.is_idle = !has_leased_traffic && self.cuts == 0;
-        let rate = std::mem::take(&mut self.bytes) as f64 / elapsed.max(STEP).as_secs_f64();
-        self.peak_rate = if self.cuts == 0 { rate } else { self.peak_rate.max(rate) };
+        self.is_idle = leased == Leased::Nothing && self.cuts == 0;
+        let arrived = std::mem::take(&mut self.bytes) as f64 / elapsed.max(STEP).as_secs_f64();
+        self.rate += (arrived / f64::from(1.0 - self.recent_loss).max(0.1) - self.rate) / 2.0;
+        self.peak_rate = if self.cuts == 0 { self.rate } else { self.peak_rate.max(self.rate) };
 
         self.base = self.base.saturating_add(nanos(elapsed) / DRIFT);
         let least = std::mem::replace(&mut self.least, [i64::MAX; 2]).into_iter().filter(|&least| least < i64::MAX);
@@ -173,7 +184,7 @@ impl Congestion {
                 self.excess_losses = self.excess_losses.min(EXCESS_LOSSES / 2.0);
                 let uptime = (now.as_nanos() as i64).saturating_sub(self.base).max(0) as u64;
                 self.cut_shows_at = Duration::from_nanos(uptime) + round_trip + STEP / 5;
-                return self.doubt(signal, rate);
+                return self.doubt(signal, leased);
             }
         }
         signal
@@ -191,11 +202,15 @@ impl Congestion {
     }
 
     /// A queue would have grown, drained or overflowed by now, and loss would have ended when so much less came.
-    fn doubt(&mut self, signal: Signal, rate: f64) -> Signal {
+    fn doubt(&mut self, signal: Signal, leased: Leased) -> Signal {
         self.level_steps = if signal == Signal::Queued && !self.is_growing { self.level_steps + 1 } else { 0 };
         if self.level_steps >= FRUITLESS_CUTS {
             self.tolerated_delay = self.delay * 3 / 2;
-        } else if signal == Signal::Lossy && self.cuts > FRUITLESS_CUTS && rate < self.peak_rate / 4.0 {
+        } else if signal == Signal::Lossy
+            && self.cuts > FRUITLESS_CUTS
+            && leased == Leased::Everything
+            && self.rate < self.peak_rate / 4.0
+        {
             (self.tolerated_loss, self.excess_losses) = (self.recent_loss * 1.5, 0.0);
         } else {
             if signal == Signal::Lossy && self.delay > STANDING_QUEUE && self.recent_loss > 4.0 * HEALTHY_LOSS {

@@ -13,7 +13,7 @@ mod overdue;
 use std::time::Duration;
 
 pub(super) use self::congestion::Socket;
-use self::congestion::{Congestion, Signal};
+use self::congestion::{Congestion, Leased, Signal};
 use self::fetcher::Fetcher;
 pub(super) use self::fetcher::wants;
 use self::lease::{Lease, Step};
@@ -21,8 +21,8 @@ pub(super) use self::load::{Load, LoadMeter};
 use super::stream::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
-    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LEAST_GAIN,
-    LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
+    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, HOLDOFF, LANE_MEMORY, LANES_FIRST, LEASE_TERM,
+    LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
 };
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
@@ -45,10 +45,14 @@ pub(super) struct Room {
     pub free_hold_bytes: f64,
     /// The sum of the feeds' claims.
     pub claims: f64,
+    /// The sum of their debts.
+    pub debt: Debt,
+    /// Some feed has just found its lanes too much. Quieter ones would take longer to see it.
+    pub is_overloaded: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Place {
+enum Place {
     OnLanes,
     /// Off them, because what they bring could not be held until its turn.
     OutOfRoom,
@@ -62,6 +66,7 @@ pub(super) struct CatchUp {
     pub fetcher: Fetcher,
     lease: Lease,
     place: Place,
+    moved_at: Instant,
     rejoining: Holdoff,
     insisting: Holdoff,
     /// Whether the publisher last said that we are served on the shadows.
@@ -72,6 +77,8 @@ pub(super) struct CatchUp {
     /// In bytes, when the lanes could last have been tried.
     earlier_debt: f64,
     hold_bytes: f64,
+    /// Paying a debt at the feed's own speed means holding as much again, and what struck one feed may have struck all.
+    affordable_debt: f64,
     /// Leased bytes: since the last step, and still to come before the last fetch's credit is half spent.
     arrived_bytes: usize,
     half_credit_bytes: usize,
@@ -91,6 +98,7 @@ impl CatchUp {
             fetcher: Fetcher::new(),
             lease: Lease::default(),
             place: Place::OnLanes,
+            moved_at: now,
             rejoining: Holdoff::default(),
             insisting: Holdoff::default(),
             is_shared: false,
@@ -99,6 +107,7 @@ impl CatchUp {
             debt: Debt::default(),
             earlier_debt: 0.0,
             hold_bytes: hold_bytes as f64,
+            affordable_debt: hold_bytes as f64 / 2.0,
             arrived_bytes: 0,
             half_credit_bytes: 0,
             reviewed_at: now,
@@ -109,12 +118,12 @@ impl CatchUp {
         }
     }
 
-    pub fn place(&self) -> Place {
-        self.place
-    }
-
     pub fn is_on_lanes(&self) -> bool {
         self.place == Place::OnLanes
+    }
+
+    pub fn has_just_left(&self, now: Instant) -> bool {
+        self.place == Place::Overloaded && now - self.moved_at < STEP * 3
     }
 
     pub fn is_shared(&self) -> bool {
@@ -132,6 +141,10 @@ impl CatchUp {
     /// Its weight when the hold and the core are divided: the rate that would keep up, and pay its debt in a second.
     pub fn claim(&self) -> f64 {
         if self.fetcher.is_fetching() { self.debt.bytes_per_second + self.debt.bytes + 1.0 } else { 0.0 }
+    }
+
+    pub fn debt(&self) -> Debt {
+        self.debt
     }
 
     pub fn set_debt(&mut self, debt: Debt) {
@@ -187,6 +200,26 @@ impl CatchUp {
         lacking
     }
 
+    /// A switch whose table is full floods a new group for as long as it has members. So desks whose lanes overload a
+    /// link keep off the shadows until all of them have left the lanes.
+    pub fn must_wait_for_shadows(&self, now: Instant) -> bool {
+        self.is_shared
+            && match self.place {
+                Place::OnLanes => self.congestion.cuts() > 1 && self.congestion.is_losing(),
+                Place::Overloaded => now - self.moved_at < STEP * 2,
+                Place::OutOfRoom => false,
+            }
+    }
+
+    /// Says whether it must leave the lanes. That comes before joining any shadow, so that switches have room for it.
+    pub fn runs_out_of_room(&mut self, now: Instant) -> bool {
+        let must_leave = self.is_on_lanes() && self.debt.bytes > self.affordable_debt;
+        if must_leave {
+            self.move_to(now, Place::OutOfRoom);
+        }
+        must_leave
+    }
+
     pub fn fetch<'a>(&mut self, now: Instant, token: Tag, round_trip: Duration, shadows: &'a [u8]) -> Fetch<'a> {
         let (lease, round_trip) = (self.lease.bytes_per_second(), self.without_queue(round_trip));
         let (echo, can_share) = (self.congestion.echo(Socket::Unicast), self.sharing.try_again(now));
@@ -212,11 +245,18 @@ impl CatchUp {
         let share = if is_in_debt { (self.claim() / room.claims).min(1.0) } else { 1.0 };
         self.hold_bytes = (room.free_hold_bytes * share).max(LEAST_HOLD_BYTES);
 
+        let leased = match self.is_on_lanes() {
+            true if arrived > 0.0 => Leased::Some,
+            true => Leased::Nothing,
+            false => Leased::Everything,
+        };
         let (signal, lease) =
-            (self.congestion.review(now, self.without_queue(round_trip), arrived > 0.0), self.lease.bytes_per_second());
+            (self.congestion.review(now, self.without_queue(round_trip), leased), self.lease.bytes_per_second());
         let floor = self.floor(now, signal, arrived);
         self.lease.review(Step { signal, is_in_debt, arrived, affordable: room.load.affordable * share, floor });
         self.vote(now, room.load);
+        self.affordable_debt = room.free_hold_bytes / 2.0
+            * (self.debt.bytes_per_second / room.debt.bytes_per_second.max(1.0)).max(LEAST_SHARE);
         if *DBG && (is_in_debt || !matches!(signal, Signal::Clear | Signal::Unsure)) {
             eprintln!(
                 "D {:x} t {:.3} {:?} {signal:?} cuts {} delay {:?} lease {:.0} arr {arrived:.0} feed {:.0} debt {:.0} sh {} aff {:.0} live {:.2} floor {floor:.0}",
@@ -233,14 +273,21 @@ impl CatchUp {
                 room.load.live
             );
         }
-        let place = self.choose_place(now, signal, room.free_hold_bytes * share);
-        if place != std::mem::replace(&mut self.place, place) {
-            self.earlier_debt = f64::INFINITY;
-            self.lease.start_over();
-            self.fetcher.start_over(now);
+        let place = self.choose_place(now, signal, room);
+        if place != self.place {
+            self.move_to(now, place);
         } else if is_in_debt && (self.lease.bytes_per_second() / lease - 1.0).abs() > 0.25 {
             self.fetcher.hurry(now);
         }
+    }
+
+    fn move_to(&mut self, now: Instant, place: Place) {
+        if place != Place::OnLanes {
+            self.rejoining.fail(now);
+        }
+        (self.place, self.moved_at, self.earlier_debt) = (place, now, f64::INFINITY);
+        self.lease.start_over();
+        self.fetcher.start_over(now);
     }
 
     /// The least that this step may cut the lease to.
@@ -259,36 +306,33 @@ impl CatchUp {
         if signal == Signal::Queued { (to_keep_up + 2.0 * to_beat_window).min(2.0 * arrived) } else { 0.0 }
     }
 
-    fn choose_place(&mut self, now: Instant, signal: Signal, hold_bytes: f64) -> Place {
+    fn choose_place(&mut self, now: Instant, signal: Signal, room: Room) -> Place {
         let is_overloaded = match signal {
             Signal::Lossy => self.congestion.cuts() >= FRUITLESS_CUTS,
             Signal::Queued => {
                 self.congestion.cuts() > 2 && self.congestion.is_growing() && self.congestion.delay() > LONG_QUEUE
             }
             _ => false,
-        };
+        } || (room.is_overloaded && self.congestion.cuts() > 0);
         // Desks behind one link must try the lanes together, or one of them always would be. They go by the publisher's clock.
         let uptime = self.congestion.echo(Socket::Multicast);
-        let period = |uptime: Duration| uptime.as_nanos() / self.rejoining.wait().as_nanos().max(1);
-        let is_time = period(uptime) != period(std::mem::replace(&mut self.uptime, uptime));
-        let is_current = self.debt.bytes <= self.debt.bytes_per_second * (2 * STEP).as_secs_f64();
-        // Paying a debt at the feed's own speed means holding as much again.
-        let debt_bytes = self.debt.bytes;
-        let would_hold = |part: f64| debt_bytes <= hold_bytes * part;
+        let earlier = std::mem::replace(&mut self.uptime, uptime);
+        let has_struck = |period: Duration| {
+            uptime.as_nanos() / period.as_nanos().max(1) != earlier.as_nanos() / period.as_nanos().max(1)
+        };
+        let is_time = has_struck(self.rejoining.wait());
+        // Lanes cost more than shadows, so they wait until every feed has caught up.
+        let is_current =
+            [self.debt, room.debt].iter().all(|debt| debt.bytes <= debt.bytes_per_second * (2 * STEP).as_secs_f64());
         // Lanes that have given way cost no more than the shadows, and a link is spared carrying both.
         // If we are losing ground, it may be beside neighbours who stayed, because the lanes alone do fit.
-        let is_losing_ground = is_time && self.debt.bytes > std::mem::replace(&mut self.earlier_debt, self.debt.bytes);
-        let is_worth_trying =
-            is_current || (would_hold(0.25) && (is_losing_ground || self.block_time >= LONGEST_LINGER));
+        let is_losing_ground = has_struck(*HOLDOFF.end() / 2)
+            && self.debt.bytes > std::mem::replace(&mut self.earlier_debt, self.debt.bytes);
+        let is_worth_trying = is_current
+            || (self.debt.bytes <= self.affordable_debt / 2.0
+                && (is_losing_ground || self.block_time >= LONGEST_LINGER));
         match self.place {
-            Place::OnLanes if is_overloaded && !self.is_giving_way => {
-                self.rejoining.fail(now);
-                Place::Overloaded
-            }
-            Place::OnLanes if self.fetcher.is_fetching() && !would_hold(0.5) => {
-                self.rejoining.fail(now);
-                Place::OutOfRoom
-            }
+            Place::OnLanes if is_overloaded && !self.is_giving_way => Place::Overloaded,
             Place::OutOfRoom | Place::Overloaded
                 if is_time
                     && is_worth_trying
@@ -317,6 +361,9 @@ impl CatchUp {
         }
     }
 }
+
+/// However quiet a feed, it may count on this part of the hold.
+const LEAST_SHARE: f64 = 1.0 / 64.0;
 
 /// A fetch may always be answered with a few packets. Those that come in order need no room.
 const LEAST_HOLD_BYTES: f64 = 12_000.0;

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::stream::Stream;
 use crate::tuning::LANES_FIRST;
 use crate::{Instant, Position};
@@ -26,7 +27,8 @@ impl Overdue {
 
     /// Lanes get `patience` to fill a hole, and for some up to twice as long.
     pub fn review(&mut self, now: Instant, streams: &[Stream], patience: Duration) {
-        self.patience = patience;
+        // What a lane has given up on comes to light stream by stream, and by the next heartbeat at the latest.
+        self.patience = if now < self.gave_up_at + HEARTBEAT_INTERVAL + LANES_FIRST { patience / 4 } else { patience };
         if now >= self.deadline() {
             self.mark(now, streams);
         }

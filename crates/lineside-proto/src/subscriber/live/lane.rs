@@ -50,13 +50,6 @@ struct Missing {
     is_of_outage: bool,
 }
 
-impl Missing {
-    /// An outage is not mended for one desk alone, which should soon go on to fetch.
-    fn most_attempts(&self) -> u8 {
-        if self.is_of_outage { 1 } else { NAK_ATTEMPTS }
-    }
-}
-
 #[derive(Debug)]
 pub struct Lane {
     pub group: Group,
@@ -189,15 +182,13 @@ impl Lane {
     pub(super) fn nak(&mut self, now: Instant, bench: &mut Workbench<'_>) -> Option<Request> {
         let is_due =
             |missing: &Missing, decoder: &Decoder| missing.nak_at <= now && !decoder.will_follow(missing.number);
-        if self.missing.extract_if(.., |it| is_due(it, &self.decoder) && it.attempts >= it.most_attempts()).count() > 0
-        {
+        if self.missing.extract_if(.., |it| is_due(it, &self.decoder) && it.attempts >= NAK_ATTEMPTS).count() > 0 {
             (self.decoder, self.has_given_up) = (Decoder::default(), true);
         }
         let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
         let is_of_outage = due.clone().all(|missing| missing.is_of_outage);
         let attempts = due.map(|missing| missing.attempts).max()?.min(NAK_ATTEMPTS);
-        let retry_at =
-            now + bench.backoff.patience(attempts) + bench.backoff.draw(self.listeners, is_of_outage, bench.rng);
+        let retry_at = now + bench.backoff.patience(attempts) + bench.backoff.draw(self.listeners, false, bench.rng);
         let can_decode = !self.has_failed_to_decode && attempts + 2 < NAK_ATTEMPTS;
         let mut request = Request { missing: Vec::new(), fresh: 0, can_decode, is_of_outage };
         // All that has been asked for is listed again, or the publisher would count its parity twice.

@@ -87,7 +87,15 @@ impl Siege {
         let newest = self.sent.borrow().iter().rev().find_map(|datagram| trace::data_packet(&datagram.bytes));
         let Some(newest) = newest else { return (node.address(), Vec::new()) };
         let (group, last) = (newest.group, newest.number - turn as u64 % 7);
-        let nak = Nak { token, group, echo: ALL_SEEN, is_repeat, can_decode: false, missing: List::default() };
+        let nak = Nak {
+            token,
+            group,
+            echo: ALL_SEEN,
+            is_repeat,
+            can_decode: false,
+            is_of_outage: false,
+            missing: List::default(),
+        };
         (node.address(), self.encode(Body::Nak(nak), last + 1 - width..=last))
     }
 
