@@ -1,24 +1,15 @@
 //! The publisher, which only connects its parts.
 //!
-//! A message goes into the `window`, and from there onto the `lanes` that the `map` names. The `beacon` times the
-//! heartbeats that describe both. Whatever subscribers ask for comes in through `requests`.
+//! Each part imports only from those after it: `presence` sends heartbeats and names, `catch_up` answers fetches,
+//! `mapping` puts streams onto groups, `live` sends and mends packets, and `window` keeps the messages. Beneath them,
+//! `audience` knows who is listening, and the `scheduler` says whose packet goes next.
 
 mod audience;
-mod beacon;
-mod catalog;
 mod catch_up;
-mod debut;
-mod digest;
-mod doorman;
-mod layout;
 mod live;
-mod log;
-mod map;
-mod replies;
-mod requests;
-mod right_of_way;
-mod status;
-mod territory;
+mod mapping;
+mod presence;
+mod scheduler;
 mod window;
 
 use std::net::SocketAddrV4;
@@ -28,20 +19,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use self::audience::Audience;
-use self::beacon::Beacon;
-use self::catalog::Catalog;
 use self::catch_up::CatchUp;
-use self::debut::Debut;
-use self::digest::Digest;
-use self::doorman::Doorman;
 use self::live::{BlockTime, Lanes};
-use self::map::Map;
-use self::replies::Replies;
-use self::right_of_way::{Answer, RightOfWay};
-use self::status::Bulletin;
+use self::mapping::Map;
+use self::presence::{Announcer, Catalog, Digest, HeartbeatTimer, RateLimiter, Replies, Reply, StatusCache};
+use self::scheduler::{Answer, Scheduler};
 use self::window::Window;
 use crate::time::ms;
-use crate::wire::{Body, Heartbeat, List, Packet, Pressure, Route, StreamState, Tag};
+use crate::wire::{Body, Heartbeat, List, Packet, Pressure, Route, StreamState, Tag, Welcome};
 use crate::{
     Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId, TopicId,
     Transmit, topic,
@@ -64,19 +49,19 @@ pub struct Publisher {
     collected_until: Instant,
     life: Life,
     catalog: Catalog,
-    debut: Debut,
+    announcer: Announcer,
     window: Window,
     map: Map,
     lanes: Lanes,
     block_time: BlockTime,
-    beacon: Beacon,
+    heartbeat_timer: HeartbeatTimer,
     digest: Digest,
     audience: Audience,
-    bulletin: Bulletin,
-    doorman: Doorman,
+    status: StatusCache,
+    rate_limiter: RateLimiter,
     replies: Replies,
     catch_up: CatchUp,
-    right_of_way: RightOfWay,
+    scheduler: Scheduler,
     has_twin: bool,
     counters: PublisherCounters,
 }
@@ -106,19 +91,19 @@ impl Publisher {
             collected_until: Instant::NEVER,
             life: Life::Open,
             catalog: Catalog::default(),
-            debut: Debut::new(now, epoch),
+            announcer: Announcer::new(now, epoch),
             window: Window::new(now, &settings),
             map: Map::new(now, name, &settings),
             lanes: Lanes::new(now, epoch, &settings),
             block_time: BlockTime::new(now),
-            beacon: Beacon::new(now, &mut rng),
+            heartbeat_timer: HeartbeatTimer::new(now, &mut rng),
             digest: Digest::default(),
             audience: Audience::new(rng.random()),
-            bulletin: Bulletin::new(),
-            doorman: Doorman::new(),
+            status: StatusCache::new(),
+            rate_limiter: RateLimiter::new(),
             replies: Replies::new(),
             catch_up: CatchUp::new(now, epoch, &settings),
-            right_of_way: RightOfWay::default(),
+            scheduler: Scheduler::default(),
             has_twin: false,
             counters: PublisherCounters::default(),
             settings,
@@ -143,8 +128,8 @@ impl Publisher {
             self.window.add_stream();
             self.map.add_stream(&mut self.lanes);
         }
-        if self.debut.has_news(&self.catalog) {
-            self.beacon.hurry();
+        if self.announcer.has_news(&self.catalog) {
+            self.heartbeat_timer.hurry();
         }
         Ok(ids)
     }
@@ -195,7 +180,7 @@ impl Publisher {
         if self.life == Life::Open {
             self.life = Life::Draining;
             self.lanes.flush_all();
-            self.beacon.hurry();
+            self.heartbeat_timer.hurry();
         }
     }
 
@@ -224,16 +209,16 @@ impl Publisher {
         }
         let transmit = self
             .announce(now, buffer)
-            .or_else(|| self.right_of_way.before_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
+            .or_else(|| self.scheduler.before_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
             .or_else(|| self.lanes.poll_transmit(now, &self.window, &mut self.counters, buffer))
-            .or_else(|| self.right_of_way.after_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))?;
+            .or_else(|| self.scheduler.after_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))?;
         self.counters.count_sent(&transmit);
         Some(transmit)
     }
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
     pub fn next_deadline(&self) -> Instant {
-        let announce_at = if self.digest.is_due() { self.born_at } else { self.beacon.deadline() };
+        let announce_at = if self.digest.is_due() { self.born_at } else { self.heartbeat_timer.deadline() };
         let answers_at = self.replies.deadline().min(self.catch_up.deadline());
         announce_at.min(self.lanes.deadline()).min(self.block_time.deadline()).min(answers_at)
     }
@@ -282,19 +267,66 @@ impl Publisher {
             Answer::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
             Answer::Reply => self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer),
             Answer::CatchUp => {
-                let admits_backlogs = self.right_of_way.admits_backlogs();
+                let admits_backlogs = self.scheduler.admits_backlogs();
                 self.catch_up.poll_transmit(now, admits_backlogs, &self.window, &mut self.lanes, buffer)
             }
         }
+    }
+
+    /// Passes a request to the part that answers it.
+    fn handle_request(&mut self, now: Instant, from: SocketAddrV4, request: Body<'_>) {
+        let token = self.audience.token_for(from);
+        if !self.rate_limiter.admits(now, token, &request) {
+            return self.counters.dropped_too_frequent += 1;
+        }
+        let had_room = match request {
+            Body::Hello(hello) => {
+                if hello.token == token {
+                    self.audience.take_report(now, from, &hello);
+                    hello.lanes.clone().for_each(|group| self.lanes.add_listener(group));
+                    if self.audience.pressure() == Pressure::Strained {
+                        self.review_block_time(now);
+                    }
+                }
+                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime: now - self.born_at };
+                self.replies.push(from, Reply::Welcome(welcome))
+            }
+            Body::Lookup(lookup) if lookup.token == token => {
+                self.replies.push(from, Reply::Catalog { next_topic: lookup.first_topic, pages_sent: 0 })
+            }
+            Body::Locate(locate) if locate.token == token => {
+                self.replies.push(from, Reply::located(now, self.born_at, &locate, &self.catalog, &self.window))
+            }
+            Body::Nak(nak) if nak.token == token => {
+                self.counters.naks_received += 1;
+                self.lanes.handle_nak(now, &nak, self.audience.charge_nak(now, from), &mut self.counters);
+                true
+            }
+            Body::Fetch(fetch) if fetch.token == token => {
+                self.counters.fetches_received += 1;
+                self.catch_up.handle_fetch(now, from, &fetch, &self.window, &mut self.lanes)
+            }
+            Body::Inquiry(inquiry) if inquiry.token == token => {
+                let figures = presence::figures(now - self.born_at, &self.counters, &self.settings).into();
+                let listeners = self.status.issue(now, &self.audience);
+                let status = listeners.map(|listeners| Reply::Status { nonce: inquiry.nonce, figures, listeners });
+                status.is_some_and(|status| self.replies.push(from, status))
+            }
+            Body::Lookup(_) | Body::Locate(_) | Body::Nak(_) | Body::Fetch(_) | Body::Inquiry(_) => {
+                return self.counters.dropped_bad_token += 1;
+            }
+            _ => return self.counters.dropped_malformed += 1,
+        };
+        self.counters.dropped_table_full += u64::from(!had_room);
     }
 
     fn overhear(&mut self, now: Instant, epoch: Epoch, beat: &Heartbeat<'_>) {
         if beat.bus.0 != self.settings.bus_tag() {
             self.counters.dropped_foreign += 1;
         } else if beat.name != self.name {
-            self.map.territory.overhear(now, beat.name, beat.topics);
+            self.map.group_range.overhear(now, beat.name, beat.topics);
             if beat.uptime < NEWCOMER {
-                self.beacon.hurry();
+                self.heartbeat_timer.hurry();
             }
         } else if epoch != self.epoch && beat.leaving_in.is_none() {
             // Just after a restart, it could be a straggler from our own last life.
@@ -309,11 +341,11 @@ impl Publisher {
             let len = self.digest.write_page(self.epoch, uptimes, self.window.stream_count(), newest, buffer);
             return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
         }
-        if now < self.beacon.deadline() {
+        if now < self.heartbeat_timer.deadline() {
             return None;
         }
-        self.debut.poll_transmit(now, &self.catalog, &self.window, &self.lanes.playhead, buffer).or_else(|| {
-            if self.beacon.is_between_beats() {
+        self.announcer.poll_transmit(now, &self.catalog, &self.window, &self.lanes.playhead, buffer).or_else(|| {
+            if self.heartbeat_timer.is_between_beats() {
                 self.tidy(now);
             }
             Some(Transmit::multicast(Group::CONTROL, self.write_heartbeat(now, buffer), Purpose::Control))
@@ -321,19 +353,19 @@ impl Publisher {
     }
 
     fn tidy(&mut self, now: Instant) {
-        let overdue = now - self.beacon.deadline();
+        let overdue = now - self.heartbeat_timer.deadline();
         if overdue > STOPPED {
             self.lanes.playhead.recover_from_stop(now, overdue, self.map.messages_per_second());
         }
         if self.life == Life::Draining && self.lanes.playhead.is_drained() {
             self.life = Life::Lingering { until: now + self.settings.close_linger };
-            self.beacon.hurry();
+            self.heartbeat_timer.hurry();
         }
         self.window.expire(now);
         self.lanes.forget_old_packets(now);
         self.audience.take_census(now);
         if self.map.tend(now, now - self.born_at, self.catalog.topic_count(), &self.audience, &mut self.lanes) {
-            self.beacon.hurry();
+            self.heartbeat_timer.hurry();
         }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
         self.review_block_time(now);
@@ -348,11 +380,11 @@ impl Publisher {
     fn review_block_time(&mut self, now: Instant) {
         let before = self.block_time.get();
         self.block_time
-            .review(now, if self.right_of_way.is_late() { Pressure::Strained } else { self.audience.pressure() });
+            .review(now, if self.scheduler.is_late() { Pressure::Strained } else { self.audience.pressure() });
         if self.block_time.get() > before {
             self.lanes.adapt_to(now, &self.audience, self.block_time.get());
             // Desks that hear of it give it time to work before they leave the lanes.
-            self.beacon.hurry();
+            self.heartbeat_timer.hurry();
         }
     }
 
@@ -380,12 +412,12 @@ impl Publisher {
             block_time: self.block_time.get(),
             is_giving_way: self.block_time.deadline() < Instant::NEVER,
             is_hurried: self.lanes.is_hurried(),
-            first_stream: StreamId(self.beacon.next_stream as u32),
+            first_stream: StreamId(self.heartbeat_timer.next_stream as u32),
             streams: List::default(),
         };
         let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
-        while self.beacon.next_stream < self.window.stream_count() {
-            let stream = StreamId(self.beacon.next_stream as u32);
+        while self.heartbeat_timer.next_stream < self.window.stream_count() {
+            let stream = StreamId(self.heartbeat_timer.next_stream as u32);
             let newest = self.lanes.playhead.newest(stream);
             let repairable = (newest + 1).saturating_sub(self.window.oldest_repairable(now, stream));
             let (route, next_route) = self.map.routes(stream);
@@ -394,12 +426,12 @@ impl Publisher {
             if !writer.try_put(&StreamState { newest, repairable, route, next_route }) {
                 break;
             }
-            self.beacon.next_stream += 1;
+            self.heartbeat_timer.next_stream += 1;
         }
-        self.beacon.page_sent(now, self.window.stream_count());
-        if self.beacon.is_between_beats() {
-            self.debut.end_beat();
-            if self.beacon.is_outgrown {
+        self.heartbeat_timer.page_sent(now, self.window.stream_count());
+        if self.heartbeat_timer.is_between_beats() {
+            self.announcer.end_beat();
+            if self.heartbeat_timer.is_outgrown {
                 self.digest.begin();
             }
         }

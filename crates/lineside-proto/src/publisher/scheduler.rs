@@ -22,12 +22,12 @@ pub(super) enum Answer {
 const ROTA: [Answer; 5] = [Answer::Repair, Answer::Reply, Answer::CatchUp, Answer::Repair, Answer::Reply];
 
 #[derive(Debug, Default)]
-pub(super) struct RightOfWay {
+pub(super) struct Scheduler {
     /// The packets sent since the lanes last had nothing to send.
     run: usize,
 }
 
-impl RightOfWay {
+impl Scheduler {
     /// Whether the publisher itself is falling behind.
     pub fn is_late(&self) -> bool {
         self.run > LATE_RUN

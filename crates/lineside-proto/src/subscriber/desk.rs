@@ -1,13 +1,11 @@
-//! What all of a subscriber's feeds share.
+//! What all of a subscriber's feeds share. Only what connects the parts sees it whole: a part is lent what it needs.
 
 use rand_chacha::ChaCha12Rng;
 
 use super::catch_up::LoadMeter;
-use super::groups::Groups;
-use super::hold::Hold;
-use super::inbox::Inbox;
 use super::live::Ring;
-use super::subscriptions::Subscriptions;
+use super::mapping::Groups;
+use super::streams::{Hold, Inbox, Sink, Subscriptions};
 use crate::SubscriberCounters;
 
 #[derive(Debug)]
@@ -22,4 +20,18 @@ pub(super) struct Desk {
     pub topic_room: usize,
     pub rng: ChaCha12Rng,
     pub counters: SubscriberCounters,
+}
+
+impl Desk {
+    #[inline]
+    pub fn sink(&mut self) -> Sink<'_> {
+        self.for_names().2
+    }
+
+    /// What it takes to decide which topics are wanted, and to act on that.
+    #[inline]
+    pub fn for_names(&mut self) -> (&Subscriptions, &mut usize, Sink<'_>) {
+        let Self { subscriptions, topic_room, inbox, hold, counters, .. } = self;
+        (subscriptions, topic_room, Sink { inbox, hold, counters })
+    }
 }

@@ -7,41 +7,20 @@ use compact_str::CompactString;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::catch_up::{self, CatchUp, Debt, Place, Room, Socket};
-use super::contact::Contact;
 use super::desk::Desk;
-use super::directory::Directory;
-use super::early_names::EarlyNames;
 use super::freshness::Monitor;
-use super::hunger::Hunger;
-use super::inbox::Happening;
 use super::live::{Backoff, Lanes, LossMeter, Workbench};
-use super::locator::Locator;
-use super::narrator::{Facts, Narrator};
-use super::pulse::Pulse;
-use super::reading::Listened;
-use super::retry::Retry;
-use super::stream::Stream;
-use super::streams::Streams;
-use super::survey::Survey;
+use super::presence::{Contact, Directory, EarlyNames, Listened, Liveness, NameLookup, RequestTimeout, Standing};
+use super::streams::{EpochNotices, GRACE, Locator, QueuedEvent, Stream, Streams, Survey};
 use crate::time::ms;
 use crate::tuning::{DEAF_AFTER, OUTAGE};
 use crate::wire::{
-    Body, Catalog, Heartbeat, LaneHeader, List, Lookup, Reader, Record, Report, ShadowEcho, Tag, Welcome, Writer,
+    Body, Catalog, Heartbeat, LaneHeader, List, Reader, Record, Report, ShadowEcho, Stamp, Tag, Welcome, Writer,
 };
-use crate::{Epoch, Instant, Purpose, Source, Transmit};
+use crate::{Epoch, Instant, Purpose, Source, TopicId, Transmit};
 
 /// Rates drift, so the choice between trunk and branches is made again this often.
 const RETUNE_INTERVAL: Duration = ms(200);
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Standing {
-    /// Not yet known to be alive, or waiting for an earlier epoch of its name to end. Nothing is delivered.
-    Pending,
-    Current,
-    /// Taken for dead because another epoch has its name. It is remembered, so that its stragglers change nothing.
-    Superseded,
-    Closed,
-}
 
 #[derive(Debug)]
 pub(super) struct Feed {
@@ -52,19 +31,16 @@ pub(super) struct Feed {
     pub found_at: Instant,
     pub ended_at: Instant,
     pub contact: Contact,
-    pub pulse: Pulse,
+    pub liveness: Liveness,
     pub survey: Survey,
     /// Something has come during its silence, so it is worth a hello.
     has_stirred: bool,
-    /// Whether another epoch of its name has been alive at the same time.
-    has_twin: bool,
     /// Whether we want something of it, and it is in a hurry.
     pub is_hurried: bool,
     /// Messages known to exist that have not arrived, as of the last step.
     pub backlog: u64,
     message_bytes: f64,
-    narrator: Narrator,
-    topics_declared: u32,
+    notices: EpochNotices,
     early_names: EarlyNames,
     streams: Streams,
     lanes: Lanes,
@@ -73,10 +49,8 @@ pub(super) struct Feed {
     backoff: Backoff,
     loss: LossMeter,
     catch_up: CatchUp,
-    hunger: Hunger,
-    lookup: Retry,
-    /// The first name that is worth asking for.
-    next_name: u32,
+    request_timeout: RequestTimeout,
+    lookup: NameLookup,
     locator: Locator,
     wake_at: Instant,
 }
@@ -98,15 +72,13 @@ impl Feed {
             found_at: now,
             ended_at: Instant::NEVER,
             contact: Contact::new(now, address, beat.uptime, &mut desk.rng),
-            pulse: Pulse::default(),
+            liveness: Liveness::default(),
             survey: Survey::default(),
             has_stirred: false,
-            has_twin: false,
             is_hurried: false,
             backlog: 0,
             message_bytes: 0.0,
-            narrator: Narrator::new(slot),
-            topics_declared: 0,
+            notices: EpochNotices::new(slot),
             early_names: EarlyNames::default(),
             streams: Streams::new(slot),
             lanes: Lanes::default(),
@@ -115,9 +87,8 @@ impl Feed {
             backoff: Backoff::default(),
             loss: LossMeter::default(),
             catch_up: CatchUp::new(now, desk.hold.limit_bytes()),
-            hunger: Hunger::default(),
-            lookup: Retry::IDLE,
-            next_name: 0,
+            request_timeout: RequestTimeout::default(),
+            lookup: NameLookup::IDLE,
             locator: Locator::new(&mut desk.rng),
             wake_at: now,
         }
@@ -143,7 +114,7 @@ impl Feed {
         let bytes = backlog.messages as f64 * self.message_bytes + backlog.unassembled_bytes as f64;
         let bytes_per_second = self.streams.messages_per_second(self.catch_up.is_shared()) * self.message_bytes;
         self.backlog = backlog.messages;
-        self.catch_up.set_debt(Debt { bytes, bytes_per_second, window: self.pulse.window() });
+        self.catch_up.set_debt(Debt { bytes, bytes_per_second, window: self.liveness.window() });
         if self.is_stale() || self.is_over() { 0.0 } else { self.catch_up.claim() }
     }
 
@@ -157,13 +128,13 @@ impl Feed {
 
     #[inline]
     pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
-        if self.pulse.is_silent() {
+        if self.liveness.is_silent() {
             (self.has_stirred, self.wake_at) = (true, now);
-            if Pulse::could_be_recorded(now, &body, &self.contact) {
+            if Liveness::could_be_recorded(now, &body, &self.contact) {
                 return desk.counters.dropped_stale += 1;
             }
         }
-        if self.is_answer(&body, desk) && self.hunger.feed() {
+        if self.is_answer(&body, desk) && self.request_timeout.note_answer() {
             self.tell(desk);
         }
         match body {
@@ -181,10 +152,10 @@ impl Feed {
                 self.count_leased(now, replay.records.as_bytes().len(), desk);
                 self.receive(now, replay.records, desk);
             }
-            Body::Digest(digest) => Survey::hear_digest(&digest, self.streams.with_names().1),
+            Body::Digest(digest) => Survey::hear_digest(&digest, &mut self.streams),
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
             Body::Located(located) => {
-                self.locator.handle_located(&located, &mut self.streams, desk);
+                self.locator.handle_located(&located, &mut self.streams, &mut desk.sink());
                 self.follow_up(now, desk);
             }
             Body::Nak(_)
@@ -201,7 +172,8 @@ impl Feed {
 
     /// A subscription with this pattern has begun or ended.
     pub fn reconsider(&mut self, now: Instant, pattern: &str, desk: &mut Desk) {
-        self.streams.reconsider(now, pattern, self.is_over(), &self.survey.clock, desk);
+        let (subscriptions, _, mut sink) = desk.for_names();
+        self.streams.reconsider(now, pattern, self.is_over(), &self.survey.clock, subscriptions, &mut sink);
         if self.streams.needs_tuning || self.lacks_names() {
             self.follow_up(now, desk);
         }
@@ -209,7 +181,7 @@ impl Feed {
 
     /// Another epoch of its name has been alive at the same time.
     pub fn note_twin(&mut self, now: Instant, desk: &mut Desk) {
-        if !std::mem::replace(&mut self.has_twin, true) {
+        if !std::mem::replace(&mut self.notices.has_twin, true) {
             self.follow_up(now, desk);
         }
     }
@@ -224,54 +196,54 @@ impl Feed {
     /// Settles every stream for good.
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         if self.standing == Standing::Current {
-            self.streams.end(&self.contact, desk);
+            self.streams.end(&self.contact, &mut desk.sink());
             if self.lacks_names() {
-                self.narrator.tell_of_end(Happening::LossOfUnnamed, &mut desk.inbox);
+                self.notices.tell_of_end(QueuedEvent::LossOfUnnamed, &mut desk.inbox);
             }
-            if self.pulse.is_leaving() {
-                self.narrator.tell_of_end(Happening::Closed, &mut desk.inbox);
+            if self.liveness.is_leaving() {
+                self.notices.tell_of_end(QueuedEvent::Closed, &mut desk.inbox);
             }
         }
-        self.standing = if self.pulse.is_leaving() { Standing::Closed } else { Standing::Superseded };
+        self.standing = if self.liveness.is_leaving() { Standing::Closed } else { Standing::Superseded };
         (self.ended_at, self.catch_up) = (now, CatchUp::new(now, desk.hold.limit_bytes()));
-        self.streams.drop_held(desk);
+        self.streams.drop_held(&mut desk.hold);
         self.lanes.leave_all(&mut desk.groups);
         self.shadows.leave_all(&mut desk.groups);
     }
 
     /// Gives back what it holds of the desk's.
     pub fn discard(mut self, desk: &mut Desk) {
-        self.streams.release(desk);
+        self.streams.release(&mut desk.hold, &mut desk.topic_room);
     }
 
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
     pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, room: Room, desk: &mut Desk) {
-        let (was_silent, was_stale) = (self.pulse.is_silent(), self.is_stale());
-        self.pulse.review(now, listened, read, &self.contact);
+        let (was_silent, was_stale) = (self.liveness.is_silent(), self.is_stale());
+        self.liveness.review(now, listened, read, &self.contact);
         if self.is_over() {
             return;
         }
-        if self.pulse.is_leaving() && self.standing == Standing::Current {
+        if self.liveness.is_leaving() && self.standing == Standing::Current {
             let is_complete = !self.lacks_names() && self.streams.are_complete();
-            if is_complete || self.pulse.has_left(now) {
+            if is_complete || self.liveness.has_left(now) {
                 return self.end(now, desk);
             }
         }
-        if self.standing == Standing::Current && self.pulse.has_expired(now, &self.contact) {
-            self.streams.expire(&self.contact, desk);
+        if self.standing == Standing::Current && self.liveness.has_expired(now, &self.contact) {
+            self.streams.expire(&self.contact, &mut desk.sink());
         }
-        if self.pulse.is_silent() && !was_silent {
-            self.streams.abandon_assemblies(desk);
+        if self.liveness.is_silent() && !was_silent {
+            self.streams.abandon_assemblies(&mut desk.hold);
         }
         let is_fetching = self.catch_up.fetcher.is_fetching() && self.streams.all().iter().any(Stream::has_hole);
         let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
-        self.hunger.review(is_asking, read.length, self.pulse.quiet());
-        if self.hunger.is_starved() && desk.hold.is_crowded() {
-            self.streams.abandon_stuck_assemblies(desk);
+        self.request_timeout.review(is_asking, read.length, self.liveness.quiet());
+        if self.request_timeout.has_expired() && desk.hold.is_crowded() {
+            self.streams.abandon_stuck_assemblies(&mut desk.hold);
         }
-        let has_resumed = self.streams.resume_parked(desk);
+        let has_resumed = self.streams.resume_parked(&desk.hold);
         let has_moved = self.review_catch_up(now, room, desk);
-        if has_moved || has_resumed || self.pulse.is_silent() != was_silent || self.is_stale() != was_stale {
+        if has_moved || has_resumed || self.liveness.is_silent() != was_silent || self.is_stale() != was_stale {
             self.follow_up(now, desk);
         }
     }
@@ -287,7 +259,7 @@ impl Feed {
             desk.counters.fell_behind += 1;
             self.lanes.leave_all(&mut desk.groups);
             if self.catch_up.place() == Place::OutOfRoom {
-                self.streams.drop_held(desk);
+                self.streams.drop_held(&mut desk.hold);
             }
         }
         self.streams.needs_tuning |= has_moved;
@@ -308,24 +280,25 @@ impl Feed {
 
     /// Must be shown each of its waiting events, in order, before a survey.
     #[inline]
-    pub fn note_waiting(&mut self, happening: &Happening) {
-        let (directory, streams) = self.streams.with_names();
-        Survey::note_waiting(happening, directory, streams);
+    pub fn note_waiting(&mut self, event: &QueuedEvent) {
+        Survey::note_waiting(event, &mut self.streams);
     }
 
     /// Shows the monitor how far the application lags on each of its topics.
     pub fn survey(&mut self, now: Instant, monitor: &mut Monitor, desk: &mut Desk) {
-        let lacks_names = self.streams.skim.may_lack_wanted(self.directory().topic_count(), self.topics_declared);
-        let (directory, streams) = self.streams.with_names();
-        self.survey.update(self.standing == Standing::Current, lacks_names, streams);
+        self.survey.update(self.standing == Standing::Current, self.lookup.declared, &mut self.streams);
         let (owed_for, notices) = (|| desk.subscriptions.owed_for(now), &mut desk.inbox.notices);
-        desk.counters.behind_notices += self.survey.report(now, (directory, streams), owed_for, (monitor, notices));
+        desk.counters.behind_notices += self.survey.report(now, &self.streams, owed_for, (monitor, notices));
     }
 
     /// The worst lag of the wanted topics that match.
     pub fn lag_of(&self, now: Instant, pattern: &str) -> Option<Duration> {
-        let topics = self.directory().topics_matching(pattern).into_iter();
-        topics.filter_map(|topic| self.survey.lag_of(now, topic, self.directory(), self.streams.all())).max()
+        self.survey.worst_lag(now, pattern, &self.streams)
+    }
+
+    /// Whether a message that is waiting is still wanted, or else old enough to be owed.
+    pub fn still_owes(&self, now: Instant, topic: TopicId, stamp: Stamp) -> bool {
+        self.directory().is_wanted(topic) || self.survey.clock.age(now, stamp.uptime()) > GRACE
     }
 
     pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
@@ -335,7 +308,7 @@ impl Feed {
         if self.standing == Standing::Closed {
             return None;
         }
-        if self.pulse.is_silent() {
+        if self.liveness.is_silent() {
             let hello = (has_stirred && now >= self.contact.hello_due_at()).then(|| self.write_hello(now, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
@@ -346,7 +319,7 @@ impl Feed {
                 self.lanes.deadline(),
                 self.shadows.deadline(),
                 self.catch_up.fetcher.deadline(),
-                self.lookup.due_at(),
+                self.lookup.deadline(),
                 self.locator.deadline(),
             ];
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
@@ -356,8 +329,8 @@ impl Feed {
 
     #[inline]
     fn receive(&mut self, now: Instant, records: List<'_, Record<'_>>, desk: &mut Desk) {
-        self.pulse.records_seen_at = now;
-        if self.streams.receive(records, desk) {
+        self.liveness.records_seen_at = now;
+        if self.streams.receive(records, &mut desk.sink()) {
             self.catch_up.fetcher.wake(now);
         }
         self.wake_at = self.wake_at.min(self.catch_up.fetcher.deadline());
@@ -379,14 +352,14 @@ impl Feed {
         self.catch_up.congestion.hear(now, sent_at, Socket::Multicast);
     }
 
-    /// Whether it brings something that we asked for. New names are also multicast unasked.
+    /// Whether it brings something that we asked for.
     #[inline]
     fn is_answer(&self, body: &Body<'_>, desk: &Desk) -> bool {
         match body {
             Body::Replay(replay) => !replay.records.as_bytes().is_empty(),
             Body::Data(data) => desk.groups.is_shadow(data.lane.group),
             Body::Located(located) => located.streams.clone().next().is_some(),
-            Body::Catalog(page) => self.lookup.is_waiting() && page.first_topic <= self.next_name,
+            Body::Catalog(page) => self.lookup.is_answered_by(page),
             _ => false,
         }
     }
@@ -432,23 +405,22 @@ impl Feed {
 
     fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
         self.hear_time(now, beat.uptime);
-        let is_recent = self.pulse.hear(now, from, beat, &mut self.contact);
+        let is_recent = self.liveness.hear(now, from, beat, &mut self.contact);
         // That it is back comes before whatever it has to say.
         self.tell(desk);
-        let (directory, streams) = self.streams.with_names();
-        self.survey.hear(beat, directory, streams);
+        self.survey.hear(beat, &mut self.streams);
         if !is_recent {
             return;
         }
         if !self.is_over() {
-            self.topics_declared = self.topics_declared.max(beat.topics);
+            self.lookup.declared = self.lookup.declared.max(beat.topics);
             self.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
             self.catch_up.hear_block_time(beat.block_time, beat.is_giving_way);
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.message_bytes = f64::from(beat.message_bytes) + 9.0;
             let is_wanted = self.streams.wanted().next().is_some();
             self.is_hurried = beat.is_hurried && is_wanted;
-            self.streams.learn_states(beat, &self.contact, desk);
+            self.streams.learn_states(beat, &self.contact, &mut desk.sink());
         }
         self.follow_up(now, desk);
     }
@@ -465,13 +437,11 @@ impl Feed {
     }
 
     fn handle_catalog(&mut self, now: Instant, page: &Catalog<'_>, desk: &mut Desk) {
+        let (subscriptions, topic_room, mut sink) = desk.for_names();
         if self.contact.token().is_none() {
             self.early_names.keep(page);
-        } else if self.streams.learn_names(page, &self.contact, desk) {
-            self.lookup = Retry::IDLE;
-            if page.more {
-                self.lookup.sent(now, self.contact.answer_time());
-            }
+        } else if self.streams.learn_names(page, &self.contact, subscriptions, topic_room, &mut sink) {
+            self.lookup.note_page(now, page, self.contact.answer_time());
             self.follow_up(now, desk);
         }
     }
@@ -483,18 +453,14 @@ impl Feed {
             return;
         }
         let kept = self.directory().topic_count();
-        if let Some(next_name) = self.streams.skim.next_name(kept, desk.topic_room, self.topics_declared) {
-            self.next_name = next_name;
-            self.lookup.request_by(now.max(self.contact.named_by()));
-        } else {
-            self.lookup = Retry::IDLE;
-        }
+        let next_name = self.streams.name_scan.next_name(kept, desk.topic_room, self.lookup.declared);
+        self.lookup.ask_from(next_name, now.max(self.contact.named_by()));
         if self.standing != Standing::Current {
             return;
         }
         self.tell(desk);
-        self.streams.start_those_owed_everything(&self.contact, desk);
-        self.streams.finish_partings(desk);
+        self.streams.start_those_owed_everything(&self.contact, &mut desk.sink());
+        self.streams.finish_partings(&mut desk.sink());
         self.locator.reconsider(now, &self.streams);
         if !self.catch_up.is_on_lanes() || self.streams.all().iter().any(Stream::has_hole) {
             self.catch_up.fetcher.wake(now);
@@ -502,20 +468,19 @@ impl Feed {
     }
 
     fn lacks_names(&self) -> bool {
-        self.directory().topic_count() < self.topics_declared
+        self.directory().topic_count() < self.lookup.declared
     }
 
     /// Whether its topics may have moved on without us.
     fn is_stale(&self) -> bool {
-        self.pulse.is_silent() || self.hunger.is_starved()
+        self.liveness.is_silent() || self.request_timeout.has_expired()
     }
 
     fn tell(&mut self, desk: &mut Desk) {
         if self.standing == Standing::Current {
-            let is_shut_out = self.streams.skim.is_shut_out(self.directory().topic_count(), desk.topic_room);
+            let is_shut_out = self.streams.name_scan.is_shut_out(self.directory().topic_count(), desk.topic_room);
             let is_wanted = is_shut_out || self.streams.wanted().next().is_some();
-            let facts = Facts { is_wanted, has_twin: self.has_twin, is_silent: is_shut_out || self.is_stale() };
-            self.narrator.tell(facts, &mut desk.inbox);
+            self.notices.tell(is_wanted, is_shut_out || self.is_stale(), &mut desk.inbox);
         }
     }
 
@@ -543,12 +508,10 @@ impl Feed {
         if self.lanes.have_given_up() | self.shadows.have_given_up() {
             self.catch_up.fetcher.give_up_on_lanes(now, self.streams.all());
         }
-        if now >= self.lookup.due_at() {
-            self.lookup.sent(now, self.contact.answer_time());
-            let lookup = Lookup { token, first_topic: self.next_name };
+        if let Some(lookup) = self.lookup.poll(now, token, self.contact.answer_time()) {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
-        if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, desk, buffer) {
+        if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, desk.topic_room, buffer) {
             return Some((len, Purpose::Control));
         }
         Some((self.poll_fetch(now, token, desk, buffer)?, Purpose::Fetch))

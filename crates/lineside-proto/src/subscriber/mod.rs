@@ -1,34 +1,20 @@
 //! The subscriber, which only connects its parts.
 //!
-//! There is a `feed` for each epoch heard. A feed's `lanes` mend lost packets, its `streams` put messages in order,
-//! and its `fetcher` asks for whatever is still missing. What comes out waits in the `inbox`.
+//! There is a `feed` for each epoch heard, which connects that epoch's parts, and `succession` decides between feeds
+//! of one name. Each part imports only from those after it: `catch_up` fetches what is missing, `live` mends lost
+//! packets, and `streams` puts messages in order. Beneath them, `mapping` chooses groups, `presence` knows who is alive,
+//! and `freshness` how far the application lags.
 
 mod catch_up;
-mod chart;
-mod contact;
 mod desk;
-mod directory;
-mod early_names;
+mod events;
 mod feed;
 mod freshness;
-mod groups;
-mod hold;
-mod hunger;
-mod inbox;
 mod live;
-mod locator;
-mod narrator;
-mod parting;
-mod pulse;
-mod reading;
-mod retry;
-mod shelf;
-mod skim;
-mod stream;
+mod mapping;
+mod presence;
 mod streams;
-mod subscriptions;
 mod succession;
-mod survey;
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -39,15 +25,13 @@ use rustc_hash::FxHashMap;
 
 use self::catch_up::{LoadMeter, Room};
 use self::desk::Desk;
-use self::feed::{Feed, Standing};
+pub use self::events::Events;
+use self::feed::Feed;
 use self::freshness::{Hearing, Monitor};
-use self::groups::Groups;
-use self::hold::Hold;
-pub use self::inbox::Events;
-use self::inbox::Inbox;
 use self::live::Ring;
-use self::reading::Reading;
-use self::subscriptions::{JoinPoint, Subscriptions};
+use self::mapping::Groups;
+use self::presence::{RESERVED_NAMES, Reading, Standing};
+use self::streams::{Hold, Inbox, JoinPoint, Subscriptions};
 use crate::time::ms;
 use crate::timers::Timers;
 use crate::tuning::STEP;
@@ -61,7 +45,7 @@ use crate::{
 const MAX_FEEDS: usize = 1024;
 const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
 
-/// Topic names known at once, over all publishers. Those that do not fit are counted, and `skim` reads them.
+/// Topic names known at once, over all publishers. Those that do not fit are counted, and `name_scan` reads them.
 const MAX_KNOWN_TOPICS: usize = 1 << 18;
 
 /// A longer break between reviews means that we were not running, which says nothing about any publisher.
@@ -135,7 +119,9 @@ impl Subscriber {
     pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
         let Some(pattern) = self.desk.subscriptions.remove(now, id) else { return false };
         self.each_feed(|feed, desk| feed.reconsider(now, &pattern, desk));
-        self.desk.inbox.withdraw_unwanted(now, &self.feeds);
+        let owes =
+            |slot: usize, topic, stamp| self.feeds[slot].as_ref().is_none_or(|it| it.still_owes(now, topic, stamp));
+        self.desk.inbox.retain_messages(owes);
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.monitor.forget_unwanted(is_wanted, &mut self.desk.inbox.notices);
         true
@@ -190,8 +176,8 @@ impl Subscriber {
         if !self.monitor.needs_survey(now, !self.desk.inbox.waiting().is_empty()) {
             return;
         }
-        for (slot, happening) in self.desk.inbox.waiting() {
-            self.feeds[*slot].as_mut().expect("a feed outlives its events").note_waiting(happening);
+        for (slot, event) in self.desk.inbox.waiting() {
+            self.feeds[*slot].as_mut().expect("a feed outlives its events").note_waiting(event);
         }
         self.monitor.begin();
         self.feeds.iter_mut().flatten().for_each(|feed| feed.survey(now, &mut self.monitor, &mut self.desk));
@@ -258,7 +244,7 @@ impl Subscriber {
     /// The events that are waiting, with their ages as of `now`. They stay until they are
     /// [consumed](Self::consume_events), which must come before any call that could put a notice ahead of them.
     pub fn events(&self, now: Instant) -> Events<'_> {
-        self.desk.inbox.events(now, &self.feeds)
+        Events::new(now, &self.desk.inbox, &self.feeds)
     }
 
     /// Discards the oldest events.
@@ -317,8 +303,9 @@ impl Subscriber {
         self.each_feed(|feed, desk| feed.review(now, listened, read, room, desk));
         self.settle_names(now);
 
-        let live =
-            || self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.pulse.is_silent());
+        let live = || {
+            self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.liveness.is_silent())
+        };
         self.is_hurried = live().any(|feed| feed.is_hurried);
         let counters = &mut self.desk.counters;
         counters.backlog_messages = live().map(|feed| feed.backlog).fold(0, u64::saturating_add);
@@ -351,10 +338,10 @@ impl Subscriber {
             let Some(feed) = self.feeds[slot].take_if(|feed| {
                 let is_useless = match feed.standing {
                     Standing::Pending if feed.contact.token().is_none() => {
-                        feed.pulse.is_silent() || (is_crowded && now > feed.found_at + STEP)
+                        feed.liveness.is_silent() || (is_crowded && now > feed.found_at + STEP)
                     }
                     Standing::Closed
-                        if feed.pulse.has_left(now) && (is_crowded || feed.pulse.quiet() > REMEMBER_CLOSED) =>
+                        if feed.liveness.has_left(now) && (is_crowded || feed.liveness.quiet() > REMEMBER_CLOSED) =>
                     {
                         true
                     }
@@ -375,11 +362,11 @@ impl Subscriber {
     fn evict_feed(&mut self, now: Instant) -> Option<Epoch> {
         let is_proven = |feed: &Feed| feed.contact.token().is_some();
         let is_crowded = self.feeds.iter().flatten().filter(|feed| is_proven(feed)).count() > NEARLY_FULL;
-        let silent = self.feeds.iter_mut().flatten().filter(|feed| is_proven(feed) && feed.pulse.is_silent());
-        let longest = silent.max_by_key(|feed| feed.pulse.quiet())?;
-        let is_spent = longest.pulse.has_expired(now, &longest.contact);
+        let silent = self.feeds.iter_mut().flatten().filter(|feed| is_proven(feed) && feed.liveness.is_silent());
+        let longest = silent.max_by_key(|feed| feed.liveness.quiet())?;
+        let is_spent = longest.liveness.has_expired(now, &longest.contact);
         let room = self.desk.topic_room;
-        (is_crowded || (room <= skim::RESERVE && is_spent) || (room == 0 && longest.is_over())).then(|| {
+        (is_crowded || (room <= RESERVED_NAMES && is_spent) || (room == 0 && longest.is_over())).then(|| {
             longest.end(now, &mut self.desk);
             longest.epoch
         })

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use super::desk::Desk;
-use super::feed::{Feed, Standing};
+use super::feed::Feed;
+use super::presence::Standing;
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
@@ -44,18 +45,18 @@ pub(super) fn settle(now: Instant, namesakes: &mut [&mut Feed], desk: &mut Desk)
 /// Orders epochs that are not twins. One that lingers after closing has already given up its turn. So has one that was
 /// taken for dead, whatever it answers, until a heartbeat shows it to be a twin.
 fn turn(feed: &Feed) -> (Instant, u64) {
-    let has_given_up = feed.pulse.is_leaving() || feed.standing == Standing::Superseded;
-    (if has_given_up { feed.pulse.open_until(&feed.contact) } else { feed.contact.alive_until() }, feed.epoch.0)
+    let has_given_up = feed.liveness.is_leaving() || feed.standing == Standing::Superseded;
+    (if has_given_up { feed.liveness.open_until(&feed.contact) } else { feed.contact.alive_until() }, feed.epoch.0)
 }
 
 fn are_twins(a: &Feed, b: &Feed) -> bool {
     let (elder, younger) = if a.contact.born_by() <= b.contact.born_by() { (a, b) } else { (b, a) };
-    elder.pulse.open_until(&elder.contact) > younger.contact.born_by()
+    elder.liveness.open_until(&elder.contact) > younger.contact.born_by()
         && younger.contact.alive_until() > elder.contact.born_by()
 }
 
 fn replaces(now: Instant, new: &Feed, old: &Feed) -> bool {
     // After an outage of our own, the old epoch must get a heartbeat's chance to show that it is still there.
-    let had_its_chance = old.pulse.quiet() >= DEAD_AFTER && now - new.found_at > HEARTBEAT_INTERVAL + ms(5);
+    let had_its_chance = old.liveness.quiet() >= DEAD_AFTER && now - new.found_at > HEARTBEAT_INTERVAL + ms(5);
     had_its_chance && new.contact.alive_until() > old.contact.heard_at() && !are_twins(new, old)
 }

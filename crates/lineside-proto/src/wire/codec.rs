@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use super::{Malformed, Pressure, Stamp};
+use super::{Malformed, Stamp};
 use crate::{Group, MAX_TOPICS, Position, StreamId};
 
 /// Numbers on the wire stay below this, so adding two of them cannot overflow.
@@ -141,10 +141,10 @@ macro_rules! as_number {
         }
     )*};
 }
+pub(super) use as_number;
 
 as_number! {
     bool: |n| (n < 2).then_some(n == 1), u64::from;
-    Pressure: |n| Pressure::ALL.get(usize::try_from(n).ok()?).copied(), |pressure| pressure as u64;
     u16: |n| n.try_into().ok(), u64::from;
     u32: |n| n.try_into().ok(), u64::from;
     Group: |n| n.try_into().ok().map(Group), |group| group.0.into();

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use super::codec::layout;
-use super::{List, Tag};
+use super::codec::{as_number, layout};
+use super::{Field, List, Malformed, Reader, Tag, Writer};
 use crate::{Group, StreamId};
 
 layout! {
@@ -130,6 +130,10 @@ pub enum Pressure {
 
 impl Pressure {
     pub(crate) const ALL: [Self; 3] = [Self::Easy, Self::Busy, Self::Strained];
+}
+
+as_number! {
+    Pressure: |n| Pressure::ALL.get(usize::try_from(n).ok()?).copied(), |pressure| pressure as u64;
 }
 
 layout! {

@@ -7,6 +7,7 @@ mod codec;
 mod digest;
 mod discovery;
 mod lane;
+mod malformed;
 mod record;
 mod stamp;
 mod status;
@@ -19,6 +20,7 @@ pub use discovery::{
     StreamState, Welcome,
 };
 pub use lane::{Data, LaneHeader, Nak, Parity, Rest};
+pub use malformed::{Malformed, VERSION};
 pub use record::Record;
 pub(crate) use record::{payload_room, piece_bytes};
 pub use stamp::Stamp;
@@ -28,26 +30,6 @@ pub use status::{Figures, Inquiry, ListenerState, Status};
 use crate::Epoch;
 
 const MAGIC: u8 = b'L';
-
-/// The version of the protocol. Processes of different versions count each other's datagrams and ignore them.
-pub const VERSION: u8 = 2;
-
-/// Why a datagram could not be parsed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum Malformed {
-    /// It is not ours.
-    #[error("not a Lineside datagram")]
-    Foreign,
-    /// It is of another version.
-    #[error("protocol version {0}, where this is version {VERSION}")]
-    Version(u8),
-    /// It ends in the middle of a field.
-    #[error("cut short")]
-    Truncated,
-    /// A field has an impossible value.
-    #[error("{0}")]
-    Invalid(&'static str),
-}
 
 /// One datagram.
 #[derive(Debug, Clone, PartialEq, Eq)]

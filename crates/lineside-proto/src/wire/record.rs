@@ -81,3 +81,15 @@ impl<'a> Field<'a> for Record<'a> {
         writer.put(&self.bytes);
     }
 }
+
+impl Field<'_> for Step {
+    #[inline(always)]
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Some(Self(reader.get()?)).filter(|step| step.0 > 0).ok_or(Malformed::Invalid("record without a stamp"))
+    }
+
+    #[inline]
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&self.0);
+    }
+}

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use super::{Field, Malformed, Reader, Writer};
-
 /// The publisher's uptime in whole milliseconds, rounded down so that a message never seems younger than it is.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp(pub u64);
@@ -34,7 +32,7 @@ impl Stamp {
 
 /// A signed difference of stamps, as the number 1, 2, 3, 4... for 0, -1, 1, -2... So it is never 0.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Step(u64);
+pub(crate) struct Step(pub(super) u64);
 
 impl Step {
     #[inline(always)]
@@ -47,17 +45,5 @@ impl Step {
     #[inline]
     pub fn bytes(self) -> usize {
         self.0.ilog2() as usize / 7 + 1
-    }
-}
-
-impl Field<'_> for Step {
-    #[inline(always)]
-    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Some(Self(reader.get()?)).filter(|step| step.0 > 0).ok_or(Malformed::Invalid("record without a stamp"))
-    }
-
-    #[inline]
-    fn write(&self, writer: &mut Writer<'_>) {
-        writer.put(&self.0);
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use lineside_proto::{self as proto, Instant, Purpose, Seq, TopicId};
 
-use super::herald::Herald;
 use super::intake::{Intake, Tray};
+use super::repeater::Repeater;
 use super::rhythm::{ROUND, Sleep};
 use crate::clock::{self, Alarm};
 use crate::counter_page::CounterPage;
@@ -31,7 +31,7 @@ struct OwnCacheLines<T>(T);
 
 struct Core {
     protocol: proto::Publisher,
-    herald: Herald,
+    repeater: Repeater,
     /// The intake's other tray.
     tray: Tray,
     /// The latest time that the protocol has been told.
@@ -67,7 +67,7 @@ impl Engine {
     pub(super) fn new(link: Link, protocol: proto::Publisher, now: Instant) -> Result<Self> {
         Ok(Self {
             link: link.into(),
-            core: Mutex::new(Core { protocol, herald: Herald::new(now), tray: Tray::default(), now }),
+            core: Mutex::new(Core { protocol, repeater: Repeater::new(now), tray: Tray::default(), now }),
             intake: OwnCacheLines(Mutex::new(Intake::new(now))),
             alarm: Alarm::new()?,
         })
@@ -214,9 +214,9 @@ impl Engine {
 /// Builds a batch, lets go of the protocol, and sends. If the batch was full, returns its last datagram's purpose.
 fn send_batch(mut core: MutexGuard<'_, Core>, link: &mut Link) -> Option<Purpose> {
     let now = core.advance(clock::now());
-    let Core { protocol, herald, .. } = &mut *core;
+    let Core { protocol, repeater, .. } = &mut *core;
     let last = loop {
-        match link.queue(|slot| herald.poll_transmit(now, protocol, slot)) {
+        match link.queue(|slot| repeater.poll_transmit(now, protocol, slot)) {
             Some(_) if !link.is_full() => {}
             last => break last,
         }

@@ -1,8 +1,8 @@
 //! The publisher as an application sees it. Its messages pass through the `intake` to the `engine`.
 
 mod engine;
-mod herald;
 mod intake;
+mod repeater;
 mod rhythm;
 
 use std::sync::Arc;

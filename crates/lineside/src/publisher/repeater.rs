@@ -10,12 +10,12 @@ use lineside_proto::{Destination, Group, Instant, Publisher, Purpose, Transmit};
 /// Once a subscriber has met an epoch, it tells of whatever it misses of it.
 const NEW_FOR: Duration = Duration::from_secs(3);
 
-pub(super) struct Herald {
+pub(super) struct Repeater {
     until: Instant,
     copy: Option<Vec<u8>>,
 }
 
-impl Herald {
+impl Repeater {
     pub(super) fn new(now: Instant) -> Self {
         Self { until: now + NEW_FOR, copy: None }
     }

@@ -27,13 +27,13 @@ struct Neighbour {
 }
 
 #[derive(Debug)]
-pub(super) struct Territory {
+pub struct GroupRange {
     name_hash: u64,
     budget: u16,
     neighbours: BTreeMap<u64, Neighbour>,
 }
 
-impl Territory {
+impl GroupRange {
     pub fn new(name: &str, budget: u16) -> Self {
         Self { name_hash: xxh3_64(name.as_bytes()), budget, neighbours: BTreeMap::new() }
     }
@@ -67,9 +67,9 @@ mod tests {
 
     fn groups_of(publisher: u32, budget: u16) -> Vec<Group> {
         let topics = |publisher| if publisher == 0 { 100 } else { 50 };
-        let mut territory = Territory::new(&format!("p{publisher}"), budget);
-        (0..40).for_each(|other| territory.overhear(Instant::default(), &format!("p{other}"), topics(other)));
-        territory.groups(Instant::default(), topics(publisher))
+        let mut group_range = GroupRange::new(&format!("p{publisher}"), budget);
+        (0..40).for_each(|other| group_range.overhear(Instant::default(), &format!("p{other}"), topics(other)));
+        group_range.groups(Instant::default(), topics(publisher))
     }
 
     #[test]
@@ -84,9 +84,9 @@ mod tests {
     fn one_topic_more_or_less_does_not_move_a_group() {
         for larger in 0..3 {
             let topics = |publisher| 36 + u32::from(publisher == larger);
-            let mut territory = Territory::new("p0", 7);
-            (1..3).for_each(|other| territory.overhear(Instant::default(), &format!("p{other}"), topics(other)));
-            assert_eq!(territory.groups(Instant::default(), topics(0)).len(), 2);
+            let mut group_range = GroupRange::new("p0", 7);
+            (1..3).for_each(|other| group_range.overhear(Instant::default(), &format!("p{other}"), topics(other)));
+            assert_eq!(group_range.groups(Instant::default(), topics(0)).len(), 2);
         }
     }
 

@@ -3,14 +3,17 @@
 //! A move is announced, and made a moment later, so that subscribers are on both routes when it happens. That is
 //! only for speed: one that misses the announcement finds a hole in its stream, and fetches it.
 
+mod group_range;
+mod layout;
+
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use self::group_range::GroupRange;
+use self::layout::{Followers, Profile};
 use super::audience::{Audience, Listener, MAX_LANES};
-use super::layout::{self, Followers, Profile};
 use super::live::Lanes;
-use super::territory::Territory;
 use crate::cover::Loads;
 use crate::rate::Rate;
 use crate::time::ms;
@@ -51,7 +54,7 @@ struct Entry {
 
 #[derive(Debug)]
 pub(super) struct Map {
-    pub territory: Territory,
+    pub group_range: GroupRange,
     streams: Vec<Entry>,
     groups: Vec<Group>,
     max_lanes: usize,
@@ -63,7 +66,7 @@ pub(super) struct Map {
 impl Map {
     pub fn new(now: Instant, name: &str, settings: &Settings) -> Self {
         Self {
-            territory: Territory::new(name, settings.groups),
+            group_range: GroupRange::new(name, settings.groups),
             streams: Vec::new(),
             groups: Vec::new(),
             // A subscriber must be able to list them all in one report.
@@ -134,7 +137,7 @@ impl Map {
     /// Says whether any stream is to move.
     fn review(&mut self, now: Instant, topics: u32, audience: &Audience) -> bool {
         self.review_at = now + REVIEW_INTERVAL;
-        let ours = self.territory.groups(now, topics);
+        let ours = self.group_range.groups(now, topics);
         self.groups = ours.into_iter().take(self.max_lanes).collect();
 
         let sample_size = (REVIEW_EFFORT / self.streams.len().max(1)).clamp(8, Followers::SAMPLE);

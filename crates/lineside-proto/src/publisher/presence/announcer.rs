@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use super::catalog::Catalog;
-use super::live::Playhead;
-use super::window::Window;
+use super::Catalog;
+use crate::publisher::live::Playhead;
+use crate::publisher::window::Window;
 use crate::settings::NAMES_AGAIN_AT;
 use crate::time::ms;
 use crate::wire::{Body, Data, LaneHeader, List, Want};
@@ -17,7 +17,7 @@ use crate::{Epoch, Group, Instant, Position, Purpose, StreamId, Transmit};
 const LASTS: Duration = ms(20);
 
 #[derive(Debug)]
-struct Debutant {
+struct NewStream {
     stream: StreamId,
     /// The control group has had everything before this.
     next: Position,
@@ -25,7 +25,7 @@ struct Debutant {
 }
 
 #[derive(Debug)]
-pub(super) struct Debut {
+pub struct Announcer {
     epoch: Epoch,
     born_at: Instant,
     /// Desks drop names that come before an epoch's first heartbeat.
@@ -33,12 +33,12 @@ pub(super) struct Debut {
     repeats_at: Option<Instant>,
     topics_named: u32,
     streams_named: usize,
-    debutants: Vec<Debutant>,
+    new_streams: Vec<NewStream>,
     /// Most desks do not want these messages, so each beat has one packet of them at the most.
     has_had_turn: bool,
 }
 
-impl Debut {
+impl Announcer {
     pub fn new(now: Instant, epoch: Epoch) -> Self {
         Self {
             epoch,
@@ -47,7 +47,7 @@ impl Debut {
             repeats_at: Some(now + NAMES_AGAIN_AT),
             topics_named: 0,
             streams_named: 0,
-            debutants: Vec::new(),
+            new_streams: Vec::new(),
             has_had_turn: false,
         }
     }
@@ -71,7 +71,7 @@ impl Debut {
         if self.has_beaten && self.has_news(catalog) {
             let streams = (self.streams_named..window.stream_count()).map(|index| StreamId(index as u32));
             let (next, until) = (Position::start_of(1), now + LASTS);
-            self.debutants.extend(streams.map(|stream| Debutant { stream, next, until }));
+            self.new_streams.extend(streams.map(|stream| NewStream { stream, next, until }));
             self.streams_named = window.stream_count();
             let len = catalog.write_page(self.epoch, &mut self.topics_named, false, buffer);
             return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
@@ -79,12 +79,12 @@ impl Debut {
         if std::mem::replace(&mut self.has_had_turn, true) {
             return None;
         }
-        self.debutants.retain(|debutant| now < debutant.until);
+        self.new_streams.retain(|new| now < new.until);
         let lane = LaneHeader { group: Group::CONTROL, number: 0, listeners: 0, sent_at: now - self.born_at };
         let mut writer =
             Body::Resend(Data { lane, patience: None, records: List::default() }).start(self.epoch, buffer);
         let mut has_any = false;
-        for Debutant { stream, next, .. } in &mut self.debutants {
+        for NewStream { stream, next, .. } in &mut self.new_streams {
             let want = Want { stream: *stream, from: *next, until: Position::start_of(playhead.newest(*stream) + 1) };
             *next = window.write_run(&mut writer, want).until;
             has_any |= want.from < *next;

@@ -13,7 +13,7 @@ struct Topic {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Catalog {
+pub struct Catalog {
     topics: Vec<Topic>,
     streams: Vec<String>,
     /// The latest topic of each stream.

@@ -15,7 +15,7 @@ const LOOKS_BACK: Duration = ms(300);
 const PAGES_PER_BEAT: u8 = 16;
 
 #[derive(Debug, Default)]
-pub(super) struct Digest {
+pub struct Digest {
     /// Of each stream: its newest message at the last look, and the uptime at which that was first seen.
     seen: Vec<(u64, Duration)>,
     next_stream: usize,

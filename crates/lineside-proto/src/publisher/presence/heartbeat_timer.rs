@@ -19,7 +19,7 @@ const EARLY_BEATS: [Duration; 4] = [us(100), ms(1), ms(3), QUICK_INTERVAL];
 const PAGES_PER_BEAT: u8 = 16;
 
 #[derive(Debug)]
-pub(super) struct Beacon {
+pub struct HeartbeatTimer {
     interval: Duration,
     born_at: Instant,
     last_at: Instant,
@@ -32,7 +32,7 @@ pub(super) struct Beacon {
     pub next_stream: usize,
 }
 
-impl Beacon {
+impl HeartbeatTimer {
     pub fn new(now: Instant, rng: &mut impl Rng) -> Self {
         Self {
             // Publishers that start together must drift apart, or their heartbeats would reach a full queue as one burst.

@@ -26,14 +26,14 @@ const FIRST_HELLOS_PER_SECOND: u32 = 10_000;
 const FIRST_HELLOS_AT_ONCE: u32 = 4096;
 
 #[derive(Debug)]
-pub(super) struct Doorman {
+pub struct RateLimiter {
     proven: Accounts,
     /// Apart from the proven, so that nobody can spend a subscriber's share by forging its address.
     unproven: Accounts,
     first_hellos: Budget,
 }
 
-impl Doorman {
+impl RateLimiter {
     pub fn new() -> Self {
         let first_hellos = Budget::new(FIRST_HELLOS_PER_SECOND, FIRST_HELLOS_AT_ONCE);
         Self { proven: Accounts::new(), unproven: Accounts::new(), first_hellos }

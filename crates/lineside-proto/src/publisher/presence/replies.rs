@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 
-use super::catalog::Catalog;
+use super::Catalog;
 use crate::budget::Budget;
-use crate::wire::{Body, Figures, List, ListenerState, Located, Start, Status, Tag, Welcome};
+use crate::publisher::window::Window;
+use crate::wire::{Body, Figures, List, ListenerState, Locate, Located, Start, Status, Tag, Welcome};
 use crate::{Epoch, Instant, Purpose, Transmit};
 
 /// Enough for several thousand subscribers that all find a restarted publisher at once.
@@ -14,15 +15,28 @@ const REPLIES_PER_SECOND: u32 = 100_000;
 const PAGES_PER_LOOKUP: u8 = 16;
 
 #[derive(Debug)]
-pub(super) enum Reply {
+pub enum Reply {
     Welcome(Welcome),
     Catalog { next_topic: u32, pages_sent: u8 },
     Located { nonce: Tag, starts: Vec<Start> },
     Status { nonce: Tag, figures: Box<Figures>, listeners: Vec<ListenerState> },
 }
 
+impl Reply {
+    /// Where each stream stood at the uptime that is asked about, if the asker has all the names that it had by then.
+    pub fn located(now: Instant, born_at: Instant, locate: &Locate<'_>, catalog: &Catalog, window: &Window) -> Self {
+        let known = (locate.streams.clone())
+            .filter(|since| catalog.was_known_before(since.stream, locate.topics, born_at + since.uptime));
+        let starts = known.map(|since| Start {
+            stream: since.stream,
+            seq: window.start_for(now, since.stream, born_at + since.uptime, since.rewind),
+        });
+        Self::Located { nonce: locate.nonce, starts: starts.collect() }
+    }
+}
+
 #[derive(Debug)]
-pub(super) struct Replies {
+pub struct Replies {
     waiting: VecDeque<(SocketAddrV4, Reply)>,
     budget: Budget,
 }

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use super::audience::Audience;
 use crate::budget::Budget;
+use crate::publisher::audience::Audience;
 use crate::time::ms;
 use crate::wire::{Figures, ListenerState};
 use crate::{Instant, PublisherCounters, Settings};
@@ -17,13 +17,13 @@ const FRESH_FOR: Duration = ms(200);
 const MAX_LISTED: usize = 64;
 
 #[derive(Debug)]
-pub(super) struct Bulletin {
+pub struct StatusCache {
     budget: Budget,
     worst: Vec<ListenerState>,
     stale_at: Instant,
 }
 
-impl Bulletin {
+impl StatusCache {
     pub fn new() -> Self {
         let budget = Budget::new(ANSWERS_PER_SECOND, ANSWERS_PER_SECOND / 2);
         Self { budget, worst: Vec::new(), stale_at: Instant::default() }
@@ -40,7 +40,7 @@ impl Bulletin {
     }
 }
 
-pub(super) fn figures(uptime: Duration, counters: &PublisherCounters, settings: &Settings) -> Figures {
+pub fn figures(uptime: Duration, counters: &PublisherCounters, settings: &Settings) -> Figures {
     Figures {
         uptime,
         messages: counters.messages_published,

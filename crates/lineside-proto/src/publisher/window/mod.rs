@@ -2,10 +2,12 @@
 //!
 //! It is bounded by time alone. Nothing that a subscriber does can hold it open or cut it short.
 
+mod log;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::log::{self, Address, Entry, Log};
+use self::log::{Address, Entry, Log};
 use crate::time::ms;
 use crate::wire::{self, Record, Stamp, Want, Writer};
 use crate::{Error, Instant, Position, Settings, StreamId, TopicId};

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::overdue::Overdue;
-use crate::subscriber::stream::{Interest, Stream};
+use crate::subscriber::streams::{Interest, Stream};
 use crate::tuning::STEP;
 use crate::wire::Want;
 use crate::{Instant, Position, StreamId};

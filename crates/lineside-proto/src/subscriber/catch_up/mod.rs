@@ -18,7 +18,7 @@ use self::fetcher::Fetcher;
 pub(super) use self::fetcher::wants;
 use self::lease::{Lease, Step};
 pub(super) use self::load::{Load, LoadMeter};
-use super::stream::Stream;
+use super::streams::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
     BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LONG_QUEUE,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::subscriber::stream::Stream;
+use crate::subscriber::streams::Stream;
 use crate::tuning::LANES_FIRST;
 use crate::{Instant, Position};
 

@@ -14,7 +14,7 @@ pub(super) use self::backoff::Backoff;
 pub(super) use self::lane::{Lane, Workbench};
 pub(super) use self::loss_meter::LossMeter;
 pub(super) use self::recent::Ring;
-use super::groups::Groups;
+use super::mapping::Groups;
 use crate::budget::{Allowance, Budget};
 use crate::time::ms;
 use crate::tuning::{NAK_SHARE, NAKS_PER_SECOND, QUIET_REPAIRS, WIDEST_GAP};

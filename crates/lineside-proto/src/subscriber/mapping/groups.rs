@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::{Group, Membership};
 
 #[derive(Debug)]
-pub(super) struct Groups {
+pub struct Groups {
     limit: u16,
     users: BTreeMap<Group, u32>,
     changes: VecDeque<Membership>,

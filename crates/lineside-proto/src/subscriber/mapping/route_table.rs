@@ -22,14 +22,14 @@ struct Entry {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Chart {
+pub struct RouteTable {
     /// One for each stream in the directory.
     entries: Vec<Entry>,
     /// The routes of the streams that come next, so that they can be joined without waiting for another heartbeat.
     foreseen: VecDeque<Route>,
 }
 
-impl Chart {
+impl RouteTable {
     pub fn add_stream(&mut self) {
         let route = self.foreseen.pop_front().unwrap_or(Route::UNDECIDED);
         self.entries.push(Entry { route, next_route: route, rate: Rate::default(), is_final: false });

@@ -29,7 +29,7 @@ const LONGEST_QUEUE: Duration = ms(30);
 const DRIFT: u32 = 2000;
 
 #[derive(Debug)]
-pub(super) struct Contact {
+pub struct Contact {
     pub address: SocketAddrV4,
     /// Present once the epoch has answered our nonce, which no straggler or recording can do.
     token: Option<Tag>,

@@ -21,7 +21,7 @@ struct StreamEntry {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Directory {
+pub struct Directory {
     topics: Vec<TopicEntry>,
     streams: Vec<StreamEntry>,
     /// Until some stream has several topics or a name of its own, a topic's number and name are its stream's.

@@ -10,7 +10,7 @@ const MAX_BYTES: usize = 8 << 10;
 const MAX_PAGES: usize = 16;
 
 #[derive(Debug, Default)]
-pub(super) struct EarlyNames {
+pub struct EarlyNames {
     /// The first topic of each page, and its entries as they came.
     pages: Vec<(u32, Box<[u8]>)>,
 }

@@ -21,8 +21,18 @@ const GONE_AFTER: Duration = ms(150);
 /// A welcome can overtake a heartbeat by this much. Any older heartbeat could only move a route back.
 const OLD_NEWS: Duration = ms(20);
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// Not yet known to be alive, or waiting for an earlier epoch of its name to end. Nothing is delivered.
+    Pending,
+    Current,
+    /// Taken for dead because another epoch has its name. It is remembered, so that its stragglers change nothing.
+    Superseded,
+    Closed,
+}
+
 #[derive(Debug, Default)]
-pub(super) struct Pulse {
+pub struct Liveness {
     /// How long we have listened without hearing it. Time when we were not running says nothing.
     quiet: Duration,
     /// The part of that of which nothing lies unread in our own socket. Only this is held against the publisher.
@@ -37,7 +47,7 @@ pub(super) struct Pulse {
     leaves_at: Option<Instant>,
 }
 
-impl Pulse {
+impl Liveness {
     pub fn window(&self) -> Duration {
         self.window
     }

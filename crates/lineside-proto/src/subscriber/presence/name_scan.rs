@@ -7,11 +7,11 @@ use crate::MAX_TOPICS;
 use crate::wire::Catalog;
 
 /// Enough for any one epoch.
-pub(super) const RESERVE: usize = MAX_TOPICS;
+pub const RESERVED_NAMES: usize = MAX_TOPICS;
 
 /// In every call, the epoch's first `kept` names are in the table, which has `free` places left.
 #[derive(Debug, Default)]
-pub(super) struct Skim {
+pub struct NameScan {
     /// The names before this have been kept or read.
     read: u32,
     /// So many names must be kept to have every wanted one, as far as this reading has come.
@@ -22,9 +22,9 @@ pub(super) struct Skim {
     is_stale: bool,
 }
 
-impl Skim {
+impl NameScan {
     pub fn has_room(&self, kept: u32, free: usize) -> bool {
-        free > if kept < self.needed { 0 } else { RESERVE }
+        free > if kept < self.needed { 0 } else { RESERVED_NAMES }
     }
 
     /// Whether a wanted name does not fit, even in the reserve.

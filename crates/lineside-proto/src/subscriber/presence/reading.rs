@@ -10,13 +10,13 @@ const LONGEST_LISTEN: Duration = ms(200);
 
 /// A stretch of time of which nothing is left unread.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Listened {
+pub struct Listened {
     pub length: Duration,
     pub until: Instant,
 }
 
 #[derive(Debug)]
-pub(super) struct Reading {
+pub struct Reading {
     /// Absent if more may have come since the sockets were last found empty.
     drained_at: Option<Instant>,
     counted_until: Instant,

@@ -9,21 +9,21 @@ use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
 
 /// With the time it takes to find a hole and ask, this is under half a second.
-const STARVED_AFTER: Duration = ms(350);
+const TIMEOUT: Duration = ms(350);
 
 #[derive(Debug, Default)]
-pub(super) struct Hunger {
-    unfed: Duration,
+pub struct RequestTimeout {
+    unanswered_for: Duration,
 }
 
-impl Hunger {
-    pub fn is_starved(&self) -> bool {
-        self.unfed >= STARVED_AFTER
+impl RequestTimeout {
+    pub fn has_expired(&self) -> bool {
+        self.unanswered_for >= TIMEOUT
     }
 
-    /// Something that was asked for has come. Says whether that ends starvation.
-    pub fn feed(&mut self) -> bool {
-        std::mem::take(self).is_starved()
+    /// Something that was asked for has come. Says whether that ends a timeout.
+    pub fn note_answer(&mut self) -> bool {
+        std::mem::take(self).has_expired()
     }
 
     /// Time counts only while we were running and the publisher, `quiet` for so long, was being heard.
@@ -31,7 +31,7 @@ impl Hunger {
         if !is_asking {
             *self = Self::default();
         } else if quiet < HEARTBEAT_INTERVAL * 2 {
-            self.unfed += listened.min(HEARTBEAT_INTERVAL);
+            self.unanswered_for += listened.min(HEARTBEAT_INTERVAL);
         }
     }
 }

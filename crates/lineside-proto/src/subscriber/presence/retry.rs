@@ -11,7 +11,7 @@ const SHORTEST_WAIT: Duration = ms(6);
 const LONGEST_WAIT: Duration = ms(100);
 
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Retry {
+pub struct Retry {
     due_at: Instant,
     attempts: u32,
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::wire::{List, Record, Stamp, Writer};
 use crate::{MAX_MESSAGE_BYTES, Position};
 
-/// What a run costs beyond its bytes: its place on a shelf, and the allocator's books.
+/// What a run costs beyond its bytes: its place on a reorder buffer, and the allocator's books.
 const OVERHEAD_BYTES: usize = 96;
 
 /// Most gaps are mended with only a packet or two behind them, so runs begin small, in buffers that are reused.
@@ -18,7 +18,7 @@ const LARGEST_PART: usize = 32;
 
 /// Consecutive records that arrived before their turn, encoded as they are in a packet.
 #[derive(Debug)]
-pub(super) struct Run {
+pub struct Run {
     pub span: Range<Position>,
     bytes: Vec<u8>,
     len: usize,
@@ -48,7 +48,7 @@ impl Run {
 }
 
 #[derive(Debug)]
-pub(super) struct Hold {
+pub struct Hold {
     limit_bytes: usize,
     held_bytes: usize,
     assembling_bytes: usize,
@@ -72,7 +72,7 @@ impl Hold {
         self.limit_bytes.saturating_sub(self.held_bytes)
     }
 
-    /// Copies a record into a new run, which may continue a full one of so many bytes. Its shelf has found the room.
+    /// Copies a record into a new run, which may continue a full one of so many bytes. Its reorder buffer has found the room.
     pub fn begin_run(&mut self, record: &Record<'_>, after_bytes: Option<usize>) -> Run {
         let grown = after_bytes.map_or(0, |bytes| (bytes - OVERHEAD_BYTES) * 2);
         let size =

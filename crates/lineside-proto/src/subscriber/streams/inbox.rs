@@ -2,14 +2,11 @@
 //!
 //! They are stored as numbers, with payloads end to end in one buffer, and get their names when they are read.
 
-use std::collections::vec_deque;
 use std::ops::Range;
 
-use super::feed::Feed;
-use super::freshness::{Notice, Notices};
-use super::parting::GRACE;
+use crate::subscriber::freshness::Notices;
 use crate::wire::{Record, Stamp};
-use crate::{Cause, Event, Instant, Loss, Message, Seq, StreamId, TopicId};
+use crate::{Cause, StreamId, TopicId};
 
 /// A buffer that a burst has stretched beyond this is given back.
 const KEPT_BYTES: usize = 1 << 20;
@@ -18,7 +15,7 @@ const KEPT_BYTES: usize = 1 << 20;
 const LEAST_BYTES: usize = 8 << 10;
 
 #[derive(Debug, Clone)]
-pub(super) enum Happening {
+pub enum QueuedEvent {
     Message { topic: TopicId, seq: u64, stamp: Stamp, payload: Range<usize> },
     Loss { stream: StreamId, first: u64, last: Option<u64>, cause: Cause },
     LossOfUnnamed,
@@ -30,11 +27,11 @@ pub(super) enum Happening {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Inbox {
+pub struct Inbox {
     /// These come first.
     pub notices: Notices,
     /// Each with the slot of its feed, which is not reused while an entry mentions it.
-    entries: Vec<(usize, Happening)>,
+    entries: Vec<(usize, QueuedEvent)>,
     taken: usize,
     payloads: Vec<u8>,
     /// The most that has waited at once, fading with each review.
@@ -42,19 +39,24 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn push(&mut self, slot: usize, happening: Happening) {
-        self.entries.push((slot, happening));
+    pub fn push(&mut self, slot: usize, event: QueuedEvent) {
+        self.entries.push((slot, event));
     }
 
     #[inline]
     pub fn push_message(&mut self, slot: usize, record: &Record<'_>, bytes: &[u8]) {
         let (topic, seq, stamp, start) = (record.topic, record.position.seq, record.stamp, self.payloads.len());
         self.payloads.extend_from_slice(bytes);
-        self.entries.push((slot, Happening::Message { topic, seq, stamp, payload: start..self.payloads.len() }));
+        self.entries.push((slot, QueuedEvent::Message { topic, seq, stamp, payload: start..self.payloads.len() }));
     }
 
-    pub fn waiting(&self) -> &[(usize, Happening)] {
+    pub fn waiting(&self) -> &[(usize, QueuedEvent)] {
         &self.entries[self.taken..]
+    }
+
+    /// The buffer that the waiting messages' payloads lie in.
+    pub fn payloads(&self) -> &[u8] {
+        &self.payloads
     }
 
     pub fn mentions(&self, slot: usize) -> bool {
@@ -62,7 +64,7 @@ impl Inbox {
     }
 
     pub fn bytes(&self) -> usize {
-        self.payloads.capacity() + self.entries.capacity() * size_of::<(usize, Happening)>()
+        self.payloads.capacity() + self.entries.capacity() * size_of::<(usize, QueuedEvent)>()
     }
 
     pub fn consume(&mut self, count: usize) {
@@ -86,91 +88,17 @@ impl Inbox {
         self.needed_bytes -= self.needed_bytes / 32;
         let enough = self.needed_bytes.max(LEAST_BYTES);
         if self.bytes() > 4 * enough {
-            self.entries.shrink_to(enough / size_of::<(usize, Happening)>());
+            self.entries.shrink_to(enough / size_of::<(usize, QueuedEvent)>());
             self.payloads.shrink_to(enough);
         }
     }
 
-    /// Withdraws the messages that nobody subscribes to any more, unless they are old enough to be owed.
-    pub fn withdraw_unwanted(&mut self, now: Instant, feeds: &[Option<Feed>]) {
+    /// Withdraws the waiting messages that fail the test, which is given the slot of each one's feed.
+    pub fn retain_messages(&mut self, keeps: impl Fn(usize, TopicId, Stamp) -> bool) {
         self.entries.drain(..std::mem::take(&mut self.taken));
-        self.entries.retain(|(slot, happening)| match (happening, &feeds[*slot]) {
-            (&Happening::Message { topic, stamp, .. }, Some(feed)) => {
-                feed.directory().is_wanted(topic) || feed.survey.clock.age(now, stamp.uptime()) > GRACE
-            }
+        self.entries.retain(|(slot, event)| match *event {
+            QueuedEvent::Message { topic, stamp, .. } => keeps(*slot, topic, stamp),
             _ => true,
         });
     }
-
-    /// Each entry as it is stored, with the buffer that its payload lies in.
-    #[cfg(test)]
-    pub fn happenings(&self) -> impl Iterator<Item = (&Happening, &[u8])> {
-        self.entries.iter().map(|(_, happening)| (happening, &self.payloads[..]))
-    }
-
-    pub fn events<'a>(&'a self, now: Instant, feeds: &'a [Option<Feed>]) -> Events<'a> {
-        Events { now, notices: self.notices.iter(), entries: self.waiting().iter(), payloads: &self.payloads, feeds }
-    }
 }
-
-/// The events that are waiting, oldest first.
-#[derive(Debug, Clone)]
-pub struct Events<'a> {
-    now: Instant,
-    notices: vec_deque::Iter<'a, Notice>,
-    entries: std::slice::Iter<'a, (usize, Happening)>,
-    payloads: &'a [u8],
-    feeds: &'a [Option<Feed>],
-}
-
-impl Events<'_> {
-    /// Gives the messages that follow their ages as of this time.
-    #[inline]
-    pub fn set_time(&mut self, now: Instant) {
-        self.now = now;
-    }
-}
-
-impl<'a> Iterator for Events<'a> {
-    type Item = Event<'a>;
-
-    #[inline]
-    fn next(&mut self) -> Option<Event<'a>> {
-        if let Some(notice) = self.notices.next() {
-            return Some(notice.as_event());
-        }
-        let (slot, happening) = self.entries.next()?;
-        let feed = self.feeds[*slot].as_ref().expect("a feed outlives its events");
-        let source = feed.source();
-        Some(match *happening {
-            Happening::Message { topic: topic_id, seq, stamp, ref payload } => {
-                let (topic, stream) = feed.directory().names(topic_id);
-                let (payload, age) = (&self.payloads[payload.clone()], feed.survey.clock.age(self.now, stamp.uptime()));
-                Event::Message(Message { source, topic, topic_id, stream, seq: Seq(seq), payload, age })
-            }
-            Happening::Loss { stream, first, last, cause } => {
-                let stream = feed.directory().stream_name(stream);
-                Event::Loss(Loss { source, stream, first: Seq(first), last: last.map(Seq), cause })
-            }
-            Happening::LossOfUnnamed => Event::Loss(Loss {
-                source,
-                stream: Loss::UNNAMED,
-                first: Seq(1),
-                last: None,
-                cause: Cause::PublisherGone,
-            }),
-            Happening::NewEpoch => Event::NewEpoch(source),
-            Happening::Silent => Event::Silent(source),
-            Happening::Back => Event::Back(source),
-            Happening::Closed => Event::Closed(source),
-            Happening::NameConflict => Event::NameConflict(source),
-        })
-    }
-
-    fn size_hint(&self) -> (usize, Option<usize>) {
-        let len = self.notices.len() + self.entries.len();
-        (len, Some(len))
-    }
-}
-
-impl ExactSizeIterator for Events<'_> {}

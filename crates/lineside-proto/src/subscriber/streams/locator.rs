@@ -5,16 +5,13 @@
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::contact::Contact;
-use super::desk::Desk;
-use super::retry::Retry;
-use super::streams::Streams;
-use super::subscriptions::JoinPoint;
+use super::{JoinPoint, Sink, Streams};
+use crate::subscriber::presence::{Contact, Retry};
 use crate::wire::{Body, List, Locate, Located, Since, Tag};
 use crate::{Epoch, Instant, MAX_TOPICS, StreamId};
 
 #[derive(Debug)]
-pub(super) struct Locator {
+pub struct Locator {
     request: Retry,
     /// Nonces count up from here, so an answer says which request it is for.
     secret: u64,
@@ -46,7 +43,7 @@ impl Locator {
     }
 
     /// Starts the streams for which this is the answer to the present question.
-    pub fn handle_located(&mut self, located: &Located<'_>, streams: &mut Streams, desk: &mut Desk) {
+    pub fn handle_located(&mut self, located: &Located<'_>, streams: &mut Streams, sink: &mut Sink<'_>) {
         let answered = located.nonce.0.wrapping_sub(self.secret);
         for start in located.streams.clone() {
             if let Some(&(join, first_asked)) = self.questions.get(&start.stream)
@@ -54,7 +51,7 @@ impl Locator {
             {
                 self.questions.remove(&start.stream);
                 self.request = Retry::IDLE;
-                streams.start(&start, join, desk);
+                streams.start(&start, join, sink);
             }
         }
     }
@@ -66,7 +63,7 @@ impl Locator {
         epoch: Epoch,
         contact: &Contact,
         streams: &Streams,
-        desk: &Desk,
+        topic_room: usize,
         buffer: &mut [u8],
     ) -> Option<usize> {
         let token = contact.token().filter(|_| now >= self.deadline())?;
@@ -74,7 +71,7 @@ impl Locator {
         self.sent += 1;
         let nonce = Tag(self.secret.wrapping_add(self.sent));
         // A stream is not started before all its names are known, unless there is no room for more.
-        let topics = if streams.has_room(desk) { streams.directory.topic_count() } else { MAX_TOPICS as u32 };
+        let topics = if streams.has_room(topic_room) { streams.directory.topic_count() } else { MAX_TOPICS as u32 };
         let mut writer = Body::Locate(Locate { token, nonce, topics, streams: List::default() }).start(epoch, buffer);
         for (stream, join) in streams.locating() {
             if !writer.try_put(&Since { stream, uptime: contact.uptime_at(join.since), rewind: join.rewind }) {

@@ -8,11 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::subscriptions::JoinPoint;
-use crate::time::ms;
 use crate::{Instant, TopicId};
-
-/// Inside the 250 ms that are promised. It is four heartbeats, so a desk in good health can nearly always show it.
-pub(super) const GRACE: Duration = ms(200);
 
 #[derive(Debug, Clone, Copy)]
 struct Parting {
@@ -26,7 +22,7 @@ struct Parting {
 
 /// The topics of one stream that have been dropped and are still owed something, in the order of the calls.
 #[derive(Debug, Default)]
-pub(super) struct Partings(VecDeque<Parting>);
+pub struct Partings(VecDeque<Parting>);
 
 impl Partings {
     /// `known` is the first message that the stream had not heard of by the call.

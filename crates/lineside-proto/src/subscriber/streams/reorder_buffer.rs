@@ -15,14 +15,14 @@ use crate::wire::Record;
 const GREED: usize = 31;
 
 #[derive(Debug, Default)]
-pub(super) struct Shelf {
+pub struct ReorderBuffer {
     /// Disjoint and ascending.
     runs: VecDeque<Run>,
     bytes: usize,
     messages: u64,
 }
 
-impl Shelf {
+impl ReorderBuffer {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()

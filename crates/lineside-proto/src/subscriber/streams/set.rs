@@ -2,33 +2,29 @@
 
 use std::time::Duration;
 
-use super::chart::Chart;
-use super::contact::Contact;
-use super::desk::Desk;
-use super::directory::Directory;
-use super::freshness::PublisherClock;
-use super::parting::{GRACE, Partings};
-use super::skim::Skim;
-use super::stream::{Interest, Outlet, Stream};
-use super::subscriptions::JoinPoint;
+use super::parting::Partings;
+use super::{GRACE, Hold, Interest, JoinPoint, Sink, Stream, Subscriptions};
 use crate::settings::HEARTBEAT_INTERVAL;
+use crate::subscriber::freshness::PublisherClock;
+use crate::subscriber::mapping::RouteTable;
+use crate::subscriber::presence::{Contact, Directory, NameScan};
 use crate::wire::{Catalog, Heartbeat, List, Record, Start};
 use crate::{Cause, Group, Instant, StreamId, TopicId};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Backlog {
+pub struct Backlog {
     pub messages: u64,
     /// Of large messages that are begun. One of them can be worth thousands of the others.
     pub unassembled_bytes: usize,
 }
 
 #[derive(Debug)]
-pub(super) struct Streams {
+pub struct Streams {
     slot: usize,
     pub directory: Directory,
-    pub skim: Skim,
-    chart: Chart,
+    pub name_scan: NameScan,
+    routes: RouteTable,
     streams: Vec<Stream>,
     /// The latest uptime at which a heartbeat showed that we had every name. Any stream that comes now is younger.
     had_all_names_at: Option<Duration>,
@@ -41,8 +37,8 @@ impl Streams {
         Self {
             slot,
             directory: Directory::default(),
-            skim: Skim::default(),
-            chart: Chart::default(),
+            name_scan: NameScan::default(),
+            routes: RouteTable::default(),
             streams: Vec::new(),
             had_all_names_at: None,
             needs_tuning: false,
@@ -67,7 +63,7 @@ impl Streams {
     }
 
     pub fn lanes_wanted(&self, joined: &[Group]) -> Vec<Group> {
-        self.chart.lanes_for(&self.wanted().map(|(id, _)| id).collect::<Vec<_>>(), joined)
+        self.routes.lanes_for(&self.wanted().map(|(id, _)| id).collect::<Vec<_>>(), joined)
     }
 
     /// A bit for each stream that is wanted, as far as so many bytes go.
@@ -82,13 +78,13 @@ impl Streams {
     pub fn messages_per_second(&self, whole_branches: bool) -> f64 {
         let wanted = self.wanted().map(|(id, _)| id);
         match whole_branches {
-            true => self.chart.rate_of_branches(wanted.map(|id| self.branch_of(id)).collect()),
-            false => wanted.map(|id| self.chart.messages_per_second(id)).sum(),
+            true => self.routes.rate_of_branches(wanted.map(|id| self.branch_of(id)).collect()),
+            false => wanted.map(|id| self.routes.messages_per_second(id)).sum(),
         }
     }
 
     pub fn branch_of(&self, stream: StreamId) -> Group {
-        self.chart.branch_of(stream)
+        self.routes.branch_of(stream)
     }
 
     pub fn backlog(&self) -> Backlog {
@@ -100,62 +96,77 @@ impl Streams {
 
     /// Whether every wanted stream has been delivered up to an end that the publisher has called final.
     pub fn are_complete(&self) -> bool {
-        self.wanted().all(|(id, it)| self.chart.is_final(id) && it.is_settled())
+        self.wanted().all(|(id, it)| self.routes.is_final(id) && it.is_settled())
     }
 
     /// Whether another of its names may be kept.
-    pub fn has_room(&self, desk: &Desk) -> bool {
-        self.skim.has_room(self.directory.topic_count(), desk.topic_room)
+    pub fn has_room(&self, topic_room: usize) -> bool {
+        self.name_scan.has_room(self.directory.topic_count(), topic_room)
     }
 
     /// Adds the page's topics if they come next, or reads them if there is no room. Says whether any was new.
-    pub fn learn_names(&mut self, page: &Catalog<'_>, contact: &Contact, desk: &mut Desk) -> bool {
+    pub fn learn_names(
+        &mut self,
+        page: &Catalog<'_>,
+        contact: &Contact,
+        subscriptions: &Subscriptions,
+        topic_room: &mut usize,
+        sink: &mut Sink<'_>,
+    ) -> bool {
         let known = self.directory.topic_count();
         let repeated = known.checked_sub(page.first_topic).map_or(usize::MAX, |count| count as usize);
         let declared_after = self.had_all_names_at.unwrap_or_default();
         for entry in page.entries.clone().skip(repeated) {
-            if !self.has_room(desk) {
-                desk.counters.dropped_table_full += 1;
+            if !self.has_room(*topic_room) {
+                sink.counters.dropped_table_full += 1;
                 break;
             }
             let Some(topic) = self.directory.add(&entry) else {
-                desk.counters.dropped_malformed += 1;
+                sink.counters.dropped_malformed += 1;
                 break;
             };
-            desk.topic_room -= 1;
+            *topic_room -= 1;
             if entry.stream.index() == self.streams.len() {
                 self.streams.push(Stream::new(entry.stream, self.had_all_names_at));
-                self.chart.add_stream();
+                self.routes.add_stream();
             }
             // A subscription can have ended before a name comes, and still be owed something.
-            let live = desk.subscriptions.join_point(entry.topic);
-            let ended = desk.subscriptions.ended(entry.topic, |at| contact.uptime_at(at - GRACE) > declared_after);
+            let live = subscriptions.join_point(entry.topic);
+            let ended = subscriptions.ended(entry.topic, |at| contact.uptime_at(at - GRACE) > declared_after);
             if let Some(join) = live.into_iter().chain(ended.map(|(join, _)| join)).reduce(JoinPoint::earliest) {
                 self.streams[entry.stream.index()].skip_passed_over();
-                self.take_up(topic, join, desk);
+                self.take_up(topic, join, sink);
             }
             if let (None, Some((_, at))) = (live, ended) {
                 self.streams[entry.stream.index()].change_partings(|partings| partings.begin(topic, at, 0));
             }
         }
-        let (kept, subscriptions) = (self.directory.topic_count(), &desk.subscriptions);
-        let has_read =
-            !self.has_room(desk) && self.skim.read(page, kept, |name| subscriptions.join_point(name).is_some());
+        let kept = self.directory.topic_count();
+        let has_read = !self.has_room(*topic_room)
+            && self.name_scan.read(page, kept, |name| subscriptions.join_point(name).is_some());
         kept > known || has_read
     }
 
     /// A subscription with this pattern has begun or ended.
-    pub fn reconsider(&mut self, now: Instant, pattern: &str, is_over: bool, clock: &PublisherClock, desk: &mut Desk) {
-        self.skim.reconsider();
+    pub fn reconsider(
+        &mut self,
+        now: Instant,
+        pattern: &str,
+        is_over: bool,
+        clock: &PublisherClock,
+        subscriptions: &Subscriptions,
+        sink: &mut Sink<'_>,
+    ) {
+        self.name_scan.reconsider();
         for topic in self.directory.topics_matching(pattern) {
-            if let Some(join) = desk.subscriptions.join_point(self.directory.names(topic).0) {
-                self.take_up(topic, join, desk);
+            if let Some(join) = subscriptions.join_point(self.directory.names(topic).0) {
+                self.take_up(topic, join, sink);
                 continue;
             }
             let Some(id) = self.directory.stream_of(topic) else { continue };
             let stream = &mut self.streams[id.index()];
             if is_over || stream.progress.unsettled_for(now, clock, stream.next().seq) <= GRACE {
-                self.let_go(topic, desk);
+                self.let_go(topic, sink);
             } else {
                 let known = stream.unheard_of();
                 stream.change_partings(|partings| partings.begin(topic, now, known));
@@ -165,31 +176,31 @@ impl Streams {
     }
 
     /// Lets go of the dropped topics that have had all that they were owed.
-    pub fn finish_partings(&mut self, desk: &mut Desk) {
+    pub fn finish_partings(&mut self, sink: &mut Sink<'_>) {
         for index in 0..self.streams.len() {
             while let (next, stream) = (self.streams[index].next().seq, &mut self.streams[index])
                 && let Some(topic) = stream.change_partings(|partings| partings.take_finished(next))
             {
-                self.let_go(topic, desk);
+                self.let_go(topic, sink);
             }
         }
     }
 
     /// Takes in a heartbeat's list, and gives up on whatever has left the window.
-    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, contact: &Contact, desk: &mut Desk) {
-        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, contact: &Contact, sink: &mut Sink<'_>) {
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
         let knows_all_names = beat.topics <= self.directory.topic_count();
         // Names come only after a welcome. Any heartbeat before that could be a recording.
         if knows_all_names && !self.streams.is_empty() {
             self.had_all_names_at = Some(beat.uptime);
         }
         if !knows_all_names {
-            self.chart.foresee(beat);
+            self.routes.foresee(beat);
         }
         let at = contact.time_of(beat.uptime);
         let listed = (0..).map(StreamId).zip(&mut self.streams).skip(beat.first_stream.index());
         for ((id, stream), state) in listed.zip(beat.streams.clone()) {
-            self.needs_tuning |= self.chart.update(id, &state, beat.uptime, beat.leaving_in.is_some());
+            self.needs_tuning |= self.routes.update(id, &state, beat.uptime, beat.leaving_in.is_some());
             stream.learn_of(state.newest);
             if knows_all_names && is_owed_nothing_by(stream, beat.uptime, contact) {
                 stream.pass_over(state.newest);
@@ -207,8 +218,8 @@ impl Streams {
     }
 
     /// There is no need to ask where to begin a stream that is younger than its subscription.
-    pub fn start_those_owed_everything(&mut self, contact: &Contact, desk: &mut Desk) {
-        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+    pub fn start_those_owed_everything(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
         for stream in &mut self.streams {
             if matches!(stream.interest(), Interest::Locating(join) if contact.uptime_at(join.since) <= stream.born_after)
             {
@@ -218,20 +229,20 @@ impl Streams {
     }
 
     /// Starts or stops a stream where the publisher says, unless it was asked about a moment that no longer holds.
-    pub fn start(&mut self, start: &Start, asked: JoinPoint, desk: &mut Desk) {
+    pub fn start(&mut self, start: &Start, asked: JoinPoint, sink: &mut Sink<'_>) {
         let stream = &mut self.streams[start.stream.index()];
         if stream.question() == Some(asked) {
-            stream.answer(start.seq, &mut Outlet { desk, directory: &self.directory, slot: self.slot });
+            stream.answer(start.seq, &mut sink.outlet(&self.directory, self.slot));
         }
     }
 
     /// Says whether any of the records' streams is left with a hole.
     #[inline]
-    pub fn receive(&mut self, records: List<'_, Record<'_>>, desk: &mut Desk) -> bool {
-        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+    pub fn receive(&mut self, records: List<'_, Record<'_>>, sink: &mut Sink<'_>) -> bool {
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
         let mut has_hole = false;
         for record in records {
-            outlet.desk.counters.records_received += 1;
+            outlet.counters.records_received += 1;
             // A topic too new to have a name here is dropped: if it is wanted, it will show as a hole.
             if let Some(stream) = self.directory.stream_of(record.topic) {
                 let stream = &mut self.streams[stream.index()];
@@ -243,68 +254,68 @@ impl Streams {
     }
 
     /// The publisher has been silent for longer than its window, so all that it is known to have sent has expired.
-    pub fn expire(&mut self, contact: &Contact, desk: &mut Desk) {
-        self.drop_history(contact, desk);
-        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+    pub fn expire(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
+        self.drop_history(contact, sink.hold);
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
         self.streams.iter_mut().for_each(|stream| stream.expire(contact.heard_at(), outlet));
     }
 
-    pub fn end(&mut self, contact: &Contact, desk: &mut Desk) {
-        self.drop_history(contact, desk);
-        let outlet = &mut Outlet { desk, directory: &self.directory, slot: self.slot };
+    pub fn end(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
+        self.drop_history(contact, sink.hold);
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
         for (id, stream) in (0..).map(StreamId).zip(&mut self.streams) {
-            stream.end(self.chart.is_final(id), outlet);
+            stream.end(self.routes.is_final(id), outlet);
         }
         for index in 0..self.streams.len() {
-            self.streams[index].change_partings(Partings::take_all).for_each(|topic| self.let_go(topic, desk));
+            self.streams[index].change_partings(Partings::take_all).for_each(|topic| self.let_go(topic, sink));
         }
     }
 
-    pub fn drop_held(&mut self, desk: &mut Desk) {
-        self.streams.iter_mut().for_each(|stream| stream.drop_held(desk));
+    pub fn drop_held(&mut self, hold: &mut Hold) {
+        self.streams.iter_mut().for_each(|stream| stream.drop_held(hold));
     }
 
     /// A silent publisher may never finish its large messages, and others may be waiting for the room.
-    pub fn abandon_assemblies(&mut self, desk: &mut Desk) {
-        self.streams.iter_mut().for_each(|stream| stream.abandon_assembly(desk));
+    pub fn abandon_assemblies(&mut self, hold: &mut Hold) {
+        self.streams.iter_mut().for_each(|stream| stream.abandon_assembly(hold));
     }
 
     /// Nor may one that cannot be asked finish those with a piece missing.
-    pub fn abandon_stuck_assemblies(&mut self, desk: &mut Desk) {
-        self.streams.iter_mut().filter(|stream| stream.has_hole()).for_each(|stream| stream.abandon_assembly(desk));
+    pub fn abandon_stuck_assemblies(&mut self, hold: &mut Hold) {
+        self.streams.iter_mut().filter(|stream| stream.has_hole()).for_each(|stream| stream.abandon_assembly(hold));
     }
 
     /// Lets the streams that have room at last try again, and says whether there were any.
-    pub fn resume_parked(&mut self, desk: &Desk) -> bool {
-        self.streams.iter_mut().fold(false, |any, stream| stream.resume(desk) | any)
+    pub fn resume_parked(&mut self, hold: &Hold) -> bool {
+        self.streams.iter_mut().fold(false, |any, stream| stream.resume(hold) | any)
     }
 
-    pub fn release(&mut self, desk: &mut Desk) {
-        self.streams.iter_mut().for_each(|stream| stream.ignore(desk));
-        desk.topic_room += self.directory.topic_count() as usize;
+    pub fn release(&mut self, hold: &mut Hold, topic_room: &mut usize) {
+        self.streams.iter_mut().for_each(|stream| stream.ignore(hold));
+        *topic_room += self.directory.topic_count() as usize;
     }
 
     /// Records can wait in a socket for any time. If their publisher was gone before a subscription, they are not for it.
-    fn drop_history(&mut self, contact: &Contact, desk: &mut Desk) {
+    fn drop_history(&mut self, contact: &Contact, hold: &mut Hold) {
         let gone_by = contact.uptime() + HEARTBEAT_INTERVAL * 2;
-        self.streams.iter_mut().filter(|it| is_owed_nothing_by(it, gone_by, contact)).for_each(|it| it.drop_held(desk));
+        self.streams.iter_mut().filter(|it| is_owed_nothing_by(it, gone_by, contact)).for_each(|it| it.drop_held(hold));
     }
 
-    fn take_up(&mut self, topic: TopicId, join: JoinPoint, desk: &mut Desk) {
+    fn take_up(&mut self, topic: TopicId, join: JoinPoint, sink: &mut Sink<'_>) {
         let stream = &mut self.streams[self.directory.set_wanted(topic, true).index()];
         stream.want(join);
         stream.change_partings(|partings| partings.cancel(topic));
-        stream.run_on(&mut Outlet { desk, directory: &self.directory, slot: self.slot });
+        stream.run_on(&mut sink.outlet(&self.directory, self.slot));
         self.needs_tuning = true;
     }
 
-    fn let_go(&mut self, topic: TopicId, desk: &mut Desk) {
+    fn let_go(&mut self, topic: TopicId, sink: &mut Sink<'_>) {
         let id = self.directory.set_wanted(topic, false);
         let stream = &mut self.streams[id.index()];
         if self.directory.is_stream_wanted(id) {
-            stream.run_on(&mut Outlet { desk, directory: &self.directory, slot: self.slot });
+            stream.run_on(&mut sink.outlet(&self.directory, self.slot));
         } else {
-            stream.ignore(desk);
+            stream.ignore(sink.hold);
         }
         self.needs_tuning = true;
     }

@@ -9,26 +9,17 @@ mod model;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::desk::Desk;
-use super::directory::Directory;
-use super::freshness::Progress;
-use super::inbox::Happening;
 use super::parting::Partings;
-use super::shelf::Shelf;
-use super::subscriptions::JoinPoint;
+use super::reorder_buffer::ReorderBuffer;
+use super::sink::Outlet;
+use super::{Hold, JoinPoint, QueuedEvent};
+use crate::subscriber::freshness::Progress;
 use crate::wire::Record;
 use crate::{Cause, Instant, Position, StreamId};
 
-/// Where a stream's messages and notices go.
-pub(super) struct Outlet<'a> {
-    pub desk: &'a mut Desk,
-    pub directory: &'a Directory,
-    pub slot: usize,
-}
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
-pub(super) enum Interest {
+pub enum Interest {
     None,
     /// Wanted, but the publisher has yet to say where the subscription begins. Records are held until then.
     Locating(JoinPoint),
@@ -38,12 +29,12 @@ pub(super) enum Interest {
 /// What every record needs comes first, to share a cache line.
 #[derive(Debug)]
 #[repr(C, align(64))]
-pub(super) struct Stream {
+pub struct Stream {
     /// Everything before this has been delivered, reported lost, or was never owed.
     next: Position,
     /// Everything before this is known to have been published.
     known: Position,
-    held: Shelf,
+    held: ReorderBuffer,
     interest: Interest,
     pub progress: Progress,
     /// It goes no further than this for now, because a topic has been dropped there.
@@ -78,7 +69,7 @@ impl Stream {
             known: start,
             owed_from: 1,
             fresh_from: born_after.map(|_| 1),
-            held: Shelf::default(),
+            held: ReorderBuffer::default(),
             assembly: None,
             parked_for: None,
             dropped_until: start,
@@ -193,7 +184,7 @@ impl Stream {
         self.settle_before(seq, cause, outlet);
         if self.interest == Interest::Following && self.next.seq < seq {
             self.report_loss(Some(seq - 1), cause, outlet);
-            self.abandon_assembly(outlet.desk);
+            self.abandon_assembly(outlet.hold);
             self.next = Position::start_of(seq);
         }
     }
@@ -211,10 +202,10 @@ impl Stream {
     }
 
     /// `next` is remembered, so that subscribing again cannot deliver anything twice.
-    pub fn ignore(&mut self, desk: &mut Desk) {
+    pub fn ignore(&mut self, hold: &mut Hold) {
         self.interest = Interest::None;
-        self.drop_held(desk);
-        self.abandon_assembly(desk);
+        self.drop_held(hold);
+        self.abandon_assembly(hold);
     }
 
     pub fn start_at(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
@@ -234,7 +225,7 @@ impl Stream {
     #[inline]
     pub fn receive(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
         if self.interest == Interest::None {
-            outlet.desk.counters.records_unwanted += 1;
+            outlet.counters.records_unwanted += 1;
             return;
         }
         let is_news = record.position >= self.known;
@@ -245,9 +236,9 @@ impl Stream {
                 self.deliver_held(outlet);
             }
         } else if record.position < self.next || (!is_news && self.held.contains(record.position)) {
-            outlet.desk.counters.records_duplicate += 1;
-        } else if let dropped @ 1.. = self.held.put(record, &mut outlet.desk.hold) {
-            outlet.desk.counters.records_unheld += dropped;
+            outlet.counters.records_duplicate += 1;
+        } else if let dropped @ 1.. = self.held.put(record, outlet.hold) {
+            outlet.counters.records_unheld += dropped;
             self.dropped_until = self.known;
         }
     }
@@ -257,7 +248,7 @@ impl Stream {
         let seq = seq.min(self.stop);
         while self.interest == Interest::Following && self.next.seq < seq {
             let resume = self.held.first_message_from(self.next.seq + 1).map_or(seq, |first| first.min(seq));
-            self.abandon_assembly(outlet.desk);
+            self.abandon_assembly(outlet.hold);
             self.report_loss(Some(resume - 1), cause, outlet);
             self.next = Position::start_of(resume);
             self.deliver_held(outlet);
@@ -266,7 +257,7 @@ impl Stream {
 
     /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
     pub fn expire(&mut self, heard_at: Instant, outlet: &mut Outlet<'_>) {
-        self.forget_what_may_be_recorded(outlet.desk);
+        self.forget_what_may_be_recorded(outlet.hold);
         // A subscription made since it was last heard is owed none of that.
         let predates_silence = matches!(self.interest, Interest::Locating(join) if join.since <= heard_at);
         if !self.held.is_empty() || (predates_silence && self.known.seq > self.owed_from) {
@@ -278,12 +269,12 @@ impl Stream {
     /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
     pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
         let interest = self.interest;
-        self.forget_what_may_be_recorded(outlet.desk);
+        self.forget_what_may_be_recorded(outlet.hold);
         self.start_at(self.owed_from, outlet);
         if self.interest == Interest::Following {
             self.settle_past_stop(self.known.seq, Cause::PublisherGone, outlet);
-            self.abandon_assembly(outlet.desk);
-            self.drop_held(outlet.desk);
+            self.abandon_assembly(outlet.hold);
+            self.drop_held(outlet.hold);
             if !is_exact {
                 self.report_loss(None, Cause::PublisherGone, outlet);
             }
@@ -292,20 +283,20 @@ impl Stream {
         self.interest = interest;
     }
 
-    pub fn drop_held(&mut self, desk: &mut Desk) {
-        self.held.clear(&mut desk.hold);
+    pub fn drop_held(&mut self, hold: &mut Hold) {
+        self.held.clear(hold);
     }
 
     /// Says whether it was parked, and now has room.
-    pub fn resume(&mut self, desk: &Desk) -> bool {
-        self.parked_for.take_if(|bytes| desk.hold.can_assemble(*bytes)).is_some()
+    pub fn resume(&mut self, hold: &Hold) -> bool {
+        self.parked_for.take_if(|bytes| hold.can_assemble(*bytes)).is_some()
     }
 
     /// Gives back the room of a partly assembled message, which becomes a hole again.
-    pub fn abandon_assembly(&mut self, desk: &mut Desk) {
+    pub fn abandon_assembly(&mut self, hold: &mut Hold) {
         (self.next.piece, self.parked_for) = (0, None);
         if let Some(message) = self.assembly.take() {
-            desk.hold.end_assembly(message);
+            hold.end_assembly(message);
         }
     }
 
@@ -315,13 +306,13 @@ impl Stream {
 
     /// For a stream that must start without the publisher's word. It errs early, since a notice too wide is better than
     /// a silent gap. But what it delivers must be live, and only the publisher could have vouched for older records.
-    fn forget_what_may_be_recorded(&mut self, desk: &mut Desk) {
+    fn forget_what_may_be_recorded(&mut self, hold: &mut Hold) {
         let Interest::Locating(_) = self.interest else { return };
         let Some(fresh_from) = self.fresh_from else {
             self.known = self.next;
-            return self.drop_held(desk);
+            return self.drop_held(hold);
         };
-        self.held.drop_before(fresh_from.max(self.owed_from), &mut desk.hold);
+        self.held.drop_before(fresh_from.max(self.owed_from), hold);
     }
 
     fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
@@ -330,12 +321,12 @@ impl Stream {
         {
             for record in run.records() {
                 if self.next.seq >= self.stop {
-                    self.held.put(&record, &mut outlet.desk.hold);
+                    self.held.put(&record, outlet.hold);
                 } else if record.position == self.next {
                     self.deliver(&record, outlet);
                 }
             }
-            outlet.desk.hold.release(run);
+            outlet.hold.release(run);
         }
     }
 
@@ -352,12 +343,12 @@ impl Stream {
 
     fn assemble(&mut self, piece: &Record<'_>, outlet: &mut Outlet<'_>) {
         if piece.position.piece == 0 {
-            (self.assembly, self.parked_for) = match outlet.desk.hold.begin_assembly(piece) {
+            (self.assembly, self.parked_for) = match outlet.hold.begin_assembly(piece) {
                 Ok(message) => (Some(message), None),
                 Err(bytes) => (None, Some(bytes)),
             };
             if self.is_parked() {
-                outlet.desk.counters.records_unheld += 1;
+                outlet.counters.records_unheld += 1;
                 return;
             }
         }
@@ -365,33 +356,21 @@ impl Stream {
         let Some(message) =
             self.assembly.as_mut().filter(|so_far| so_far.len() + piece.bytes.len() <= so_far.capacity())
         else {
-            outlet.desk.counters.records_unheld += 1;
-            return self.abandon_assembly(outlet.desk);
+            outlet.counters.records_unheld += 1;
+            return self.abandon_assembly(outlet.hold);
         };
         message.extend_from_slice(piece.bytes);
         self.next = piece.end();
         if self.next.piece == 0 {
             outlet.message(piece, message);
-            self.abandon_assembly(outlet.desk);
+            self.abandon_assembly(outlet.hold);
         }
     }
 
     fn report_loss(&self, last: Option<u64>, cause: Cause, outlet: &mut Outlet<'_>) {
-        let (first, counters) = (self.next.seq, &mut outlet.desk.counters);
+        let (first, counters) = (self.next.seq, &mut *outlet.counters);
         counters.loss_notices += 1;
         counters.messages_lost = counters.messages_lost.saturating_add(last.map_or(0, |last| last + 1 - first));
-        outlet.desk.inbox.push(outlet.slot, Happening::Loss { stream: self.id, first, last, cause });
-    }
-}
-
-impl Outlet<'_> {
-    /// A stream of several topics is followed whole, and only the wanted ones are passed on.
-    #[inline]
-    fn message(&mut self, record: &Record<'_>, payload: &[u8]) {
-        if self.directory.is_wanted(record.topic) {
-            self.desk.counters.messages_delivered += 1;
-            self.desk.counters.bytes_delivered += payload.len() as u64;
-            self.desk.inbox.push_message(self.slot, record, payload);
-        }
+        outlet.inbox.push(outlet.slot, QueuedEvent::Loss { stream: self.id, first, last, cause });
     }
 }

@@ -3,18 +3,22 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
-use super::parting::GRACE;
+use crate::time::ms;
 use crate::{Instant, SubscriptionId, topic};
+
+/// Inside the 250 ms that are promised to a subscription that ends. It is four heartbeats, so a desk in
+/// good health can nearly always show that it has had all that.
+pub const GRACE: Duration = ms(200);
 
 /// Where a subscription joins each stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct JoinPoint {
+pub struct JoinPoint {
     pub since: Instant,
     pub rewind: Duration,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Subscriptions {
+pub struct Subscriptions {
     patterns: HashMap<SubscriptionId, (String, JoinPoint)>,
     /// Patterns without wildcards, which are most, and can be looked up.
     exact: HashMap<String, Vec<(SubscriptionId, JoinPoint)>>,

@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use super::directory::Directory;
-use super::freshness::{Monitor, Notices, PublisherClock};
-use super::inbox::Happening;
-use super::stream::{Interest, Stream};
+use super::{Interest, QueuedEvent, Stream, Streams};
+use crate::subscriber::freshness::{Monitor, Notices, PublisherClock};
+use crate::subscriber::presence::Directory;
 use crate::wire::{Digest, Heartbeat};
 use crate::{Instant, Loss, StreamId, TopicId};
 
 #[derive(Debug, Default)]
-pub(super) struct Survey {
+pub struct Survey {
     pub clock: PublisherClock,
     /// No topic whose name we lack had a message before this uptime.
     named_until: Duration,
@@ -23,7 +22,8 @@ pub(super) struct Survey {
 
 impl Survey {
     /// Takes in any heartbeat, since one that is late still tells the truth about its own time.
-    pub fn hear(&mut self, beat: &Heartbeat<'_>, directory: &Directory, streams: &mut [Stream]) {
+    pub fn hear(&mut self, beat: &Heartbeat<'_>, streams: &mut Streams) {
+        let (directory, streams) = streams.with_names();
         if beat.topics <= directory.topic_count() {
             self.named_until = self.named_until.max(beat.uptime);
         }
@@ -33,8 +33,8 @@ impl Survey {
         }
     }
 
-    pub fn hear_digest(digest: &Digest<'_>, streams: &mut [Stream]) {
-        let mut streams = streams.iter_mut().skip(digest.first_stream.index());
+    pub fn hear_digest(digest: &Digest<'_>, streams: &mut Streams) {
+        let mut streams = streams.with_names().1.iter_mut().skip(digest.first_stream.index());
         for listed in digest.moves.clone() {
             let passed_over = streams.by_ref().take(listed.still.into());
             passed_over.for_each(|stream| stream.progress.note_stillness(digest.since, digest.until));
@@ -45,16 +45,19 @@ impl Survey {
 
     /// Must be shown each waiting event of the epoch, in order, before an `update`.
     #[inline]
-    pub fn note_waiting(happening: &Happening, directory: &Directory, streams: &mut [Stream]) {
-        let (stream, stamp) = match *happening {
-            Happening::Message { topic, stamp, .. } => (directory.stream_of(topic), Some(stamp)),
-            Happening::Loss { stream, .. } => (Some(stream), None),
+    pub fn note_waiting(event: &QueuedEvent, streams: &mut Streams) {
+        let (directory, streams) = streams.with_names();
+        let (stream, stamp) = match *event {
+            QueuedEvent::Message { topic, stamp, .. } => (directory.stream_of(topic), Some(stamp)),
+            QueuedEvent::Loss { stream, .. } => (Some(stream), None),
             _ => return,
         };
         stream.into_iter().for_each(|stream| streams[stream.index()].progress.note_waiting(stamp));
     }
 
-    pub fn update(&mut self, is_delivering: bool, lacks_names: bool, streams: &mut [Stream]) {
+    pub fn update(&mut self, is_delivering: bool, topics_declared: u32, streams: &mut Streams) {
+        let lacks_names = streams.name_scan.may_lack_wanted(streams.directory.topic_count(), topics_declared);
+        let streams = streams.with_names().1;
         let wanted = streams.iter_mut().filter(|stream| stream.interest() != Interest::None);
         let is_waiting = wanted.fold(false, |any, stream| stream.progress.update(stream.next().seq) | any);
         (self.is_spent, self.lacks_names) = (!is_delivering && !is_waiting, is_delivering && lacks_names);
@@ -66,10 +69,11 @@ impl Survey {
     pub fn report(
         &mut self,
         now: Instant,
-        (directory, streams): (&Directory, &[Stream]),
+        streams: &Streams,
         owed_for: impl FnOnce() -> Option<Duration>,
         (monitor, notices): (&mut Monitor, &mut Notices),
     ) -> u64 {
+        let (directory, streams) = (&streams.directory, streams.all());
         self.behind_by = None;
         if self.is_spent {
             return 0;
@@ -93,8 +97,14 @@ impl Survey {
         news
     }
 
+    /// The worst lag of the wanted topics that match.
+    pub fn worst_lag(&self, now: Instant, pattern: &str, streams: &Streams) -> Option<Duration> {
+        let topics = streams.directory.topics_matching(pattern).into_iter();
+        topics.filter_map(|topic| self.lag_of(now, topic, &streams.directory, streams.all())).max()
+    }
+
     /// Absent if the topic is not wanted, or nothing more can come of it.
-    pub fn lag_of(&self, now: Instant, topic: TopicId, directory: &Directory, streams: &[Stream]) -> Option<Duration> {
+    fn lag_of(&self, now: Instant, topic: TopicId, directory: &Directory, streams: &[Stream]) -> Option<Duration> {
         let stream = directory.stream_of(topic).filter(|_| !self.is_spent && directory.is_wanted(topic))?;
         let stream = &streams[stream.index()];
         (!stream.partings().has(topic)).then(|| stream.progress.lag(now, &self.clock))

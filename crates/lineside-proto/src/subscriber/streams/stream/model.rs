@@ -6,8 +6,10 @@ use std::time::Duration;
 use proptest::prelude::*;
 
 use super::*;
+use crate::subscriber::presence::Directory;
+use crate::subscriber::streams::{Inbox, Sink};
 use crate::wire::CatalogEntry;
-use crate::{Instant, Settings, Subscriber, TopicId};
+use crate::{Instant, Settings, TopicId};
 
 const MESSAGES: u64 = 12;
 
@@ -107,15 +109,15 @@ fn take(stream: &mut Stream, step: &Step, outlet: &mut Outlet<'_>) {
             stream.learn_of(seq - 1);
             stream.settle_before(seq, Cause::Expired, outlet);
         }
-        Step::HoldIsDropped => stream.drop_held(outlet.desk),
+        Step::HoldIsDropped => stream.drop_held(outlet.hold),
     }
 }
 
-fn outcomes(desk: &Desk) -> Vec<Outcome> {
-    let each = desk.inbox.happenings().flat_map(|(happening, payloads)| match happening.clone() {
-        Happening::Message { seq, payload, .. } => vec![Outcome::Delivered(seq, payloads[payload].to_vec())],
-        Happening::Loss { first, last: Some(last), .. } => (first..=last).map(Outcome::Lost).collect(),
-        Happening::Loss { first, last: None, .. } => vec![Outcome::MayBeLostFrom(first)],
+fn outcomes(inbox: &Inbox) -> Vec<Outcome> {
+    let each = inbox.waiting().iter().flat_map(|(_, event)| match event.clone() {
+        QueuedEvent::Message { seq, payload, .. } => vec![Outcome::Delivered(seq, inbox.payloads()[payload].to_vec())],
+        QueuedEvent::Loss { first, last: Some(last), .. } => (first..=last).map(Outcome::Lost).collect(),
+        QueuedEvent::Loss { first, last: None, .. } => vec![Outcome::MayBeLostFrom(first)],
         other => panic!("{other:?} is not a stream's to tell"),
     });
     each.collect()
@@ -126,18 +128,19 @@ proptest! {
 
     #[test]
     fn tells_what_the_model_tells_and_asks_for_what_it_lacks(steps in steps()) {
-        let mut desk = Subscriber::new(Settings::default(), [0; 32], Instant::default()).unwrap().desk;
+        let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
+        let mut sink = Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default() };
         let mut directory = Directory::default();
         let topic = directory.add(&CatalogEntry { topic: "a", stream: StreamId(0), stream_name: None }).unwrap();
         let mut stream = Stream::new(directory.set_wanted(topic, true), Some(Duration::ZERO));
         stream.want(JoinPoint { since: Instant::default(), rewind: Duration::ZERO });
-        let outlet = &mut Outlet { desk: &mut desk, directory: &directory, slot: 0 };
+        let outlet = &mut sink.outlet(&directory, 0);
         let mut model = Model::default();
 
         for step in &steps {
             take(&mut stream, step, outlet);
             model.take(step);
-            prop_assert_eq!(&outcomes(outlet.desk), &model.outcomes);
+            prop_assert_eq!(&outcomes(outlet.inbox), &model.outcomes);
             if let Some(next) = model.next {
                 let holes: Vec<_> = stream.holes(Position::start_of(MESSAGES + 1)).collect();
                 for at in (1..=MESSAGES).flat_map(pieces) {
@@ -148,7 +151,7 @@ proptest! {
         }
         stream.end(false, outlet);
         model.end();
-        prop_assert_eq!(outcomes(&desk), model.outcomes);
-        prop_assert_eq!(desk.hold.bytes(), 0);
+        prop_assert_eq!(outcomes(&inbox), model.outcomes);
+        prop_assert_eq!(hold.bytes(), 0);
     }
 }

@@ -1,0 +1,17 @@
+//! How a publisher makes itself known: heartbeats, the names of its topics, and answers to those who ask about either.
+
+mod announcer;
+mod catalog;
+mod digest;
+mod heartbeat_timer;
+mod rate_limiter;
+mod replies;
+mod status;
+
+pub(super) use self::announcer::Announcer;
+pub(super) use self::catalog::Catalog;
+pub(super) use self::digest::Digest;
+pub(super) use self::heartbeat_timer::HeartbeatTimer;
+pub(super) use self::rate_limiter::RateLimiter;
+pub(super) use self::replies::{Replies, Reply};
+pub(super) use self::status::{StatusCache, figures};

@@ -1,0 +1,21 @@
+//! Who a publisher is, whether it is alive, and what its topics are called. The fifth promise rests on this.
+
+mod contact;
+mod directory;
+mod early_names;
+mod liveness;
+mod name_lookup;
+mod name_scan;
+mod reading;
+mod request_timeout;
+mod retry;
+
+pub(super) use self::contact::Contact;
+pub(super) use self::directory::Directory;
+pub(super) use self::early_names::EarlyNames;
+pub(super) use self::liveness::{Liveness, Standing};
+pub(super) use self::name_lookup::NameLookup;
+pub(super) use self::name_scan::{NameScan, RESERVED_NAMES};
+pub(super) use self::reading::{Listened, Reading};
+pub(super) use self::request_timeout::RequestTimeout;
+pub(super) use self::retry::Retry;

@@ -1,0 +1,55 @@
+//! Asks one publisher for the names that it has declared and we lack.
+
+use std::time::Duration;
+
+use super::Retry;
+use crate::Instant;
+use crate::wire::{Catalog, Lookup, Tag};
+
+#[derive(Debug)]
+pub struct NameLookup {
+    /// The most topics that any heartbeat has spoken of.
+    pub declared: u32,
+    /// The first name that is worth asking for.
+    first_topic: u32,
+    request: Retry,
+}
+
+impl NameLookup {
+    pub const IDLE: Self = Self { declared: 0, first_topic: 0, request: Retry::IDLE };
+
+    pub fn deadline(&self) -> Instant {
+        self.request.due_at()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.request.is_waiting()
+    }
+
+    /// New names are also multicast unasked.
+    pub fn is_answered_by(&self, page: &Catalog<'_>) -> bool {
+        self.is_waiting() && page.first_topic <= self.first_topic
+    }
+
+    /// Asks by `at` for the names from this one on, or with none stops asking.
+    pub fn ask_from(&mut self, first_topic: Option<u32>, at: Instant) {
+        let Some(first_topic) = first_topic else { return self.request = Retry::IDLE };
+        self.first_topic = first_topic;
+        self.request.request_by(at);
+    }
+
+    /// The page had names that were new. If it says that more follow, they are waited for as if asked for.
+    pub fn note_page(&mut self, now: Instant, page: &Catalog<'_>, answer_time: Duration) {
+        self.request = Retry::IDLE;
+        if page.more {
+            self.request.sent(now, answer_time);
+        }
+    }
+
+    pub fn poll(&mut self, now: Instant, token: Tag, answer_time: Duration) -> Option<Lookup> {
+        (now >= self.deadline()).then(|| {
+            self.request.sent(now, answer_time);
+            Lookup { token, first_topic: self.first_topic }
+        })
+    }
+}

@@ -1,0 +1,26 @@
+//! Order and notices, which are the first two promises.
+//!
+//! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
+//! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin and end.
+
+mod epoch_notices;
+mod hold;
+mod inbox;
+mod locator;
+mod parting;
+mod reorder_buffer;
+mod set;
+mod sink;
+mod stream;
+mod subscriptions;
+mod survey;
+
+pub(super) use self::epoch_notices::EpochNotices;
+pub(super) use self::hold::Hold;
+pub(super) use self::inbox::{Inbox, QueuedEvent};
+pub(super) use self::locator::Locator;
+pub(super) use self::set::Streams;
+pub(super) use self::sink::Sink;
+pub(super) use self::stream::{Interest, Stream};
+pub(super) use self::subscriptions::{GRACE, JoinPoint, Subscriptions};
+pub(super) use self::survey::Survey;
