@@ -2,8 +2,8 @@
 //!
 //! There is a `feed` for each epoch heard, which connects that epoch's parts, and `succession` decides between feeds
 //! of one name. Each part imports only from those after it: `catch_up` fetches what is missing, `live` mends lost
-//! packets, and `streams` puts messages in order. Beneath them, `mapping` chooses groups, `presence` knows who is alive,
-//! and `freshness` how far the application lags.
+//! packets, and `streams` puts messages in order. Beneath them, `mapping` chooses groups, `presence` knows who is
+//! alive, and `freshness` how far the application lags.
 
 mod catch_up;
 mod desk;
