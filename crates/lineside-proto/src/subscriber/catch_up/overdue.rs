@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use crate::settings::HEARTBEAT_INTERVAL;
-use crate::subscriber::stream::Stream;
+use crate::subscriber::streams::Stream;
 use crate::tuning::LANES_FIRST;
 use crate::{Instant, Position};
 

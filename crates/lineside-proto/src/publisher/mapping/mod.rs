@@ -1,0 +1,185 @@
+//! The publisher's map from streams to lanes, and when to change it.
+//!
+//! A move is announced, and made a moment later, so that subscribers are on both routes when it happens. That is
+//! only for speed: one that misses the announcement finds a hole in its stream, and fetches it.
+
+mod group_range;
+mod layout;
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use self::group_range::GroupRange;
+use self::layout::{Followers, Profile};
+use super::audience::{Audience, Listener, MAX_LANES};
+use super::live::Lanes;
+use crate::cover::Loads;
+use crate::rate::Rate;
+use crate::time::ms;
+use crate::wire::Route;
+use crate::{Group, Instant, Settings, StreamId};
+
+/// A new publisher listens this long for the others before it takes any group.
+const LISTEN_FIRST: Duration = ms(20);
+
+/// It then keeps its first messages this long, so that subscribers have joined and need not fetch them.
+const FIRST_NOTICE: Duration = ms(35);
+
+const NOTICE: Duration = ms(70);
+const REVIEW_INTERVAL: Duration = ms(250);
+
+/// A move has a price, so a new map must be at least this much cheaper for the audience.
+const WORTH_A_MOVE: f64 = 0.94;
+
+/// Once a map has stood this long, rates are known better, and a smaller gain will be enjoyed for longer.
+const SETTLING: Duration = ms(1000);
+const WORTH_A_LATE_MOVE: f64 = 0.98;
+
+/// In messages a second for the average listener. At low rates, what looks like a better map is only noise.
+const SMALLEST_GAIN: f64 = 50.0;
+
+/// Sending a lane costs its publisher and the first switch this many times what hearing it costs a desk.
+const SENDING_COST: f64 = 2.0;
+
+/// Reviews look at about this many pairs of a stream and a subscriber, so that they never hold up live data for long.
+const REVIEW_EFFORT: usize = 16_384;
+
+#[derive(Debug, Clone, Copy)]
+struct Entry {
+    route: Route,
+    next_route: Option<Route>,
+    rate: Rate,
+}
+
+#[derive(Debug)]
+pub(super) struct Map {
+    pub group_range: GroupRange,
+    streams: Vec<Entry>,
+    groups: Vec<Group>,
+    max_lanes: usize,
+    review_at: Instant,
+    moves_at: Option<Instant>,
+    moved_at: Instant,
+}
+
+impl Map {
+    pub fn new(now: Instant, name: &str, settings: &Settings) -> Self {
+        Self {
+            group_range: GroupRange::new(name, settings.groups),
+            streams: Vec::new(),
+            groups: Vec::new(),
+            // A subscriber must be able to list them all in one report.
+            max_lanes: (settings.max_datagram / 8).min(MAX_LANES / 2),
+            review_at: now + LISTEN_FIRST,
+            moves_at: None,
+            moved_at: now,
+        }
+    }
+
+    pub fn messages_per_second(&self) -> f64 {
+        self.streams.iter().map(|entry| entry.rate.per_second()).sum()
+    }
+
+    pub fn branches(&self) -> impl Iterator<Item = Group> {
+        self.streams.iter().map(|entry| entry.route.branch)
+    }
+
+    /// A stream's route, and the one that it is about to move to.
+    pub fn routes(&self, stream: StreamId) -> (Route, Option<Route>) {
+        let entry = &self.streams[stream.index()];
+        (entry.route, entry.next_route)
+    }
+
+    /// Until there is something to know about it, a new stream goes on the next branch in turn.
+    pub fn add_stream(&mut self, lanes: &mut Lanes) {
+        let branch = self.groups.get(self.streams.len() % self.groups.len().max(1));
+        let route = branch.map_or(Route::UNDECIDED, |&branch| Route { branch, trunk: None });
+        lanes.set_route(StreamId(self.streams.len() as u32), route);
+        self.streams.push(Entry { route, next_route: None, rate: Rate::default() });
+    }
+
+    /// Whether the first map has been made.
+    fn is_ready(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
+    /// Called before each heartbeat. Says whether there is news for it.
+    pub fn tend(
+        &mut self,
+        now: Instant,
+        uptime: Duration,
+        topics: u32,
+        audience: &Audience,
+        lanes: &mut Lanes,
+    ) -> bool {
+        for (id, entry) in (0..).map(StreamId).zip(&mut self.streams) {
+            entry.rate.observe(uptime, lanes.playhead.newest(id));
+        }
+        let is_first = !self.is_ready();
+        let has_news = self.moves_at.is_none() && now >= self.review_at && self.review(now, topics, audience);
+        if is_first && self.is_ready() {
+            self.moves_at = Some(now);
+            lanes.open_at(now + FIRST_NOTICE);
+        } else if has_news {
+            self.moves_at = Some(now + NOTICE);
+        }
+        if self.moves_at.take_if(|at| now >= *at).is_some() {
+            self.moved_at = now;
+            for (id, entry) in (0..).map(StreamId).zip(&mut self.streams) {
+                entry.route = entry.next_route.take().unwrap_or(entry.route);
+                lanes.set_route(id, entry.route);
+            }
+        }
+        has_news
+    }
+
+    /// Says whether any stream is to move.
+    fn review(&mut self, now: Instant, topics: u32, audience: &Audience) -> bool {
+        self.review_at = now + REVIEW_INTERVAL;
+        let ours = self.group_range.groups(now, topics);
+        self.groups = ours.into_iter().take(self.max_lanes).collect();
+
+        let sample_size = (REVIEW_EFFORT / self.streams.len().max(1)).clamp(8, Followers::SAMPLE);
+        let sample: Vec<_> = audience.listeners().step_by(audience.size().div_ceil(sample_size).max(1)).collect();
+        let profiles: Vec<_> = (0..)
+            .map(StreamId)
+            .zip(&self.streams)
+            .map(|(id, entry)| {
+                let mut followers = Followers::default();
+                (0..sample.len()).filter(|&index| sample[index].1.wants(id)).for_each(|index| followers.add(index));
+                Profile { rate: entry.rate.per_second(), followers, route: entry.route }
+            })
+            .collect();
+        let judges: Vec<_> = sample.iter().step_by(sample.len().div_ceil(64).max(1)).map(|it| it.1).collect();
+        let priced = |routes: Vec<Route>| (cost(&routes, &profiles, &judges, audience.size()), routes);
+        let (current_cost, current) = priced(self.streams.iter().map(|entry| entry.route).collect());
+        // A trunk is a second copy of its streams, which a few listeners may not gain enough from.
+        let [with, without] = [true, false].map(|trunks| priced(layout::lay_out(&profiles, &self.groups, trunks)));
+        let (proposed_cost, proposed) = if without.0 < with.0 { without } else { with };
+
+        let is_trespassing = current.iter().flat_map(|route| route.lanes()).any(|group| !self.groups.contains(&group));
+        let worth = if now - self.moved_at < SETTLING { WORTH_A_MOVE } else { WORTH_A_LATE_MOVE };
+        let moves = is_trespassing || proposed_cost + SMALLEST_GAIN < current_cost * worth;
+        if moves {
+            for (entry, route) in self.streams.iter_mut().zip(proposed) {
+                entry.next_route = (route != entry.route).then_some(route);
+            }
+        }
+        moves
+    }
+}
+
+/// What a map costs the average listener, as a sample of them judge it, with that listener's share of sending it.
+fn cost(routes: &[Route], profiles: &[Profile], judges: &[&Listener], audience_size: usize) -> f64 {
+    let loads = Loads::of(routes.iter().zip(profiles).map(|(route, profile)| (*route, profile.rate)));
+    let (mut listening, mut heard) = (0.0, FxHashSet::default());
+    for judge in judges {
+        let wanted = (0..).map(StreamId).zip(routes).filter(|(id, _)| judge.wants(*id));
+        let cover = loads.cover(wanted.map(|(_, route)| *route), |_| false);
+        listening += cover.cost;
+        heard.extend(cover.lanes);
+    }
+    let sending: f64 = heard.into_iter().map(|lane| loads.cost_of(lane) * SENDING_COST).sum();
+    listening / judges.len().max(1) as f64 + sending / audience_size.max(1) as f64
+}

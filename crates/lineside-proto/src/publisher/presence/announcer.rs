@@ -1,0 +1,98 @@
+//! Brings new topics before the control group: their names, and then the first messages of their streams.
+//!
+//! Every desk hears of a new topic at the same moment. Whatever one of them has to ask for, a thousand do, and the
+//! answers can fill a link. So what they would all ask for is said once, where they all listen.
+
+use std::time::Duration;
+
+use super::Catalog;
+use crate::publisher::live::Playhead;
+use crate::publisher::window::Window;
+use crate::settings::NAMES_AGAIN_AT;
+use crate::time::ms;
+use crate::wire::{Body, Data, LaneHeader, List, Want};
+use crate::{Epoch, Group, Instant, Position, Purpose, StreamId, Transmit};
+
+/// By then those who want a new stream have joined its lane.
+const LASTS: Duration = ms(20);
+
+#[derive(Debug)]
+struct NewStream {
+    stream: StreamId,
+    /// The control group has had everything before this.
+    next: Position,
+    until: Instant,
+}
+
+#[derive(Debug)]
+pub struct Announcer {
+    epoch: Epoch,
+    born_at: Instant,
+    /// Desks drop names that come before an epoch's first heartbeat.
+    has_beaten: bool,
+    repeats_at: Option<Instant>,
+    topics_named: u32,
+    streams_named: usize,
+    new_streams: Vec<NewStream>,
+    /// Most desks do not want these messages, so each beat has one packet of them at the most.
+    has_had_turn: bool,
+}
+
+impl Announcer {
+    pub fn new(now: Instant, epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            born_at: now,
+            has_beaten: false,
+            repeats_at: Some(now + NAMES_AGAIN_AT),
+            topics_named: 0,
+            streams_named: 0,
+            new_streams: Vec::new(),
+            has_had_turn: false,
+        }
+    }
+
+    pub fn has_news(&self, catalog: &Catalog) -> bool {
+        self.topics_named < catalog.topic_count()
+    }
+
+    /// Writes the next packet that must go before a heartbeat.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        window: &Window,
+        playhead: &Playhead,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        if self.repeats_at.take_if(|at| now >= *at).is_some() {
+            self.topics_named = 0;
+        }
+        if self.has_beaten && self.has_news(catalog) {
+            let streams = (self.streams_named..window.stream_count()).map(|index| StreamId(index as u32));
+            let (next, until) = (Position::start_of(1), now + LASTS);
+            self.new_streams.extend(streams.map(|stream| NewStream { stream, next, until }));
+            self.streams_named = window.stream_count();
+            let len = catalog.write_page(self.epoch, &mut self.topics_named, false, buffer);
+            return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
+        }
+        if std::mem::replace(&mut self.has_had_turn, true) {
+            return None;
+        }
+        self.new_streams.retain(|new| now < new.until);
+        let lane = LaneHeader { group: Group::CONTROL, number: 0, listeners: 0, sent_at: now - self.born_at };
+        let mut writer =
+            Body::Resend(Data { lane, patience: None, records: List::default() }).start(self.epoch, buffer);
+        let mut has_any = false;
+        for NewStream { stream, next, .. } in &mut self.new_streams {
+            let want = Want { stream: *stream, from: *next, until: Position::start_of(playhead.newest(*stream) + 1) };
+            *next = window.write_run(&mut writer, want).until;
+            has_any |= want.from < *next;
+        }
+        has_any.then(|| Transmit::multicast(Group::CONTROL, writer.finish(), Purpose::Repair))
+    }
+
+    pub fn end_beat(&mut self) {
+        (self.has_had_turn, self.has_beaten) = (false, true);
+    }
+}

@@ -1,0 +1,82 @@
+//! When to send heartbeats, and which streams each one lists.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::Instant;
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::time::{ms, us};
+
+/// News is repeated quickly, so that one lost heartbeat does not cost a subscriber a whole interval.
+const QUICK_INTERVAL: Duration = ms(8);
+const QUICK_BEATS: u8 = 4;
+
+/// The beats after the very first, by uptime. Each carries the names declared since, so that a short life is known by them.
+const EARLY_BEATS: [Duration; 4] = [us(100), ms(1), ms(3), QUICK_INTERVAL];
+
+/// A publisher with more streams than this many packets can list takes several beats over them.
+const PAGES_PER_BEAT: u8 = 16;
+
+#[derive(Debug)]
+pub struct HeartbeatTimer {
+    interval: Duration,
+    born_at: Instant,
+    last_at: Instant,
+    next_at: Instant,
+    quick_beats_left: u8,
+    pages_sent: u8,
+    /// Whether a beat has ever ended before every stream was listed.
+    pub is_outgrown: bool,
+    /// The stream that the next page begins with.
+    pub next_stream: usize,
+}
+
+impl HeartbeatTimer {
+    pub fn new(now: Instant, rng: &mut impl Rng) -> Self {
+        Self {
+            // Publishers that start together must drift apart, or their heartbeats would reach a full queue as one burst.
+            interval: HEARTBEAT_INTERVAL.mul_f64(rng.random_range(0.9..1.0)),
+            born_at: now,
+            last_at: now - QUICK_INTERVAL,
+            next_at: now,
+            quick_beats_left: QUICK_BEATS,
+            pages_sent: 0,
+            is_outgrown: false,
+            next_stream: 0,
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_at
+    }
+
+    /// Whether the next page is the first of a beat.
+    pub fn is_between_beats(&self) -> bool {
+        self.pages_sent == 0
+    }
+
+    /// There is news.
+    pub fn hurry(&mut self) {
+        self.quick_beats_left = QUICK_BEATS;
+        self.next_at = self.next_at.min(self.last_at + QUICK_INTERVAL);
+    }
+
+    pub fn page_sent(&mut self, now: Instant, stream_count: usize) {
+        self.pages_sent += 1;
+        if self.next_stream >= stream_count {
+            self.next_stream = 0;
+        } else if self.pages_sent < PAGES_PER_BEAT {
+            return;
+        }
+        self.is_outgrown |= self.next_stream > 0;
+        self.pages_sent = 0;
+        self.last_at = now;
+        if let Some(at) = EARLY_BEATS.map(|uptime| self.born_at + uptime).into_iter().find(|&at| at > now) {
+            (self.next_at, self.quick_beats_left) = (at, QUICK_BEATS - 1);
+            return;
+        }
+        self.quick_beats_left = self.quick_beats_left.saturating_sub(1);
+        self.next_at = now + if self.quick_beats_left > 0 { QUICK_INTERVAL } else { self.interval };
+    }
+}

@@ -1,0 +1,94 @@
+//! Answers to hellos, lookups, locates and inquiries, waiting for a moment when no live data does.
+
+use std::collections::VecDeque;
+use std::net::SocketAddrV4;
+
+use super::Catalog;
+use crate::budget::Budget;
+use crate::publisher::window::Window;
+use crate::wire::{Body, Figures, List, ListenerState, Locate, Located, Start, Status, Tag, Welcome};
+use crate::{Epoch, Instant, Purpose, Transmit};
+
+/// Enough for several thousand subscribers that all find a restarted publisher at once.
+const MAX_WAITING: usize = 4096;
+const REPLIES_PER_SECOND: u32 = 100_000;
+const PAGES_PER_LOOKUP: u8 = 16;
+
+#[derive(Debug)]
+pub enum Reply {
+    Welcome(Welcome),
+    Catalog { next_topic: u32, pages_sent: u8 },
+    Located { nonce: Tag, starts: Vec<Start> },
+    Status { nonce: Tag, figures: Box<Figures>, listeners: Vec<ListenerState> },
+}
+
+impl Reply {
+    /// Where each stream stood at the uptime that is asked about, if the asker has all the names that it had by then.
+    pub fn located(now: Instant, born_at: Instant, locate: &Locate<'_>, catalog: &Catalog, window: &Window) -> Self {
+        let known = (locate.streams.clone())
+            .filter(|since| catalog.was_known_before(since.stream, locate.topics, born_at + since.uptime));
+        let starts = known.map(|since| Start {
+            stream: since.stream,
+            seq: window.start_for(now, since.stream, born_at + since.uptime, since.rewind),
+        });
+        Self::Located { nonce: locate.nonce, starts: starts.collect() }
+    }
+}
+
+#[derive(Debug)]
+pub struct Replies {
+    waiting: VecDeque<(SocketAddrV4, Reply)>,
+    budget: Budget,
+}
+
+impl Replies {
+    pub fn new() -> Self {
+        Self { waiting: VecDeque::new(), budget: Budget::new(REPLIES_PER_SECOND, MAX_WAITING as u32) }
+    }
+
+    /// Says whether there was room. If not, the subscriber asks again.
+    pub fn push(&mut self, peer: SocketAddrV4, reply: Reply) -> bool {
+        let has_room = self.waiting.len() < MAX_WAITING;
+        if has_room {
+            self.waiting.push_back((peer, reply));
+        }
+        has_room
+    }
+
+    pub fn deadline(&self) -> Instant {
+        if self.waiting.is_empty() { Instant::NEVER } else { self.budget.ready_at() }
+    }
+
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        epoch: Epoch,
+        catalog: &Catalog,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        let (peer, reply) = self.waiting.pop_front_if(|_| self.budget.try_spend(now))?;
+        let len = match reply {
+            Reply::Welcome(welcome) => Body::Welcome(welcome).start(epoch, buffer).finish(),
+            Reply::Located { nonce, starts } => {
+                let mut writer = Body::Located(Located { nonce, streams: List::default() }).start(epoch, buffer);
+                _ = starts.iter().all(|start| writer.try_put(start));
+                writer.finish()
+            }
+            Reply::Status { nonce, figures, listeners } => {
+                let status = Status { nonce, figures: *figures, listeners: List::default() };
+                let mut writer = Body::Status(status).start(epoch, buffer);
+                _ = listeners.iter().all(|listener| writer.try_put(listener));
+                writer.finish()
+            }
+            Reply::Catalog { mut next_topic, pages_sent } => {
+                let more = pages_sent + 1 < PAGES_PER_LOOKUP;
+                let len = catalog.write_page(epoch, &mut next_topic, more, buffer);
+                if more && next_topic < catalog.topic_count() {
+                    self.waiting.push_back((peer, Reply::Catalog { next_topic, pages_sent: pages_sent + 1 }));
+                }
+                len
+            }
+        };
+        Some(Transmit::unicast(peer, len, Purpose::Control))
+    }
+}

@@ -1,0 +1,338 @@
+//! The window: every message of the last so many seconds, found by stream and number.
+//!
+//! It is bounded by time alone. Nothing that a subscriber does can hold it open or cut it short.
+
+mod log;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use self::log::{Address, Entry, Log};
+use crate::time::ms;
+use crate::wire::{self, Record, Stamp, Want, Writer};
+use crate::{Error, Instant, Position, Settings, StreamId, TopicId};
+
+/// Messages are kept this much longer than promised, so that a fetch made just in time is still answered.
+const GRACE: Duration = ms(250);
+
+/// About what a record's header takes on the wire.
+const RECORD_OVERHEAD_BYTES: f64 = 8.0;
+
+const MAX_MILESTONES: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct Window {
+    born_at: Instant,
+    log: Log,
+    streams: Vec<StreamIndex>,
+    messages: usize,
+    length: Duration,
+    cap_bytes: usize,
+    piece_bytes: usize,
+    /// Every message published after this is still stored.
+    freed_through: Option<Instant>,
+}
+
+#[derive(Debug)]
+struct StreamIndex {
+    /// The number of the message at `addresses[0]`.
+    first: u64,
+    addresses: VecDeque<Address>,
+    /// Of all that it has ever had.
+    payload_bytes: u64,
+    /// What is remembered of freed messages: all those numbered below `.1` were published by `.0`.
+    milestones: Vec<(Instant, u64)>,
+}
+
+impl Window {
+    pub fn new(born_at: Instant, settings: &Settings) -> Self {
+        Self {
+            born_at,
+            log: Log::default(),
+            streams: Vec::new(),
+            messages: 0,
+            length: settings.window,
+            cap_bytes: settings.window_bytes,
+            piece_bytes: wire::piece_bytes(settings.max_datagram),
+            freed_through: None,
+        }
+    }
+
+    pub fn add_stream(&mut self) {
+        self.streams.push(StreamIndex {
+            first: 1,
+            addresses: VecDeque::new(),
+            payload_bytes: 0,
+            milestones: Vec::new(),
+        });
+    }
+
+    pub fn stream_count(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.log.bytes() + self.messages * size_of::<Address>()
+    }
+
+    pub const MESSAGE_OVERHEAD_BYTES: usize = log::ENTRY_HEADER_BYTES + size_of::<Address>();
+
+    /// A message leaves less of a chunk unused than it takes itself, and the last chunk may be all but empty.
+    pub fn sure_room(&self) -> usize {
+        self.cap_bytes.saturating_sub(self.bytes() + log::CHUNK_BYTES) / 2
+    }
+
+    pub fn reserve(&mut self, bytes: usize) {
+        self.log.reserve(bytes.min(self.cap_bytes));
+    }
+
+    /// Stores a message and returns its number.
+    pub fn append(&mut self, now: Instant, stream: StreamId, topic: TopicId, payload: &[u8]) -> Result<u64, Error> {
+        let fits = |window: &Self| {
+            window.bytes() + window.log.growth_for(payload.len()) + size_of::<Address>() <= window.cap_bytes
+        };
+        if !fits(self) {
+            self.free_before(now - self.length);
+            if !fits(self) {
+                return Err(Error::WindowFull { limit_bytes: self.cap_bytes });
+            }
+        }
+        let address = self.log.append(Entry { published_at: now, topic, payload });
+        let index = &mut self.streams[stream.index()];
+        index.addresses.push_back(address);
+        index.payload_bytes += payload.len() as u64;
+        self.messages += 1;
+        Ok(self.newest(stream))
+    }
+
+    /// The number of the stream's last message, or 0.
+    pub fn newest(&self, stream: StreamId) -> u64 {
+        let index = &self.streams[stream.index()];
+        index.first + index.addresses.len() as u64 - 1
+    }
+
+    /// The number of the first message still stored, which may be a little older than the window.
+    pub fn oldest_stored(&self, stream: StreamId) -> u64 {
+        self.streams[stream.index()].first
+    }
+
+    /// The number of the first message within the window. Those before it may be reported lost.
+    pub fn oldest_repairable(&self, now: Instant, stream: StreamId) -> u64 {
+        self.first_stored_since(stream, now - self.length)
+    }
+
+    fn address(&self, stream: StreamId, seq: u64) -> Option<Address> {
+        let index = self.streams.get(stream.index())?;
+        index.addresses.get(usize::try_from(seq.checked_sub(index.first)?).ok()?).copied()
+    }
+
+    /// When a message was published, if it is stored.
+    #[inline]
+    pub fn published_at(&self, stream: StreamId, seq: u64) -> Option<Instant> {
+        Some(self.log.get(self.address(stream, seq)?).published_at)
+    }
+
+    /// About how many bytes of a stream are stored, and never none. Streams' rates are in the same proportion.
+    pub fn weight(&self, stream: StreamId) -> f64 {
+        (self.streams[stream.index()].addresses.len() + 1) as f64 * self.mean_bytes(stream)
+    }
+
+    /// No less than the streams' weights together, give or take.
+    pub fn total_weight(&self) -> f64 {
+        self.bytes().max(1) as f64
+    }
+
+    /// About how many bytes of a hole have been published.
+    pub fn bytes_in(&self, Want { stream, from, until }: Want) -> f64 {
+        let until = until.min(Position::start_of(self.newest(stream) + 1));
+        let pieces_bytes = |pieces: u16| (usize::from(pieces) * self.piece_bytes) as f64;
+        match until.seq.checked_sub(from.seq + 1) {
+            Some(others) => {
+                self.rest_of(stream, from) + others as f64 * self.mean_bytes(stream) + pieces_bytes(until.piece)
+            }
+            None if until > from => pieces_bytes(until.piece - from.piece),
+            None => 0.0,
+        }
+    }
+
+    /// About where a stream is so many bytes further on, and always further than `from`. It may be in the future.
+    pub fn position_after(&self, stream: StreamId, from: Position, bytes: f64) -> Position {
+        let (rest, mean) = (self.rest_of(stream, from), self.mean_bytes(stream));
+        let pieces_in = |bytes: f64| (bytes / self.piece_bytes as f64) as u16;
+        if bytes < rest {
+            return Position { piece: from.piece.saturating_add(pieces_in(bytes).max(1)), ..from };
+        }
+        let whole = ((bytes - rest) / mean).min(u32::MAX.into()) as u64;
+        Position { seq: from.seq + 1 + whole, piece: pieces_in((bytes - rest) % mean) }
+    }
+
+    /// Writes as much of a hole as fits, and returns that part, with whatever of its start does not exist.
+    pub fn write_run(&self, writer: &mut Writer<'_>, want: Want) -> Want {
+        let mut next = want.from.max(Position::start_of(self.oldest_stored(want.stream)));
+        while next < want.until && next.seq <= self.newest(want.stream) {
+            next = match self.record(want.stream, next) {
+                Some(record) if writer.try_put(&record) => record.end(),
+                Some(_) => break,
+                None => Position::start_of(next.seq + 1),
+            };
+        }
+        Want { until: next, ..want }
+    }
+
+    fn mean_bytes(&self, stream: StreamId) -> f64 {
+        self.streams[stream.index()].payload_bytes as f64 / self.newest(stream).max(1) as f64 + RECORD_OVERHEAD_BYTES
+    }
+
+    /// The bytes from a position to the end of its message.
+    fn rest_of(&self, stream: StreamId, from: Position) -> f64 {
+        let stored = self.address(stream, from.seq).map(|address| self.log.get(address).payload.len() as f64);
+        let whole = stored.map_or_else(|| self.mean_bytes(stream), |bytes| bytes + RECORD_OVERHEAD_BYTES);
+        (whole - (usize::from(from.piece) * self.piece_bytes) as f64).max(0.0)
+    }
+
+    /// The piece at a position, if it is stored.
+    pub fn record(&self, stream: StreamId, position: Position) -> Option<Record<'_>> {
+        let entry = self.log.get(self.address(stream, position.seq)?);
+        let pieces = entry.payload.len().div_ceil(self.piece_bytes).max(1) as u16;
+        let rest = entry.payload.get(usize::from(position.piece) * self.piece_bytes..)?;
+        let bytes = &rest[..rest.len().min(self.piece_bytes)];
+        let stamp = Stamp::at(entry.published_at - self.born_at);
+        (position.piece < pieces).then_some(Record { stamp, topic: entry.topic, position, pieces, bytes })
+    }
+
+    /// The first message of a subscription that began at `since` and asks for `rewind` of history.
+    ///
+    /// If `since` is before the window, the answer errs on the early side: better a notice too wide than a silent gap.
+    pub fn start_for(&self, now: Instant, stream: StreamId, since: Instant, rewind: Duration) -> u64 {
+        if self.freed_through.is_none_or(|freed| freed < since) {
+            return self.first_stored_since(stream, since.min((since - rewind).max(now - self.length)));
+        }
+        let milestones = &self.streams[stream.index()].milestones;
+        milestones.iter().rev().find(|(at, _)| *at < since).map_or(1, |(_, seq)| *seq)
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.free_before(now - (self.length + GRACE));
+    }
+
+    fn first_stored_since(&self, stream: StreamId, time: Instant) -> u64 {
+        let index = &self.streams[stream.index()];
+        index.first + index.addresses.partition_point(|&address| self.log.get(address).published_at < time) as u64
+    }
+
+    fn free_before(&mut self, edge: Instant) {
+        let Some(freed_through) = self.log.free_before(edge) else { return };
+        self.freed_through = Some(freed_through);
+        let start = self.log.start();
+        for index in self.streams.iter_mut().filter(|index| index.addresses.front().is_some_and(|&at| at < start)) {
+            let freed = index.addresses.partition_point(|&address| address < start);
+            index.addresses.drain(..freed);
+            if index.addresses.len() < index.addresses.capacity() / 4 {
+                index.addresses.shrink_to(2 * index.addresses.len());
+            }
+            index.first += freed as u64;
+            self.messages -= freed;
+            index.add_milestone(freed_through);
+        }
+    }
+}
+
+impl StreamIndex {
+    /// When full, forgets the milestone that matters least for its age, so precision fades with time.
+    fn add_milestone(&mut self, at: Instant) {
+        self.milestones.push((at, self.first));
+        if self.milestones.len() > MAX_MILESTONES {
+            let time = |i: usize| self.milestones[i].0;
+            let worth = |i: usize| (time(i + 1) - time(i - 1)).as_secs_f64() / (at - time(i - 1) + GRACE).as_secs_f64();
+            let least = (1..MAX_MILESTONES).min_by(|&a, &b| worth(a).total_cmp(&worth(b)));
+            self.milestones.remove(least.unwrap_or(0));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STREAM: StreamId = StreamId(0);
+
+    fn at(millis: u64) -> Instant {
+        Instant::default() + ms(millis)
+    }
+
+    /// Message n is published at n ms, for 30 s.
+    fn busy_window() -> Window {
+        let mut window = Window::new(at(0), &Settings::default());
+        window.add_stream();
+        for n in 1..=30_000 {
+            assert_eq!(window.append(at(n), STREAM, TopicId(0), &[n as u8; 1000]), Ok(n));
+            window.expire(at(n));
+        }
+        window
+    }
+
+    #[test]
+    fn keeps_the_whole_window_and_little_more() {
+        let window = busy_window();
+        assert_eq!(window.oldest_repairable(at(30_000), STREAM), 20_000);
+        assert_eq!(window.record(STREAM, Position::start_of(20_000)).unwrap().bytes, [20_000u32 as u8; 1000]);
+        assert!(window.bytes() < 11_000 * 1000);
+    }
+
+    #[test]
+    fn a_quiet_window_takes_little_more_than_its_messages() {
+        let mut window = Window::new(at(0), &Settings::default());
+        window.add_stream();
+        for n in 1..=3000 {
+            window.append(at(n * 10), STREAM, TopicId(0), &[0; 100]).unwrap();
+            window.expire(at(n * 10));
+            assert!(window.bytes() < 170_000, "{} bytes after {n}", window.bytes());
+        }
+    }
+
+    #[test]
+    fn a_subscription_starts_when_it_began_and_never_later() {
+        let window = busy_window();
+        let start = |since, rewind| window.start_for(at(30_000), STREAM, at(since), ms(rewind));
+        assert_eq!([start(25_000, 0), start(25_000, 1000), start(25_000, 60_000)], [25_000, 24_000, 20_000]);
+        assert!((14_000..=15_000).contains(&start(15_000, 0)));
+        assert_eq!(start(0, 0), 1);
+    }
+
+    #[test]
+    fn what_is_sure_to_fit_fits_whatever_the_sizes() {
+        for sizes in [[0, 0], [1, 262_120], [32_752, 32_753], [131_073, 100], [1 << 20, 1]] {
+            let mut window = Window::new(at(0), &Settings { window_bytes: 8 << 20, ..Settings::default() });
+            window.add_stream();
+            for _ in 0..8 {
+                let mut room = window.sure_room();
+                for size in sizes.into_iter().cycle() {
+                    let Some(rest) = room.checked_sub(size + Window::MESSAGE_OVERHEAD_BYTES) else { break };
+                    room = rest;
+                    window.append(at(0), STREAM, TopicId(0), &vec![0; size]).unwrap();
+                }
+            }
+            assert!(window.bytes() > 4 << 20, "{sizes:?}");
+        }
+    }
+
+    #[test]
+    fn the_cap_is_never_passed_by_so_much_as_a_byte() {
+        for window_bytes in (1 << 20..).step_by(997).take(40) {
+            let mut window = Window::new(at(0), &Settings { window_bytes, ..Settings::default() });
+            window.add_stream();
+            while window.append(at(0), STREAM, TopicId(0), &[0; 8]).is_ok() {}
+            assert!(window.bytes() <= window_bytes, "{} in {window_bytes}", window.bytes());
+        }
+    }
+
+    #[test]
+    fn a_full_window_refuses_and_uses_no_number() {
+        let mut window = Window::new(at(0), &Settings { window_bytes: 1 << 20, ..Settings::default() });
+        window.add_stream();
+        let mut append = |millis| window.append(at(millis), STREAM, TopicId(0), &[0; 600_000]);
+        assert_eq!(append(0), Ok(1));
+        assert_eq!(append(10_000), Err(Error::WindowFull { limit_bytes: 1 << 20 }));
+        assert_eq!(append(10_001), Ok(2));
+    }
+}

@@ -1,0 +1,86 @@
+//! What heartbeats say about each of a publisher's streams: where it is sent and how busy it is.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::cover::Loads;
+use crate::rate::Rate;
+use crate::wire::{Heartbeat, Route, StreamState};
+use crate::{Group, StreamId};
+
+/// Anyone can send a heartbeat, so little is kept of what one says about streams that have no name yet.
+const MAX_FORESEEN: usize = 256;
+
+#[derive(Debug, Clone, Copy)]
+struct Entry {
+    route: Route,
+    /// The same as `route`, unless the stream is about to move.
+    next_route: Route,
+    rate: Rate,
+    /// The publisher had closed when it last listed the stream.
+    is_final: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct RouteTable {
+    /// One for each stream in the directory.
+    entries: Vec<Entry>,
+    /// The routes of the streams that come next, so that they can be joined without waiting for another heartbeat.
+    foreseen: VecDeque<Route>,
+}
+
+impl RouteTable {
+    pub fn add_stream(&mut self) {
+        let route = self.foreseen.pop_front().unwrap_or(Route::UNDECIDED);
+        self.entries.push(Entry { route, next_route: route, rate: Rate::default(), is_final: false });
+    }
+
+    pub fn foresee(&mut self, beat: &Heartbeat<'_>) {
+        if let Some(named) = self.entries.len().checked_sub(beat.first_stream.index()) {
+            let routes = beat.streams.clone().skip(named).map(|state| state.next_route.unwrap_or(state.route));
+            self.foreseen = routes.take(MAX_FORESEEN).collect();
+        }
+    }
+
+    /// Says whether the stream's routes have changed.
+    pub fn update(&mut self, stream: StreamId, state: &StreamState, uptime: Duration, is_final: bool) -> bool {
+        let entry = &mut self.entries[stream.index()];
+        let before = (entry.route, entry.next_route);
+        (entry.route, entry.next_route) = (state.route, state.next_route.unwrap_or(state.route));
+        entry.rate.observe(uptime, state.newest);
+        entry.is_final |= is_final;
+        before != (entry.route, entry.next_route)
+    }
+
+    pub fn is_final(&self, stream: StreamId) -> bool {
+        self.entries[stream.index()].is_final
+    }
+
+    pub fn messages_per_second(&self, stream: StreamId) -> f64 {
+        self.entries[stream.index()].rate.per_second()
+    }
+
+    pub fn branch_of(&self, stream: StreamId) -> Group {
+        self.entries[stream.index()].route.branch
+    }
+
+    pub fn rate_of_branches(&self, mut branches: Vec<Group>) -> f64 {
+        branches.sort_unstable();
+        let on_them = self.entries.iter().filter(|entry| branches.binary_search(&entry.route.branch).is_ok());
+        on_them.map(|entry| entry.rate.per_second()).sum()
+    }
+
+    /// The cheapest lanes that carry these streams, both now and after any move that has been announced.
+    pub fn lanes_for(&self, wanted: &[StreamId], joined: &[Group]) -> Vec<Group> {
+        let cover = |route: fn(&Entry) -> Route| {
+            let loads = Loads::of(self.entries.iter().map(|entry| (route(entry), entry.rate.per_second())));
+            let routes = wanted.iter().map(|stream| route(&self.entries[stream.index()]));
+            loads.cover(routes, |group| joined.contains(&group)).lanes
+        };
+        let mut lanes = cover(|entry| entry.route);
+        if self.entries.iter().any(|entry| entry.next_route != entry.route) {
+            lanes.extend(cover(|entry| entry.next_route));
+        }
+        lanes
+    }
+}

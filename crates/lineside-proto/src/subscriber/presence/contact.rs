@@ -1,0 +1,185 @@
+//! The subscriber's line to one epoch: proof that it lives, the round trip to it, and how its clock relates to ours.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::retry::Retry;
+use crate::Instant;
+use crate::settings::NAMES_AGAIN_AT;
+use crate::time::{ms, us};
+use crate::wire::{Hello, List, Report, Tag, Welcome};
+
+const REPORT_INTERVAL: Duration = ms(1000);
+
+/// A welcome that took longer than this says too little about the present.
+const STALE_AFTER: Duration = ms(1000);
+
+/// Until there is a round trip to go by. A new publisher is greeted by all at once, so its answers may have to queue.
+const FIRST_ANSWER_TIME: Duration = ms(5);
+
+/// A new publisher's names come with the first of its quick heartbeats after they are due.
+const NAMES_WITHIN: Duration = ms(16);
+
+/// A longer delay is more likely a pause of our own, and over.
+const LONGEST_QUEUE: Duration = ms(30);
+
+/// Two clocks are assumed to drift apart by less than one part in this many.
+const DRIFT: u32 = 2000;
+
+#[derive(Debug)]
+pub struct Contact {
+    pub address: SocketAddrV4,
+    /// Present once the epoch has answered our nonce, which no straggler or recording can do.
+    token: Option<Tag>,
+    nonce: Tag,
+    hello: Retry,
+    /// A hello sent before this does not carry the latest news.
+    news_at: Instant,
+    /// Every subscriber hears a publisher's news at the same moment, and each answers this much later.
+    stagger: Duration,
+    round_trip: Duration,
+    samples: [Duration; 3],
+    /// How much longer the latest uptime took to come than the quickest.
+    delay: Duration,
+    /// The latest uptime that the publisher has stated, and when we heard it.
+    uptime: Duration,
+    heard_at: Instant,
+    /// At this time of ours, the publisher's uptime was at least this.
+    clock: (Instant, Duration),
+    /// The publisher's uptime was `.1` at some time no earlier than `.0` of ours.
+    proof: (Instant, Duration),
+}
+
+impl Contact {
+    pub fn new(now: Instant, address: SocketAddrV4, uptime: Duration, rng: &mut impl Rng) -> Self {
+        let stagger = us(rng.random_range(0..8000));
+        // A life that ends before it has answered is never told, and the young are the likeliest to crash.
+        let greets_at = if uptime < NAMES_AGAIN_AT { now } else { now + stagger };
+        Self {
+            address,
+            token: None,
+            nonce: Tag(rng.random()),
+            hello: Retry::at(greets_at),
+            stagger,
+            news_at: now,
+            round_trip: Duration::ZERO,
+            samples: [STALE_AFTER; 3],
+            delay: Duration::ZERO,
+            uptime: Duration::ZERO,
+            heard_at: now,
+            clock: (now, Duration::ZERO),
+            proof: (Instant::default(), Duration::ZERO),
+        }
+    }
+
+    pub fn token(&self) -> Option<Tag> {
+        self.token
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// How long an answer should take just now. To ask again while it sits in a full queue would add another to it.
+    pub fn answer_time(&self) -> Duration {
+        self.round_trip + self.delay.min(LONGEST_QUEUE)
+    }
+
+    pub fn heard_at(&self) -> Instant {
+        self.heard_at
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.uptime
+    }
+
+    /// The publisher's uptime at a time of ours, erring on the early side.
+    pub fn uptime_at(&self, time: Instant) -> Duration {
+        let (at, uptime) = self.clock;
+        let (after, before) = (time - at, at - time);
+        (uptime + after).saturating_sub(before + (after + before) / DRIFT)
+    }
+
+    /// A time of ours by which the publisher had certainly been born.
+    pub fn born_by(&self) -> Instant {
+        self.clock.0 - (self.clock.1 - self.clock.1 / DRIFT)
+    }
+
+    /// A time of ours by which the publisher has multicast its first names. Before then they are not worth asking for.
+    pub fn named_by(&self) -> Instant {
+        self.clock.0 + (NAMES_AGAIN_AT + NAMES_WITHIN) - self.clock.1
+    }
+
+    /// A time of ours at which the publisher had certainly not yet died.
+    pub fn alive_until(&self) -> Instant {
+        self.time_of(self.uptime)
+    }
+
+    /// The time of ours at which the publisher had this uptime, erring on the early side.
+    pub fn time_of(&self, uptime: Duration) -> Instant {
+        let (at, proven) = self.proof;
+        let (after, before) = (uptime.saturating_sub(proven), proven.saturating_sub(uptime));
+        at + after - (before + (after + before) / DRIFT)
+    }
+
+    /// Takes in an uptime that the publisher has stated, and says whether it is a new sign of life.
+    pub fn hear(&mut self, now: Instant, uptime: Duration) -> bool {
+        if uptime > self.uptime_at(now) {
+            self.clock = (now, uptime);
+        }
+        let is_new = uptime > self.uptime;
+        if is_new {
+            self.delay = self.uptime_at(now).saturating_sub(uptime);
+            (self.uptime, self.heard_at) = (uptime, now);
+        }
+        is_new
+    }
+
+    /// Says whether this answers one of our recent hellos.
+    pub fn accept(&mut self, now: Instant, welcome: &Welcome, rng: &mut impl Rng) -> bool {
+        let sent_at = Instant::from_nanos(welcome.stamp.0);
+        if welcome.nonce != self.nonce || sent_at > now || now - sent_at > STALE_AFTER {
+            return false;
+        }
+        // Only a clock that has stood still, as in a frozen virtual machine, can be behind our lowest estimate.
+        if welcome.uptime < self.uptime_at(sent_at) {
+            self.clock = (now, welcome.uptime);
+        }
+        // Queues only ever add to a round trip, so a short sample is believed at once and a long one when it recurs.
+        let sample = now - sent_at;
+        self.samples = [self.samples[1], self.samples[2], sample];
+        self.round_trip = self.samples.into_iter().fold(sample, Duration::min);
+        let is_unsettled = self.samples.iter().any(|&other| other > self.round_trip * 2 + ms(1));
+        // Only a hello with the right token counts as a report.
+        let must_report = self.token != Some(welcome.token) || sent_at < self.news_at;
+        let interval = if is_unsettled { REPORT_INTERVAL / 4 } else { REPORT_INTERVAL };
+        let pause = if must_report { Duration::ZERO } else { interval.mul_f32(rng.random_range(0.8..1.2)) };
+        self.hello = Retry::at(now + pause);
+        (self.token, self.nonce, self.proof) = (Some(welcome.token), Tag(rng.random()), (sent_at, welcome.uptime));
+        true
+    }
+
+    /// The publisher should hear from us without waiting for the next report.
+    pub fn report_soon(&mut self, now: Instant) {
+        self.news_at = now;
+        self.hello.request_by(now + self.stagger);
+    }
+
+    pub fn hello_due_at(&self) -> Instant {
+        self.hello.due_at()
+    }
+
+    /// A last hello that wants nothing, if there was ever a welcome.
+    pub fn farewell(&mut self) -> Option<Hello<'static>> {
+        let (token, stamp, report) = (self.token.take()?, Tag::default(), Report::default());
+        Some(Hello { nonce: self.nonce, stamp, token, report, interests: &[], lanes: List::default() })
+    }
+
+    pub fn hello<'a>(&mut self, now: Instant, report: Report, interests: &'a [u8]) -> Hello<'a> {
+        self.hello.sent(now, if self.token.is_some() { self.answer_time() } else { FIRST_ANSWER_TIME });
+        let (stamp, token) = (Tag(now.as_nanos()), self.token.unwrap_or_default());
+        Hello { nonce: self.nonce, stamp, token, report, interests, lanes: List::default() }
+    }
+}

@@ -1,0 +1,116 @@
+//! What an epoch's heartbeats, and the lack of them, say about its life.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use super::contact::Contact;
+use super::reading::Listened;
+use crate::Instant;
+use crate::time::ms;
+use crate::wire::{Body, Heartbeat};
+
+/// Eight heartbeats.
+const SILENT_AFTER: Duration = ms(400);
+
+/// After a silence this long, whatever comes could be a recording, until the publisher shows that it is there.
+const DOUBT_AFTER: Duration = ms(2000);
+
+/// A closed publisher has gone when it is this long overdue.
+const GONE_AFTER: Duration = ms(150);
+
+/// A welcome can overtake a heartbeat by this much. Any older heartbeat could only move a route back.
+const OLD_NEWS: Duration = ms(20);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// Not yet known to be alive, or waiting for an earlier epoch of its name to end. Nothing is delivered.
+    Pending,
+    Current,
+    /// Taken for dead because another epoch has its name. It is remembered, so that its stragglers change nothing.
+    Superseded,
+    Closed,
+}
+
+#[derive(Debug, Default)]
+pub struct Liveness {
+    /// How long we have listened without hearing it. Time when we were not running says nothing.
+    quiet: Duration,
+    /// The part of that of which nothing lies unread in our own socket. Only this is held against the publisher.
+    unheard: Duration,
+    /// Of the latest heartbeat. A welcome comes by another socket, and can be far ahead of it.
+    beat_uptime: Duration,
+    window: Duration,
+    /// After an outage, records can come before any heartbeat ends the silence.
+    pub records_seen_at: Instant,
+    /// The latest uptime at which it had not closed.
+    open_uptime: Duration,
+    leaves_at: Option<Instant>,
+}
+
+impl Liveness {
+    pub fn window(&self) -> Duration {
+        self.window
+    }
+
+    pub fn quiet(&self) -> Duration {
+        self.quiet
+    }
+
+    #[inline]
+    pub fn is_silent(&self) -> bool {
+        self.unheard >= SILENT_AFTER
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaves_at.is_some()
+    }
+
+    /// Whether it has closed, and stayed for as long as it said it would.
+    pub fn has_left(&self, now: Instant) -> bool {
+        self.leaves_at.is_some_and(|at| now > at) && self.quiet > GONE_AFTER
+    }
+
+    /// Whether everything that it was heard to send has left its window.
+    pub fn has_expired(&self, now: Instant, contact: &Contact) -> bool {
+        let news_at = contact.heard_at().max(self.records_seen_at);
+        self.is_silent() && now - news_at > self.window.saturating_add(SILENT_AFTER)
+    }
+
+    /// A time of ours at which it had certainly not yet closed.
+    pub fn open_until(&self, contact: &Contact) -> Instant {
+        contact.time_of(self.open_uptime)
+    }
+
+    /// During a silence, only an answer to our nonce, or a heartbeat that states the present time, is beyond doubt.
+    pub fn could_be_recorded(now: Instant, body: &Body<'_>, contact: &Contact) -> bool {
+        match body {
+            Body::Welcome(_) => false,
+            Body::Heartbeat(beat) if beat.uptime + DOUBT_AFTER > contact.uptime_at(now) => false,
+            _ => now - contact.heard_at() > DOUBT_AFTER,
+        }
+    }
+
+    /// Takes in a heartbeat, and says whether it is recent enough to act on.
+    pub fn hear(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, contact: &mut Contact) -> bool {
+        if beat.uptime > self.beat_uptime {
+            (self.unheard, self.beat_uptime) = (Duration::ZERO, beat.uptime);
+        }
+        if contact.hear(now, beat.uptime) {
+            (self.quiet, contact.address) = (Duration::ZERO, from);
+        } else if beat.uptime + OLD_NEWS < contact.uptime() {
+            return false;
+        }
+        self.window = beat.window;
+        match beat.leaving_in {
+            Some(left) => self.leaves_at = Some(now + left),
+            None => self.open_uptime = self.open_uptime.max(beat.uptime),
+        }
+        true
+    }
+
+    /// We have been listening for `listened` since the last call, and have `read` all that came in some of that.
+    pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, contact: &Contact) {
+        self.quiet += listened.min(now - contact.heard_at());
+        self.unheard += read.length.min(read.until - contact.heard_at());
+    }
+}

@@ -1,0 +1,125 @@
+//! The memory that all of a subscriber's streams share for what they cannot deliver yet.
+
+use std::ops::Range;
+
+use crate::wire::{List, Record, Stamp, Writer};
+use crate::{MAX_MESSAGE_BYTES, Position};
+
+/// What a run costs beyond its bytes: its place on a reorder buffer, and the allocator's books.
+const OVERHEAD_BYTES: usize = 96;
+
+/// Most gaps are mended with only a packet or two behind them, so runs begin small, in buffers that are reused.
+const SMALL_BYTES: usize = 1536;
+const MAX_SPARE: usize = 1024;
+
+/// Each run that continues another is twice as large, up to this, or to this part of the hold.
+const LARGE_BYTES: usize = 24 << 10;
+const LARGEST_PART: usize = 32;
+
+/// Consecutive records that arrived before their turn, encoded as they are in a packet.
+#[derive(Debug)]
+pub struct Run {
+    pub span: Range<Position>,
+    bytes: Vec<u8>,
+    len: usize,
+    last_stamp: Stamp,
+}
+
+impl Run {
+    pub fn records(&self) -> List<'_, Record<'_>> {
+        List::new(&self.bytes[..self.len])
+    }
+
+    pub fn cost_bytes(&self) -> usize {
+        self.bytes.len() + OVERHEAD_BYTES
+    }
+
+    /// Adds the record that follows its last, if there is room.
+    #[inline]
+    pub fn try_push(&mut self, record: &Record<'_>) -> bool {
+        let mut writer = Writer::new(&mut self.bytes[self.len..]);
+        writer.stamp = self.last_stamp;
+        let fits = writer.try_put(record);
+        if fits {
+            (self.len, self.span.end, self.last_stamp) = (self.len + writer.finish(), record.end(), record.stamp);
+        }
+        fits
+    }
+}
+
+#[derive(Debug)]
+pub struct Hold {
+    limit_bytes: usize,
+    held_bytes: usize,
+    assembling_bytes: usize,
+    spare: Vec<Vec<u8>>,
+}
+
+impl Hold {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, spare: Vec::new() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held_bytes + self.assembling_bytes
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub fn free_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.held_bytes)
+    }
+
+    /// Copies a record into a new run, which may continue a full one of so many bytes. Its reorder buffer has found the room.
+    pub fn begin_run(&mut self, record: &Record<'_>, after_bytes: Option<usize>) -> Run {
+        let grown = after_bytes.map_or(0, |bytes| (bytes - OVERHEAD_BYTES) * 2);
+        let size =
+            grown.min(LARGE_BYTES).min(self.limit_bytes / LARGEST_PART).max(SMALL_BYTES).max(record.most_bytes());
+        let spare = if size == SMALL_BYTES { self.spare.pop() } else { None };
+        let (bytes, span) = (spare.unwrap_or_else(|| vec![0; size]), record.position..record.position);
+        let mut run = Run { span, bytes, len: 0, last_stamp: Stamp::default() };
+        assert!(run.try_push(record), "a run has room for its first record");
+        self.held_bytes += run.cost_bytes();
+        run
+    }
+
+    pub fn release(&mut self, run: Run) {
+        self.held_bytes -= run.cost_bytes();
+        if run.bytes.len() == SMALL_BYTES && self.spare.len() < MAX_SPARE {
+            self.spare.push(run.bytes);
+        }
+    }
+
+    /// Lets a few spare buffers go, so that those of a backlog are not kept for good.
+    pub fn review(&mut self) {
+        self.spare.truncate(self.spare.len() - self.spare.len() / 64);
+    }
+
+    /// Large messages share half as much again as the limit, and the room of the largest that there can be.
+    pub fn can_assemble(&self, bytes: u32) -> bool {
+        self.assembling_bytes + bytes as usize <= self.limit_bytes / 2 + MAX_MESSAGE_BYTES
+    }
+
+    /// Whether some large message may have to wait for room.
+    pub fn is_crowded(&self) -> bool {
+        self.assembling_bytes > self.limit_bytes / 2
+    }
+
+    /// Reserves room for the whole of a large message, so that one that is begun can always be finished.
+    /// The error is how many bytes it needs.
+    pub fn begin_assembly(&mut self, first_piece: &Record<'_>) -> Result<Vec<u8>, u32> {
+        let bytes = (usize::from(first_piece.pieces) * first_piece.bytes.len()).min(MAX_MESSAGE_BYTES) as u32;
+        if !self.can_assemble(bytes) {
+            return Err(bytes);
+        }
+        let message = Vec::with_capacity(bytes as usize);
+        self.assembling_bytes += message.capacity();
+        Ok(message)
+    }
+
+    pub fn end_assembly(&mut self, message: Vec<u8>) {
+        self.assembling_bytes -= message.capacity();
+    }
+}

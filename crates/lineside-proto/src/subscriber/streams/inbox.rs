@@ -1,0 +1,104 @@
+//! Events that the application has not yet taken.
+//!
+//! They are stored as numbers, with payloads end to end in one buffer, and get their names when they are read.
+
+use std::ops::Range;
+
+use crate::subscriber::freshness::Notices;
+use crate::wire::{Record, Stamp};
+use crate::{Cause, StreamId, TopicId};
+
+/// A buffer that a burst has stretched beyond this is given back.
+const KEPT_BYTES: usize = 1 << 20;
+
+/// A smaller one is given back gradually, down to this.
+const LEAST_BYTES: usize = 8 << 10;
+
+#[derive(Debug, Clone)]
+pub enum QueuedEvent {
+    Message { topic: TopicId, seq: u64, stamp: Stamp, payload: Range<usize> },
+    Loss { stream: StreamId, first: u64, last: Option<u64>, cause: Cause },
+    LossOfUnnamed,
+    NewEpoch,
+    Silent,
+    Back,
+    Closed,
+    NameConflict,
+}
+
+#[derive(Debug, Default)]
+pub struct Inbox {
+    /// These come first.
+    pub notices: Notices,
+    /// Each with the slot of its feed, which is not reused while an entry mentions it.
+    entries: Vec<(usize, QueuedEvent)>,
+    taken: usize,
+    payloads: Vec<u8>,
+    /// The most that has waited at once, fading with each review.
+    needed_bytes: usize,
+}
+
+impl Inbox {
+    pub fn push(&mut self, slot: usize, event: QueuedEvent) {
+        self.entries.push((slot, event));
+    }
+
+    #[inline]
+    pub fn push_message(&mut self, slot: usize, record: &Record<'_>, bytes: &[u8]) {
+        let (topic, seq, stamp, start) = (record.topic, record.position.seq, record.stamp, self.payloads.len());
+        self.payloads.extend_from_slice(bytes);
+        self.entries.push((slot, QueuedEvent::Message { topic, seq, stamp, payload: start..self.payloads.len() }));
+    }
+
+    pub fn waiting(&self) -> &[(usize, QueuedEvent)] {
+        &self.entries[self.taken..]
+    }
+
+    /// The buffer that the waiting messages' payloads lie in.
+    pub fn payloads(&self) -> &[u8] {
+        &self.payloads
+    }
+
+    pub fn mentions(&self, slot: usize) -> bool {
+        self.entries[self.taken..].iter().any(|(of, _)| *of == slot)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.payloads.capacity() + self.entries.capacity() * size_of::<(usize, QueuedEvent)>()
+    }
+
+    pub fn consume(&mut self, count: usize) {
+        let notices = self.notices.drain(..count.min(self.notices.len())).count();
+        self.taken = self.taken.saturating_add(count - notices);
+        if self.taken >= self.entries.len() {
+            self.taken = 0;
+            self.needed_bytes = self.needed_bytes.max(self.payloads.len() + size_of_val(&self.entries[..]));
+            self.entries.clear();
+            self.payloads.clear();
+            if self.bytes() > KEPT_BYTES {
+                self.entries.shrink_to(KEPT_BYTES / 256);
+                self.payloads.shrink_to(KEPT_BYTES / 2);
+            }
+        }
+    }
+
+    /// Gives back room that has not been needed for a second or so. Otherwise memory would only ever rise, with each new
+    /// record for a burst.
+    pub fn review(&mut self) {
+        self.needed_bytes -= self.needed_bytes / 32;
+        let enough = self.needed_bytes.max(LEAST_BYTES);
+        if self.bytes() > 4 * enough {
+            self.entries.shrink_to(enough / size_of::<(usize, QueuedEvent)>());
+            self.payloads.shrink_to(enough);
+        }
+    }
+
+    /// Withdraws the waiting messages that fail the test, which is given the slot of each one's feed.
+    pub fn retain_messages(&mut self, keeps: impl Fn(usize, TopicId, Stamp) -> bool) {
+        self.entries.drain(..std::mem::take(&mut self.taken));
+        self.entries.retain(|(slot, event)| match *event {
+            QueuedEvent::Message { topic, stamp, .. } => keeps(*slot, topic, stamp),
+            _ => true,
+        });
+    }
+}

@@ -1,0 +1,331 @@
+//! All the streams of one epoch, taken together.
+
+use std::time::Duration;
+
+use super::parting::Partings;
+use super::{GRACE, Hold, Interest, JoinPoint, Sink, Stream, Subscriptions};
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::subscriber::freshness::PublisherClock;
+use crate::subscriber::mapping::RouteTable;
+use crate::subscriber::presence::{Contact, Directory, NameScan};
+use crate::wire::{Catalog, Heartbeat, List, Record, Start};
+use crate::{Cause, Group, Instant, StreamId, TopicId};
+
+/// How far behind a publisher the subscriber is.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Backlog {
+    pub messages: u64,
+    /// Of large messages that are begun. One of them can be worth thousands of the others.
+    pub unassembled_bytes: usize,
+}
+
+#[derive(Debug)]
+pub struct Streams {
+    slot: usize,
+    pub directory: Directory,
+    pub name_scan: NameScan,
+    routes: RouteTable,
+    streams: Vec<Stream>,
+    /// The latest uptime at which a heartbeat showed that we had every name. Any stream that comes now is younger.
+    had_all_names_at: Option<Duration>,
+    /// Set when routes or interests change, so that lanes are chosen again.
+    pub needs_tuning: bool,
+}
+
+impl Streams {
+    pub fn new(slot: usize) -> Self {
+        Self {
+            slot,
+            directory: Directory::default(),
+            name_scan: NameScan::default(),
+            routes: RouteTable::default(),
+            streams: Vec::new(),
+            had_all_names_at: None,
+            needs_tuning: false,
+        }
+    }
+
+    pub fn all(&self) -> &[Stream] {
+        &self.streams
+    }
+
+    pub fn with_names(&mut self) -> (&Directory, &mut [Stream]) {
+        (&self.directory, &mut self.streams)
+    }
+
+    pub fn wanted(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
+        (0..).map(StreamId).zip(&self.streams).filter(|(_, stream)| stream.interest() != Interest::None)
+    }
+
+    /// The streams that wait to hear where their subscriptions begin or end.
+    pub fn locating(&self) -> impl Iterator<Item = (StreamId, JoinPoint)> {
+        self.wanted().filter_map(|(id, stream)| Some((id, stream.question()?)))
+    }
+
+    pub fn lanes_wanted(&self, joined: &[Group]) -> Vec<Group> {
+        self.routes.lanes_for(&self.wanted().map(|(id, _)| id).collect::<Vec<_>>(), joined)
+    }
+
+    /// A bit for each stream that is wanted, as far as so many bytes go.
+    pub fn interests(&self, max_bytes: usize) -> Vec<u8> {
+        let bits = |eight: &[Stream]| {
+            eight.iter().rev().fold(0, |byte, it| byte << 1 | u8::from(it.interest() != Interest::None))
+        };
+        self.streams.chunks(8).take(max_bytes).map(bits).collect()
+    }
+
+    /// The messages a second on the wanted streams, or with `whole_branches` on all that share a branch with those.
+    pub fn messages_per_second(&self, whole_branches: bool) -> f64 {
+        let wanted = self.wanted().map(|(id, _)| id);
+        match whole_branches {
+            true => self.routes.rate_of_branches(wanted.map(|id| self.branch_of(id)).collect()),
+            false => wanted.map(|id| self.routes.messages_per_second(id)).sum(),
+        }
+    }
+
+    pub fn branch_of(&self, stream: StreamId) -> Group {
+        self.routes.branch_of(stream)
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.wanted().fold(Backlog::default(), |sum, (_, stream)| Backlog {
+            messages: sum.messages.saturating_add(stream.missing()),
+            unassembled_bytes: sum.unassembled_bytes + stream.unassembled_bytes(),
+        })
+    }
+
+    /// Whether every wanted stream has been delivered up to an end that the publisher has called final.
+    pub fn are_complete(&self) -> bool {
+        self.wanted().all(|(id, it)| self.routes.is_final(id) && it.is_settled())
+    }
+
+    /// Whether another of its names may be kept.
+    pub fn has_room(&self, topic_room: usize) -> bool {
+        self.name_scan.has_room(self.directory.topic_count(), topic_room)
+    }
+
+    /// Adds the page's topics if they come next, or reads them if there is no room. Says whether any was new.
+    pub fn learn_names(
+        &mut self,
+        page: &Catalog<'_>,
+        contact: &Contact,
+        subscriptions: &Subscriptions,
+        topic_room: &mut usize,
+        sink: &mut Sink<'_>,
+    ) -> bool {
+        let known = self.directory.topic_count();
+        let repeated = known.checked_sub(page.first_topic).map_or(usize::MAX, |count| count as usize);
+        let declared_after = self.had_all_names_at.unwrap_or_default();
+        for entry in page.entries.clone().skip(repeated) {
+            if !self.has_room(*topic_room) {
+                sink.counters.dropped_table_full += 1;
+                break;
+            }
+            let Some(topic) = self.directory.add(&entry) else {
+                sink.counters.dropped_malformed += 1;
+                break;
+            };
+            *topic_room -= 1;
+            if entry.stream.index() == self.streams.len() {
+                self.streams.push(Stream::new(entry.stream, self.had_all_names_at));
+                self.routes.add_stream();
+            }
+            // A subscription can have ended before a name comes, and still be owed something.
+            let live = subscriptions.join_point(entry.topic);
+            let ended = subscriptions.ended(entry.topic, |at| contact.uptime_at(at - GRACE) > declared_after);
+            if let Some(join) = live.into_iter().chain(ended.map(|(join, _)| join)).reduce(JoinPoint::earliest) {
+                self.streams[entry.stream.index()].skip_passed_over();
+                self.take_up(topic, join, sink);
+            }
+            if let (None, Some((_, at))) = (live, ended) {
+                self.streams[entry.stream.index()].change_partings(|partings| partings.begin(topic, at, 0));
+            }
+        }
+        let kept = self.directory.topic_count();
+        let has_read = !self.has_room(*topic_room)
+            && self.name_scan.read(page, kept, |name| subscriptions.join_point(name).is_some());
+        kept > known || has_read
+    }
+
+    /// A subscription with this pattern has begun or ended.
+    pub fn reconsider(
+        &mut self,
+        now: Instant,
+        pattern: &str,
+        is_over: bool,
+        clock: &PublisherClock,
+        subscriptions: &Subscriptions,
+        sink: &mut Sink<'_>,
+    ) {
+        self.name_scan.reconsider();
+        for topic in self.directory.topics_matching(pattern) {
+            if let Some(join) = subscriptions.join_point(self.directory.names(topic).0) {
+                self.take_up(topic, join, sink);
+                continue;
+            }
+            let Some(id) = self.directory.stream_of(topic) else { continue };
+            let stream = &mut self.streams[id.index()];
+            if is_over || stream.progress.unsettled_for(now, clock, stream.next().seq) <= GRACE {
+                self.let_go(topic, sink);
+            } else {
+                let known = stream.unheard_of();
+                stream.change_partings(|partings| partings.begin(topic, now, known));
+                self.needs_tuning = true;
+            }
+        }
+    }
+
+    /// Lets go of the dropped topics that have had all that they were owed.
+    pub fn finish_partings(&mut self, sink: &mut Sink<'_>) {
+        for index in 0..self.streams.len() {
+            while let (next, stream) = (self.streams[index].next().seq, &mut self.streams[index])
+                && let Some(topic) = stream.change_partings(|partings| partings.take_finished(next))
+            {
+                self.let_go(topic, sink);
+            }
+        }
+    }
+
+    /// Takes in a heartbeat's list, and gives up on whatever has left the window.
+    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, contact: &Contact, sink: &mut Sink<'_>) {
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
+        let knows_all_names = beat.topics <= self.directory.topic_count();
+        // Names come only after a welcome. Any heartbeat before that could be a recording.
+        if knows_all_names && !self.streams.is_empty() {
+            self.had_all_names_at = Some(beat.uptime);
+        }
+        if !knows_all_names {
+            self.routes.foresee(beat);
+        }
+        let at = contact.time_of(beat.uptime);
+        let listed = (0..).map(StreamId).zip(&mut self.streams).skip(beat.first_stream.index());
+        for ((id, stream), state) in listed.zip(beat.streams.clone()) {
+            self.needs_tuning |= self.routes.update(id, &state, beat.uptime, beat.leaving_in.is_some());
+            stream.learn_of(state.newest);
+            if knows_all_names && is_owed_nothing_by(stream, beat.uptime, contact) {
+                stream.pass_over(state.newest);
+            }
+            let oldest = (state.newest + 1).saturating_sub(state.repairable);
+            stream.settle_before(oldest, Cause::Expired, outlet);
+            // Of a drop that has left the window, the publisher's answer would err early.
+            if stream.interest() == Interest::Following
+                && stream.question().is_some_and(|end| at - end.since > beat.window)
+            {
+                stream.settle_past_stop(oldest, Cause::Expired, outlet);
+                stream.answer(oldest, outlet);
+            }
+        }
+    }
+
+    /// There is no need to ask where to begin a stream that is younger than its subscription.
+    pub fn start_those_owed_everything(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
+        for stream in &mut self.streams {
+            if matches!(stream.interest(), Interest::Locating(join) if contact.uptime_at(join.since) <= stream.born_after)
+            {
+                stream.start_at(1, outlet);
+            }
+        }
+    }
+
+    /// Starts or stops a stream where the publisher says, unless it was asked about a moment that no longer holds.
+    pub fn start(&mut self, start: &Start, asked: JoinPoint, sink: &mut Sink<'_>) {
+        let stream = &mut self.streams[start.stream.index()];
+        if stream.question() == Some(asked) {
+            stream.answer(start.seq, &mut sink.outlet(&self.directory, self.slot));
+        }
+    }
+
+    /// Says whether any of the records' streams is left with a hole.
+    #[inline]
+    pub fn receive(&mut self, records: List<'_, Record<'_>>, sink: &mut Sink<'_>) -> bool {
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
+        let mut has_hole = false;
+        for record in records {
+            outlet.counters.records_received += 1;
+            // A topic too new to have a name here is dropped: if it is wanted, it will show as a hole.
+            if let Some(stream) = self.directory.stream_of(record.topic) {
+                let stream = &mut self.streams[stream.index()];
+                stream.receive(&record, outlet);
+                has_hole |= stream.has_hole();
+            }
+        }
+        has_hole
+    }
+
+    /// The publisher has been silent for longer than its window, so all that it is known to have sent has expired.
+    pub fn expire(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
+        self.drop_history(contact, sink.hold);
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
+        self.streams.iter_mut().for_each(|stream| stream.expire(contact.heard_at(), outlet));
+    }
+
+    pub fn end(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
+        self.drop_history(contact, sink.hold);
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
+        for (id, stream) in (0..).map(StreamId).zip(&mut self.streams) {
+            stream.end(self.routes.is_final(id), outlet);
+        }
+        for index in 0..self.streams.len() {
+            self.streams[index].change_partings(Partings::take_all).for_each(|topic| self.let_go(topic, sink));
+        }
+    }
+
+    pub fn drop_held(&mut self, hold: &mut Hold) {
+        self.streams.iter_mut().for_each(|stream| stream.drop_held(hold));
+    }
+
+    /// A silent publisher may never finish its large messages, and others may be waiting for the room.
+    pub fn abandon_assemblies(&mut self, hold: &mut Hold) {
+        self.streams.iter_mut().for_each(|stream| stream.abandon_assembly(hold));
+    }
+
+    /// Nor may one that cannot be asked finish those with a piece missing.
+    pub fn abandon_stuck_assemblies(&mut self, hold: &mut Hold) {
+        self.streams.iter_mut().filter(|stream| stream.has_hole()).for_each(|stream| stream.abandon_assembly(hold));
+    }
+
+    /// Lets the streams that have room at last try again, and says whether there were any.
+    pub fn resume_parked(&mut self, hold: &Hold) -> bool {
+        self.streams.iter_mut().fold(false, |any, stream| stream.resume(hold) | any)
+    }
+
+    pub fn release(&mut self, hold: &mut Hold, topic_room: &mut usize) {
+        self.streams.iter_mut().for_each(|stream| stream.ignore(hold));
+        *topic_room += self.directory.topic_count() as usize;
+    }
+
+    /// Records can wait in a socket for any time. If their publisher was gone before a subscription, they are not for it.
+    fn drop_history(&mut self, contact: &Contact, hold: &mut Hold) {
+        let gone_by = contact.uptime() + HEARTBEAT_INTERVAL * 2;
+        self.streams.iter_mut().filter(|it| is_owed_nothing_by(it, gone_by, contact)).for_each(|it| it.drop_held(hold));
+    }
+
+    fn take_up(&mut self, topic: TopicId, join: JoinPoint, sink: &mut Sink<'_>) {
+        let stream = &mut self.streams[self.directory.set_wanted(topic, true).index()];
+        stream.want(join);
+        stream.change_partings(|partings| partings.cancel(topic));
+        stream.run_on(&mut sink.outlet(&self.directory, self.slot));
+        self.needs_tuning = true;
+    }
+
+    fn let_go(&mut self, topic: TopicId, sink: &mut Sink<'_>) {
+        let id = self.directory.set_wanted(topic, false);
+        let stream = &mut self.streams[id.index()];
+        if self.directory.is_stream_wanted(id) {
+            stream.run_on(&mut sink.outlet(&self.directory, self.slot));
+        } else {
+            stream.ignore(sink.hold);
+        }
+        self.needs_tuning = true;
+    }
+}
+
+/// Whether it is certain that no subscription wants what the stream had published by this uptime.
+fn is_owed_nothing_by(stream: &Stream, uptime: Duration, contact: &Contact) -> bool {
+    match stream.interest() {
+        Interest::None => true,
+        Interest::Locating(join) => uptime < contact.uptime_at(join.since).saturating_sub(join.rewind),
+        Interest::Following => false,
+    }
+}

@@ -1,0 +1,376 @@
+//! One stream at the subscriber. This is where the first two promises are kept.
+//!
+//! `next` only moves forward, and only by delivering the record there or by reporting a loss. So whatever arrives,
+//! by whatever path and however often, each message comes out once, in order, or is named in a notice.
+
+#[cfg(test)]
+mod model;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::parting::Partings;
+use super::reorder_buffer::ReorderBuffer;
+use super::sink::Outlet;
+use super::{Hold, JoinPoint, QueuedEvent};
+use crate::subscriber::freshness::Progress;
+use crate::wire::Record;
+use crate::{Cause, Instant, Position, StreamId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Interest {
+    None,
+    /// Wanted, but the publisher has yet to say where the subscription begins. Records are held until then.
+    Locating(JoinPoint),
+    Following,
+}
+
+/// What every record needs comes first, to share a cache line.
+#[derive(Debug)]
+#[repr(C, align(64))]
+pub struct Stream {
+    /// Everything before this has been delivered, reported lost, or was never owed.
+    next: Position,
+    /// Everything before this is known to have been published.
+    known: Position,
+    held: ReorderBuffer,
+    interest: Interest,
+    pub progress: Progress,
+    /// It goes no further than this for now, because a topic has been dropped there.
+    stop: u64,
+    partings: Partings,
+    /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
+    owed_from: u64,
+    /// Messages from here on were published after we met the epoch, so no old recording has them.
+    fresh_from: Option<u64>,
+    id: StreamId,
+    /// The pieces before `next`, when that is inside a large message.
+    assembly: Option<Vec<u8>>,
+    /// The message at `next` is large, and waits for so many bytes. Asking meanwhile would crowd out those that have room.
+    parked_for: Option<u32>,
+    /// Records before this have been dropped for want of room. No lane will bring them again.
+    dropped_until: Position,
+    /// An uptime of the publisher's before which the stream had no messages.
+    pub born_after: Duration,
+}
+
+impl Stream {
+    /// `born_after` is given if it is known to have been declared after we met the epoch.
+    pub fn new(id: StreamId, born_after: Option<Duration>) -> Self {
+        let start = Position::start_of(1);
+        Self {
+            id,
+            interest: Interest::None,
+            progress: Progress::new(born_after.unwrap_or_default()),
+            stop: u64::MAX,
+            partings: Partings::default(),
+            next: start,
+            known: start,
+            owed_from: 1,
+            fresh_from: born_after.map(|_| 1),
+            held: ReorderBuffer::default(),
+            assembly: None,
+            parked_for: None,
+            dropped_until: start,
+            born_after: born_after.unwrap_or_default(),
+        }
+    }
+
+    pub fn interest(&self) -> Interest {
+        self.interest
+    }
+
+    pub fn next(&self) -> Position {
+        self.next
+    }
+
+    /// The first message that it has not heard of, whole or in part.
+    pub fn unheard_of(&self) -> u64 {
+        self.known.seq
+    }
+
+    /// Everything before this should have arrived.
+    #[inline]
+    pub fn due(&self) -> Position {
+        self.known.min(Position::start_of(self.stop))
+    }
+
+    pub fn dropped_until(&self) -> Position {
+        self.dropped_until
+    }
+
+    /// Whether something is owed, has not been delivered, and is worth asking for.
+    #[inline]
+    pub fn has_hole(&self) -> bool {
+        self.next < self.known && self.next < self.due() && self.interest == Interest::Following && !self.is_parked()
+    }
+
+    /// Whether everything known to be owed has been delivered or reported lost.
+    pub fn is_settled(&self) -> bool {
+        self.next >= self.known && self.interest == Interest::Following
+    }
+
+    /// About how many messages are owed and have not arrived.
+    pub fn missing(&self) -> u64 {
+        if self.has_hole() { (self.due().seq - self.next.seq).saturating_sub(self.held.messages()) } else { 0 }
+    }
+
+    /// About how much of the large message that it is stuck in has yet to be put together.
+    pub fn unassembled_bytes(&self) -> usize {
+        self.assembly.as_ref().filter(|_| self.has_hole()).map_or(0, |so_far| so_far.capacity() - so_far.len())
+    }
+
+    /// The stretches before `until` that have not arrived, in order.
+    pub fn holes(&self, until: Position) -> impl Iterator<Item = Range<Position>> {
+        let until = if self.is_parked() { self.next } else { until };
+        let arrived = self.held.spans().take_while(move |span| span.start < until);
+        let between = arrived
+            .chain([until..until])
+            .scan(self.next, |from, arrived| Some(std::mem::replace(from, arrived.end)..arrived.start));
+        between.filter(|hole| hole.start < hole.end)
+    }
+
+    pub fn want(&mut self, join: JoinPoint) {
+        match self.interest {
+            Interest::None => self.interest = Interest::Locating(join),
+            Interest::Locating(earlier) => self.interest = Interest::Locating(earlier.earliest(join)),
+            Interest::Following => {}
+        }
+        if let Interest::Locating(join) = self.interest {
+            self.progress.owe_from(join.since, join.rewind);
+        }
+    }
+
+    /// The moment that the publisher must turn into a message number: where to start, or else where to stop.
+    pub fn question(&self) -> Option<JoinPoint> {
+        match self.interest {
+            Interest::None => None,
+            Interest::Locating(join) => Some(join),
+            Interest::Following => self.partings.question(),
+        }
+    }
+
+    pub fn answer(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
+        if self.interest == Interest::Following {
+            self.change_partings(|partings| partings.answer(seq));
+            self.run_on(outlet);
+        } else {
+            self.start_at(seq, outlet);
+        }
+    }
+
+    pub fn partings(&self) -> &Partings {
+        &self.partings
+    }
+
+    /// If this moves the stop on, `run_on` must follow.
+    pub fn change_partings<T>(&mut self, change: impl FnOnce(&mut Partings) -> T) -> T {
+        let result = change(&mut self.partings);
+        self.stop = self.partings.stop();
+        result
+    }
+
+    /// Delivers what has waited at a stop.
+    pub fn run_on(&mut self, outlet: &mut Outlet<'_>) {
+        if self.interest == Interest::Following {
+            self.deliver_held(outlet);
+        }
+    }
+
+    /// The publisher can no longer say where a topic was dropped, so what is held from there on may be too new to
+    /// deliver. It is named in a notice instead, which errs wide.
+    pub fn settle_past_stop(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
+        self.settle_before(seq, cause, outlet);
+        if self.interest == Interest::Following && self.next.seq < seq {
+            self.report_loss(Some(seq - 1), cause, outlet);
+            self.abandon_assembly(outlet.hold);
+            self.next = Position::start_of(seq);
+        }
+    }
+
+    /// Every message up to `newest` is of a topic whose name we know, and none was wanted when it was published.
+    pub fn pass_over(&mut self, newest: u64) {
+        self.owed_from = self.owed_from.max(newest + 1);
+    }
+
+    /// A wanted topic has been added. However old its subscription, it has no message among those passed over.
+    pub fn skip_passed_over(&mut self) {
+        if self.interest == Interest::None {
+            self.next = self.next.max(Position::start_of(self.owed_from));
+        }
+    }
+
+    /// `next` is remembered, so that subscribing again cannot deliver anything twice.
+    pub fn ignore(&mut self, hold: &mut Hold) {
+        self.interest = Interest::None;
+        self.drop_held(hold);
+        self.abandon_assembly(hold);
+    }
+
+    pub fn start_at(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
+        if let Interest::Locating(_) = self.interest {
+            self.interest = Interest::Following;
+            self.next = self.next.max(Position::start_of(seq));
+            self.deliver_held(outlet);
+        }
+    }
+
+    /// Takes in a heartbeat, which is no older than the epoch's answer to our nonce.
+    pub fn learn_of(&mut self, newest: u64) {
+        self.fresh_from.get_or_insert(newest + 1);
+        self.known = self.known.max(Position::start_of(newest + 1));
+    }
+
+    #[inline]
+    pub fn receive(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
+        if self.interest == Interest::None {
+            outlet.counters.records_unwanted += 1;
+            return;
+        }
+        let is_news = record.position >= self.known;
+        self.known = self.known.max(record.end());
+        if record.position == self.next && self.interest == Interest::Following && self.next.seq < self.stop {
+            self.deliver(record, outlet);
+            if !self.held.is_empty() {
+                self.deliver_held(outlet);
+            }
+        } else if record.position < self.next || (!is_news && self.held.contains(record.position)) {
+            outlet.counters.records_duplicate += 1;
+        } else if let dropped @ 1.. = self.held.put(record, outlet.hold) {
+            outlet.counters.records_unheld += dropped;
+            self.dropped_until = self.known;
+        }
+    }
+
+    /// Gives up on whatever is missing before message `seq`, and delivers what did arrive, with notices in between.
+    pub fn settle_before(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
+        let seq = seq.min(self.stop);
+        while self.interest == Interest::Following && self.next.seq < seq {
+            let resume = self.held.first_message_from(self.next.seq + 1).map_or(seq, |first| first.min(seq));
+            self.abandon_assembly(outlet.hold);
+            self.report_loss(Some(resume - 1), cause, outlet);
+            self.next = Position::start_of(resume);
+            self.deliver_held(outlet);
+        }
+    }
+
+    /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
+    pub fn expire(&mut self, heard_at: Instant, outlet: &mut Outlet<'_>) {
+        self.forget_what_may_be_recorded(outlet.hold);
+        // A subscription made since it was last heard is owed none of that.
+        let predates_silence = matches!(self.interest, Interest::Locating(join) if join.since <= heard_at);
+        if !self.held.is_empty() || (predates_silence && self.known.seq > self.owed_from) {
+            self.start_at(self.owed_from, outlet);
+        }
+        self.settle_before(self.known.seq, Cause::Expired, outlet);
+    }
+
+    /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
+    pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
+        let interest = self.interest;
+        self.forget_what_may_be_recorded(outlet.hold);
+        self.start_at(self.owed_from, outlet);
+        if self.interest == Interest::Following {
+            self.settle_past_stop(self.known.seq, Cause::PublisherGone, outlet);
+            self.abandon_assembly(outlet.hold);
+            self.drop_held(outlet.hold);
+            if !is_exact {
+                self.report_loss(None, Cause::PublisherGone, outlet);
+            }
+        }
+        // If the epoch was only cut off, it can still say where the subscription began.
+        self.interest = interest;
+    }
+
+    pub fn drop_held(&mut self, hold: &mut Hold) {
+        self.held.clear(hold);
+    }
+
+    /// Says whether it was parked, and now has room.
+    pub fn resume(&mut self, hold: &Hold) -> bool {
+        self.parked_for.take_if(|bytes| hold.can_assemble(*bytes)).is_some()
+    }
+
+    /// Gives back the room of a partly assembled message, which becomes a hole again.
+    pub fn abandon_assembly(&mut self, hold: &mut Hold) {
+        (self.next.piece, self.parked_for) = (0, None);
+        if let Some(message) = self.assembly.take() {
+            hold.end_assembly(message);
+        }
+    }
+
+    fn is_parked(&self) -> bool {
+        self.parked_for.is_some()
+    }
+
+    /// For a stream that must start without the publisher's word. It errs early, since a notice too wide is better than
+    /// a silent gap. But what it delivers must be live, and only the publisher could have vouched for older records.
+    fn forget_what_may_be_recorded(&mut self, hold: &mut Hold) {
+        let Interest::Locating(_) = self.interest else { return };
+        let Some(fresh_from) = self.fresh_from else {
+            self.known = self.next;
+            return self.drop_held(hold);
+        };
+        self.held.drop_before(fresh_from.max(self.owed_from), hold);
+    }
+
+    fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
+        while self.next.seq < self.stop
+            && let Some(run) = self.held.take_due(self.next)
+        {
+            for record in run.records() {
+                if self.next.seq >= self.stop {
+                    self.held.put(&record, outlet.hold);
+                } else if record.position == self.next {
+                    self.deliver(&record, outlet);
+                }
+            }
+            outlet.hold.release(run);
+        }
+    }
+
+    #[inline]
+    fn deliver(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
+        self.progress.note_delivery(record.stamp);
+        if record.pieces == 1 {
+            outlet.message(record, record.bytes);
+            self.next = record.end();
+        } else {
+            self.assemble(record, outlet);
+        }
+    }
+
+    fn assemble(&mut self, piece: &Record<'_>, outlet: &mut Outlet<'_>) {
+        if piece.position.piece == 0 {
+            (self.assembly, self.parked_for) = match outlet.hold.begin_assembly(piece) {
+                Ok(message) => (Some(message), None),
+                Err(bytes) => (None, Some(bytes)),
+            };
+            if self.is_parked() {
+                outlet.counters.records_unheld += 1;
+                return;
+            }
+        }
+        // With pieces that do not add up, the message stays a hole and is fetched again.
+        let Some(message) =
+            self.assembly.as_mut().filter(|so_far| so_far.len() + piece.bytes.len() <= so_far.capacity())
+        else {
+            outlet.counters.records_unheld += 1;
+            return self.abandon_assembly(outlet.hold);
+        };
+        message.extend_from_slice(piece.bytes);
+        self.next = piece.end();
+        if self.next.piece == 0 {
+            outlet.message(piece, message);
+            self.abandon_assembly(outlet.hold);
+        }
+    }
+
+    fn report_loss(&self, last: Option<u64>, cause: Cause, outlet: &mut Outlet<'_>) {
+        let (first, counters) = (self.next.seq, &mut *outlet.counters);
+        counters.loss_notices += 1;
+        counters.messages_lost = counters.messages_lost.saturating_add(last.map_or(0, |last| last + 1 - first));
+        outlet.inbox.push(outlet.slot, QueuedEvent::Loss { stream: self.id, first, last, cause });
+    }
+}

@@ -1,0 +1,95 @@
+//! What the application has asked for, and since when.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
+
+use crate::time::ms;
+use crate::{Instant, SubscriptionId, topic};
+
+/// Inside the 250 ms that are promised to a subscription that ends. It is four heartbeats, so a desk in
+/// good health can nearly always show that it has had all that.
+pub const GRACE: Duration = ms(200);
+
+/// Where a subscription joins each stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct JoinPoint {
+    pub since: Instant,
+    pub rewind: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct Subscriptions {
+    patterns: HashMap<SubscriptionId, (String, JoinPoint)>,
+    /// Patterns without wildcards, which are most, and can be looked up.
+    exact: HashMap<String, Vec<(SubscriptionId, JoinPoint)>>,
+    wild: BTreeMap<SubscriptionId, (String, JoinPoint)>,
+    issued: u64,
+    /// With the time of each one's end, oldest first. A name that comes late may show that they are owed something.
+    ended: VecDeque<(String, JoinPoint, Instant)>,
+    window: Duration,
+}
+
+impl Subscriptions {
+    /// Those that end are remembered for a window.
+    pub fn new(window: Duration) -> Self {
+        Self { window, ..Self::default() }
+    }
+
+    pub fn add(&mut self, pattern: &str, join: JoinPoint) -> SubscriptionId {
+        self.issued += 1;
+        let id = SubscriptionId(self.issued);
+        self.patterns.insert(id, (pattern.to_owned(), join));
+        if topic::has_wildcard(pattern) {
+            self.wild.insert(id, (pattern.to_owned(), join));
+        } else {
+            self.exact.entry(pattern.to_owned()).or_default().push((id, join));
+        }
+        id
+    }
+
+    /// Returns the subscription's pattern, if it existed.
+    pub fn remove(&mut self, now: Instant, id: SubscriptionId) -> Option<String> {
+        let (pattern, join) = self.patterns.remove(&id)?;
+        while self.ended.pop_front_if(|(_, _, at)| now - *at > self.window).is_some() {}
+        if now - join.since > GRACE {
+            self.ended.push_back((pattern.clone(), join, now));
+        }
+        self.wild.remove(&id);
+        if let Some(holders) = self.exact.get_mut(&pattern) {
+            holders.retain(|(holder, _)| *holder != id);
+            if holders.is_empty() {
+                self.exact.remove(&pattern);
+            }
+        }
+        Some(pattern)
+    }
+
+    /// How far back the subscriptions reach, if there are any.
+    pub fn owed_for(&self, now: Instant) -> Option<Duration> {
+        let joins = self.exact.values().flatten().map(|(_, join)| join).chain(self.wild.values().map(|(_, join)| join));
+        joins.map(|join| (now - join.since).saturating_add(join.rewind)).max()
+    }
+
+    /// The earliest join point of the subscriptions that select a topic.
+    pub fn join_point(&self, name: &str) -> Option<JoinPoint> {
+        let exact = self.exact.get(name).into_iter().flatten().map(|(_, join)| *join);
+        let wild = self.wild.values().filter(|(pattern, _)| topic::matches(pattern, name)).map(|(_, join)| *join);
+        exact.chain(wild).reduce(JoinPoint::earliest)
+    }
+
+    /// From the first beginning to the last end of the ended subscriptions that selected a topic, and ended late enough.
+    pub fn ended(&self, name: &str, is_late_enough: impl Fn(Instant) -> bool) -> Option<(JoinPoint, Instant)> {
+        let recent = self.ended.iter().rev().take_while(|(_, _, at)| is_late_enough(*at));
+        let selecting =
+            recent.filter(|(pattern, _, _)| topic::matches(pattern, name)).map(|(_, join, at)| (*join, *at));
+        selecting.reduce(|(later, last_end), (join, _)| (later.earliest(join), last_end))
+    }
+}
+
+impl JoinPoint {
+    /// The join point that includes everything that either does.
+    pub fn earliest(self, other: Self) -> Self {
+        let (first, second) = if self.since <= other.since { (self, other) } else { (other, self) };
+        Self { rewind: first.rewind.max(second.rewind.saturating_sub(second.since - first.since)), ..first }
+    }
+}

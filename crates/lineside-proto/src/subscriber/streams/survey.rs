@@ -1,0 +1,117 @@
+//! Shows `freshness` what it needs of one epoch's streams, and of the events that wait in the inbox.
+
+use std::time::Duration;
+
+use super::{Interest, QueuedEvent, Stream, Streams};
+use crate::subscriber::freshness::{Monitor, Notices, PublisherClock};
+use crate::subscriber::presence::Directory;
+use crate::wire::{Digest, Heartbeat};
+use crate::{Instant, Loss, StreamId, TopicId};
+
+#[derive(Debug, Default)]
+pub struct Survey {
+    pub clock: PublisherClock,
+    /// No topic whose name we lack had a message before this uptime.
+    named_until: Duration,
+    lacks_names: bool,
+    /// The epoch is over, and the application has taken all that it had to give.
+    is_spent: bool,
+    /// The worst lag, if that is too much.
+    pub behind_by: Option<Duration>,
+}
+
+impl Survey {
+    /// Takes in any heartbeat, since one that is late still tells the truth about its own time.
+    pub fn hear(&mut self, beat: &Heartbeat<'_>, streams: &mut Streams) {
+        let (directory, streams) = streams.with_names();
+        if beat.topics <= directory.topic_count() {
+            self.named_until = self.named_until.max(beat.uptime);
+        }
+        let uptime = beat.uptime.saturating_sub(beat.unsent_for);
+        for (stream, state) in streams.iter_mut().skip(beat.first_stream.index()).zip(beat.streams.clone()) {
+            stream.progress.note_claim(uptime, state.newest, stream.next().seq);
+        }
+    }
+
+    pub fn hear_digest(digest: &Digest<'_>, streams: &mut Streams) {
+        let mut streams = streams.with_names().1.iter_mut().skip(digest.first_stream.index());
+        for listed in digest.moves.clone() {
+            let passed_over = streams.by_ref().take(listed.still.into());
+            passed_over.for_each(|stream| stream.progress.note_stillness(digest.since, digest.until));
+            let Some(stream) = streams.next() else { return };
+            stream.progress.note_claim(digest.until, listed.newest, stream.next().seq);
+        }
+    }
+
+    /// Must be shown each waiting event of the epoch, in order, before an `update`.
+    #[inline]
+    pub fn note_waiting(event: &QueuedEvent, streams: &mut Streams) {
+        let (directory, streams) = streams.with_names();
+        let (stream, stamp) = match *event {
+            QueuedEvent::Message { topic, stamp, .. } => (directory.stream_of(topic), Some(stamp)),
+            QueuedEvent::Loss { stream, .. } => (Some(stream), None),
+            _ => return,
+        };
+        stream.into_iter().for_each(|stream| streams[stream.index()].progress.note_waiting(stamp));
+    }
+
+    pub fn update(&mut self, is_delivering: bool, topics_declared: u32, streams: &mut Streams) {
+        let lacks_names = streams.name_scan.may_lack_wanted(streams.directory.topic_count(), topics_declared);
+        let streams = streams.with_names().1;
+        let wanted = streams.iter_mut().filter(|stream| stream.interest() != Interest::None);
+        let is_waiting = wanted.fold(false, |any, stream| stream.progress.update(stream.next().seq) | any);
+        (self.is_spent, self.lacks_names) = (!is_delivering && !is_waiting, is_delivering && lacks_names);
+    }
+
+    /// Marks the topics that are behind, and says how many of them are news.
+    ///
+    /// `owed_for` gives how far back the subscriptions reach, if there are any.
+    pub fn report(
+        &mut self,
+        now: Instant,
+        streams: &Streams,
+        owed_for: impl FnOnce() -> Option<Duration>,
+        (monitor, notices): (&mut Monitor, &mut Notices),
+    ) -> u64 {
+        let (directory, streams) = (&streams.directory, streams.all());
+        self.behind_by = None;
+        if self.is_spent {
+            return 0;
+        }
+        // A topic that has been dropped is on no screen, whatever it is still owed.
+        let wanted =
+            (0..).map(StreamId).zip(streams).filter(|(id, it)| it.partings().count() < directory.wanted_topics(*id));
+        self.behind_by =
+            wanted.map(|(_, it)| it.progress.lag(now, &self.clock)).filter(|&lag| monitor.weigh(lag)).max();
+        let mut news = 0;
+        if self.behind_by.is_some() {
+            for topic in (0..directory.topic_count()).map(TopicId) {
+                let lag = self.lag_of(now, topic, directory, streams).filter(|&lag| monitor.is_too_much(lag));
+                news += u64::from(lag.is_some_and(|lag| monitor.mark(directory.names(topic).0, lag, notices)));
+            }
+        }
+        if let Some(lag) = self.lag_of_unnamed(now, owed_for).filter(|&lag| monitor.weigh(lag)) {
+            self.behind_by = self.behind_by.max(Some(lag));
+            news += u64::from(monitor.mark(Loss::UNNAMED, lag, notices));
+        }
+        news
+    }
+
+    /// The worst lag of the wanted topics that match.
+    pub fn worst_lag(&self, now: Instant, pattern: &str, streams: &Streams) -> Option<Duration> {
+        let topics = streams.directory.topics_matching(pattern).into_iter();
+        topics.filter_map(|topic| self.lag_of(now, topic, &streams.directory, streams.all())).max()
+    }
+
+    /// Absent if the topic is not wanted, or nothing more can come of it.
+    fn lag_of(&self, now: Instant, topic: TopicId, directory: &Directory, streams: &[Stream]) -> Option<Duration> {
+        let stream = directory.stream_of(topic).filter(|_| !self.is_spent && directory.is_wanted(topic))?;
+        let stream = &streams[stream.index()];
+        (!stream.partings().has(topic)).then(|| stream.progress.lag(now, &self.clock))
+    }
+
+    /// Any of the topics whose names have not come may be one that is wanted.
+    pub fn lag_of_unnamed(&self, now: Instant, owed_for: impl FnOnce() -> Option<Duration>) -> Option<Duration> {
+        Some(self.lacks_names.then(owed_for)??.min(self.clock.age(now, self.named_until)))
+    }
+}
