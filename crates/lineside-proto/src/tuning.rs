@@ -11,7 +11,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::time::ms;
+use crate::time::{ms, us};
 
 // Repair on the lanes.
 
@@ -81,6 +81,9 @@ pub(crate) const LOSS_MARGIN: f32 = 0.04;
 /// More loss than this is not taken for usual until slowing down has failed to cure it.
 pub(crate) const HEALTHY_LOSS: f32 = 0.05;
 
+/// A queue overflows only when it is full. Loss among packets that waited less than this is soon taken for chance.
+pub(crate) const EMPTY_QUEUE: Duration = us(200);
+
 /// This many cuts take a lease to a sixth or less. Congestion that outlasts them is not the lease's doing.
 pub(crate) const FRUITLESS_CUTS: u8 = 5;
 
@@ -97,6 +100,9 @@ pub(crate) const GROWTH: RangeInclusive<f64> = 0.03..=0.3;
 
 /// A lease begins at the feed's own rate, or at this many bytes a second, so that a quiet feed is mended promptly.
 pub(crate) const FIRST_LEASE: f64 = 150_000.0;
+
+/// A desk that is alone on a calm path may have this many bytes at once, and more as they arrive (RFC 6928).
+pub(crate) const FIRST_WINDOW: f64 = 32_000.0;
 
 /// A packet every tenth of a second, without which a publisher that answers could pass for silent.
 pub(crate) const SMALLEST_LEASE: f64 = 16_000.0;

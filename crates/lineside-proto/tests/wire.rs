@@ -80,6 +80,7 @@ fn probe_parity_and_nak() {
         echo: us(200),
         is_repeat: true,
         can_decode: false,
+        is_of_outage: true,
         missing: list(&[127, 300]),
     };
     is_written_as(Body::Nak(nak), 5, "TOKEN  05  c8 01  01  00  7f  ac 02");

@@ -115,7 +115,7 @@ impl Feed {
     pub fn reckon_debt(&mut self) -> f64 {
         let backlog = self.streams.backlog();
         let bytes = backlog.messages as f64 * self.message_bytes + backlog.unassembled_bytes as f64;
-        let bytes_per_second = self.streams.messages_per_second(self.catch_up.is_shared()) * self.message_bytes;
+        let bytes_per_second = self.streams.messages_per_second() * self.message_bytes;
         self.backlog = backlog.messages;
         self.catch_up.set_debt(Debt { bytes, bytes_per_second, window: self.liveness.window() });
         if self.is_stale() || self.is_over() { 0.0 } else { self.catch_up.claim() }
@@ -343,8 +343,13 @@ impl Feed {
     #[inline]
     fn receive(&mut self, now: Instant, records: List<'_, Record<'_>>, desk: &mut Desk) {
         self.liveness.records_seen_at = now;
+        let unheld = desk.counters.records_unheld;
         if self.streams.receive(records, &mut desk.sink()) {
             self.catch_up.fetcher.wake(now);
+        }
+        // What was dropped for want of room is overdue at once.
+        if desk.counters.records_unheld > unheld && !self.catch_up.fetcher.is_fetching() {
+            self.catch_up.fetcher.hurry(now);
         }
         self.wake_at = self.wake_at.min(self.catch_up.fetcher.deadline());
     }

@@ -38,6 +38,8 @@ impl Buffers {
 pub(super) struct Resends {
     pub to_all: Option<Instant>,
     pub to_one: Option<(SocketAddrV4, Instant)>,
+    /// A desk whose outage began with this packet.
+    pub first_lost_by: Option<SocketAddrV4>,
 }
 
 #[derive(Debug)]

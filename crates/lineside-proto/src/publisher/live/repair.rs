@@ -2,7 +2,8 @@
 //!
 //! Desks that lack different packets of a block can all use the same parity, so the lane sends as much fresh parity as
 //! the worst asker needs, as NORM does (RFC 5740 section 5.4.2). What was sent after an asker's echo counts towards that.
-//! An outage may be one desk's own, so its packets go to that desk alone until another asks for them.
+//! An outage may be one desk's own, so its packets go to that desk alone until another's turns out to have begun
+//! with the same packet.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -70,6 +71,8 @@ impl Repairs {
         // Enough for an outage as long as the lane remembers, and for a quiet lane's last packet to be lost a few times.
         let most_saved = (history.len().min(2 * WIDEST_GAP) + usize::from(NAK_ATTEMPTS)) as f32;
         let (Request { peer, mut missing, echo, .. }, mut outcome) = (request, Outcome::default());
+        let first = missing.first().filter(|_| request.is_of_outage).and_then(|&first| history.resends(first));
+        let is_private = first.is_some_and(|first| *first.first_lost_by.get_or_insert(peer) == peer);
         while let Some(&first) = missing.first() {
             let block = history.block_of(first);
             let count = missing.iter().take_while(|number| block.contains(number)).count().max(1);
@@ -89,7 +92,6 @@ impl Repairs {
                     parity_in_flight -= 1;
                     continue;
                 }
-                let is_private = request.is_of_outage && resends.to_one.is_none_or(|(to, _)| to == peer);
                 if !(may_cause_one() && (is_private || self.allowance.try_spend(now, 1.0, QUIET_REPAIRS, most_saved))) {
                     return Outcome { is_refused: true, ..outcome };
                 }

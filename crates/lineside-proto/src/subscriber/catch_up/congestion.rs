@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::Instant;
 use crate::time::ms;
 use crate::tuning::{
-    EXCESS_LOSSES, FRUITLESS_CUTS, HEALTHY_LOSS, LOSS_MARGIN, STANDING_QUEUE, STEP, TOLERANCE_HALVES_IN,
+    EMPTY_QUEUE, EXCESS_LOSSES, FRUITLESS_CUTS, HEALTHY_LOSS, LOSS_MARGIN, STANDING_QUEUE, STEP, TOLERANCE_HALVES_IN,
 };
 
 /// Two clocks are assumed to drift apart by less than one part in this many.
@@ -66,6 +66,9 @@ pub struct Congestion {
     /// A cumulative sum of the losses that chance does not explain (Page's test).
     excess_losses: f32,
     recent_loss: f32,
+    /// The clocks' difference for the latest packet, and the mean delay of those that have lately followed gaps.
+    latest: i64,
+    delay_after_gaps: Duration,
     usual_loss: f32,
     tolerated_loss: f32,
     is_idle: bool,
@@ -91,6 +94,8 @@ impl Congestion {
             is_growing: false,
             excess_losses: 0.0,
             recent_loss: 0.0,
+            latest: i64::MAX,
+            delay_after_gaps: Duration::ZERO,
             usual_loss: HEALTHY_LOSS / 2.0,
             tolerated_loss: 0.0,
             is_idle: true,
@@ -133,9 +138,10 @@ impl Congestion {
         } else {
             *echo = sent_at;
         }
+        self.latest = (now.as_nanos() as i64).saturating_sub(nanos(sent_at));
         if sent_at >= self.cut_shows_at {
             let least = &mut self.least[socket as usize];
-            *least = (now.as_nanos() as i64).saturating_sub(nanos(sent_at)).min(*least);
+            *least = self.latest.min(*least);
         }
     }
 
@@ -145,6 +151,10 @@ impl Congestion {
         self.bytes += bytes;
         if sent_at < self.cut_shows_at {
             return;
+        }
+        if follows_gap {
+            let delay = Duration::from_nanos(self.latest.saturating_sub(self.base).max(0) as u64);
+            self.delay_after_gaps = (self.delay_after_gaps * 7 + delay) / 8;
         }
         let lost = f32::from(u8::from(follows_gap));
         let explained = (2.0 * self.usual_loss).max(self.tolerated_loss) + LOSS_MARGIN;
@@ -204,14 +214,12 @@ impl Congestion {
     /// A queue would have grown, drained or overflowed by now, and loss would have ended when so much less came.
     fn doubt(&mut self, signal: Signal, leased: Leased) -> Signal {
         self.level_steps = if signal == Signal::Queued && !self.is_growing { self.level_steps + 1 } else { 0 };
+        let is_unqueued = self.cuts > 1 && self.delay_after_gaps < EMPTY_QUEUE;
+        let is_uncured = self.cuts > FRUITLESS_CUTS && leased == Leased::Everything && self.rate < self.peak_rate / 4.0;
         if self.level_steps >= FRUITLESS_CUTS {
             self.tolerated_delay = self.delay * 3 / 2;
-        } else if signal == Signal::Lossy
-            && self.cuts > FRUITLESS_CUTS
-            && leased == Leased::Everything
-            && self.rate < self.peak_rate / 4.0
-        {
-            (self.tolerated_loss, self.excess_losses) = (self.recent_loss * 1.5, 0.0);
+        } else if signal == Signal::Lossy && (is_unqueued || is_uncured) {
+            (self.tolerated_loss, self.excess_losses) = (self.tolerated_loss.max(self.recent_loss * 1.5), 0.0);
         } else {
             if signal == Signal::Lossy && self.delay > STANDING_QUEUE && self.recent_loss > 4.0 * HEALTHY_LOSS {
                 self.tolerated_delay /= 2;

@@ -11,6 +11,7 @@ use crate::tuning::{CUT, FIRST_LEASE, GROWTH, SMALLEST_LEASE};
 #[derive(Debug, Clone, Copy)]
 pub struct Step {
     pub signal: Signal,
+    pub cuts: u8,
     pub is_in_debt: bool,
     pub arrived: f64,
     /// The most that the desk's core could take.
@@ -42,6 +43,15 @@ impl Lease {
         self.rate.min(self.affordable).max(SMALLEST_LEASE)
     }
 
+    /// Whether the path has yet to show a limit.
+    pub fn is_untried(&self) -> bool {
+        self.clear_steps.is_none() && self.rate >= self.first
+    }
+
+    pub fn peak(&self) -> f64 {
+        self.peak
+    }
+
     /// A lease that is at rest follows it.
     pub fn set_feed_rate(&mut self, bytes_per_second: f64) {
         let is_at_rest = self.rate == self.first;
@@ -54,7 +64,7 @@ impl Lease {
         (self.rate, self.clear_steps) = (self.rate.max(self.first), None);
     }
 
-    pub fn review(&mut self, Step { signal, is_in_debt, arrived, affordable, floor }: Step) {
+    pub fn review(&mut self, Step { signal, cuts, is_in_debt, arrived, affordable, floor }: Step) {
         (self.affordable, self.peak) = (affordable, arrived.max(self.peak * (1.0 - *GROWTH.start() * 3.0)));
         match signal {
             Signal::Unsure => {}
@@ -62,14 +72,17 @@ impl Lease {
             Signal::Queued | Signal::Lossy if arrived > 0.0 => {
                 (self.rate, self.clear_steps) = (CUT * self.peak.clamp(self.rate / 4.0, self.rate), Some(0));
             }
+            // A desk that has been paused finds its own socket full.
+            Signal::Queued if cuts <= 1 => {}
             Signal::Queued | Signal::Lossy => self.rate *= CUT,
             Signal::Clear => {
                 self.clear_steps = self.clear_steps.map(|steps| steps.saturating_add(1));
                 let growth =
                     self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
                 // The constant part lets desks that share a link drift towards equal speeds.
-                let grown = self.rate * (1.0 + growth) + self.first * GROWTH.start() / 3.0;
-                let limit = if is_in_debt { (2.0 * arrived).max(self.rate) } else { 0.0 };
+                let grown = self.rate.max(if self.clear_steps.is_none() { arrived } else { 0.0 }) * (1.0 + growth)
+                    + self.first * GROWTH.start() / 3.0;
+                let limit = if is_in_debt { (2.0 * arrived.max(self.first)).max(self.rate) } else { 0.0 };
                 self.rate = grown.min(limit.max(self.first));
                 self.clear_steps.take_if(|_| !is_in_debt && self.rate == self.first);
             }
@@ -88,7 +101,7 @@ mod tests {
         let mut step = || {
             let signal = if lease.rate / FIRST_LEASE > room { Signal::Lossy } else { Signal::Clear };
             let arrived = lease.rate.min(room * FIRST_LEASE);
-            lease.review(Step { signal, is_in_debt: true, arrived, affordable: f64::MAX, floor: 0.0 });
+            lease.review(Step { signal, cuts: 1, is_in_debt: true, arrived, affordable: f64::MAX, floor: 0.0 });
             lease.rate / FIRST_LEASE
         };
         (0..steps).map(|_| step()).collect()

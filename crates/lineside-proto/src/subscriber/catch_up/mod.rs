@@ -21,8 +21,8 @@ pub(super) use self::load::{Load, LoadMeter};
 use super::streams::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
-    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FRUITLESS_CUTS, HOLDOFF, LANE_MEMORY, LANES_FIRST, LEASE_TERM,
-    LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
+    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FIRST_WINDOW, FRUITLESS_CUTS, HOLDOFF, LANE_MEMORY, LANES_FIRST,
+    LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
 };
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
@@ -32,7 +32,7 @@ static DBG: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::va
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Debt {
     pub bytes: f64,
-    /// Of the streams that are wanted, or of all on their branches while the desk is on the shadows.
+    /// Of the streams that are wanted, and of those that share their branches and would come with them.
     pub bytes_per_second: f64,
     /// The publisher's.
     pub window: Duration,
@@ -66,19 +66,23 @@ pub(super) struct CatchUp {
     pub fetcher: Fetcher,
     lease: Lease,
     place: Place,
-    moved_at: Instant,
+    moved_at: Option<Instant>,
     rejoining: Holdoff,
     insisting: Holdoff,
     /// Whether the publisher last said that we are served on the shadows.
     is_shared: bool,
     sharing: Holdoff,
     last_replay: u64,
+    /// Whether any records have come since the last fetch.
+    is_answered: bool,
     debt: Debt,
     /// In bytes, when the lanes could last have been tried.
     earlier_debt: f64,
     hold_bytes: f64,
     /// Paying a debt at the feed's own speed means holding as much again, and what struck one feed may have struck all.
     affordable_debt: f64,
+    /// The lease lately, as a part of the feed.
+    speed: f64,
     /// Leased bytes: since the last step, and still to come before the last fetch's credit is half spent.
     arrived_bytes: usize,
     half_credit_bytes: usize,
@@ -98,16 +102,18 @@ impl CatchUp {
             fetcher: Fetcher::new(),
             lease: Lease::default(),
             place: Place::OnLanes,
-            moved_at: now,
+            moved_at: None,
             rejoining: Holdoff::default(),
             insisting: Holdoff::default(),
             is_shared: false,
             sharing: Holdoff::default(),
             last_replay: 0,
+            is_answered: false,
             debt: Debt::default(),
             earlier_debt: 0.0,
             hold_bytes: hold_bytes as f64,
             affordable_debt: hold_bytes as f64 / 2.0,
+            speed: 1.0,
             arrived_bytes: 0,
             half_credit_bytes: 0,
             reviewed_at: now,
@@ -123,7 +129,7 @@ impl CatchUp {
     }
 
     pub fn has_just_left(&self, now: Instant) -> bool {
-        self.place == Place::Overloaded && now - self.moved_at < STEP * 3
+        self.place == Place::Overloaded && self.has_moved_within(now, STEP * 3)
     }
 
     pub fn is_shared(&self) -> bool {
@@ -175,7 +181,10 @@ impl CatchUp {
         }
         let expected = std::mem::replace(&mut self.last_replay, replay.number) + 1;
         self.congestion.count(replay.sent_at, replay.records.as_bytes().len(), replay.number > expected);
-        if replay.number != expected && replay.number > 1 {
+        let is_last = replay.records.as_bytes().is_empty();
+        self.is_answered |= !is_last;
+        // There may be holes that the last fetch had no room to name.
+        if (replay.number != expected && replay.number > 1) || (is_last && self.is_answered && self.is_on_lanes()) {
             self.fetcher.hurry(now);
         }
         if replay.is_shared != self.is_shared && self.fetcher.is_fetching() && self.sharing.try_again(now) {
@@ -195,7 +204,9 @@ impl CatchUp {
     pub fn poll(&mut self, now: Instant, streams: &[Stream], round_trip: Duration) -> Vec<(StreamId, Position)> {
         let patience =
             (LANES_FIRST + self.block_time + (round_trip + self.congestion.delay()) * 4).min(LANE_MEMORY * 2 / 3);
-        let lacking = self.fetcher.poll(now, streams, self.is_on_lanes().then_some(patience));
+        // Until the switches have acted on its joins, a desk that is back on the lanes goes on fetching everything.
+        let is_rejoining = self.has_moved_within(now, STEP * 3 / 2);
+        let lacking = self.fetcher.poll(now, streams, (self.is_on_lanes() && !is_rejoining).then_some(patience));
         self.is_shared &= !lacking.is_empty();
         lacking
     }
@@ -206,14 +217,15 @@ impl CatchUp {
         self.is_shared
             && match self.place {
                 Place::OnLanes => self.congestion.cuts() > 1 && self.congestion.is_losing(),
-                Place::Overloaded => now - self.moved_at < STEP * 2,
+                Place::Overloaded => self.has_moved_within(now, STEP * 2),
                 Place::OutOfRoom => false,
             }
     }
 
     /// Says whether it must leave the lanes. That comes before joining any shadow, so that switches have room for it.
     pub fn runs_out_of_room(&mut self, now: Instant) -> bool {
-        let must_leave = self.is_on_lanes() && self.debt.bytes > self.affordable_debt;
+        let must_leave = self.is_on_lanes()
+            && self.debt.bytes > self.affordable_debt.max(self.debt.bytes_per_second * (STEP * 4).as_secs_f64());
         if must_leave {
             self.move_to(now, Place::OutOfRoom);
         }
@@ -223,10 +235,19 @@ impl CatchUp {
     pub fn fetch<'a>(&mut self, now: Instant, token: Tag, round_trip: Duration, shadows: &'a [u8]) -> Fetch<'a> {
         let (lease, round_trip) = (self.lease.bytes_per_second(), self.without_queue(round_trip));
         let (echo, can_share) = (self.congestion.echo(Socket::Unicast), self.sharing.try_again(now));
-        let fetch = Fetch { token, lease: lease as u64, credit: 0, echo, can_share, shadows, wants: List::default() };
+        let mut fetch =
+            Fetch { token, lease: lease as u64, credit: 0, echo, can_share, shadows, wants: List::default() };
+        let mut credit = lease * (fetch.interval() * LEASE_TERM + round_trip).as_secs_f64();
+        // Most debts are small, and should not wait for steps to pass. This window is paced by its own arrival.
+        let window = FIRST_WINDOW + self.arrived_bytes as f64;
+        let is_calm =
+            self.lease.is_untried() && self.pressure.0 < Pressure::Strained && self.block_time == *BLOCK_TIMES.start();
+        if is_calm && !self.is_shared && credit < window {
+            (fetch.lease, credit) = ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window);
+        }
         // What follows a lost packet has to be held. Beyond that, credit is a gamble, worth taking to span a round trip.
-        let holdable = self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(self.hold_bytes);
-        let credit = (lease * (fetch.interval() * LEASE_TERM + round_trip).as_secs_f64()).min(holdable);
+        let credit = credit.min(self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(self.hold_bytes));
+        self.is_answered = false;
         self.half_credit_bytes = (credit / 2.0) as usize;
         self.fetcher.repeat_in(fetch.interval(), round_trip);
         Fetch { credit: credit as u64, ..fetch }
@@ -253,9 +274,19 @@ impl CatchUp {
         let (signal, lease) =
             (self.congestion.review(now, self.without_queue(round_trip), leased), self.lease.bytes_per_second());
         let floor = self.floor(now, signal, arrived);
-        self.lease.review(Step { signal, is_in_debt, arrived, affordable: room.load.affordable * share, floor });
+        self.lease.review(Step {
+            signal,
+            cuts: self.congestion.cuts(),
+            is_in_debt,
+            arrived,
+            affordable: room.load.affordable * share,
+            floor,
+        });
         self.vote(now, room.load);
+        let speed = (self.lease.bytes_per_second() / self.debt.bytes_per_second.max(1.0)).min(1.0);
+        self.speed += (speed - self.speed) / 16.0;
         self.affordable_debt = room.free_hold_bytes / 2.0
+            * self.speed
             * (self.debt.bytes_per_second / room.debt.bytes_per_second.max(1.0)).max(LEAST_SHARE);
         if *DBG && (is_in_debt || !matches!(signal, Signal::Clear | Signal::Unsure)) {
             eprintln!(
@@ -281,11 +312,15 @@ impl CatchUp {
         }
     }
 
+    fn has_moved_within(&self, now: Instant, time: Duration) -> bool {
+        self.moved_at.is_some_and(|at| now - at < time)
+    }
+
     fn move_to(&mut self, now: Instant, place: Place) {
         if place != Place::OnLanes {
             self.rejoining.fail(now);
         }
-        (self.place, self.moved_at, self.earlier_debt) = (place, now, f64::INFINITY);
+        (self.place, self.moved_at, self.earlier_debt) = (place, Some(now), f64::INFINITY);
         self.lease.start_over();
         self.fetcher.start_over(now);
     }
@@ -298,12 +333,14 @@ impl CatchUp {
         }
         // Lanes give way to nothing, so a desk that had left them and gave way would starve beside neighbours that had
         // not. It keeps up with the feed regardless, for twice as long as it takes those to leave too.
-        if self.is_shared && !self.is_on_lanes() && self.insisting.try_again(now) {
-            return to_keep_up;
-        }
+        let insisted = if self.is_shared && self.insisting.try_again(now) { to_keep_up } else { 0.0 };
         // Delay may be the path's own, and is never worth losing messages for.
-        let to_beat_window = self.debt.bytes / self.debt.window.max(STEP).as_secs_f64();
-        if signal == Signal::Queued { (to_keep_up + 2.0 * to_beat_window).min(2.0 * arrived) } else { 0.0 }
+        let to_beat_window = to_keep_up + 3.0 * self.debt.bytes / self.debt.window.max(STEP).as_secs_f64();
+        insisted.max(if signal == Signal::Queued {
+            to_beat_window.min(2.0 * arrived.max(self.lease.peak()))
+        } else {
+            0.0
+        })
     }
 
     fn choose_place(&mut self, now: Instant, signal: Signal, room: Room) -> Place {

@@ -56,10 +56,6 @@ impl RouteTable {
         self.entries[stream.index()].is_final
     }
 
-    pub fn messages_per_second(&self, stream: StreamId) -> f64 {
-        self.entries[stream.index()].rate.per_second()
-    }
-
     pub fn branch_of(&self, stream: StreamId) -> Group {
         self.entries[stream.index()].route.branch
     }

@@ -74,13 +74,9 @@ impl Streams {
         self.streams.chunks(8).take(max_bytes).map(bits).collect()
     }
 
-    /// The messages a second on the wanted streams, or with `whole_branches` on all that share a branch with those.
-    pub fn messages_per_second(&self, whole_branches: bool) -> f64 {
-        let wanted = self.wanted().map(|(id, _)| id);
-        match whole_branches {
-            true => self.routes.rate_of_branches(wanted.map(|id| self.branch_of(id)).collect()),
-            false => wanted.map(|id| self.routes.messages_per_second(id)).sum(),
-        }
+    /// On the wanted streams, and on all that share a branch with those.
+    pub fn messages_per_second(&self) -> f64 {
+        self.routes.rate_of_branches(self.wanted().map(|(id, _)| self.branch_of(id)).collect())
     }
 
     pub fn branch_of(&self, stream: StreamId) -> Group {
