@@ -12,7 +12,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 [source-specific multicast](source-specific-multicast.md) · [counters](counters-from-outside.md) ·
 [finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md)
 
-**The evidence.** [The checker](checker.md) · [the simulator](simulator.md) · [the swarm](swarm.md) ·
+**The evidence.** [The checker](checker.md) · [the simulator](simulator.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
 [real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·
 [the audit](audit.md), [its runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
 [scoring against physics](scoring.md)

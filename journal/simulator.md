@@ -55,9 +55,9 @@ took two and a half times as long as at 30. Use no more threads than there are i
 
 ## What it does not model
 
-- Timers are exact unless `--timer-tick-us` is given, and waking costs nothing. Real runs found a catch-up pacer whose
+- Timers are exact unless `--timer-tick-us` is given, and waking costs nothing without `--wake-us`. Real runs found a catch-up pacer whose
   burst was shorter than a real thread's sleep, which the simulator could not see. The flag was added for that.
 - A publisher's application and its sending thread share one core, and it does not hear its own multicast.
-- A socket's buffer counts wire bytes; a kernel counts the memory behind them, and holds fewer.
+- A socket's buffer counts wire bytes; a kernel counts the memory behind them, and holds fewer. `--kernel-sockets` does as it does.
 - A link is at least 1 µs long and a join takes at least one link's delay. A report says when it had to raise either.
 - When a fault changes a link's speed, packets already queued leave at the old one.
