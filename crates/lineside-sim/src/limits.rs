@@ -51,6 +51,16 @@ impl Watchdog {
         }
     }
 
+    /// Under a memory cap, hands freed memory back to the kernel. glibc keeps it for the thread that allocated it, so
+    /// the records and their judging would otherwise come on top of all that the run used.
+    pub fn release_freed_memory(&self) {
+        #[cfg(target_env = "gnu")]
+        if self.limits.memory_bytes.is_some() {
+            // SAFETY: it takes the allocator's locks, and touches only memory that is free.
+            unsafe { libc::malloc_trim(0) };
+        }
+    }
+
     fn look(&self) -> Option<Limit> {
         let Limits { memory_bytes, wall, packets } = self.limits;
         let is_over = |cap: &u64| kib_field("/proc/self/status", "VmRSS:").is_some_and(|bytes| bytes > *cap);

@@ -20,6 +20,9 @@ use crate::{Moment, Options, Outcome};
 /// How often progress is reported and, once the feeds have stopped, the desks are asked whether they have everything.
 const STRIDE: Nanos = 100 * MILLISECOND;
 
+/// Handing memory back walks the whole heap, so it is done only a few times.
+const HOSTS_BETWEEN_RELEASES: usize = 64;
+
 pub(crate) struct World {
     plan: Arc<Plan>,
     layout: Layout,
@@ -153,7 +156,12 @@ impl World {
             run.traffic.push(HostTraffic { host, down: down.carried.total(), up: up.carried.total() });
             costs.side(self.plan.hosts[host].processes[0]).queue_drops += up.overflowed + down.overflowed;
             processes.into_iter().for_each(|process| process.finish(&mut run));
+            if host % HOSTS_BETWEEN_RELEASES == 0 {
+                self.watchdog.release_freed_memory();
+            }
         }
+        drop(self.store);
+        self.watchdog.release_freed_memory();
         run.usage.iter().for_each(|usage| costs.add_counters(usage));
         run
     }
