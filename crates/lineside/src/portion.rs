@@ -5,7 +5,7 @@ use std::time::Duration;
 use lineside_proto::Instant;
 
 /// About how long the application should take over a batch.
-const BATCH_TIME: Duration = Duration::from_millis(10);
+pub(crate) const BATCH_TIME: Duration = Duration::from_millis(10);
 
 /// An application that suddenly takes a millisecond for each has finished these before any is too old.
 const MOST_EVENTS: usize = 256;
@@ -29,11 +29,29 @@ impl Portion {
         self.events
     }
 
-    /// The application is back for more, after a batch of so many.
-    pub(crate) fn note_return(&mut self, now: Instant, events: usize) {
-        if events > 0 {
-            let affordable = BATCH_TIME.div_duration_f32(now - self.lent_at) * events as f32;
-            self.events = (affordable as usize).clamp(1, MOST_EVENTS);
+    /// The application is back for more, after so many messages. Notices are quickly dealt with, so they show nothing
+    /// of its speed, and one quick batch shows little.
+    pub(crate) fn note_return(&mut self, now: Instant, messages: usize) {
+        if messages > 0 {
+            let affordable = BATCH_TIME.div_duration_f32(now - self.lent_at) * messages as f32;
+            self.events = (affordable as usize).clamp(1, MOST_EVENTS.min(2 * self.events));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_shrinks_at_once_and_grows_by_doubling() {
+        let (mut portion, mut now) = (Portion::new(), Instant::default());
+        let sizes = [1, 1, 1, 1, 1, 20_000, 1, 1].map(|micros_each| {
+            let size = portion.lend(now);
+            now += Duration::from_micros(micros_each) * size as u32;
+            portion.note_return(now, size);
+            size
+        });
+        assert_eq!(sizes, [16, 32, 64, 128, 256, 256, 1, 2]);
     }
 }

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::io::ErrorKind;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lineside_proto::{
@@ -16,7 +17,7 @@ use crate::deafness::Deafness;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
-use crate::portion::Portion;
+use crate::portion::{BATCH_TIME, Portion};
 use crate::transport::{BATCH, Multicast, Transport};
 use crate::{Config, Result, SocketCounters, sys};
 
@@ -32,6 +33,8 @@ pub struct Subscriber {
     link: Link,
     /// Events that the last batch lent to the application.
     lent: usize,
+    /// The last of those, if the batch ended early. It is atomic so that a batch can go to another thread.
+    kept_back: AtomicUsize,
     portion: Portion,
     descriptor: Descriptor,
     page: CounterPage,
@@ -40,11 +43,16 @@ pub struct Subscriber {
 }
 
 /// The events of one [`Subscriber::poll`], borrowed until the next call. That call discards them, read or not.
-#[derive(Clone)]
+///
+/// If the application is slow over it, it ends early, so that `Behind` can come. The next call then has the rest.
 #[must_use = "the next poll discards these events"]
 pub struct Batch<'a> {
     events: Events<'a>,
     left: usize,
+    /// When the subscriber has work to do again. Its descriptor is readable from then on.
+    due_back_at: Instant,
+    has_begun: bool,
+    kept_back: &'a AtomicUsize,
 }
 
 impl Subscriber {
@@ -67,7 +75,7 @@ impl Subscriber {
         let page = CounterPage::new(&config.bus, None, link.transport.local_address(), counters);
         let now = clock::now();
         let (portion, load, deafness) = (Portion::new(), Load::new(now), Deafness::new(now));
-        Ok(Self { protocol, link, lent: 0, portion, descriptor, page, load, deafness })
+        Ok(Self { protocol, link, lent: 0, kept_back: AtomicUsize::new(0), portion, descriptor, page, load, deafness })
     }
 
     /// Asks for everything published from now on, by any publisher, on the topics that match `pattern`.
@@ -79,8 +87,8 @@ impl Subscriber {
     /// Like [`subscribe`](Self::subscribe), but starts up to `rewind` ago, as far as the publishers' windows reach.
     /// It does not go back in a stream that another subscription already follows.
     pub fn subscribe_from(&mut self, pattern: &str, rewind: Duration) -> Result<SubscriptionId> {
-        self.take_back_events();
         let now = clock::now();
+        self.take_back_events(now);
         let id = self.protocol.subscribe(now, pattern, rewind)?;
         self.descriptor.wake_at(|| now);
         Ok(id)
@@ -90,8 +98,8 @@ impl Subscriber {
     ///
     /// A subscriber that is behind still gets what was published before the call, or notices for it.
     pub fn unsubscribe(&mut self, id: SubscriptionId) -> Result<bool> {
-        self.take_back_events();
         let now = clock::now();
+        self.take_back_events(now);
         let existed = self.protocol.unsubscribe(now, id);
         self.update_memberships();
         self.descriptor.wake_at(|| now);
@@ -107,8 +115,7 @@ impl Subscriber {
     /// Like [`poll`](Self::poll), but leaves any events beyond `limit` for the next call.
     pub fn poll_at_most(&mut self, limit: usize, timeout: Duration) -> Result<Batch<'_>> {
         let mut now = clock::now();
-        self.portion.note_return(now, self.lent);
-        self.take_back_events();
+        self.take_back_events(now);
         // Reading only when the application has taken everything is what bounds the queue of events.
         if self.pending() == 0 {
             now = self.work_until_events(now, timeout)?;
@@ -118,8 +125,10 @@ impl Subscriber {
         }
         self.lent = self.pending().min(limit).min(self.portion.lend(now));
         let has_more = self.lent < self.pending();
-        self.descriptor.wake_at(|| if has_more { now } else { self.next_deadline(now) });
-        Ok(Batch { events: self.protocol.events(now), left: self.lent })
+        let deadline = self.next_deadline(now);
+        self.descriptor.wake_at(|| if has_more { now } else { deadline });
+        let (events, due_back_at) = (self.protocol.events(now), deadline.max(now + BATCH_TIME));
+        Ok(Batch { events, left: self.lent, due_back_at, has_begun: false, kept_back: &self.kept_back })
     }
 
     /// How live the application's picture is of a topic, or of the worst that matches a pattern. It is `None` if no
@@ -147,8 +156,12 @@ impl Subscriber {
         self.protocol.events(Instant::default()).len()
     }
 
-    fn take_back_events(&mut self) {
-        self.protocol.consume_events(std::mem::take(&mut self.lent));
+    fn take_back_events(&mut self, now: Instant) {
+        let taken = std::mem::take(&mut self.lent) - std::mem::take(self.kept_back.get_mut());
+        // Notices of freshness are all at the front.
+        let first_message = self.protocol.events(now).take(taken).position(|it| matches!(it, Event::Message(_)));
+        self.portion.note_return(now, first_message.map_or(0, |first| taken - first));
+        self.protocol.consume_events(taken);
     }
 
     fn next_deadline(&self, now: Instant) -> Instant {
@@ -250,7 +263,8 @@ impl AsFd for Subscriber {
 }
 
 impl<'a> Batch<'a> {
-    /// The same events, with every age as of this call. It spares a reading of the clock for each message.
+    /// The same events, with every age as of this call. It spares a reading of the clock for each message, and so
+    /// never ends early.
     pub fn all_at_once(mut self) -> impl ExactSizeIterator<Item = Event<'a>> {
         self.events.set_time(clock::now());
         self.events.take(self.left)
@@ -258,7 +272,7 @@ impl<'a> Batch<'a> {
 
     /// Whether no events are left.
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.left == 0
     }
 }
 
@@ -267,17 +281,21 @@ impl<'a> Iterator for Batch<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Event<'a>> {
-        self.left = self.left.checked_sub(1)?;
-        self.events.set_time(clock::now());
+        let (left, now) = (self.left.checked_sub(1)?, clock::now());
+        // The first always comes, or an application that is slow to begin would never get any.
+        if std::mem::replace(&mut self.has_begun, true) && now > self.due_back_at {
+            self.kept_back.store(std::mem::take(&mut self.left), Relaxed);
+            return None;
+        }
+        self.left = left;
+        self.events.set_time(now);
         self.events.next()
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
-        (self.left, Some(self.left))
+        (0, Some(self.left))
     }
 }
-
-impl ExactSizeIterator for Batch<'_> {}
 
 /// One descriptor for a foreign event loop, readable when a datagram has come or a timer is due.
 struct Descriptor {

@@ -204,3 +204,58 @@ fn an_application_that_dawdles_sees_true_ages_and_is_told_before_its_next_batch(
         }
     });
 }
+
+/// Longer than any batch is meant to last.
+const SLOWLY: Duration = Duration::from_millis(40);
+
+/// Leaves 200 messages on their way to a subscriber whose application has been quick so far.
+fn with_a_backlog(test: impl FnOnce(Subscriber) + Send) {
+    on_two_hosts(0.0, |publisher, mut subscriber| {
+        subscriber.subscribe("a").unwrap();
+        let topic = publisher.declare("a").unwrap();
+        publisher.publish(topic, b"").unwrap();
+        collect(&mut subscriber, 1);
+        (0..200).for_each(|n| _ = publisher.publish(topic, &[n]).unwrap());
+        test(subscriber);
+    });
+}
+
+#[test]
+fn a_batch_ends_when_the_application_turns_slow_and_the_next_has_the_rest() {
+    with_a_backlog(|mut subscriber| {
+        let (began, mut payloads) = (Instant::now(), Vec::new());
+        while payloads.len() < 200 {
+            assert!(began.elapsed() < PATIENCE);
+            let mut has_been_slow = false;
+            for (_, payload) in subscriber.poll(Duration::from_secs(1)).unwrap().filter_map(message_of) {
+                assert!(!has_been_slow, "no notice could have come before {payload:?}");
+                has_been_slow = payload[0] % 50 == 3;
+                thread::sleep(SLOWLY * has_been_slow.into());
+                payloads.push(payload[0]);
+            }
+        }
+        assert!(payloads.into_iter().eq(0..200));
+    });
+}
+
+/// As C, Python and Java do, it takes each batch whole.
+#[test]
+fn a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_time() {
+    with_a_backlog(|mut subscriber| {
+        let (began, mut has_been_slow, mut is_behind) = (Instant::now(), false, false);
+        loop {
+            assert!(began.elapsed() < PATIENCE);
+            let events: Vec<_> = subscriber.poll(Duration::from_secs(1)).unwrap().all_at_once().collect();
+            is_behind |= events.iter().any(|event| matches!(event, Event::Behind(_)));
+            let messages = events.into_iter().filter_map(message_of).count();
+            assert!(messages <= 1 || !has_been_slow, "it was handed {messages} at once");
+            if messages > 0 {
+                if is_behind && has_been_slow {
+                    break;
+                }
+                thread::sleep(SLOWLY.max(Duration::from_millis(10) * messages as u32));
+                has_been_slow = true;
+            }
+        }
+    });
+}

@@ -100,12 +100,12 @@ impl Desk<'_> {
     /// Returns how many there were.
     fn take_events(&mut self, limit: usize, give_up_at: Nanos) -> anyhow::Result<usize> {
         let began = self.clock.now();
-        let events = self.bus.poll_at_most(limit, self.clock.until(give_up_at))?;
+        let events = self.bus.poll_at_most(limit, self.clock.until(give_up_at))?.all_at_once();
         let (now, count) = (self.clock.now(), events.len());
         if count == 0 {
             self.checker.polled(began);
         }
-        for event in events.all_at_once() {
+        for event in events {
             if !matches!(event, Event::Behind(_) | Event::Current(_) | Event::Deaf(_) | Event::Hearing) {
                 self.checker.polled(began);
             }
