@@ -26,7 +26,7 @@ pub(super) struct Pulse {
     /// How long we have listened without hearing it. Time when we were not running says nothing.
     quiet: Duration,
     /// The part of that of which nothing lies unread in our own socket. Only this is held against the publisher.
-    unheard: Duration,
+    pub unheard: Duration,
     /// Of the latest heartbeat. A welcome comes by another socket, and can be far ahead of it.
     beat_uptime: Duration,
     window: Duration,

@@ -25,10 +25,11 @@ impl Hearing {
         self.has_met_other_key = true;
     }
 
-    /// We have read everything that came in a further `listened`.
-    pub fn review(&mut self, hears_a_publisher: bool, listened: Duration) -> Option<Notice> {
-        if hears_a_publisher {
-            return std::mem::take(self).told.map(|_| Notice::Hearing);
+    /// We have read everything that came in a further `listened`. Of the publishers that are not yet silent, the one
+    /// heard last has been `unheard` for so long, which counts if it is never heard again.
+    pub fn review(&mut self, unheard: Option<Duration>, listened: Duration) -> Option<Notice> {
+        if let Some(alone_for) = unheard {
+            return std::mem::replace(self, Self { alone_for, ..Self::default() }).told.map(|_| Notice::Hearing);
         }
         self.alone_for += listened;
         let why = if self.has_met_other_key { Deafness::OtherKey } else { Deafness::NoPublisher };
