@@ -26,6 +26,9 @@ const NAMES_WITHIN: Duration = ms(16);
 /// Two clocks are assumed to drift apart by less than one part in this many.
 const DRIFT: u32 = 2000;
 
+/// Two reviews.
+const LONGEST_UNREAD: Duration = ms(50);
+
 #[derive(Debug)]
 pub(super) struct Contact {
     pub address: SocketAddrV4,
@@ -35,6 +38,8 @@ pub(super) struct Contact {
     hello: Retry,
     /// A hello sent before this does not carry the latest news.
     news_at: Instant,
+    /// When the subscriber was last known to be reading.
+    pub reviewed_at: Instant,
     /// Every subscriber hears a publisher's news at the same moment, and each answers this much later.
     stagger: Duration,
     round_trip: Duration,
@@ -63,6 +68,7 @@ impl Contact {
             hello: Retry::at(greets_at),
             stagger,
             news_at: now,
+            reviewed_at: now,
             round_trip: Duration::ZERO,
             samples: [STALE_AFTER; 3],
             delay: Duration::ZERO,
@@ -152,7 +158,9 @@ impl Contact {
             self.clock = (now, welcome.uptime);
         }
         // Queues only ever add to a round trip, so a short sample is believed at once and a long one when it recurs.
-        let sample = now - sent_at;
+        // An answer that may have lain unread measures our own slowness, which would put off every retry.
+        let has_waited = self.token.is_some() && now - self.reviewed_at > LONGEST_UNREAD;
+        let sample = if has_waited { self.round_trip.min(now - sent_at) } else { now - sent_at };
         self.samples = [self.samples[1], self.samples[2], sample];
         self.round_trip = self.samples.into_iter().fold(sample, Duration::min);
         let is_unsettled = self.samples.iter().any(|&other| other > self.round_trip * 2 + ms(1));

@@ -255,6 +255,7 @@ impl Feed {
     pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, desk: &mut Desk) {
         let (was_silent, was_stale) = (self.pulse.is_silent(), self.is_stale());
         self.pulse.review(now, listened, read, &self.contact);
+        self.contact.reviewed_at = now;
         if self.is_over() {
             return;
         }
