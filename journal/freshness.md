@@ -62,6 +62,25 @@ A desk keeps each age, and each poll that left a topic current, that looks wrong
 those that a late publisher explains. With streams made to ignore their holes, 97 of 1,000 seeds of
 `swarm --promises-only` fail.
 
+## What the audit found
+
+Real processes, `make audit SCENE=slow SEED=9291083`. Each mend has a test that fails without it.
+
+| Seen | Cause | Mend |
+|---|---|---|
+| `Behind` was 0.2 s late at 0.8 ms a message, and 2.7 s at 20 ms | A batch of notices is handled quickly, which passed for a quick application, so the next had 256 messages | Only messages show its speed, and a batch may only double. This serves every language |
+| It was 1.7 s late at 1 s a message | No size can foresee that an application turns slow | A `Batch` reads the clock for each age anyway, so it ends when its time is up |
+| `Deaf` came 0.87 s after a cut | Its half second began when the last publisher became `Silent` | It begins with the last heartbeat |
+| `Silent`, of a healthy publisher, at a desk with a small socket | The desk had sent no fetch for a second. On the fake clock that happens when answers to hellos have waited for a slow application: the path looks long, and one lost answer is not asked for again in time | An answer that may have lain unread cannot lengthen the round trip |
+
+The longest wait for `Behind`, beyond the message in hand, went from 1,748 ms to 3, and the scene passes.
+
+For the last, we first let a desk beg however long its path seemed. Desks whose path had really become longer then lost messages.
+
+**Not mended.** A copied batch cannot end early. Python and Java could hand the rest back, at the price of a reading of the clock for each message, but C could not.
+And a topic that is declared during a cut has no `Behind` until its name comes. Calling `>` behind whenever a publisher is unheard would cover it, but then one
+crashed publisher would make every topic stale at every desk. Nor would it cover a publisher that *starts* during the cut. Both are limits in [promises.md](../docs/promises.md).
+
 ## What went wrong
 
 - The first test of a slow desk passed with the old rule for silence. Its toy network had one socket, so nothing overtook.

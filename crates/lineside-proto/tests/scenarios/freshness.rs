@@ -270,3 +270,50 @@ fn a_desk_that_hears_no_publisher_is_told_so_and_why() {
     let [nobody, other_key] = [Deafness::NoPublisher, Deafness::OtherKey].map(Sign::Deaf);
     assert_eq!(bus.screen(desk).signs, [nobody.clone(), other_key, Sign::Hearing, nobody]);
 }
+
+#[test]
+fn deafness_is_told_half_a_second_after_a_cut() {
+    for offset in (0..200).step_by(7) {
+        let (mut bus, _, desk) = Bus::pair();
+        bus.run(ms(offset));
+        bus.net.lose(|_| true);
+        bus.run(ms(440));
+        assert_eq!(bus.screen(desk).signs, [behind("a")]);
+        bus.run(ms(85));
+        assert_eq!(bus.screen(desk).signs, [behind("a"), Sign::Deaf(Deafness::NoPublisher)]);
+    }
+}
+
+/// The desk's own slowness made the path look long, so it did not ask again before it blamed the publisher.
+#[test]
+fn one_answer_that_a_slow_desk_lost_does_not_make_its_publisher_silent() {
+    for offset in (0..1000).step_by(100) {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.slow_down(desk, ms(300));
+        bus.keep_publishing(feed, "a", 100, ms(300));
+        bus.run(ms(6000));
+        bus.net.lose(|datagram| datagram.is_multicast && datagram.purpose != Purpose::Control);
+        bus.run(ms(3000 + offset));
+        bus.slow_down(desk, Duration::ZERO);
+        bus.publish(feed, "a", 1);
+        // As a full socket would.
+        bus.net.lose_next(2, Purpose::CatchUp);
+        bus.run(ms(2000));
+        assert!(!bus.story(desk).contains(&Silent(feed)), "{offset}");
+    }
+}
+
+/// Nothing can name a topic that the desk has never heard of, but nothing may call it current either.
+#[test]
+fn a_topic_declared_during_a_cut_is_never_called_current_and_is_behind_before_its_first_message() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose(|_| true);
+    bus.publish(feed, "b", 1);
+    bus.run(ms(1000));
+    assert_eq!(lag(&mut bus, desk, "b"), None);
+    assert!(lag(&mut bus, desk, ">").unwrap() >= ms(1000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "b");
+    assert!(bus.screen(desk).signs.contains(&behind("b")) && bus.screen(desk).oldest_unwarned <= LIMIT);
+}
