@@ -52,8 +52,8 @@ does nothing, so that any failure of `back_to_normal` is false (simulated, a few
 | The two windows, each as a whole | 24 of 3,000 |
 | The best half second afterwards with the worst before | 2 of 18,000 |
 
-The second is used under 100,000 packets. It keeps the 10%, and a bus that is stuck in a bad state is still caught, but a
-passing excess is not. Above that the windows are compared whole, as the rule says. That is not free of chance either. Of four
+The second was used for a while under 100,000 packets. It let any passing excess through, so [a second reader](audit-reviews.md)
+had it taken out, and the windows are compared whole, as the rule says. Larger worlds are not free of chance either. Of four
 workloads given the same empty fault (simulated, 54 subscribers, half rate), `burst-loss` failed with a p99.9 of 4.45 ms
 against 3.51, and `bursty`, `moving-hot-topics` and `rough/shared-outages` passed. The rule stands, and a failure prints the
 range of the half seconds on both sides: ranges that overlap point to chance.

@@ -184,14 +184,14 @@ fn packets_go_back_to_what_they_were() {
 }
 
 #[test]
-fn a_passing_excess_counts_only_where_packets_are_too_many_for_chance() {
+fn a_passing_excess_counts_however_few_the_packets() {
     let bus = delayed(bus("rate = 3000", 8, &[CUT]), 10.6, 10.9, MILLISECOND);
     let sending = |packets_per_tick| {
         let mut usage = Usage::new(Process::Publisher(0));
         (0..140).for_each(|tick| usage.sent(tick * 100 * MILLISECOND, Purpose::Data, packets_per_tick, 0));
         judge_stability(&bus.plan, &Run { usage: vec![usage], ..bus.run() }, Hold::Default)
     };
-    assert_broken(&sending(4_999), &[]);
+    assert_broken(&sending(4_999), &[BackToNormal]);
     assert_broken(&sending(5_000), &[BackToNormal]);
 }
 

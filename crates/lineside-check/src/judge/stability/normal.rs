@@ -15,9 +15,6 @@ use crate::usage::TICK;
 const TOLERANCE: f64 = 1.1;
 /// Or p99.9 may be this much later.
 const TOLERANCE_MS: f64 = 0.3;
-/// With fewer packets to go by, chance alone can take a run without faults beyond the tolerance. The excess must then
-/// be lasting: the best interval afterwards is compared with the worst before.
-const AMPLE_PACKETS: u64 = 100_000;
 /// With fewer, a p99.9 rests on under ten pairs.
 const FEWEST_PAIRS: u64 = 10_000;
 /// With fewer, one large message can double the count.
@@ -70,8 +67,7 @@ pub(super) fn judge(
         let [[low_before, high_before], [low_after, high_after]] = intervals.each_ref().map(|intervals| {
             intervals.iter().map(figure).fold([f64::INFINITY, 0.0], |[low, high], own| [own.min(low), own.max(high)])
         });
-        let [was, is] =
-            if before.packets >= AMPLE_PACKETS { [figure(&before), figure(&after)] } else { [high_before, low_after] };
+        let [was, is] = [&before, &after].map(figure);
         let ranges = format!(
             "{low_after:.digits$} to {high_after:.digits$} against {low_before:.digits$} to {high_before:.digits$}"
         );
@@ -85,7 +81,7 @@ pub(super) fn judge(
     } else if is > TOLERANCE * was * load.max(1.0) {
         failures.push(format!("packets a second were {words}"));
     }
-    let (was, is, words) = compare(|calm| calm.latencies.quantile_ms(0.999).unwrap_or(0.0), 2);
+    let (was, is, words) = compare(|calm| calm.latencies.quantile_ms(0.999).unwrap_or(f64::INFINITY), 2);
     if before.latencies.pairs() < FEWEST_PAIRS {
         pass_over("p99.9 being back to normal", "there are too few deliveries");
     } else if is > (TOLERANCE * was).max(was + TOLERANCE_MS) {
