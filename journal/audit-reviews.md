@@ -141,7 +141,7 @@ From 60df21d to 6b9b78c tests were only added, and the judge changed only as in 
 | `a_publisher_that_crashes_before_its_lanes_open_is_still_announced` | It guards the cure: it fails on 60df21d. It has only a near desk with no loss |
 | `a_desk_comes_back_if_it_hears_of_the_crowd_just_after_leaving` | It is the test that was missing above. It was only read |
 
-With the scene `slow`, the judge was wrong four times. Each was corrected before the scene joined the audit, and no second reader has checked these yet:
+With the scene `slow`, the judge was wrong four times. Each was corrected before the scene joined the audit:
 
 | It demanded | Why that was wrong | Now |
 |---|---|---|
@@ -149,3 +149,23 @@ With the scene `slow`, the judge was wrong four times. Each was corrected before
 | No `Deaf` while a closed publisher lingers | It has closed | It counts as heard until its close |
 | `Deaf` 500 ms after a feed's end, behind a full queue of 200 ms | Its packets were still arriving | 500 ms and the queue |
 | `Behind` for a topic declared during a cut | Its name cannot have come | From its first message or notice, or 500 ms of clear time after its declaration |
+
+A second reader found all four sound. The first two follow the documents, and excuse nothing in the older scenes. The third adds only the case's own queue. The fourth is now a stated
+limit of the bus, and `WarnedFirst` still binds such a topic's first message.
+
+The same reader checked what follows, up to 090ce7e. Two changes were weaker, and have been made strict again:
+
+| Change | Finding |
+|---|---|
+| The rules of [the narrow family](audit.md#the-narrow-family) | Sound. Backlog over spare capacity is d / (m − 1), a relapse fails, and a backlog is hopeless only if it needs a whole window. *Current* means no message over 250 ms late, as for `Behind`. What a stopped publisher makes up for cannot be prompt on any bus, and `CaughtUp` bounds it. But no case has a backlog that needs 4 to 10 s, so the edge of the window is not tried |
+| The audit accepts what comes after `unsubscribe` (43d7880, 090ce7e) | **Weaker.** The promise had changed, so the old rule was wrong. But any desk could now be given messages after the call, and none had to be given what it was owed. Now one with no trouble gets nothing, as before, and what was 250 ms old must be delivered or named. Each has a tampering |
+| The checker credits a dropped topic with what comes after it is taken up again (8f92b65) | As strict. A later visit pays only if it begins no later than the debt, its holes are judged, and a notice may not begin between two subscriptions. Both have a case that fails. It also waits for more |
+| The test of a closed pipe has a larger workload (492d166) | As strict: the first did not parse, and the assertions are the same |
+| The checker's tests tell `kept_promises` from `passed`; the rough workloads must parse too (74cf6b5) | Stricter. The old assertion stands under its new name, and a healthy desk's loss must now fail a run |
+| Under 100,000 packets, `back_to_normal` compared the best half second afterwards with the worst before (56cad07) | **Weaker,** since one good half second excused all the others. And at any size, no deliveries counted as a p99.9 of 0, not infinite. Both are undone. The rule [does fire by chance](scoring.md), but we know of no replacement that is as strict. Of small seeds 0 to 2,999, none failed, and now 141, 1161 and 2339 do |
+| A fault is within par if the spell that it is part of is (56cad07) | Accepted, though kinder: no desk can be current while the next fault lasts, and one late spell counts against all its faults |
+| The command's scenes skip `Behind`, `Current`, `Deaf` and `Hearing` (2137777) | As strict for every older event. The fake clock and `slow` judge the new ones |
+| The recordings' tests pick events by kind, not by place (2137777) | Stricter: the same nine events in order, and `behind` and `current` besides |
+| A draft of eight messages is cut six and two, not seven and one (2137777) | As strict: records grew by their stamps, the cut is still exact, and each stamp is checked |
+| New bytes in `wire.rs`; the dissector, the alerts, the fuzzer's rig and the scenarios' driver (2137777) | No expectation was dropped. The alerts' inputs follow their new gauges, and every scenario now checks ages |
+| 3503706 | It only added tests |

@@ -50,8 +50,8 @@ From the requirements, the README, [promises.md](../docs/promises.md), the other
 | 1. In order, once, whole | `InOrder`, `Genuine` | Numbers only rise, through overlapping and changing subscriptions. Topic and digest are what that epoch published |
 | Copies, reordering and recordings change nothing | `InOrder`, `Unmixed` | The same, at a desk whose cable is meddled with |
 | Streams count from 1; a refusal uses no number | `Numbered` | Of every call to `publish` |
-| Only what was asked for | `Wanted` | Of every message, and every notice that names a stream. After `unsubscribe` a message must be older than the call, and a notice must follow trouble |
-| 2. No silent gap, from the call to `subscribe` | `NoSilentGap` | Every owed message is delivered or named before its stream moves on or its epoch ends. That includes late topics and rewinds |
+| Only what was asked for | `Wanted` | Of every message, and every notice that names a stream. After `unsubscribe` nothing comes but through trouble, and a message must be older than the call |
+| 2. No silent gap, from the call to `subscribe` | `NoSilentGap` | Every owed message is delivered or named before its stream moves on or its epoch ends. That includes late topics, rewinds, and what was 250 ms old when its topic was dropped |
 | Notices are exact | `ExactNotice`, `NoHistory` | They name published messages, with the true cause. Nothing starts over 100 ms early |
 | Topics whose names never arrived are told of, as the stream `>` | `ExactNotice`, `Unmixed` | The epoch is over or has a twin, and has a stream that the desk was told nothing of, declared under 500 ms of clear time before. It comes once, and last. It settles no message, and stands in for no other notice, nor for `Silent` |
 | `Silent` within 500 ms; `Back` | `SilenceTold`, `SilenceTrue` | 500 ms of the desk's running time. No false alarm, and `Back` within 1 s |
@@ -446,3 +446,5 @@ The first of freshness, on 2137777 (`make audit SCENE=slow SEED=9291083`). No ag
 | `Deaf` comes about 0.87 s after a cut, where half a second is promised | Every scene with a cut of that length |
 | `Silent`, and `Back` 0.1 ms later, of a healthy publisher | Once in seven runs of `slow`, at the slow desk with a small socket, after a batch that took it 0.3 s |
 | A topic that is declared while a desk is cut off, or far behind in its socket, is not called behind, and neither is `>` | Up to 33 s, in `medley`. Nothing of such a topic is on the screen, so the judge allows it, as it does for promise 2 |
+
+The first three have since been [mended](freshness.md#what-the-audit-found), and the last is a stated limit.

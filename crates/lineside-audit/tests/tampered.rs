@@ -213,6 +213,14 @@ const TAMPERINGS: &[Tampering] = &[
     (Rule::InOrder, "two change places", |r| r.event(message(OLD, 50)).at += 150 * MS),
     (Rule::InOrder, "one comes after its notice", |r| r.add(CUT.1 + 1, message(OLD, 180))),
     (Rule::Wanted, "one comes after unsubscribing", |r| r.add(49 * SECOND, Fact::Unsubscribed { pattern: "signal.*" })),
+    (Rule::Wanted, "a desk with no trouble gets an older one after unsubscribing", |r| {
+        r.desk.retain(|line| line.at <= time_of(50) + MS || line.fact == Fact::Finished);
+        r.add(time_of(50) + MS / 2, Fact::Unsubscribed { pattern: "signal.*" });
+    }),
+    (Rule::NoSilentGap, "what a topic was owed when it was dropped never comes", |r| {
+        r.desk.retain(|line| line.at < CUT.0 + SECOND || line.fact == Fact::Finished);
+        r.add(CUT.0 + SECOND, Fact::Unsubscribed { pattern: "signal.*" });
+    }),
     (Rule::NoSilentGap, "one is skipped", |r| r.remove(message(OLD, 50))),
     (Rule::NoSilentGap, "the first after subscribing is skipped", |r| r.remove(message(OLD, 11))),
     (Rule::NoSilentGap, "the first of an epoch is skipped", |r| r.remove(message(NEW, 1))),
@@ -363,6 +371,16 @@ fn freeze(records: &mut Records) {
 fn a_faultless_bus_passes() {
     assert_eq!(Records::honest().broken(), []);
     assert_eq!(Records::honest_with_a_late_topic().broken(), []);
+}
+
+#[test]
+fn a_topic_that_is_dropped_during_a_cut_may_be_paid_afterwards() {
+    let mut records = Records::honest();
+    records.desk.retain(|line| line.at < CUT.0 + SECOND || line.fact == Fact::Finished);
+    records.add(CUT.0 + SECOND, Fact::Unsubscribed { pattern: "signal.*" });
+    records.add(CUT.1, loss(151, Some(160)));
+    let broken = records.broken();
+    assert!(!broken.contains(&Rule::Wanted) && !broken.contains(&Rule::NoSilentGap), "{broken:?}");
 }
 
 #[test]

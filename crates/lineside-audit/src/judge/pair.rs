@@ -89,7 +89,8 @@ impl<'a> Pair<'a, '_> {
                 }
                 let holds = interest.holds(message.topic);
                 if let Some(&hold) = holds.iter().rfind(|hold| self.is_owed(hold, message)) {
-                    // What is still on its way when the topic is dropped is owed no longer.
+                    self.check_parting(stream, message, hold, fate.is_some(), verdict, case);
+                    // No limit on time holds for what is still on its way when the topic is dropped.
                     let fate = fate.filter(|(at, _)| *at <= hold.dropped);
                     self.check_gap(stream, hold, fate.is_some(), moved_on, verdict, case);
                     self.check_times(message, hold, fate, verdict, case);
@@ -99,7 +100,7 @@ impl<'a> Pair<'a, '_> {
         }
     }
 
-    /// After a topic is dropped, a message may come only if it is older than the call, and a notice only through trouble.
+    /// After a topic is dropped, nothing may come but through trouble, and a message only if it is older than the call.
     fn is_parting(
         &self,
         interest: &mut Interest<'a>,
@@ -109,10 +110,32 @@ impl<'a> Pair<'a, '_> {
     ) -> bool {
         let mut dropped = |topic| interest.holds(topic).iter().map(|hold| hold.dropped).rfind(|&dropped| dropped < at);
         if fate == Fate::Delivered {
-            return dropped(message.topic).is_some_and(|dropped| message.offered < dropped);
+            let met = stream.declared.max(self.story.announced.unwrap_or(NEVER));
+            return dropped(message.topic).is_some_and(|dropped| {
+                let since = (dropped - TIME_TO_MEET).min(message.offered);
+                let had_trouble = met > since || !self.is_untroubled(since, at) || self.clear(since, at) < at - since;
+                message.offered < dropped && had_trouble
+            });
         }
         let mut since = stream.topics.iter().filter_map(|topic| Some(dropped(topic)? - TIME_TO_MEET));
         since.any(|since| self.clear(since, at) < at - since)
+    }
+
+    /// Dropping a topic does not cancel what was already 250 ms old. Within a window it is delivered or named.
+    fn check_parting(
+        &self,
+        stream: &Stream<'_>,
+        message: &Published<'_>,
+        hold: Hold,
+        is_settled: bool,
+        verdict: &mut Verdict,
+        case: impl Fn() -> String,
+    ) {
+        let Some(accepted) = message.accepted.filter(|_| !is_settled && hold.dropped < self.desk_end) else { return };
+        let is_old = self.desk_hardship.stopped.outside(accepted, hold.dropped) > CURRENT;
+        let knew_of_it = self.clear(stream.declared, hold.dropped + WINDOW) >= TIME_TO_MEET;
+        let had_time = self.clear(hold.dropped, self.desk_end) >= WINDOW + LONGEST_STALL;
+        verdict.check(Rule::NoSilentGap, !(is_old && knew_of_it && had_time), case);
     }
 
     pub fn is_owed(&self, hold: &Hold, message: &Published<'_>) -> bool {
