@@ -232,6 +232,7 @@ impl Feed {
     pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, room: Room, desk: &mut Desk) {
         let (was_silent, was_stale) = (self.liveness.is_silent(), self.is_stale());
         self.liveness.review(now, listened, read, &self.contact);
+        self.contact.reviewed_at = now;
         if self.is_over() {
             return;
         }

@@ -1,6 +1,6 @@
 //! The desks that catch up together, and the speed that their leases allow each shadow.
 //!
-//! A shadow goes as fast as its slowest member may be sent it. A desk far slower than the median is no member.
+//! A shadow goes as fast as its slowest member may be sent it. A desk far from the median is served alone.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
@@ -26,17 +26,24 @@ pub(super) struct Turnout {
 pub(super) struct Members {
     members: BTreeMap<SocketAddrV4, Member>,
     median_speed: f64,
-    /// When the lease lapses of each desk that is too slow for its crowd.
-    stragglers: BTreeMap<SocketAddrV4, Instant>,
+    /// When the lease lapses of each desk that its crowd does not suit.
+    outliers: BTreeMap<SocketAddrV4, Instant>,
 }
 
 impl Members {
-    pub fn can_keep_up(&self, speed: f64) -> bool {
+    /// Whether a desk is better off with the crowd: it can keep up, and would not go far quicker alone.
+    pub fn suits(&self, peer: SocketAddrV4, speed: f64) -> bool {
+        let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
+        let is_held_back = self.members.len() > 2 && speed * part_for_one_of(outliers) > 2.0 * self.median_speed;
+        self.can_keep_up(speed) && !is_held_back
+    }
+
+    fn can_keep_up(&self, speed: f64) -> bool {
         speed >= self.median_speed * SLOWEST_IN_CROWD
     }
 
     pub fn renew(&mut self, peer: SocketAddrV4, lapses_at: Instant, speed: f64, shadows: Vec<Group>) {
-        self.stragglers.remove(&peer);
+        self.outliers.remove(&peer);
         self.members.insert(peer, Member { lapses_at, speed, shadows });
     }
 
@@ -44,17 +51,17 @@ impl Members {
         self.members.remove(&peer);
     }
 
-    /// Returns the part of its lease that a desk too slow for its crowd may have. Together they get as much as two.
-    pub fn leave_behind(&mut self, peer: SocketAddrV4, lapses_at: Instant) -> f64 {
+    /// Returns the part of its lease that such a desk may have.
+    pub fn set_apart(&mut self, peer: SocketAddrV4, lapses_at: Instant) -> f64 {
         self.members.remove(&peer);
-        self.stragglers.insert(peer, lapses_at);
-        (2.0 / self.stragglers.len() as f64).min(1.0)
+        self.outliers.insert(peer, lapses_at);
+        part_for_one_of(self.outliers.len())
     }
 
     /// Forgets those whose leases have lapsed, and counts the rest.
     pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
         self.members.retain(|_, member| now < member.lapses_at);
-        self.stragglers.retain(|_, lapses_at| now < *lapses_at);
+        self.outliers.retain(|_, lapses_at| now < *lapses_at);
         let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
         let middle = speeds.len() / 2;
         self.median_speed =
@@ -68,4 +75,9 @@ impl Members {
         }
         shadows
     }
+}
+
+/// All the desks that are set apart get as much as two, or a crowd that fell apart would bring back a copy for each.
+fn part_for_one_of(outliers: usize) -> f64 {
+    (2.0 / outliers as f64).min(1.0)
 }

@@ -131,7 +131,7 @@ impl CatchUp {
         needed.dedup();
         let speed = lease / needed.iter().map(|shadow| self.weights[shadow]).sum::<f64>().max(1.0);
         let is_in_crowd = fetch.can_share && now < self.outlets[own].in_crowd_until;
-        let is_shared = is_in_crowd && self.members.can_keep_up(speed);
+        let is_shared = is_in_crowd && self.members.suits(peer, speed);
         let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > SMALL_DEBT_BYTES;
         credit::grant(&mut holes, fetch.credit as f64, window);
 
@@ -144,7 +144,7 @@ impl CatchUp {
                 self.members.renew(peer, lapses_at, speed, shadows.iter().map(|shadow| shadow.group).collect());
             }
             (true, false) => holes.clear(),
-            (false, _) if is_in_crowd => lease *= self.members.leave_behind(peer, lapses_at),
+            (false, _) if is_in_crowd => lease *= self.members.set_apart(peer, lapses_at),
             (false, _) => self.members.remove(peer),
         }
         // What is left has no shadow that the desk has joined.

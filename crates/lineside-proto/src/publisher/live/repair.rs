@@ -2,8 +2,8 @@
 //!
 //! Desks that lack different packets of a block can all use the same parity, so the lane sends as much fresh parity as
 //! the worst asker needs, as NORM does (RFC 5740 section 5.4.2). What was sent after an asker's echo counts towards that.
-//! An outage may be one desk's own, so its packets go to that desk alone until another's turns out to have begun
-//! with the same packet.
+//! An outage may be one desk's own, so its packets go to that desk alone until another's turns out to be
+//! the very same.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -72,7 +72,10 @@ impl Repairs {
         let most_saved = (history.len().min(2 * WIDEST_GAP) + usize::from(NAK_ATTEMPTS)) as f32;
         let (Request { peer, mut missing, echo, .. }, mut outcome) = (request, Outcome::default());
         let first = missing.first().filter(|_| request.is_of_outage).and_then(|&first| history.resends(first));
-        let is_private = first.is_some_and(|first| *first.first_lost_by.get_or_insert(peer) == peer);
+        let is_private = first.is_some_and(|first| {
+            let earlier = first.first_lost_by.replace((peer, missing.len()));
+            earlier.is_none_or(|(other, lost)| other == peer || lost != missing.len())
+        });
         while let Some(&first) = missing.first() {
             let block = history.block_of(first);
             let count = missing.iter().take_while(|number| block.contains(number)).count().max(1);

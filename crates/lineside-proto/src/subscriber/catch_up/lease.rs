@@ -76,9 +76,11 @@ impl Lease {
             Signal::Queued if cuts <= 1 => {}
             Signal::Queued | Signal::Lossy => self.rate *= CUT,
             Signal::Clear => {
-                self.clear_steps = self.clear_steps.map(|steps| steps.saturating_add(1));
+                self.clear_steps = self.clear_steps.map(|steps| steps + 1);
+                // If it has grown this long without meeting the limit, that has moved.
+                self.clear_steps.take_if(|steps| GROWTH.start() * f64::from(*steps) > *GROWTH.end());
                 let growth =
-                    self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
+                    self.clear_steps.map_or(1.0, |steps| GROWTH.start() * f64::from(steps));
                 // The constant part lets desks that share a link drift towards equal speeds.
                 let grown = self.rate.max(if self.clear_steps.is_none() { arrived } else { 0.0 }) * (1.0 + growth)
                     + self.first * GROWTH.start() / 3.0;

@@ -83,8 +83,9 @@ pub(super) struct CatchUp {
     affordable_debt: f64,
     /// The lease lately, as a part of the feed.
     speed: f64,
-    /// Leased bytes: since the last step, and still to come before the last fetch's credit is half spent.
+    /// Leased bytes: since the last step, since the debt began, and still to come before the last fetch's credit is half spent.
     arrived_bytes: usize,
+    paid_bytes: usize,
     half_credit_bytes: usize,
     reviewed_at: Instant,
     /// The publisher's, as of then.
@@ -115,6 +116,7 @@ impl CatchUp {
             affordable_debt: hold_bytes as f64 / 2.0,
             speed: 1.0,
             arrived_bytes: 0,
+            paid_bytes: 0,
             half_credit_bytes: 0,
             reviewed_at: now,
             uptime: Duration::ZERO,
@@ -167,6 +169,7 @@ impl CatchUp {
     #[inline]
     pub fn count_leased(&mut self, now: Instant, bytes: usize) {
         self.arrived_bytes += bytes;
+        self.paid_bytes += bytes;
         self.half_credit_bytes = self.half_credit_bytes.saturating_sub(bytes);
         if self.half_credit_bytes == 0 && self.fetcher.is_fetching() {
             self.fetcher.hurry(now);
@@ -207,7 +210,9 @@ impl CatchUp {
         // Until the switches have acted on its joins, a desk that is back on the lanes goes on fetching everything.
         let is_rejoining = self.has_moved_within(now, STEP * 3 / 2);
         let lacking = self.fetcher.poll(now, streams, (self.is_on_lanes() && !is_rejoining).then_some(patience));
-        self.is_shared &= !lacking.is_empty();
+        if lacking.is_empty() {
+            (self.is_shared, self.paid_bytes) = (false, 0);
+        }
         lacking
     }
 
@@ -239,11 +244,11 @@ impl CatchUp {
             Fetch { token, lease: lease as u64, credit: 0, echo, can_share, shadows, wants: List::default() };
         let mut credit = lease * (fetch.interval() * LEASE_TERM + round_trip).as_secs_f64();
         // Most debts are small, and should not wait for steps to pass. This window is paced by its own arrival.
-        let window = FIRST_WINDOW + self.arrived_bytes as f64;
+        let window = FIRST_WINDOW + self.paid_bytes as f64;
         let is_calm =
             self.lease.is_untried() && self.pressure.0 < Pressure::Strained && self.block_time == *BLOCK_TIMES.start();
-        if is_calm && !self.is_shared && credit < window {
-            (fetch.lease, credit) = ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window);
+        if is_calm && !self.is_shared && window < 8.0 * FIRST_WINDOW {
+            (fetch.lease, credit) = ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window.max(credit));
         }
         // What follows a lost packet has to be held. Beyond that, credit is a gamble, worth taking to span a round trip.
         let credit = credit.min(self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(self.hold_bytes));
