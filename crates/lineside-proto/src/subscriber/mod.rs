@@ -320,7 +320,7 @@ impl Subscriber {
         counters.off_lanes = live().filter(|feed| !feed.is_on_lanes()).count() as u64;
         counters.groups = self.desk.groups.count() as u64;
         counters.held_bytes = self.desk.hold.bytes() as u64;
-        self.desk.inbox.notices.extend(self.hearing.review(live().map(|it| it.pulse.unheard).min(), read.length));
+        self.desk.inbox.notices.extend(self.hearing.review(live().map(|it| it.liveness.unheard).min(), read.length));
         counters.deaf = self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });
     }
 
