@@ -132,6 +132,9 @@ pub(crate) const CROWD_SPAN: Duration = ms(500);
 /// A lease may be twice what arrives, so this part of the median is half of what most desks are getting.
 pub(crate) const SLOWEST_IN_CROWD: f64 = 0.25;
 
+/// Leases double each step, so a crowd that is still slow after this long will stay slow.
+pub(crate) const SPEED_FOUND_IN: Duration = ms(200);
+
 /// Four probes of a shadow can be lost by chance about never. A desk that hears none is deaf to it.
 pub(crate) const SHADOW_PROBE_INTERVAL: Duration = ms(40);
 pub(crate) const DEAF_AFTER: Duration = ms(200);

@@ -11,7 +11,7 @@ use crate::{Instant, Position};
 struct Asker {
     peer: SocketAddrV4,
     asked_at: Instant,
-    /// When its first hole was published.
+    /// When its widest hole was published.
     from: Instant,
     until: Instant,
 }
@@ -30,10 +30,11 @@ impl Asker {
 pub(super) struct Crowds(Vec<[Option<Asker>; 2]>);
 
 impl Crowds {
-    /// Takes in a fetch's holes, ordered by stream, and says whether two other desks share any stream's first.
+    /// Takes in a fetch's holes, ordered by stream, and says whether two other desks share any stream's widest.
     pub fn has_company(&mut self, now: Instant, peer: SocketAddrV4, holes: &[Want], window: &Window) -> bool {
+        let widest = |holes: &[Want]| holes.iter().copied().max_by_key(|hole| hole.until.seq - hole.from.seq);
         self.0.resize(window.stream_count(), [None; 2]);
-        holes.chunk_by(|a, b| a.stream == b.stream).map(|holes| holes[0]).fold(false, |has_company, hole| {
+        holes.chunk_by(|a, b| a.stream == b.stream).filter_map(widest).fold(false, |has_company, hole| {
             let published_at = |seq| window.published_at(hole.stream, seq).unwrap_or(now);
             let last = hole.until.seq - u64::from(hole.until.piece == 0);
             let until = if hole.until == Position::END { now + CROWD_SPAN } else { published_at(last) };

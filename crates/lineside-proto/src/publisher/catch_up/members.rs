@@ -4,8 +4,9 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
-use crate::tuning::SLOWEST_IN_CROWD;
+use crate::tuning::{SLOWEST_IN_CROWD, SPEED_FOUND_IN};
 use crate::{Group, Instant};
 
 #[derive(Debug)]
@@ -26,6 +27,9 @@ pub(super) struct Turnout {
 pub(super) struct Members {
     members: BTreeMap<SocketAddrV4, Member>,
     median_speed: f64,
+    /// How long there has been a crowd, as of the last census.
+    age: Duration,
+    gathered_at: Instant,
     /// When the lease lapses of each desk that its crowd does not suit.
     outliers: BTreeMap<SocketAddrV4, Instant>,
 }
@@ -34,7 +38,7 @@ impl Members {
     /// Whether a desk is better off with the crowd: it can keep up, and would not go far quicker alone.
     pub fn suits(&self, peer: SocketAddrV4, speed: f64) -> bool {
         let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
-        let is_held_back = self.members.len() > 2 && speed * part_for_one_of(outliers) > 2.0 * self.median_speed;
+        let is_held_back = self.age > SPEED_FOUND_IN && speed * part_for_one_of(outliers) > if crate::k('l') {2.0} else {4.0} * self.median_speed;
         self.can_keep_up(speed) && !is_held_back
     }
 
@@ -61,7 +65,11 @@ impl Members {
     /// Forgets those whose leases have lapsed, and counts the rest.
     pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
         self.members.retain(|_, member| now < member.lapses_at);
+        if self.members.len() < 3 {
+            self.gathered_at = now;
+        }
         self.outliers.retain(|_, lapses_at| now < *lapses_at);
+        self.age = now - self.gathered_at;
         let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
         let middle = speeds.len() / 2;
         self.median_speed =

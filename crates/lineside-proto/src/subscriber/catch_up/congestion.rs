@@ -62,6 +62,8 @@ pub struct Congestion {
     reviewed_at: Instant,
     delay: Duration,
     tolerated_delay: Duration,
+    /// The most lately. A queue that the lease overfills would go beyond it.
+    peak_delay: Duration,
     is_growing: bool,
     /// A cumulative sum of the losses that chance does not explain (Page's test).
     excess_losses: f32,
@@ -91,6 +93,7 @@ impl Congestion {
             reviewed_at: now,
             delay: Duration::ZERO,
             tolerated_delay: Duration::ZERO,
+            peak_delay: Duration::ZERO,
             is_growing: false,
             excess_losses: 0.0,
             recent_loss: 0.0,
@@ -123,6 +126,11 @@ impl Congestion {
     /// Whether loss is beyond chance at this very moment, or has been for more than a step.
     pub fn is_losing(&self) -> bool {
         self.excess_losses >= EXCESS_LOSSES || (self.cuts > 0 && self.excess_losses >= EXCESS_LOSSES / 2.0)
+    }
+
+    /// Whether a repair would only push something else out, or wait so long that every listener would ask for it.
+    pub fn is_congested(&self) -> bool {
+        self.is_losing() || (!crate::k('j') && self.cuts > 0 && self.delay > STEP)
     }
 
     pub fn cuts(&self) -> u8 {
@@ -176,7 +184,12 @@ impl Congestion {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let kept = (-elapsed.div_duration_f32(TOLERANCE_HALVES_IN)).exp2();
         (self.tolerated_delay, self.tolerated_loss) = (self.tolerated_delay.mul_f32(kept), self.tolerated_loss * kept);
+        self.peak_delay = self.peak_delay.mul_f32(kept).max(self.delay);
         self.is_idle = leased == Leased::Nothing && self.cuts == 0;
+        if self.bytes == 0 {
+            // Evidence of loss must fade even on a feed that has gone quiet, or nothing would be asked for again.
+            self.excess_losses /= 2.0;
+        }
         let arrived = std::mem::take(&mut self.bytes) as f64 / elapsed.max(STEP).as_secs_f64();
         self.rate += (arrived / f64::from(1.0 - self.recent_loss).max(0.1) - self.rate) / 2.0;
         self.peak_rate = if self.cuts == 0 { self.rate } else { self.peak_rate.max(self.rate) };
@@ -213,11 +226,12 @@ impl Congestion {
 
     /// A queue would have grown, drained or overflowed by now, and loss would have ended when so much less came.
     fn doubt(&mut self, signal: Signal, leased: Leased) -> Signal {
-        self.level_steps = if signal == Signal::Queued && !self.is_growing { self.level_steps + 1 } else { 0 };
+        let is_bounded = !self.is_growing || (!crate::k('h') && self.delay < self.peak_delay);
+        self.level_steps = if signal == Signal::Queued && is_bounded { self.level_steps + 1 } else { 0 };
         let is_unqueued = self.cuts > 1 && self.delay_after_gaps < EMPTY_QUEUE;
         let is_uncured = self.cuts > FRUITLESS_CUTS && leased == Leased::Everything && self.rate < self.peak_rate / 4.0;
         if self.level_steps >= FRUITLESS_CUTS {
-            self.tolerated_delay = self.delay * 3 / 2;
+            self.tolerated_delay = (self.delay * 3 / 2).max(if crate::k('h') {Duration::ZERO} else {self.peak_delay});
         } else if signal == Signal::Lossy && (is_unqueued || is_uncured) {
             (self.tolerated_loss, self.excess_losses) = (self.tolerated_loss.max(self.recent_loss * 1.5), 0.0);
         } else {

@@ -64,6 +64,12 @@ impl Lease {
         (self.rate, self.clear_steps) = (self.rate.max(self.first), None);
     }
 
+    /// The lanes are about to bring the feed again, so the lease no longer has to.
+    pub fn make_room_for_lanes(&mut self) {
+        self.rate = (self.rate - self.first).max(self.first / 2.0);
+        self.clear_steps = Some(0);
+    }
+
     pub fn review(&mut self, Step { signal, cuts, is_in_debt, arrived, affordable, floor }: Step) {
         (self.affordable, self.peak) = (affordable, arrived.max(self.peak * (1.0 - *GROWTH.start() * 3.0)));
         match signal {
@@ -80,12 +86,13 @@ impl Lease {
                 // If it has grown this long without meeting the limit, that has moved.
                 self.clear_steps.take_if(|steps| GROWTH.start() * f64::from(*steps) > *GROWTH.end());
                 let growth =
-                    self.clear_steps.map_or(1.0, |steps| GROWTH.start() * f64::from(steps));
+                    self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
                 // The constant part lets desks that share a link drift towards equal speeds.
                 let grown = self.rate.max(if self.clear_steps.is_none() { arrived } else { 0.0 }) * (1.0 + growth)
                     + self.first * GROWTH.start() / 3.0;
-                let limit = if is_in_debt { (2.0 * arrived.max(self.first)).max(self.rate) } else { 0.0 };
-                self.rate = grown.min(limit.max(self.first));
+                let usual = if self.clear_steps.is_none() || crate::k('m') { self.first } else { 0.0 };
+                let limit = if is_in_debt { (2.0 * self.peak.max(usual)).max(self.rate) } else { self.first };
+                self.rate = grown.min(limit);
                 self.clear_steps.take_if(|_| !is_in_debt && self.rate == self.first);
             }
         }

@@ -327,6 +327,9 @@ impl CatchUp {
         }
         (self.place, self.moved_at, self.earlier_debt) = (place, Some(now), f64::INFINITY);
         self.lease.start_over();
+        if place == Place::OnLanes {
+            self.lease.make_room_for_lanes();
+        }
         self.fetcher.start_over(now);
     }
 
@@ -341,6 +344,7 @@ impl CatchUp {
         let insisted = if self.is_shared && self.insisting.try_again(now) { to_keep_up } else { 0.0 };
         // Delay may be the path's own, and is never worth losing messages for.
         let to_beat_window = to_keep_up + 3.0 * self.debt.bytes / self.debt.window.max(STEP).as_secs_f64();
+        let to_beat_window = to_beat_window.max(self.debt.bytes_per_second * (LEAST_GAIN - 1.0));
         insisted.max(if signal == Signal::Queued {
             to_beat_window.min(2.0 * arrived.max(self.lease.peak()))
         } else {

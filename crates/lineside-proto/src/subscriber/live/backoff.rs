@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::time::{ms, us};
-use crate::tuning::STEP;
 
 /// A distant desk hears too late for its waiting to silence anyone, so no backoff is longer than this.
 const LONGEST: Duration = ms(5);
@@ -36,6 +35,6 @@ impl Backoff {
 
     /// How long to wait for the answer to a NAK. A repeat that comes too soon costs only itself.
     pub fn patience(self, attempts: u8) -> Duration {
-        (self.round_trip * 5 / 4 + self.delay).min(STEP) + us(100) * (1 << attempts)
+        self.round_trip * 5 / 4 + self.delay + us(100) * (1 << attempts)
     }
 }

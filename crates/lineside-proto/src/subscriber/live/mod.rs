@@ -96,7 +96,7 @@ impl Lanes {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.lanes.iter().map(Lane::nak_at).min().unwrap_or(Instant::NEVER).max(self.naks.ready_at())
+        self.lanes.iter().map(Lane::nak_at).min().unwrap_or(Instant::NEVER)
     }
 
     /// Writes a NAK if one is due, and returns its length.
@@ -108,13 +108,13 @@ impl Lanes {
         buffer: &mut [u8],
     ) -> Option<usize> {
         while let Some(lane) = self.lanes.iter_mut().min_by_key(|lane| lane.nak_at()) {
-            if now < lane.nak_at().max(self.naks.ready_at()) {
+            if now < lane.nak_at() {
                 break;
             }
             let Some(request) = lane.nak(now, bench) else { continue };
             // Repairs are not leased, so on a congested path they would only push out something else.
-            if bench.backoff.is_congested
-                || !self.allowance.try_spend(now, request.fresh as f32, QUIET_REPAIRS, WIDEST_GAP as f32)
+            if bench.backoff.is_congested || now < self.naks.ready_at()
+                || !self.allowance.try_spend(now, request.fresh.max(1) as f32, QUIET_REPAIRS, WIDEST_GAP as f32)
             {
                 lane.give_up();
                 continue;
