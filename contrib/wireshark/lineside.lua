@@ -15,7 +15,10 @@ local layouts = {
     Lane = { "group number", "number number", "listeners number", "sent_at time" },
     Data = { "lane Lane", "patience ?time", "record *record" },
     Parity = { "lane Lane", "span number", "row number", "symbol rest" },
-    Nak = { "token tag", "group number", "echo time", "is_repeat flag", "can_decode flag", "missing *number" },
+    Nak = {
+        "token tag", "group number", "echo time", "is_repeat flag", "can_decode flag", "is_of_outage flag",
+        "missing *number",
+    },
 
     Route = { "branch number", "trunk ?number" },
     StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route" },

@@ -66,7 +66,8 @@ impl Settings {
         let require = |holds, setting, limit| if holds { Ok(()) } else { Err(Error::BadSetting { setting, limit }) };
         let day = Duration::from_secs(86_400);
         topic::check_name(&self.bus)?;
-        require((2..=32_768).contains(&self.groups), "groups", "from 2 to 32,768")?;
+        // The last shadow must stay below 0xFFFF, which stands for unicast in a sealed datagram.
+        require((2..=32_767).contains(&self.groups), "groups", "from 2 to 32,767")?;
         require(
             (480..=65_507).contains(&self.max_datagram),
             "max_datagram",

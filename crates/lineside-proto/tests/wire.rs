@@ -83,7 +83,7 @@ fn probe_parity_and_nak() {
         is_of_outage: true,
         missing: list(&[127, 300]),
     };
-    is_written_as(Body::Nak(nak), 5, "TOKEN  05  c8 01  01  00  7f  ac 02");
+    is_written_as(Body::Nak(nak), 5, "TOKEN  05  c8 01  01  00  01  7f  ac 02");
 }
 
 #[test]

@@ -6,9 +6,10 @@ use lineside_proto::Group;
 
 /// The organisation-local scope, 239.192.0.0/14 (RFC 2365, section 6.2).
 const SCOPE: Ipv4Addr = Ipv4Addr::new(239, 192, 0, 0);
-const BLOCK_GROUPS: u32 = 1024;
+/// Room for the default number of groups, and for their shadows.
+const BLOCK_GROUPS: u32 = 2048;
 /// The last quarter of the scope is left as room for a bus with more groups than one block.
-const BLOCKS: u64 = 192;
+const BLOCKS: u64 = 96;
 /// Below Linux's ephemeral ports, so that no unrelated socket is handed ours.
 const FIRST_PORT: u16 = 20_000;
 const PORTS: u64 = 10_000;
@@ -27,7 +28,7 @@ impl Addresses {
     pub fn of_bus(name: &str) -> Self {
         let hash = xxhash_rust::xxh3::xxh3_64(name.as_bytes());
         Self {
-            first_group: Ipv4Addr::from_bits(SCOPE.to_bits() + (hash % BLOCKS) as u32 * BLOCK_GROUPS),
+            first_group: Ipv4Addr::from_bits(SCOPE.to_bits() + (hash / 2 % BLOCKS) as u32 * BLOCK_GROUPS),
             port: FIRST_PORT + ((hash >> 32) % PORTS) as u16,
         }
     }
@@ -45,12 +46,28 @@ impl Addresses {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
+    use crate::Config;
 
     /// Firewall rules and running processes depend on these.
     #[test]
     fn the_default_bus_never_moves() {
         assert_eq!(Addresses::of_bus("lineside").socket_address(Group(0)).to_string(), "239.192.136.0:27091");
+    }
+
+    #[test]
+    fn buses_that_begin_apart_share_no_address_even_with_their_shadows() {
+        let range = |bus| {
+            let config = Config { bus: format!("bus-{bus}"), ..Config::default() };
+            (config.addresses().first_group, config.addresses().address(config.last_group()))
+        };
+        let ranges = Vec::from_iter(BTreeSet::from_iter((0..2000).map(range)));
+        assert_eq!(ranges.len() as u64, BLOCKS);
+        for pair in ranges.windows(2) {
+            assert!(pair[0].1 < pair[1].0, "{pair:?}");
+        }
     }
 
     #[test]

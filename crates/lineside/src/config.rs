@@ -159,7 +159,7 @@ impl Config {
     pub fn validate(&self) -> Result<()> {
         self.protocol_settings().validate()?;
         let addresses = self.addresses();
-        let last_group = addresses.address(Group(self.groups - 1).shadow(self.groups));
+        let last_group = addresses.address(self.last_group());
         if !addresses.first_group.is_multicast() || !last_group.is_multicast() {
             let problem = format!(
                 "all {} groups, and as many again for catching up, must lie in 224.0.0.0/4; try 239.192.0.0",
@@ -167,7 +167,7 @@ impl Config {
             );
             return Err(Error::bad_setting("first_group", addresses.first_group, problem));
         }
-        if addresses.first_group.octets()[0] == 232 && self.sources.is_empty() {
+        if [addresses.first_group, last_group].iter().any(|it| it.octets()[0] == 232) && self.sources.is_empty() {
             let problem = "routers carry 232.0.0.0/8 only from named senders; list the publishers' hosts in `sources`";
             return Err(Error::bad_setting("first_group", addresses.first_group, problem));
         }
@@ -187,6 +187,11 @@ impl Config {
             first_group: self.first_group.unwrap_or(by_name.first_group),
             port: self.port.unwrap_or(by_name.port),
         }
+    }
+
+    /// The highest group that the bus may use, counting those for catching up.
+    pub fn last_group(&self) -> Group {
+        Group(self.groups.saturating_sub(1)).shadow(self.groups)
     }
 
     pub(crate) fn protocol_settings(&self) -> Settings {
@@ -324,6 +329,10 @@ mod tests {
             ("groups = 0", "groups"),
             ("first_group = '10.0.0.1'", "`first_group`"),
             ("first_group = '239.255.255.0'", "all 1024 groups"),
+            // In these three only the shadows are out of place.
+            ("first_group = '239.255.252.0'", "as many again"),
+            ("first_group = '231.255.252.0'", "`sources`"),
+            ("groups = 32768", "32,767"),
         ] {
             let error = read(text).unwrap_err();
             assert!(error.contains(expected), "{text}: {error}");

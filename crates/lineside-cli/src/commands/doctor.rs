@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lineside::Config;
-use lineside::transport::Group;
 
 use crate::doctor::{Finding, Verdict, host, neighbours, probe, querier};
 use crate::table::show;
@@ -45,7 +44,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     };
     if !arguments.json {
         let (addresses, Config { bus, ttl, .. }) = (config.addresses(), config);
-        let (first, last) = (addresses.first_group, addresses.address(Group(config.groups - 1).shadow(config.groups)));
+        let (first, last) = (addresses.first_group, addresses.address(config.last_group()));
         show(format_args!("Bus `{bus}`: groups {first} to {last}, port {}, ttl {ttl}\n", addresses.port))?;
     }
     let patience = |seconds| arguments.wait.unwrap_or(Duration::from_secs(seconds));

@@ -97,21 +97,22 @@ pub fn buffers(config: &Config) -> Finding {
     check.warning(format!("{detail}, so a short stall will overflow it"), cure)
 }
 
-/// Joins every group, but on the loopback interface: on the real one that would summon the whole bus's traffic.
+/// Joins every group and every shadow, since a desk that catches up can be in both. It uses the loopback interface: on
+/// the real one that would summon the whole bus's traffic.
 pub fn groups(config: &Config) -> Finding {
     let check = Check("groups");
     let Ok(mut transport) = Multicast::open(&Config { interface: Some("lo".to_owned()), ..config.clone() }) else {
         return check.skipped("the loopback interface is down", "ip link set lo up");
     };
-    let Some((held, error)) = (0..config.groups).find_map(|n| transport.join(Group(n)).err().map(|error| (n, error)))
-    else {
-        return check.ok(format!("one process can join all {}", config.groups));
+    let all = config.last_group().0 + 1;
+    let Some((held, error)) = (0..all).find_map(|n| transport.join(Group(n)).err().map(|error| (n, error))) else {
+        return check.ok(format!("one process can join all {all}, half of them for catching up"));
     };
     let cure = match error.raw_os_error().map(Errno::from_raw) {
         Some(Errno::EMFILE) => "raise the limit on open files: ulimit -n 4096, or LimitNOFILE=4096 in the unit",
         _ => "sysctl -w net.ipv4.igmp_max_memberships=20 net.ipv4.igmp_max_msf=10 net.core.optmem_max=131072",
     };
-    check.failure(format!("one process can join only {held} of {}: {error}", config.groups), cure)
+    check.failure(format!("one process can join only {held} of {all}: {error}"), cure)
 }
 
 fn sysctl(name: &str) -> Option<u64> {

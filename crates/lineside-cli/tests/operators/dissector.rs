@@ -137,6 +137,36 @@ fn it_reads_the_shadows_and_the_holes_of_a_fetch() {
     assert_eq!(packets[0], ["1029,1030", "9,11", ""]);
 }
 
+/// The kinds that no other capture here is sure to hold, and the flags of a NAK, which are rarely set.
+#[test]
+fn it_reads_the_rarer_packets() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("bus.pcapng");
+    let _dumpcap = capture(&host, "lo", &file);
+    let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+    let packet = |kind, fields: &[&[u8]]| [&[b'L', VERSION, kind][..], &[7; 8], &fields.concat()].concat();
+    let lane = [5, 30, 2, 100];
+    let packets = [
+        (packet(2, &[&lane, &[0], &[1, 6, 9, 1, b'x']]), "Resend group=5 number=30 records=1"),
+        (packet(3, &[&lane]), "Probe group=5 number=30"),
+        (packet(4, &[&lane, &[12, 7, 0xde, 0xad]]), "Parity group=5 number=30 span=12"),
+        (packet(5, &[&[8; 8], &[5, 100], &[0, 0, 1], &[27, 29]]), "Nak group=5 missing=27 (+1)"),
+        (packet(23, &[&[10, 20, 2], &[0, 30, 4, 7]]), "Digest"),
+    ];
+    assert!(packets.iter().all(|(bytes, _)| Packet::parse(bytes).is_ok()));
+    let dissected = eventually("they are captured", || {
+        packets.iter().for_each(|(bytes, _)| _ = socket.send_to(bytes, "127.0.0.1:40000").unwrap());
+        let fields = ["_ws.col.Info", "lineside.malformed", "lineside.is_of_outage", "lineside.newest"];
+        (file.metadata().ok()?.len() > 2000).then(|| dissect(&file, fields))
+    });
+    let read = |summary| dissected.iter().find(|it| it[0] == summary).unwrap_or_else(|| panic!("{dissected:?}"));
+    let [.., nak, digest] = packets.map(|(_, summary)| read(summary));
+    assert!(dissected.iter().all(|it| it[1].is_empty()), "{dissected:?}");
+    // Wireshark 4.2 changed how it prints a flag.
+    assert!(["1", "True"].contains(&&*nak[2]), "{nak:?}");
+    assert_eq!(digest[3], "30,7");
+}
+
 #[test]
 fn it_knows_every_kind_of_packet_that_the_library_does() {
     let is_known = |&kind: &u8| {

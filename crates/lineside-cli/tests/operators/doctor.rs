@@ -142,8 +142,8 @@ fn limits_that_stop_a_desk_joining_its_groups() {
         let out = host.shell(&format!("ulimit -n {limit}; {LINESIDE} doctor --json --wait 10ms || true")).unwrap();
         Findings(parse_lines(&out))
     };
-    assert!(with_files(40).expect("groups", "failure", "of 1024").contains("ulimit"));
-    with_files(1024).expect("groups", "ok", "all 1024");
+    assert!(with_files(40).expect("groups", "failure", "of 2048").contains("ulimit"));
+    with_files(1024).expect("groups", "ok", "all 2048");
     host.shell("echo 0 > /proc/sys/net/ipv4/igmp_max_memberships").unwrap();
     assert!(with_files(1024).expect("groups", "failure", "only 0").contains("igmp_max_memberships"));
 }
