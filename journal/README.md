@@ -1,12 +1,25 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, and what we got wrong.
+One file for each decision: the problem, the options with their numbers, and what we got wrong. Each names files and gives figures as they were
+when it was written. [docs/architecture.md](../docs/architecture.md) describes the code as it is.
 
-**The protocol.** [Two layers](two-layers.md) · [the baseline](baseline.md) · [parity](parity.md) ·
-[the erasure code](erasure-codec.md) · [backoff](backoff.md) · [the topic map](topic-map.md) · [catch-up](catch-up.md) and
-[its collapse](catch-up-collapse.md) · [the pace](pace.md) · [the rerun](rerun.md) · [the jam](jam.md) · [narrow links](narrow-links.md) · [the mass start](mass-start.md) · [herds](herds.md) · [thrift](thrift.md) · [a saturated publisher](saturated-publisher.md) · [the repair storm](repair-storm.md) ·
-[fetching when hard pressed](hard-pressed.md) · [epochs](epochs-without-clocks.md) · [the join point](join-point.md) · [restarts and dropped topics](restarts-and-dropped-topics.md) ·
-[hostile networks](hostile-networks.md) · [freshness](freshness.md)
+## Ten to read first
+
+1. [Two layers](two-layers.md): promises are kept on streams, so that lanes are free to be fast and to fail.
+2. [Parity by deadline](parity.md): why the tail is a millisecond when somebody loses nearly every packet.
+3. [One recovery design](one-recovery.md): five invariants, leases and shadows, in place of a mechanism for each failure.
+4. [Trunks and branches](topic-map.md): 2,000 topics on 1,024 groups, with nobody in charge.
+5. [Backoff](backoff.md): desks wait before a NAK only when their losses are shared.
+6. [Epochs without clocks](epochs-without-clocks.md): how a restart is told from a straggler.
+7. [The join point](join-point.md): a subscription begins at a time, so a lost first message is a gap like any other.
+8. [Freshness](freshness.md): why an old screen cannot pass for a live one.
+9. [Scoring against physics](scoring.md): what counts as a good recovery, given the links and cores.
+10. [The audit](audit.md): the promises checked from outside, and what that found.
+
+## The rest
+
+**The protocol.** [The baseline](baseline.md) · [the erasure code](erasure-codec.md) · [herds](herds.md) · [a saturated publisher](saturated-publisher.md) ·
+[restarts and dropped topics](restarts-and-dropped-topics.md) · [hostile networks](hostile-networks.md)
 
 **The library.** [Sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
 [source-specific multicast](source-specific-multicast.md) · [counters](counters-from-outside.md) ·
@@ -14,5 +27,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 **The evidence.** [The checker](checker.md) · [the simulator](simulator.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
 [real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·
-[the audit](audit.md), [its runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
-[scoring against physics](scoring.md)
+[the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
+[measurements up to `round-1`](first-measurements.md)
+
+**The recovery that was replaced.** [Catch-up](catch-up.md) and [its collapse](catch-up-collapse.md) · [the repair storm](repair-storm.md) · [the pace](pace.md) ·
+[the rerun](rerun.md) · [the jam](jam.md) · [narrow links](narrow-links.md) · [the mass start](mass-start.md) · [thrift](thrift.md) ·
+[fetching when hard pressed](hard-pressed.md)

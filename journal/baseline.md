@@ -47,7 +47,7 @@ With five listeners a topic, no lane gets parity, so the two repair alike. The l
 
 ## Scaled down, on real processes
 
-On kernel multicast all five kept every promise: see [real runs](real-runs.md), and `docs/performance.md` for the
+On kernel multicast all five kept every promise: see [real runs](real-runs.md), and [the first measurements](first-measurements.md) for the
 comparison with the present protocol.
 
 Over the fabric on one busy machine (`--rate-div 200 --desk-div 100`), the five were run twice and nine runs passed. The

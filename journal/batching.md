@@ -48,7 +48,7 @@ rightly failed, so it was not kept. Such lanes are still sent, but since 4ca7bca
 The desk benchmark ran the desk among 80 threads of publishers and the CPUs that play the switches, wherever the kernel put it. With twice the load, a profile showed
 28% of the desk's time going to the switches' interrupts, and all four runs fell behind (0.74 to 1.28 cores). The workload format gives a desk
 a core of its own, and `--pin-desks` now does. Four runs then took 0.54 to 0.71 of a core, and one fell behind for a second. Pinned runs have had longer tails at the normal load, for a reason not found. That is a change in the measurement
-and not in the bus, so [both are reported](../docs/performance.md#speed-on-real-sockets-and-against-other-systems). Of what is left, about a fifth is our
+and not in the bus, so [both are reported](first-measurements.md#speed-on-real-sockets-and-against-other-systems). Of what is left, about a fifth is our
 code, a tenth is the lab's checker, and the rest is the kernel.
 
 ## A better mapping for the peers

@@ -1,5 +1,7 @@
 # A crowd that falls behind together must not be served one by one
 
+> Replaced by [one recovery design](one-recovery.md): desks that lack the same messages now share sweeps on shadows, in place of convoys.
+
 ## The problem, and how we knew
 
 On 200 real machines with all 1,080 subscribers at a tenth of the rate (8e31152), four of the five complete runs lost

@@ -1,6 +1,6 @@
 # The fabric, and a thousand desks on real machines
 
-The runs and their verdicts are in `docs/performance.md`. This is why the fabric is as it is, and what went wrong.
+The runs and their verdicts are in [the first measurements](first-measurements.md). This is why the fabric is as it is, and what went wrong.
 
 ## What the machines could do
 
@@ -82,5 +82,5 @@ delay shows. Times are in ms.
 
 `bench/broker/client.c` against three nats-server 2.9.10, with the stock C client 3.4.1. The load was one that it carried
 without loss: 30,000 msg/s in, 144,000 out to 32 desks. The servers had 2 cores each, or 4 for the killed process. With 2,
-the two survivors were fully busy after a failure. The figures are in `docs/performance.md`. What surprised us: a killed
+the two survivors were fully busy after a failure. The figures are in [the first measurements](first-measurements.md). What surprised us: a killed
 process is the broker's easy case. A machine that goes quiet is noticed only by pings, which by default come every two minutes.

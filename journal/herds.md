@@ -1,5 +1,7 @@
 # What every desk asks at once
 
+> Partly replaced by [one recovery design](one-recovery.md): echoes took the place of the allowance for delay, and leases that of the rate for history. The announcements remain.
+
 **The problem.** The audit failed in `jam` with a key: a message took 348 ms where 250 are allowed. In that run the desks had started late, just as two
 publishers each declared a topic that all 72 wanted. We cut the scene down to its first 2.9 s, and 3 runs of 23 failed, so it was no accident. We had tuned
 [the mass start](mass-start.md) without a key, whose 40 bytes a packet were enough to use up its margin.

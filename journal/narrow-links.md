@@ -1,5 +1,7 @@
 # Telling a queue from a long path, and getting a crowd through a narrow one
 
+> Replaced by [one recovery design](one-recovery.md): each desk now tells a queue from a long path by whether cutting its lease helps.
+
 **The problem.** The audit found that 20 desks lost messages when their path became 80 ms longer. [The jam](jam.md) took that for a queue, and held
 its ration at a quarter of the feed for good. We had patched one delay and left the others. So this time we first drew the whole map, on the fake clock: 24 desks,
 a rewind or a cut of 3 s, seven delays from 8 to 400 ms, and six shapes of step, ramp and swing. **Desks lost messages in 57 cases of 168.** With the jam switched off,

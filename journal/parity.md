@@ -1,5 +1,7 @@
 # Parity by deadline
 
+> Partly replaced by [one recovery design](one-recovery.md): blocks now lengthen by the median listener's pressure, and not by its count of groups. The rest remains.
+
 **The problem.** With 1,000 desks each losing its own 1%, somebody misses nearly every packet. Backoff has nothing to
 suppress, a publisher hears 40,000 NAKs a second, and it resends almost everything. A quiet lane is worse, because
 nothing follows a lost packet to expose it.

@@ -23,7 +23,7 @@ two readings of the clock:
 | A desk pauses, another loses 20% | 433 | 24,831 | 62,463 | 113 | 469 | 1,047 |
 
 The intake's single worst call in the first row took 495 ms, against 10 ms for the mutex. On that machine we could not tell a
-descheduled caller from a descheduled holder of the lock. [docs/performance.md](../docs/performance.md) has figures from a quieter one.
+descheduled caller from a descheduled holder of the lock. [The first measurements](first-measurements.md) have figures from a quieter one.
 
 **Choice.** The intake. It also moves the window's page faults, and the packing of packets, off the caller's thread.
 

@@ -1,5 +1,7 @@
 # Multicast repair has a limit
 
+> Replaced by [one recovery design](one-recovery.md): NAKs are now answered with parity from an allowance that each lane earns, and the rest is fetched under a lease.
+
 **The problem.** `burst-loss.toml` at full size ran out of memory, and scaled down it passed. Totals could not say why, so the
 simulator got `--timeline`, and the fourth line of its output did. Desks that lose 2 ms at a time get nothing from parity, and among
 a lane's 150 listeners somebody has missed nearly every packet. Publishers multicast more repairs than data. The busiest desks'
@@ -32,7 +34,7 @@ All figures are simulated at full size, for the first second or two of the feed,
 | The same, for all 10 s | 201 | 47 | 77 | 0.44 |
 
 Half of the budget's burst is now kept for repairs that serve many (e8718f3), because a rack's outage spent it all on the first few
-desks to ask. [The results](../docs/performance.md) have the whole workload after that.
+desks to ask. [The results](first-measurements.md) have the whole workload after that.
 
 ## What we got wrong
 

@@ -1,5 +1,7 @@
 # When everybody is behind, the lanes go back
 
+> Replaced by [one recovery design](one-recovery.md): lanes never go back, and a crowd of any size catches up on shadows.
+
 **The problem.** Cut all publishers off from all desks for a second, as a restart of the core switch would. Every desk leaves every
 lane, and nothing brings them back. Unicast would take 75 million packets a second where the publishers have 9. Forty convoys together
 bring each desk the whole bus, 545,000 packets a second just to stand still. With only a quarter of the desks, the backlog shrank by 7%

@@ -1,5 +1,7 @@
 # Stalls that the simulator's checker let pass
 
+> The pace and the catch-up group that these cures mended were replaced by the leases and shadows of [one recovery design](one-recovery.md).
+
 The checker judges promises, and a notice that comes after the window breaks none. So a subscriber can lose messages
 that it could have had, or freeze, and still pass. These were found by reading the code for ways to get stuck and then
 writing the case under a fake clock (`crates/lineside-proto/tests/scenarios`). Figures are from that toy network, which
