@@ -1,5 +1,8 @@
 //! Enough subscribers for parity, trunks, moving maps and shared catch-up, none of which a promise may depend on.
 
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use lineside_proto::wire::{Body, Fetch, List, Want};
@@ -105,6 +108,15 @@ fn a_subscriber_that_cannot_be_heard_is_never_stale_without_being_told() {
 
 #[test]
 fn a_close_does_not_wait_for_a_crowd_and_what_it_skips_is_fetched_or_named() {
+    close_on_a_crowd(false);
+}
+
+#[test]
+fn a_close_does_not_wait_for_a_crowd_that_is_on_the_shadows() {
+    close_on_a_crowd(true);
+}
+
+fn close_on_a_crowd(is_on_shadows: bool) {
     let mut bus = Bus::new();
     bus.settings.groups = 2;
     let desks: Vec<_> = (0..80).map(|_| bus.start_subscriber("a")).collect();
@@ -118,6 +130,13 @@ fn a_close_does_not_wait_for_a_crowd_and_what_it_skips_is_fetched_or_named() {
     assert!(bus.settled(desks[0], feed, "a").end() < bus.published(feed, "a").end(), "catch-up should be under way");
 
     bus.net.heal();
+    if is_on_shadows {
+        while bus.publisher(feed).0.counters().catch_up_shared < 3 {
+            assert!(bus.now() < ms(6000), "the crowd should be served together");
+            bus.run(Duration::from_micros(100));
+        }
+        assert!(bus.settled(desks[0], feed, "a").end() < bus.published(feed, "a").end(), "and still be behind");
+    }
     bus.close(feed);
     bus.run(bus.settings.close_linger + ms(50));
     let (publisher, now) = bus.publisher(feed);
@@ -167,6 +186,49 @@ fn a_small_hole_does_not_wait_behind_history_that_is_giving_way() {
     bus.assert_got_all(desks[0], feed, "live");
 }
 
+/// The same, where it is each desk's port, of 250 KB/s with a queue of 20 ms, that holds the history back.
+#[test]
+fn a_small_hole_does_not_wait_behind_history_that_fills_the_port() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.declare(feed, "live", &["live"]);
+    bus.publish(feed, "a", 3000);
+    let desks: Vec<_> = (0..20).map(|_| bus.start_subscriber("nothing")).collect();
+    bus.run(ms(1000));
+    bus.net.lose(|it| matches!(it.purpose, Purpose::Data | Purpose::Parity | Purpose::Repair));
+    let run = narrow_the_ports(&mut bus, feed);
+    run(&mut bus, 100);
+    desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "a", ms(3000)));
+    run(&mut bus, 200);
+    bus.subscribe(desks[0], "live", NOW);
+    bus.publish(feed, "live", 1);
+    run(&mut bus, 400);
+    bus.assert_got_all(desks[0], feed, "live");
+    assert!((1..3000).contains(&bus.settled(desks[0], feed, "a").count()), "the history was not held back");
+}
+
+/// Returns what must then run the bus, for so many milliseconds, since the ports need the time.
+fn narrow_the_ports(bus: &mut Bus, feed: Node) -> impl Fn(&mut Bus, u64) + use<> {
+    let (clock, mut busy_until) = (Rc::new(Cell::new(bus.now())), HashMap::<Node, Duration>::new());
+    let now = Rc::clone(&clock);
+    bus.net.filter(move |it, _| {
+        let (now, busy_until) = (now.get(), busy_until.entry(it.to).or_default());
+        let wait = busy_until.saturating_sub(now);
+        if it.from != feed {
+            return Fate::Arrives;
+        } else if wait > ms(20) {
+            return Fate::Lost;
+        }
+        *busy_until = now + wait + Duration::from_micros(4 * it.bytes.len() as u64);
+        Fate::Late(*busy_until - now)
+    });
+    move |bus, millis| {
+        for _ in 0..millis * 10 {
+            clock.set(bus.now());
+            bus.run(Duration::from_micros(100));
+        }
+    }
+}
+
 /// The lease is so small that the history would take a minute.
 #[test]
 fn a_small_hole_does_not_wait_behind_history_on_the_same_lease() {
@@ -208,7 +270,7 @@ fn rewinding_behind_a_delay(delay: Duration) -> (Bus, Node, Vec<Node>) {
 fn a_convoy_that_is_held_back_on_a_lossy_link_is_not_taken_for_silence() {
     let (mut bus, feed, desks) = rewinding_behind_a_delay(ms(15));
     bus.run(ms(500));
-    let mut packets = std::collections::HashMap::new();
+    let mut packets = HashMap::new();
     bus.net.lose(move |it| {
         let count = packets.entry(it.to).or_insert(0);
         *count += u32::from(it.purpose == Purpose::CatchUp && it.bytes.len() > 100);

@@ -8,8 +8,10 @@ use lineside_proto::wire::{Body, List, Locate, Tag};
 use crate::harness::ms;
 use crate::harness::siege::{Siege, stranger};
 
-/// A flood lasts for 2,500 packets. It draws some repairs, but at most one for every three of those, and what was saved up.
-const REPAIRS_IN_A_FLOOD: RangeInclusive<usize> = 2500 / 10..=2500 / 3 + 512;
+/// A flood lasts for 2,500 packets. One desk may have a repair for a tenth of them, and all desks for a third, besides
+/// what was saved up. The lower bounds show that it was these limits that held the flood back.
+const REPAIRS_FOR_ONE: RangeInclusive<usize> = 2500 / 10..=2500 / 10 + 320;
+const REPAIRS_FOR_ALL: RangeInclusive<usize> = 1000..=2500 / 3 + 512;
 
 #[test]
 fn a_nak_flood_neither_exceeds_the_repair_budget_nor_delays_live_data() {
@@ -19,7 +21,8 @@ fn a_nak_flood_neither_exceeds_the_repair_budget_nor_delays_live_data() {
         let mut siege = Siege::new(addresses);
         siege.flood(|siege, turn| siege.nak(turn, width));
         let repairs = siege.count_sent(|datagram| datagram.purpose == Purpose::Repair);
-        assert!(REPAIRS_IN_A_FLOOD.contains(&repairs), "{repairs} for {addresses} × {width}");
+        let allowed = if addresses == 1 { REPAIRS_FOR_ONE } else { REPAIRS_FOR_ALL };
+        assert!(allowed.contains(&repairs), "{repairs} for {addresses} × {width}");
         assert!(siege.bus.worst_latency(siege.honest) <= peace.bus.worst_latency(peace.honest));
     }
 }
@@ -28,9 +31,28 @@ fn a_nak_flood_neither_exceeds_the_repair_budget_nor_delays_live_data() {
 #[test]
 fn repeated_naks_from_many_distant_desks_do_not_exceed_the_repair_budget() {
     let mut siege = Siege::new(40);
-    siege.flood(|siege, turn| siege.nak_with(true, turn, 32));
+    siege.flood(|siege, turn| siege.nak_with(turn, 32, |nak| nak.is_repeat = true));
     let repairs = siege.count_sent(|datagram| datagram.purpose == Purpose::Repair);
-    assert!(REPAIRS_IN_A_FLOOD.contains(&repairs), "{repairs}");
+    assert!(REPAIRS_FOR_ALL.contains(&repairs), "{repairs}");
+}
+
+/// What a NAK says of itself decides how it is answered. No claim may get round the budget for all.
+#[test]
+fn naks_that_claim_an_outage_or_a_decoder_do_not_exceed_the_repair_budget() {
+    let repairs = [(false, 40), (true, 40), (true, 200)].map(|(is_of_outage, addresses)| {
+        let mut siege = Siege::new(addresses);
+        siege.flood(|siege, turn| {
+            // Outages of different lengths are taken for each desk's own.
+            let width = 1 + (turn % 4) as u64;
+            siege.nak_with(turn, width, |nak| (nak.can_decode, nak.is_of_outage) = (true, is_of_outage))
+        });
+        siege.count_sent(|datagram| datagram.purpose == Purpose::Repair)
+    });
+    // Unicast troubles no other desk, so it is held only to what a publisher can spare: 100,000 a second.
+    assert!(
+        REPAIRS_FOR_ALL.contains(&repairs[0]) && repairs.iter().all(|&sent| sent <= 100_000 / 2 + 512),
+        "{repairs:?}"
+    );
 }
 
 #[test]

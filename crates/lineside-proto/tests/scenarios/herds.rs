@@ -92,9 +92,11 @@ fn heartbeats_keep_their_pace_while_many_fetch_history() {
     let mut beats_after = |wait| {
         bus.run(ms(wait));
         beats.take();
+        let fetched = bus.publisher(feed).0.counters().catch_up_sent;
         bus.run(ms(200));
-        beats.take().len()
+        (beats.take().len(), bus.publisher(feed).0.counters().catch_up_sent > fetched)
     };
-    let (during, after) = (beats_after(200), beats_after(3000));
-    assert!([during, after].iter().all(|beats| (3..=5).contains(beats)), "{during}, {after}");
+    let counts = [0, 0, 3000].map(&mut beats_after);
+    assert!(counts.iter().all(|(beats, _)| (3..=5).contains(beats)), "{counts:?}");
+    assert!(counts[0].1, "history should be on its way while the first are counted");
 }

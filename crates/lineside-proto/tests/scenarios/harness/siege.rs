@@ -79,23 +79,24 @@ impl Siege {
 
     /// Asks for the latest packets, claiming that no earlier repair can still be on its way.
     pub fn nak(&self, turn: usize, width: u64) -> (SocketAddrV4, Vec<u8>) {
-        self.nak_with(false, turn, width)
+        self.nak_with(turn, width, |_| {})
     }
 
-    pub fn nak_with(&self, is_repeat: bool, turn: usize, width: u64) -> (SocketAddrV4, Vec<u8>) {
+    pub fn nak_with(&self, turn: usize, width: u64, claim: impl FnOnce(&mut Nak<'_>)) -> (SocketAddrV4, Vec<u8>) {
         let (node, token) = self.mad[turn % self.mad.len()];
         let newest = self.sent.borrow().iter().rev().find_map(|datagram| trace::data_packet(&datagram.bytes));
         let Some(newest) = newest else { return (node.address(), Vec::new()) };
         let (group, last) = (newest.group, newest.number - turn as u64 % 7);
-        let nak = Nak {
+        let mut nak = Nak {
             token,
             group,
             echo: ALL_SEEN,
-            is_repeat,
+            is_repeat: false,
             can_decode: false,
             is_of_outage: false,
             missing: List::default(),
         };
+        claim(&mut nak);
         (node.address(), self.encode(Body::Nak(nak), last + 1 - width..=last))
     }
 
