@@ -18,6 +18,7 @@ mod isolation;
 mod join_points;
 mod memory;
 mod names;
+mod narrow;
 mod partings;
 mod recordings;
 mod right_of_way;

@@ -144,3 +144,27 @@ fn old_messages_that_the_application_has_yet_to_take_are_not_withdrawn() {
     bus.run(ms(10));
     assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5)]);
 }
+
+/// The audit found it: the epoch's open notices came before the subscription, so none of them named the topic.
+#[test]
+fn an_epoch_that_was_taken_for_dead_and_comes_back_pays_what_a_dropped_topic_was_owed() {
+    let (mut bus, old, _) = Bus::pair();
+    let desk = bus.start_subscriber("b");
+    bus.publish(old, "a", 2);
+    bus.publish(old, "b", 1);
+    bus.run(ms(500));
+    bus.net.cut(old);
+    let new = bus.start_publisher("feed");
+    bus.publish(new, "b", 1);
+    bus.run(ms(1000));
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(100));
+    bus.publish(old, "a", 3);
+    bus.run(ms(500));
+    bus.unsubscribe(desk, id);
+    bus.run(ms(500));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert!(bus.story(desk).contains(&NameConflict(old)));
+    assert_eq!(bus.account(desk, old, "a"), [Got(old, 3..=5)]);
+}
