@@ -30,6 +30,9 @@ pub(crate) const NAKS_PER_SECOND: u32 = 400;
 /// A lane may multicast this many repairs for each data packet, besides one for each block.
 pub(crate) const REPAIR_SHARE: f32 = 0.3;
 
+/// However many ask, and by multicast or unicast, repairs take no more than a third of a publisher's core.
+pub(crate) const REPAIRS_PER_SECOND: u32 = 100_000;
+
 /// What a lane too quiet to earn its repairs may have anyway, in a second.
 pub(crate) const QUIET_REPAIRS: f32 = 4.0;
 

@@ -380,7 +380,7 @@ impl Publisher {
     fn review_block_time(&mut self, now: Instant) {
         let before = self.block_time.get();
         self.block_time
-            .review(now, if self.scheduler.is_late() { Pressure::Strained } else { self.audience.pressure() });
+            .review(now, if self.scheduler.is_late() { Pressure::Strained } else { self.audience.pressure() }, self.lanes.are_trunks_copies());
         if self.block_time.get() > before {
             self.lanes.adapt_to(now, &self.audience, self.block_time.get());
             // Desks that hear of it give it time to work before they leave the lanes.

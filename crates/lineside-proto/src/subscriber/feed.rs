@@ -185,7 +185,8 @@ impl Feed {
     /// A subscription with this pattern has begun or ended.
     pub fn reconsider(&mut self, now: Instant, pattern: &str, desk: &mut Desk) {
         let (subscriptions, _, mut sink) = desk.for_names();
-        self.streams.reconsider(now, pattern, self.is_over(), &self.survey.clock, subscriptions, &mut sink);
+        // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
+        self.streams.reconsider(now, pattern, self.standing == Standing::Closed, &self.survey.clock, subscriptions, &mut sink);
         if self.streams.needs_tuning || self.lacks_names() {
             self.follow_up(now, desk);
         }
@@ -411,7 +412,7 @@ impl Feed {
                 self.catch_up.congestion.count(header.sent_at, bytes, is_new);
                 self.backoff.is_congested = self.catch_up.congestion.is_congested();
                 // What congestion loses must not bring more parity.
-                self.loss.count(missed > 0 && self.catch_up.congestion.cuts() == 0);
+                    self.loss.count(missed > 0 && self.catch_up.congestion.cuts() == 0);
             }
             None if matches!(body, Body::Data(_)) => self.catch_up.congestion.count_overtaken(),
             None => {}

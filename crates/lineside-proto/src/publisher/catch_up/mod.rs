@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use self::agenda::Agenda;
 use self::crowd::Crowds;
 use self::members::Members;
-use self::sweep::Sweep;
+use self::sweep::{LATE_WAKE_UP, Sweep};
 use super::live::Lanes;
 use super::window::Window;
 use crate::budget::Budget;
@@ -66,6 +66,9 @@ pub(super) struct CatchUp {
     crowds: Crowds,
     members: Members,
     census_at: Instant,
+    /// Shadows keep the same pace, and would all send in the same instant if nothing spaced them.
+    next_shadow_at: Instant,
+    shadows_bytes_per_second: f64,
     /// Each stream's shadow, and the sum of the streams' weights on each shadow.
     shadow_of: Vec<Group>,
     weights: FxHashMap<Group, f64>,
@@ -85,6 +88,8 @@ impl CatchUp {
             crowds: Crowds::default(),
             members: Members::default(),
             census_at: now,
+            next_shadow_at: now,
+            shadows_bytes_per_second: 0.0,
             shadow_of: Vec::new(),
             weights: FxHashMap::default(),
             records: vec![0; wire::payload_room(settings.max_datagram)],
@@ -176,6 +181,10 @@ impl CatchUp {
     ) -> Option<Transmit> {
         while let Some(slot) = self.agenda.due(now, admits_backlogs).filter(|_| now >= self.budget.ready_at()) {
             let (outlet, mut records) = (&mut self.outlets[slot], Writer::new(&mut self.records));
+            if matches!(outlet.to, Destination::Group(_)) && now < self.next_shadow_at {
+                self.agenda.set(slot, outlet.is_backlog, self.next_shadow_at);
+                continue;
+            }
             outlet.sweep.linger = lanes.shadow_linger();
             let is_ready = now >= outlet.sweep.ready_at();
             let has_records = is_ready && outlet.sweep.fill(now, window, &mut records);
@@ -188,7 +197,12 @@ impl CatchUp {
             let len = records.finish();
             let records = &self.records[..len];
             let transmit = match outlet.to {
-                Destination::Group(group) if has_records => lanes.send_on_shadow(now, group, records, buffer),
+                Destination::Group(group) if has_records => {
+                    let rate = self.shadows_bytes_per_second.max(outlet.sweep.bytes_per_second).max(SMALLEST_LEASE);
+                    let space = Duration::from_secs_f64(len as f64 / rate / 2.0);
+                    self.next_shadow_at = self.next_shadow_at.max(now - LATE_WAKE_UP) + space;
+                    lanes.send_on_shadow(now, group, records, buffer)
+                }
                 Destination::Group(group) if outlet.owes_timestamp => lanes.probe_shadow(now, group, buffer),
                 Destination::Peer(peer) if has_records || (is_idle && outlet.owes_timestamp) => {
                     outlet.replays += 1;
@@ -233,10 +247,12 @@ impl CatchUp {
 
     fn take_census(&mut self, now: Instant, lanes: &mut Lanes) {
         self.census_at = now + STEP / 5;
+        self.shadows_bytes_per_second = 0.0;
         for (group, turnout) in self.members.take_census(now) {
             if let (Some(&slot), Some(weight)) = (self.slots.get(&Destination::Group(group)), self.weights.get(&group))
             {
                 self.outlets[slot].sweep.bytes_per_second = turnout.speed * weight;
+                self.shadows_bytes_per_second += turnout.speed * weight;
                 lanes.set_shadow_audience(now, group, turnout.members);
             }
         }

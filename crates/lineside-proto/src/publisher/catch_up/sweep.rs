@@ -21,7 +21,7 @@ const MAX_IN_FLIGHT: usize = 1024;
 const ONE_RUN: Duration = ms(1);
 
 /// Nothing is lost of the pace if the publisher is polled this often.
-const LATE_WAKE_UP: Duration = ms(2);
+pub(super) const LATE_WAKE_UP: Duration = ms(2);
 
 #[derive(Debug, Clone, Copy)]
 struct Cursor {

@@ -43,7 +43,7 @@ impl BlockTime {
         if may_rise { self.doubled_at + wait } else { Instant::NEVER }
     }
 
-    pub fn review(&mut self, now: Instant, pressure: Pressure) {
+    pub fn review(&mut self, now: Instant, pressure: Pressure, are_trunks_copies: bool) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.strained_since = (pressure == Pressure::Strained).then(|| self.strained_since.unwrap_or(now));
         if let Some(since) = self.strained_since {
@@ -52,7 +52,7 @@ impl BlockTime {
                 (self.time, self.doubled_at) = ((self.time * 2).min(*BLOCK_TIMES.end()), now);
             }
             // Moving off a trunk means hearing both routes for a moment, so it is the last resort.
-            self.has_trunks &= now - since < *BLOCK_TIME_DOUBLES_IN.end();
+            self.has_trunks &= now - since < *BLOCK_TIME_DOUBLES_IN.end() || !are_trunks_copies;
         } else if pressure == Pressure::Easy && self.holdoff.try_again(now) {
             let kept = (-elapsed.div_duration_f64(BLOCK_TIME_HALVES_IN)).exp2();
             self.time = self.time.mul_f64(kept).max(*BLOCK_TIMES.start());

@@ -38,8 +38,8 @@ impl Buffers {
 pub(super) struct Resends {
     pub to_all: Option<Instant>,
     pub to_one: Option<(SocketAddrV4, Instant)>,
-    /// The last desk whose outage began with this packet, and how many it lost.
-    pub first_lost_by: Option<(SocketAddrV4, usize)>,
+    /// The first two desks whose outages began with this packet.
+    pub began_outage_of: [Option<SocketAddrV4>; 2],
 }
 
 #[derive(Debug)]

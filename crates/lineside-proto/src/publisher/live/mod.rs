@@ -24,8 +24,9 @@ pub(super) use self::playhead::Playhead;
 use self::repair::Request;
 use super::audience::{Asker, Audience, LaneAudience};
 use super::window::Window;
+use crate::budget::Budget;
 use crate::timers::Timers;
-use crate::tuning::{BLOCK_TIMES, LONGEST_LINGER, WIDEST_GAP};
+use crate::tuning::{BLOCK_TIMES, LONGEST_LINGER, REPAIRS_PER_SECOND, WIDEST_GAP};
 use crate::wire::{self, Nak, Record, Route};
 use crate::{Epoch, Group, Instant, PublisherCounters, Purpose, Settings, StreamId, Transmit};
 
@@ -64,6 +65,7 @@ pub(super) struct Lanes {
     ready: VecDeque<usize>,
     /// The lane of each repair that has not been sent.
     repairs: VecDeque<usize>,
+    repair_budget: Budget,
     /// How much of the longest backoff subscribers should use, from 0 to 1.
     spread: f32,
     opens_at: Instant,
@@ -93,6 +95,7 @@ impl Lanes {
             paths: Vec::new(),
             ready: VecDeque::new(),
             repairs: VecDeque::new(),
+            repair_budget: Budget::new(REPAIRS_PER_SECOND, 2 * WIDEST_GAP as u32),
             spread: 1.0,
             opens_at: Instant::NEVER,
             block_time: *BLOCK_TIMES.start(),
@@ -112,6 +115,13 @@ impl Lanes {
 
     pub fn count_heard(&self) -> usize {
         self.lanes.iter().filter(|lane| lane.group.0 < self.groups && lane.has_listeners()).count()
+    }
+
+    /// Whether most of what goes on trunks goes on branches too.
+    pub fn are_trunks_copies(&self) -> bool {
+        let is_heard = |index: usize| self.lanes[index].has_listeners();
+        let on_trunks = self.paths.iter().filter(|path| path.trunk.is_some_and(is_heard));
+        on_trunks.clone().filter(|path| is_heard(path.branch)).count() * 2 >= on_trunks.count()
     }
 
     /// How long a sweep that has reached the present should let messages gather.
@@ -206,7 +216,8 @@ impl Lanes {
         let packets = counters.data_sent + counters.catch_up_shared;
         let (echo, can_decode, is_of_outage) = (self.born_at + nak.echo, nak.can_decode, nak.is_of_outage);
         let request = Request { peer, missing: &missing, echo, can_decode, is_of_outage };
-        let outcome = lane.repairs.handle_nak(now, request, &mut lane.history, || asker.may_cause_repair(now, packets));
+        let outcome = lane.repairs.handle_nak(now, request, &mut lane.history, || {
+ asker.may_cause_repair(now, packets) && self.repair_budget.try_spend(now) });
         self.repairs.extend(std::iter::repeat_n(index, outcome.queued));
         let is_redundant = outcome.queued == 0 && !outcome.is_refused;
         counters.naks_refused += u64::from(outcome.is_refused);

@@ -2,8 +2,7 @@
 //!
 //! Desks that lack different packets of a block can all use the same parity, so the lane sends as much fresh parity as
 //! the worst asker needs, as NORM does (RFC 5740 section 5.4.2). What was sent after an asker's echo counts towards that.
-//! An outage may be one desk's own, so its packets go to that desk alone until another's turns out to be
-//! the very same.
+//! An outage may be one desk's own, so its packets go to that desk alone, unless two others' began at the same.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -73,8 +72,8 @@ impl Repairs {
         let (Request { peer, mut missing, echo, .. }, mut outcome) = (request, Outcome::default());
         let first = missing.first().filter(|_| request.is_of_outage).and_then(|&first| history.resends(first));
         let is_private = first.is_some_and(|first| {
-            let earlier = first.first_lost_by.replace((peer, missing.len()));
-            earlier.is_none_or(|(other, lost)| other == peer || lost != missing.len())
+            let mut askers = first.began_outage_of.iter_mut();
+            askers.any(|asker| *asker.get_or_insert(peer) == peer)
         });
         while let Some(&first) = missing.first() {
             let block = history.block_of(first);

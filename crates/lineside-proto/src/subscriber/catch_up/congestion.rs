@@ -62,6 +62,10 @@ pub struct Congestion {
     reviewed_at: Instant,
     delay: Duration,
     tolerated_delay: Duration,
+    /// The most that a packet was overtaken by in this step, and the mean of that. Queues keep their order, so this much
+    /// of any delay may be the path's own.
+    overtaken_by: Duration,
+    disorder: Duration,
     /// The most lately. A queue that the lease overfills would go beyond it.
     peak_delay: Duration,
     is_growing: bool,
@@ -93,6 +97,8 @@ impl Congestion {
             reviewed_at: now,
             delay: Duration::ZERO,
             tolerated_delay: Duration::ZERO,
+            overtaken_by: Duration::ZERO,
+            disorder: Duration::ZERO,
             peak_delay: Duration::ZERO,
             is_growing: false,
             excess_losses: 0.0,
@@ -130,7 +136,7 @@ impl Congestion {
 
     /// Whether a repair would only push something else out, or wait so long that every listener would ask for it.
     pub fn is_congested(&self) -> bool {
-        self.is_losing() || (!crate::k('j') && self.cuts > 0 && self.delay > STEP)
+        self.is_losing() || (self.cuts > 0 && self.delay > STEP)
     }
 
     pub fn cuts(&self) -> u8 {
@@ -140,12 +146,8 @@ impl Congestion {
     #[inline]
     pub fn hear(&mut self, now: Instant, sent_at: Duration, socket: Socket) {
         let echo = &mut self.echoes[socket as usize];
-        if sent_at < *echo {
-            // Queues keep their order, so this much of any delay may be the path's own.
-            self.tolerated_delay = self.tolerated_delay.max(*echo - sent_at);
-        } else {
-            *echo = sent_at;
-        }
+        self.overtaken_by = self.overtaken_by.max(echo.saturating_sub(sent_at));
+        *echo = sent_at.max(*echo);
         self.latest = (now.as_nanos() as i64).saturating_sub(nanos(sent_at));
         if sent_at >= self.cut_shows_at {
             let least = &mut self.least[socket as usize];
@@ -185,6 +187,9 @@ impl Congestion {
         let kept = (-elapsed.div_duration_f32(TOLERANCE_HALVES_IN)).exp2();
         (self.tolerated_delay, self.tolerated_loss) = (self.tolerated_delay.mul_f32(kept), self.tolerated_loss * kept);
         self.peak_delay = self.peak_delay.mul_f32(kept).max(self.delay);
+        if self.bytes > 0 {
+            self.disorder = (self.disorder * 3 + std::mem::take(&mut self.overtaken_by)) / 4;
+        }
         self.is_idle = leased == Leased::Nothing && self.cuts == 0;
         if self.bytes == 0 {
             // Evidence of loss must fade even on a feed that has gone quiet, or nothing would be asked for again.
@@ -216,7 +221,7 @@ impl Congestion {
     fn read(&mut self, delay: Duration) -> Signal {
         let (before, level) = (std::mem::replace(&mut self.delay, delay), LEVEL + delay / 16);
         self.is_growing = delay > before + level;
-        match delay > STANDING_QUEUE + self.tolerated_delay {
+        match delay > STANDING_QUEUE + self.tolerated_delay.max(self.disorder * 3 / 2) {
             _ if self.excess_losses >= EXCESS_LOSSES => Signal::Lossy,
             true if delay + level >= before => Signal::Queued,
             false if self.excess_losses < EXCESS_LOSSES / 3.0 => Signal::Clear,

@@ -148,7 +148,7 @@ impl Streams {
         &mut self,
         now: Instant,
         pattern: &str,
-        is_over: bool,
+        is_closed: bool,
         clock: &PublisherClock,
         subscriptions: &Subscriptions,
         sink: &mut Sink<'_>,
@@ -161,7 +161,7 @@ impl Streams {
             }
             let Some(id) = self.directory.stream_of(topic) else { continue };
             let stream = &mut self.streams[id.index()];
-            if is_over || stream.progress.unsettled_for(now, clock, stream.next().seq) <= GRACE {
+            if is_closed || stream.progress.unsettled_for(now, clock, stream.next().seq) <= GRACE {
                 self.let_go(topic, sink);
             } else {
                 let known = stream.unheard_of();
