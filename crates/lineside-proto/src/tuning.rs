@@ -105,7 +105,7 @@ pub(crate) const GROWTH: RangeInclusive<f64> = 0.03..=0.3;
 pub(crate) const FIRST_LEASE: f64 = 150_000.0;
 
 /// A desk that is alone on a calm path may have this many bytes at once, and more as they arrive (RFC 6928).
-pub(crate) const FIRST_WINDOW: f64 = 32_000.0;
+pub(crate) const FIRST_WINDOW: f64 = 16_000.0;
 
 /// A packet every tenth of a second, without which a publisher that answers could pass for silent.
 pub(crate) const SMALLEST_LEASE: f64 = 16_000.0;

@@ -172,6 +172,10 @@ impl Audience {
         asker
     }
 
+    pub fn is_strained(&self, peer: SocketAddrV4) -> bool {
+        self.listeners.get(&peer).is_some_and(|listener| listener.report.pressure == Pressure::Strained)
+    }
+
     pub fn size(&self) -> usize {
         self.listeners.len()
     }

@@ -409,7 +409,7 @@ impl Feed {
             Some(missed) => {
                 // An outage leaves a gap in every lane, and is still one event.
                 let is_new = missed > 0 && (!was_cut_short || std::mem::take(&mut self.has_resumed));
-                self.catch_up.congestion.count(header.sent_at, bytes, is_new);
+                self.catch_up.congestion.count(header.sent_at, bytes, missed, is_new);
                 self.backoff.is_congested = self.catch_up.congestion.is_congested();
                 // What congestion loses must not bring more parity.
                     self.loss.count(missed > 0 && self.catch_up.congestion.cuts() == 0);

@@ -21,28 +21,36 @@ impl Asker {
     fn is_like(&self, other: &Self) -> bool {
         let both = self.until.min(other.until) - self.from.max(other.from);
         let either = self.until.max(other.until) - self.from.min(other.from);
-        self.peer != other.peer && self.asked_at - other.asked_at < *FETCH_INTERVALS.end() * 2 && both * 3 >= either
+        self.asked_at - other.asked_at < *FETCH_INTERVALS.end() * 2 && both * 3 >= either
     }
 }
 
-/// The last two desks to ask for each stream. In a crowd of any size, those are very likely two of its members.
+/// So many crowds that lack different things can be told apart, on one stream.
+const MAX_CROWDS: usize = 4;
+
+/// The last two desks to ask for much the same, the later one last.
+type Pair = [Option<Asker>; 2];
+
+/// For each stream, the pairs that have lately asked for it, the latest first.
 #[derive(Debug, Default)]
-pub(super) struct Crowds(Vec<[Option<Asker>; 2]>);
+pub(super) struct Crowds(Vec<[Pair; MAX_CROWDS]>);
 
 impl Crowds {
     /// Takes in a fetch's holes, ordered by stream, and says whether two other desks share any stream's widest.
     pub fn has_company(&mut self, now: Instant, peer: SocketAddrV4, holes: &[Want], window: &Window) -> bool {
         let widest = |holes: &[Want]| holes.iter().copied().max_by_key(|hole| hole.until.seq - hole.from.seq);
-        self.0.resize(window.stream_count(), [None; 2]);
+        self.0.resize(window.stream_count(), [[None; 2]; MAX_CROWDS]);
         holes.chunk_by(|a, b| a.stream == b.stream).filter_map(widest).fold(false, |has_company, hole| {
             let published_at = |seq| window.published_at(hole.stream, seq).unwrap_or(now);
             let last = hole.until.seq - u64::from(hole.until.piece == 0);
             let until = if hole.until == Position::END { now + CROWD_SPAN } else { published_at(last) };
             let asker = Asker { peer, asked_at: now, from: published_at(hole.from.seq), until };
-            let last_two @ [earlier, later] = self.0[hole.stream.index()];
-            let other = if later.is_some_and(|later| later.peer == peer) { earlier } else { later };
-            self.0[hole.stream.index()] = [other, Some(asker)];
-            has_company || last_two.iter().all(|other| other.is_some_and(|other| asker.is_like(&other)))
+            let pairs = &mut self.0[hole.stream.index()];
+            let alike = pairs.iter().position(|[_, later]| later.is_some_and(|later| asker.is_like(&later)));
+            let pair @ [earlier, later] = alike.map_or([None; 2], |index| pairs[index]);
+            pairs[..=alike.unwrap_or(MAX_CROWDS - 1)].rotate_right(1);
+            pairs[0] = [if later.is_some_and(|later| later.peer == peer) { earlier } else { later }, Some(asker)];
+            has_company || pair.iter().all(|it| it.is_some_and(|other| other.peer != peer && asker.is_like(&other)))
         })
     }
 }

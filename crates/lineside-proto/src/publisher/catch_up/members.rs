@@ -36,10 +36,11 @@ pub(super) struct Members {
 
 impl Members {
     /// Whether a desk is better off with the crowd: it can keep up, and would not go far quicker alone.
-    pub fn suits(&self, peer: SocketAddrV4, speed: f64) -> bool {
+    /// One that is strained may well be behind the crowd's own bottleneck.
+    pub fn suits(&self, peer: SocketAddrV4, speed: f64, is_strained: bool) -> bool {
         let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
-        let is_held_back = self.age > SPEED_FOUND_IN && speed * part_for_one_of(outliers) > if crate::k('l') {2.0} else {4.0} * self.median_speed;
-        self.can_keep_up(speed) && !is_held_back
+        let is_held_back = self.age > SPEED_FOUND_IN && speed * part_for_one_of(outliers) > self.median_speed / SLOWEST_IN_CROWD;
+        self.can_keep_up(speed) && (is_strained || !is_held_back)
     }
 
     fn can_keep_up(&self, speed: f64) -> bool {

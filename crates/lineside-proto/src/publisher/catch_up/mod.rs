@@ -118,7 +118,7 @@ impl CatchUp {
     pub fn handle_fetch(
         &mut self,
         now: Instant,
-        peer: SocketAddrV4,
+        (peer, is_strained): (SocketAddrV4, bool),
         fetch: &Fetch<'_>,
         window: &Window,
         lanes: &mut Lanes,
@@ -136,7 +136,7 @@ impl CatchUp {
         needed.dedup();
         let speed = lease / needed.iter().map(|shadow| self.weights[shadow]).sum::<f64>().max(1.0);
         let is_in_crowd = fetch.can_share && now < self.outlets[own].in_crowd_until;
-        let is_shared = is_in_crowd && self.members.suits(peer, speed);
+        let is_shared = is_in_crowd && self.members.suits(peer, speed, is_strained);
         let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > SMALL_DEBT_BYTES;
         credit::grant(&mut holes, fetch.credit as f64, window);
 
@@ -155,12 +155,13 @@ impl CatchUp {
         // What is left has no shadow that the desk has joined.
         let outlet = &mut self.outlets[own];
         (outlet.is_shared, outlet.is_backlog, outlet.sweep.bytes_per_second) = (is_shared, is_backlog, lease);
-        outlet.owes_timestamp |= is_shared != has_joined || !holes.is_empty();
+        outlet.owes_timestamp |= is_shared != has_joined || (!holes.is_empty() && now - outlet.sent_at >= STEP / 16);
+        let has_work = outlet.owes_timestamp || !holes.is_empty();
         if holes.is_empty() {
             outlet.sweep.cancel();
         }
         outlet.sweep.owe(holes.into_iter(), self.born_at + fetch.echo);
-        self.agenda.set(own, is_backlog, if outlet.owes_timestamp { outlet.sweep.ready_at() } else { Instant::NEVER });
+        self.agenda.set(own, is_backlog, if has_work { outlet.sweep.ready_at() } else { Instant::NEVER });
         if now >= self.census_at {
             self.take_census(now, lanes);
         }

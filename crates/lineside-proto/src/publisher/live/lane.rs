@@ -86,6 +86,10 @@ impl Lane {
         }
     }
 
+    pub fn listeners(&self) -> u16 {
+        self.audience.listeners
+    }
+
     pub fn has_listeners(&self) -> bool {
         self.audience.listeners > 0
     }

@@ -117,11 +117,13 @@ impl Lanes {
         self.lanes.iter().filter(|lane| lane.group.0 < self.groups && lane.has_listeners()).count()
     }
 
-    /// Whether most of what goes on trunks goes on branches too.
-    pub fn are_trunks_copies(&self) -> bool {
-        let is_heard = |index: usize| self.lanes[index].has_listeners();
-        let on_trunks = self.paths.iter().filter(|path| path.trunk.is_some_and(is_heard));
-        on_trunks.clone().filter(|path| is_heard(path.branch)).count() * 2 >= on_trunks.count()
+    /// Whether most of what goes on trunks goes on branches too, and not only while everybody moves from one to the other.
+    pub fn are_trunks_copies(&self, audience: usize) -> bool {
+        let listeners = |index: usize| usize::from(self.lanes[index].listeners());
+        let heard = self.paths.iter().filter_map(|path| Some((listeners(path.trunk?), listeners(path.branch))));
+        let heard = heard.filter(|&(on_trunk, _)| on_trunk > 0);
+        let is_copied = |&(on_trunk, on_branch): &_| on_branch * 8 > on_trunk && on_trunk * 4 < audience * 3;
+        heard.clone().filter(is_copied).count() * 2 > heard.count()
     }
 
     /// How long a sweep that has reached the present should let messages gather.

@@ -136,7 +136,12 @@ impl Congestion {
 
     /// Whether a repair would only push something else out, or wait so long that every listener would ask for it.
     pub fn is_congested(&self) -> bool {
-        self.is_losing() || (self.cuts > 0 && self.delay > STEP)
+        self.is_losing() || (self.cuts > 0 && self.delay > STEP) || (self.is_in_short_queue() && self.excess_losses > 1.0)
+    }
+
+    /// A queue this short can fill between two steps and then looks level. Only its losses tell it from a longer path.
+    fn is_in_short_queue(&self) -> bool {
+        (STANDING_QUEUE + self.disorder * 3 / 2..STEP * 2).contains(&self.delay)
     }
 
     pub fn cuts(&self) -> u8 {
@@ -155,22 +160,28 @@ impl Congestion {
         }
     }
 
-    /// Counts a numbered packet, and whether a gap came before it. An outage is one gap, however long it was.
+    /// Counts a numbered packet, and those missed before it. An outage is one loss, however long it was and however many
+    /// lanes it struck. But a queue that overflows also loses packets in runs, and each of those counts.
     #[inline]
-    pub fn count(&mut self, sent_at: Duration, bytes: usize, follows_gap: bool) {
+    pub fn count(&mut self, sent_at: Duration, bytes: usize, missed: u64, is_new_gap: bool) {
         self.bytes += bytes;
         if sent_at < self.cut_shows_at {
             return;
         }
-        if follows_gap {
+        let mut lost = f32::from(u8::from(is_new_gap));
+        let is_queued = self.is_in_short_queue();
+        if missed > 0 {
             let delay = Duration::from_nanos(self.latest.saturating_sub(self.base).max(0) as u64);
             self.delay_after_gaps = (self.delay_after_gaps * 7 + delay) / 8;
+            if is_queued && delay > STANDING_QUEUE {
+                lost = (missed as f32).min(EXCESS_LOSSES / 2.0);
+            }
         }
-        let lost = f32::from(u8::from(follows_gap));
-        let explained = (2.0 * self.usual_loss).max(self.tolerated_loss) + LOSS_MARGIN;
+        let margin = if is_queued { LOSS_MARGIN / 4.0 } else { LOSS_MARGIN };
+        let explained = (2.0 * self.usual_loss).max(self.tolerated_loss) + margin;
         self.excess_losses = (self.excess_losses + lost - explained).max(0.0);
         // The floors keep a long clean run out of the subnormal numbers, which are slow.
-        self.recent_loss = (self.recent_loss + (lost - self.recent_loss) / RECENT_PACKETS).max(1e-9);
+        self.recent_loss = (self.recent_loss + (lost.min(1.0) - self.recent_loss) / RECENT_PACKETS).max(1e-9);
         if self.is_idle {
             self.usual_loss = (self.usual_loss + (lost - self.usual_loss) / USUAL_PACKETS).clamp(1e-9, HEALTHY_LOSS);
         }
@@ -231,16 +242,17 @@ impl Congestion {
 
     /// A queue would have grown, drained or overflowed by now, and loss would have ended when so much less came.
     fn doubt(&mut self, signal: Signal, leased: Leased) -> Signal {
-        let is_bounded = !self.is_growing || (!crate::k('h') && self.delay < self.peak_delay);
-        self.level_steps = if signal == Signal::Queued && is_bounded { self.level_steps + 1 } else { 0 };
-        let is_unqueued = self.cuts > 1 && self.delay_after_gaps < EMPTY_QUEUE;
+        let is_bounded = (!self.is_growing || self.delay < self.peak_delay) && !(self.is_in_short_queue() && self.excess_losses >= 1.0);
+        self.level_steps = if signal == Signal::Queued { self.level_steps + u8::from(is_bounded) } else { 0 };
+        let is_unqueued = (self.cuts > 1 || self.tolerated_loss > HEALTHY_LOSS) && self.delay_after_gaps < EMPTY_QUEUE;
         let is_uncured = self.cuts > FRUITLESS_CUTS && leased == Leased::Everything && self.rate < self.peak_rate / 4.0;
         if self.level_steps >= FRUITLESS_CUTS {
-            self.tolerated_delay = (self.delay * 3 / 2).max(if crate::k('h') {Duration::ZERO} else {self.peak_delay});
+            self.tolerated_delay = (self.delay * 3 / 2).max(self.peak_delay);
         } else if signal == Signal::Lossy && (is_unqueued || is_uncured) {
             (self.tolerated_loss, self.excess_losses) = (self.tolerated_loss.max(self.recent_loss * 1.5), 0.0);
         } else {
-            if signal == Signal::Lossy && self.delay > STANDING_QUEUE && self.recent_loss > 4.0 * HEALTHY_LOSS {
+            let is_heavy = self.delay > STANDING_QUEUE && self.recent_loss > 4.0 * HEALTHY_LOSS;
+            if signal == Signal::Lossy && (is_heavy || self.is_in_short_queue()) {
                 self.tolerated_delay /= 2;
             }
             return signal;

@@ -25,6 +25,7 @@ pub struct Step {
 pub struct Lease {
     rate: f64,
     first: f64,
+    feed: f64,
     affordable: f64,
     /// The most that has lately arrived. A crowd's members cut one after another, and must not cut each other's cuts.
     peak: f64,
@@ -34,7 +35,7 @@ pub struct Lease {
 
 impl Default for Lease {
     fn default() -> Self {
-        Self { rate: FIRST_LEASE, first: FIRST_LEASE, affordable: f64::INFINITY, peak: 0.0, clear_steps: None }
+        Self { rate: FIRST_LEASE, first: FIRST_LEASE, feed: 0.0, affordable: f64::INFINITY, peak: 0.0, clear_steps: None }
     }
 }
 
@@ -55,18 +56,19 @@ impl Lease {
     /// A lease that is at rest follows it.
     pub fn set_feed_rate(&mut self, bytes_per_second: f64) {
         let is_at_rest = self.rate == self.first;
-        self.first = bytes_per_second.max(FIRST_LEASE);
+        self.feed = bytes_per_second;
+        self.first = if crate::k('h') {bytes_per_second.max(FIRST_LEASE)} else {bytes_per_second.max(FIRST_LEASE) / 2.0};
         self.rate = if is_at_rest { self.first } else { self.rate };
     }
 
     /// Forgets what the path could take, because its load has changed or what looked like congestion was not.
     pub fn start_over(&mut self) {
-        (self.rate, self.clear_steps) = (self.rate.max(self.first), None);
+        (self.rate, self.clear_steps) = (self.rate.max(self.first).max(self.feed), None);
     }
 
     /// The lanes are about to bring the feed again, so the lease no longer has to.
     pub fn make_room_for_lanes(&mut self) {
-        self.rate = (self.rate - self.first).max(self.first / 2.0);
+        self.rate = (self.rate - self.feed).max(self.first);
         self.clear_steps = Some(0);
     }
 
@@ -90,7 +92,7 @@ impl Lease {
                 // The constant part lets desks that share a link drift towards equal speeds.
                 let grown = self.rate.max(if self.clear_steps.is_none() { arrived } else { 0.0 }) * (1.0 + growth)
                     + self.first * GROWTH.start() / 3.0;
-                let usual = if self.clear_steps.is_none() || crate::k('m') { self.first } else { 0.0 };
+                let usual = if self.clear_steps.is_none() { self.first } else { 0.0 };
                 let limit = if is_in_debt { (2.0 * self.peak.max(usual)).max(self.rate) } else { self.first };
                 self.rate = grown.min(limit);
                 self.clear_steps.take_if(|_| !is_in_debt && self.rate == self.first);

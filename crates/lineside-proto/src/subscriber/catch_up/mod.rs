@@ -183,7 +183,8 @@ impl CatchUp {
             return self.congestion.count_overtaken();
         }
         let expected = std::mem::replace(&mut self.last_replay, replay.number) + 1;
-        self.congestion.count(replay.sent_at, replay.records.as_bytes().len(), replay.number > expected);
+        let missed = replay.number.saturating_sub(expected);
+        self.congestion.count(replay.sent_at, replay.records.as_bytes().len(), missed, missed > 0);
         let is_last = replay.records.as_bytes().is_empty();
         self.is_answered |= !is_last;
         // There may be holes that the last fetch had no room to name.
@@ -247,11 +248,11 @@ impl CatchUp {
         let window = FIRST_WINDOW + self.paid_bytes as f64;
         let is_calm =
             self.lease.is_untried() && self.pressure.0 < Pressure::Strained && self.block_time == *BLOCK_TIMES.start();
-        if is_calm && !self.is_shared && window < 8.0 * FIRST_WINDOW {
+        if is_calm && !self.is_shared && window < 16.0 * FIRST_WINDOW {
             (fetch.lease, credit) = ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window.max(credit));
         }
         // What follows a lost packet has to be held. Beyond that, credit is a gamble, worth taking to span a round trip.
-        let credit = credit.min(self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(self.hold_bytes));
+        let credit = credit.min(self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(2.0 * self.hold_bytes));
         self.is_answered = false;
         self.half_credit_bytes = (credit / 2.0) as usize;
         self.fetcher.repeat_in(fetch.interval(), round_trip);
@@ -344,7 +345,6 @@ impl CatchUp {
         let insisted = if self.is_shared && self.insisting.try_again(now) { to_keep_up } else { 0.0 };
         // Delay may be the path's own, and is never worth losing messages for.
         let to_beat_window = to_keep_up + 3.0 * self.debt.bytes / self.debt.window.max(STEP).as_secs_f64();
-        let to_beat_window = to_beat_window.max(self.debt.bytes_per_second * (LEAST_GAIN - 1.0));
         insisted.max(if signal == Signal::Queued {
             to_beat_window.min(2.0 * arrived.max(self.lease.peak()))
         } else {
