@@ -101,8 +101,8 @@ pub(crate) const CUT: f64 = 0.7;
 /// After a cut a lease grows by this much, then by twice this much, and so on up to the second.
 pub(crate) const GROWTH: RangeInclusive<f64> = 0.03..=0.3;
 
-/// A lease begins at the feed's own rate, or at this many bytes a second, so that a quiet feed is mended promptly.
-pub(crate) const FIRST_LEASE: f64 = 150_000.0;
+/// A lease begins at half the feed's own rate, or at this many bytes a second, so that a quiet feed is mended promptly.
+pub(crate) const FIRST_LEASE: f64 = 100_000.0;
 
 /// A desk that is alone on a calm path may have this many bytes at once, and more as they arrive (RFC 6928).
 pub(crate) const FIRST_WINDOW: f64 = 16_000.0;
@@ -140,7 +140,7 @@ pub(crate) const SPEED_FOUND_IN: Duration = ms(200);
 
 /// Four probes of a shadow can be lost by chance about never. A desk that hears none is deaf to it.
 pub(crate) const SHADOW_PROBE_INTERVAL: Duration = ms(40);
-pub(crate) const DEAF_AFTER: Duration = ms(200);
+pub(crate) const DEAF_AFTER: Duration = ms(160);
 
 /// The wait before trying again what failed. It doubles with each relapse, but only so far that normal service is back
 /// within a few seconds of the trouble's end.

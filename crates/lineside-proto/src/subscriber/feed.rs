@@ -275,7 +275,8 @@ impl Feed {
         // Only while heartbeats come does a shadow's silence say anything about the shadow.
         let deaf_before = self.contact.heard_at() - (DEAF_AFTER + self.contact.answer_time());
         let is_deaf = self.shadows.iter().any(|it| it.is_wanted() && it.heard_at() < deaf_before);
-        if is_deaf && self.catch_up.is_shared() && self.catch_up.congestion.cuts() == 0 {
+        let is_unserved = self.catch_up.served_at() < deaf_before;
+        if self.catch_up.is_shared() && (is_unserved || (is_deaf && self.catch_up.congestion.cuts() == 0)) {
             self.catch_up.stop_sharing(now);
         }
         self.shadows.leave_by(now, &mut desk.groups);

@@ -1,26 +1,54 @@
-//! When each sweep is next due. Small debts are kept apart from backlogs, so that a busy publisher can pay only those.
+//! Which sweep goes next: small debts before backlogs, and otherwise whichever has been due the longest.
+//!
+//! Shadows keep the same pace, and would all send in the same instant. So they also wait for each other.
+
+use std::time::Duration;
 
 use crate::Instant;
 use crate::timers::Timers;
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Queue {
+    pub is_backlog: bool,
+    pub is_shadow: bool,
+}
+
+const QUEUES: [Queue; 4] = [
+    Queue { is_backlog: false, is_shadow: false },
+    Queue { is_backlog: false, is_shadow: true },
+    Queue { is_backlog: true, is_shadow: true },
+    Queue { is_backlog: true, is_shadow: false },
+];
+
 #[derive(Debug, Default)]
 pub(super) struct Agenda {
-    small: Timers,
-    backlogs: Timers,
+    timers: [Timers; QUEUES.len()],
+    next_shadow_at: Instant,
 }
 
 impl Agenda {
-    pub fn set(&mut self, slot: usize, is_backlog: bool, at: Instant) {
-        self.small.set(slot, if is_backlog { Instant::NEVER } else { at });
-        self.backlogs.set(slot, if is_backlog { at } else { Instant::NEVER });
+    pub fn set(&mut self, slot: usize, queue: Queue, due_at: Instant) {
+        for (timers, other) in self.timers.iter_mut().zip(QUEUES) {
+            timers.set(slot, if other == queue { due_at } else { Instant::NEVER });
+        }
+    }
+
+    /// A shadow has sent a packet that takes this long, at the pace of all of them together.
+    pub fn space_shadows(&mut self, since: Instant, space: Duration) {
+        self.next_shadow_at = self.next_shadow_at.max(since) + space;
     }
 
     pub fn earliest(&self) -> Instant {
-        self.small.earliest().min(self.backlogs.earliest())
+        let due_at = |(timers, queue): (&Timers, Queue)| timers.earliest().max(self.opens_at(queue));
+        self.timers.iter().zip(QUEUES).map(due_at).min().unwrap_or(Instant::NEVER)
     }
 
-    pub fn due(&self, now: Instant, admits_backlogs: bool) -> Option<usize> {
-        let is_backlog_first = admits_backlogs && self.backlogs.earliest() < self.small.earliest();
-        if is_backlog_first { self.backlogs.due(now) } else { self.small.due(now) }
+    pub fn due(&mut self, now: Instant, admits_backlogs: bool) -> Option<usize> {
+        let is_open = QUEUES.map(|queue| now >= self.opens_at(queue) && (admits_backlogs || !queue.is_backlog));
+        self.timers.iter_mut().zip(is_open).filter(|(_, is_open)| *is_open).find_map(|(timers, _)| timers.due(now))
+    }
+
+    fn opens_at(&self, queue: Queue) -> Instant {
+        if queue.is_shadow { self.next_shadow_at } else { Instant::default() }
     }
 }

@@ -39,7 +39,7 @@ impl Members {
     /// One that is strained may well be behind the crowd's own bottleneck.
     pub fn suits(&self, peer: SocketAddrV4, speed: f64, is_strained: bool) -> bool {
         let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
-        let is_held_back = self.age > SPEED_FOUND_IN && speed * part_for_one_of(outliers) > self.median_speed / SLOWEST_IN_CROWD;
+        let is_held_back = self.age > SPEED_FOUND_IN && speed * part_for_one_of(outliers) > 3.0 * self.median_speed;
         self.can_keep_up(speed) && (is_strained || !is_held_back)
     }
 

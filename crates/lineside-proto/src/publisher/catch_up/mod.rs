@@ -10,12 +10,13 @@ mod crowd;
 mod members;
 mod sweep;
 
+use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use self::agenda::Agenda;
+use self::agenda::{Agenda, Queue};
 use self::crowd::Crowds;
 use self::members::Members;
 use self::sweep::{LATE_WAKE_UP, Sweep};
@@ -45,13 +46,19 @@ struct Outlet {
     sweep: Sweep,
     asked_at: Instant,
     sent_at: Instant,
-    /// A packet is owed even if there are no records for it, so that the askers' echoes move on.
-    owes_timestamp: bool,
     is_backlog: bool,
     /// The rest are for a desk's own outlet.
     replays: u64,
+    /// A packet is owed even if there are no records for it, so that the asker's echo moves on.
+    owes_timestamp: bool,
     in_crowd_until: Instant,
     is_shared: bool,
+}
+
+impl Outlet {
+    fn queue(&self) -> Queue {
+        Queue { is_backlog: self.is_backlog, is_shadow: matches!(self.to, Destination::Group(_)) }
+    }
 }
 
 #[derive(Debug)]
@@ -62,12 +69,12 @@ pub(super) struct CatchUp {
     outlets: Vec<Outlet>,
     slots: FxHashMap<Destination, usize>,
     agenda: Agenda,
+    /// Shadows whose members are owed a timestamp.
+    probes: VecDeque<Group>,
     budget: Budget,
     crowds: Crowds,
     members: Members,
     census_at: Instant,
-    /// Shadows keep the same pace, and would all send in the same instant if nothing spaced them.
-    next_shadow_at: Instant,
     shadows_bytes_per_second: f64,
     /// Each stream's shadow, and the sum of the streams' weights on each shadow.
     shadow_of: Vec<Group>,
@@ -84,11 +91,11 @@ impl CatchUp {
             outlets: Vec::new(),
             slots: FxHashMap::default(),
             agenda: Agenda::default(),
+            probes: VecDeque::new(),
             budget: Budget::pacer(Instant::default(), PACKETS_PER_SECOND),
             crowds: Crowds::default(),
             members: Members::default(),
             census_at: now,
-            next_shadow_at: now,
             shadows_bytes_per_second: 0.0,
             shadow_of: Vec::new(),
             weights: FxHashMap::default(),
@@ -109,7 +116,7 @@ impl CatchUp {
         if self.outlets.len() < before {
             self.slots = self.outlets.iter().enumerate().map(|(slot, outlet)| (outlet.to, slot)).collect();
             (0..before).for_each(|slot| {
-                self.agenda.set(slot, false, if slot < self.outlets.len() { now } else { Instant::NEVER })
+                match self.outlets.get(slot) { Some(outlet) => self.agenda.set(slot, outlet.queue(), now), None => self.agenda.set(slot, Queue::default(), Instant::NEVER) }
             });
         }
     }
@@ -155,13 +162,13 @@ impl CatchUp {
         // What is left has no shadow that the desk has joined.
         let outlet = &mut self.outlets[own];
         (outlet.is_shared, outlet.is_backlog, outlet.sweep.bytes_per_second) = (is_shared, is_backlog, lease);
-        outlet.owes_timestamp |= is_shared != has_joined || (!holes.is_empty() && now - outlet.sent_at >= STEP / 16);
+        outlet.owes_timestamp |= is_shared != has_joined || (!holes.is_empty() && now - outlet.sent_at >= STEP / 8);
         let has_work = outlet.owes_timestamp || !holes.is_empty();
         if holes.is_empty() {
             outlet.sweep.cancel();
         }
         outlet.sweep.owe(holes.into_iter(), self.born_at + fetch.echo);
-        self.agenda.set(own, is_backlog, if has_work { outlet.sweep.ready_at() } else { Instant::NEVER });
+        self.agenda.set(own, outlet.queue(), if has_work { outlet.sweep.ready_at() } else { Instant::NEVER });
         if now >= self.census_at {
             self.take_census(now, lanes);
         }
@@ -169,7 +176,7 @@ impl CatchUp {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.agenda.earliest().max(self.budget.ready_at())
+        if self.probes.is_empty() { self.agenda.earliest() } else { Instant::default() }.max(self.budget.ready_at())
     }
 
     pub fn poll_transmit(
@@ -180,19 +187,18 @@ impl CatchUp {
         lanes: &mut Lanes,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
+        if let Some(group) = self.probes.pop_front() {
+            return Some(lanes.probe_shadow(now, group, buffer));
+        }
         while let Some(slot) = self.agenda.due(now, admits_backlogs).filter(|_| now >= self.budget.ready_at()) {
             let (outlet, mut records) = (&mut self.outlets[slot], Writer::new(&mut self.records));
-            if matches!(outlet.to, Destination::Group(_)) && now < self.next_shadow_at {
-                self.agenda.set(slot, outlet.is_backlog, self.next_shadow_at);
-                continue;
-            }
             outlet.sweep.linger = lanes.shadow_linger();
             let is_ready = now >= outlet.sweep.ready_at();
             let has_records = is_ready && outlet.sweep.fill(now, window, &mut records);
             let is_idle = is_ready && !has_records;
             self.agenda.set(
                 slot,
-                outlet.is_backlog,
+                outlet.queue(),
                 if is_idle { outlet.sweep.idle_until(now, window) } else { outlet.sweep.ready_at() },
             );
             let len = records.finish();
@@ -200,11 +206,10 @@ impl CatchUp {
             let transmit = match outlet.to {
                 Destination::Group(group) if has_records => {
                     let rate = self.shadows_bytes_per_second.max(outlet.sweep.bytes_per_second).max(SMALLEST_LEASE);
-                    let space = Duration::from_secs_f64(len as f64 / rate / 2.0);
-                    self.next_shadow_at = self.next_shadow_at.max(now - LATE_WAKE_UP) + space;
+                    let space = Duration::from_secs_f64(len as f64 / rate * 0.9);
+                    self.agenda.space_shadows(now - LATE_WAKE_UP, space);
                     lanes.send_on_shadow(now, group, records, buffer)
                 }
-                Destination::Group(group) if outlet.owes_timestamp => lanes.probe_shadow(now, group, buffer),
                 Destination::Peer(peer) if has_records || (is_idle && outlet.owes_timestamp) => {
                     outlet.replays += 1;
                     let (sent_at, number, is_shared) = (now - self.born_at, outlet.replays, outlet.is_shared);
@@ -234,7 +239,8 @@ impl CatchUp {
         let Some(slot) = self.open(now, Destination::Group(group)) else { return };
         let outlet = &mut self.outlets[slot];
         if now - outlet.sent_at >= SHADOW_PROBE_INTERVAL {
-            outlet.owes_timestamp = true;
+            outlet.sent_at = now;
+            self.probes.push_back(group);
             // It may have had no members at the last census.
             self.census_at =
                 self.census_at.min(if outlet.sweep.bytes_per_second == 0.0 { now } else { Instant::NEVER });
@@ -243,7 +249,7 @@ impl CatchUp {
         let is_on_it = |hole: &mut Want| self.shadow_of.get(hole.stream.index()) == Some(&group);
         outlet.sweep.owe(holes.extract_if(.., is_on_it), self.born_at + echo);
         outlet.is_backlog = is_backlog;
-        self.agenda.set(slot, is_backlog, if outlet.owes_timestamp { now } else { outlet.sweep.ready_at() });
+        self.agenda.set(slot, outlet.queue(), outlet.sweep.ready_at());
     }
 
     fn take_census(&mut self, now: Instant, lanes: &mut Lanes) {

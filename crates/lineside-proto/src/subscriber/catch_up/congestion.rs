@@ -196,8 +196,10 @@ impl Congestion {
     pub fn review(&mut self, now: Instant, round_trip: Duration, leased: Leased) -> Signal {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let kept = (-elapsed.div_duration_f32(TOLERANCE_HALVES_IN)).exp2();
-        (self.tolerated_delay, self.tolerated_loss) = (self.tolerated_delay.mul_f32(kept), self.tolerated_loss * kept);
+        self.tolerated_loss *= kept;
         self.peak_delay = self.peak_delay.mul_f32(kept).max(self.delay);
+        // What is tolerated fades with the delay that called for it.
+        self.tolerated_delay = self.tolerated_delay.min(self.peak_delay * 9 / 8).max(self.tolerated_delay.mul_f32(kept));
         if self.bytes > 0 {
             self.disorder = (self.disorder * 3 + std::mem::take(&mut self.overtaken_by)) / 4;
         }

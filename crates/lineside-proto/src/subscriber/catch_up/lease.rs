@@ -57,7 +57,7 @@ impl Lease {
     pub fn set_feed_rate(&mut self, bytes_per_second: f64) {
         let is_at_rest = self.rate == self.first;
         self.feed = bytes_per_second;
-        self.first = if crate::k('h') {bytes_per_second.max(FIRST_LEASE)} else {bytes_per_second.max(FIRST_LEASE) / 2.0};
+        self.first = (bytes_per_second / 2.0).max(FIRST_LEASE);
         self.rate = if is_at_rest { self.first } else { self.rate };
     }
 
@@ -92,7 +92,7 @@ impl Lease {
                 // The constant part lets desks that share a link drift towards equal speeds.
                 let grown = self.rate.max(if self.clear_steps.is_none() { arrived } else { 0.0 }) * (1.0 + growth)
                     + self.first * GROWTH.start() / 3.0;
-                let usual = if self.clear_steps.is_none() { self.first } else { 0.0 };
+                let usual = if self.clear_steps.is_none() { 2.0 * self.first } else { 0.0 };
                 let limit = if is_in_debt { (2.0 * self.peak.max(usual)).max(self.rate) } else { self.first };
                 self.rate = grown.min(limit);
                 self.clear_steps.take_if(|_| !is_in_debt && self.rate == self.first);

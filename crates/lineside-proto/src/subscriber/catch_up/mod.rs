@@ -87,6 +87,8 @@ pub(super) struct CatchUp {
     arrived_bytes: usize,
     paid_bytes: usize,
     half_credit_bytes: usize,
+    /// When records last came under the lease, or were last not awaited.
+    served_at: Instant,
     reviewed_at: Instant,
     /// The publisher's, as of then.
     uptime: Duration,
@@ -118,6 +120,7 @@ impl CatchUp {
             arrived_bytes: 0,
             paid_bytes: 0,
             half_credit_bytes: 0,
+            served_at: now,
             reviewed_at: now,
             uptime: Duration::ZERO,
             block_time: *BLOCK_TIMES.start(),
@@ -132,6 +135,10 @@ impl CatchUp {
 
     pub fn has_just_left(&self, now: Instant) -> bool {
         self.place == Place::Overloaded && self.has_moved_within(now, STEP * 3)
+    }
+
+    pub fn served_at(&self) -> Instant {
+        self.served_at
     }
 
     pub fn is_shared(&self) -> bool {
@@ -246,9 +253,11 @@ impl CatchUp {
         let mut credit = lease * (fetch.interval() * LEASE_TERM + round_trip).as_secs_f64();
         // Most debts are small, and should not wait for steps to pass. This window is paced by its own arrival.
         let window = FIRST_WINDOW + self.paid_bytes as f64;
+        // A busy feed's backlog would gain little, and others may be about to ask for the same.
+        let is_backlog = self.debt.bytes.min(self.debt.bytes_per_second / 4.0) > SMALL_DEBT;
         let is_calm =
             self.lease.is_untried() && self.pressure.0 < Pressure::Strained && self.block_time == *BLOCK_TIMES.start();
-        if is_calm && !self.is_shared && window < 16.0 * FIRST_WINDOW {
+        if is_calm && !is_backlog && !self.is_shared && window < SMALL_DEBT {
             (fetch.lease, credit) = ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window.max(credit));
         }
         // What follows a lost packet has to be held. Beyond that, credit is a gamble, worth taking to span a round trip.
@@ -269,6 +278,9 @@ impl CatchUp {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let arrived = std::mem::take(&mut self.arrived_bytes) as f64 / elapsed.max(STEP).as_secs_f64();
         let is_in_debt = self.fetcher.is_fetching();
+        if arrived > 0.0 || !self.is_shared || self.debt.bytes == 0.0 || self.must_wait_for_shadows(now) {
+            self.served_at = now;
+        }
         let share = if is_in_debt { (self.claim() / room.claims).min(1.0) } else { 1.0 };
         self.hold_bytes = (room.free_hold_bytes * share).max(LEAST_HOLD_BYTES);
 
@@ -407,6 +419,9 @@ impl CatchUp {
         }
     }
 }
+
+/// In bytes. The first window grows no further.
+const SMALL_DEBT: f64 = 16.0 * FIRST_WINDOW;
 
 /// However quiet a feed, it may count on this part of the hold.
 const LEAST_SHARE: f64 = 1.0 / 64.0;
