@@ -120,6 +120,14 @@ impl Records {
         }
     }
 
+    /// The desk has no subscription from message 21 to message 40, and no fault until long after.
+    fn drop_and_take_up_again(&mut self) {
+        (21..=40).for_each(|seq| self.remove(message(OLD, seq)));
+        self.add(time_of(20) + 50 * MS, Fact::Unsubscribed { pattern: "signal.*" });
+        self.add(time_of(40) + 50 * MS, Fact::Subscribing { pattern: "signal.*", rewind: 0 });
+        self.add(time_of(40) + 50 * MS + 1, Fact::Subscribed);
+    }
+
     /// The feed also declares a topic just before its crash, and the desk hears of it but never gets its name.
     fn honest_with_a_late_topic() -> Self {
         let mut records = Self::honest();
@@ -230,6 +238,14 @@ const TAMPERINGS: &[Tampering] = &[
     (Rule::ExactNotice, "a notice of what never was", |r| r.event(loss(451, None)).fact = loss(451, Some(460))),
     (Rule::ExactNotice, "an open notice of the living", |r| r.add(40 * SECOND, loss(400, None))),
     (Rule::NoHistory, "one from before subscribing", |r| r.add(SUBSCRIBED + 1, message(OLD, 5))),
+    (Rule::NoHistory, "one from between two subscriptions", |r| {
+        r.drop_and_take_up_again();
+        r.add(time_of(40) + 60 * MS, message(OLD, 30));
+    }),
+    (Rule::NoHistory, "a notice from between two subscriptions, though the publisher could be asked", |r| {
+        r.drop_and_take_up_again();
+        r.add(time_of(40) + 60 * MS, loss(30, Some(30)));
+    }),
     (Rule::SilenceTold, "Silent is late", |r| r.event(Fact::Told(News::Silent, OLD)).at += 101 * MS),
     (Rule::SilenceTrue, "Back is late", |r| r.event(Fact::Told(News::Back, OLD)).at += 2 * SECOND),
     (Rule::SilenceTrue, "a false alarm", |r| {
@@ -374,6 +390,14 @@ fn a_faultless_bus_passes() {
 }
 
 #[test]
+fn the_time_between_two_subscriptions_is_not_owed() {
+    let mut records = Records::honest();
+    records.drop_and_take_up_again();
+    let broken = records.broken();
+    assert!(!broken.contains(&Rule::NoHistory) && !broken.contains(&Rule::NoSilentGap), "{broken:?}");
+}
+
+#[test]
 fn a_topic_that_is_dropped_during_a_cut_may_be_paid_afterwards() {
     let mut records = Records::honest();
     records.desk.retain(|line| line.at < CUT.0 + SECOND || line.fact == Fact::Finished);
@@ -443,13 +467,18 @@ fn every_rule_is_tampered_with() {
 
 #[test]
 fn a_run_proves_nothing_about_a_crash_that_missed_the_rerun() {
-    let is_proven = |rerun_at| {
+    let is_proven = |rerun_at, shared: &[u64]| {
         let mut records = Records::honest();
         records.run.scene = Scene::Rerun;
-        records.old.push(line(rerun_at, Fact::Counter { name: "catch_up_shared", value: 1 }));
+        for (at, &value) in (rerun_at..).zip(shared) {
+            records.old.push(line(at, Fact::Counter { name: "catch_up_shared", value }));
+            records.old.push(line(at, Fact::Counter { name: "data_sent", value: 10 }));
+        }
         !records.verdict().untested().contains(&"feeds killed in a rerun".into())
     };
-    assert_eq!([SECOND / 5, SECOND, 9 * SECOND].map(|before| is_proven(CRASH - before)), [true, false, false]);
+    assert_eq!([SECOND / 5, SECOND, 9 * SECOND].map(|before| is_proven(CRASH - before, &[11])), [true, false, false]);
+    assert!(!is_proven(CRASH - SECOND / 5, &[1]), "one shared packet is no rerun");
+    assert!(!is_proven(CRASH - SECOND / 5, &[11, 11]), "it was over");
 }
 
 #[test]

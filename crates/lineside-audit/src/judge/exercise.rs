@@ -40,11 +40,16 @@ pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Ve
     count("name conflicts", |fact| matches!(fact, Fact::Told(News::NameConflict, _)));
 }
 
-/// Each time that a feed was seen to be sending the past again, to a whole crowd.
-pub(super) fn reruns<'a>(lines: &'a [Line<'_>]) -> impl Iterator<Item = Micros> + 'a {
-    let mut seen = 0;
-    samples(lines, "catch_up_shared")
-        .filter_map(move |(at, count)| (count > std::mem::replace(&mut seen, count)).then_some(at))
+/// Each time that a feed was seen to be sending a crowd the past, faster than the present, and had not yet finished.
+pub(super) fn reruns(lines: &[Line<'_>]) -> Vec<Micros> {
+    let rises = |name| {
+        let mut seen = 0;
+        samples(lines, name).map(move |(at, count)| (at, count.saturating_sub(std::mem::replace(&mut seen, count))))
+    };
+    let shared: Vec<_> = rises("catch_up_shared").collect();
+    let goes_on = |sample: usize| shared.get(sample + 1).is_none_or(|&(_, packets)| packets > 0);
+    let both = shared.iter().zip(rises("data_sent")).enumerate();
+    both.filter_map(|(sample, (&(at, past), (_, present)))| (past > present && goes_on(sample)).then_some(at)).collect()
 }
 
 /// `reruns` has the feed and the time of each sighting.

@@ -52,7 +52,7 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     for life in run.lives.iter().filter(|life| life.is_feed) {
         let lines = record_of(life)?;
         exercise::count(run, life, &lines, &mut verdict);
-        reruns.extend(exercise::reruns(&lines).map(|began| (life, began)));
+        reruns.extend(exercise::reruns(&lines).into_iter().map(|began| (life, began)));
         if let Some(epoch) = Epoch::read(run, life, &lines, &mut verdict) {
             let is_new = epochs.insert(epoch.source.epoch, epoch).is_none();
             verdict.check(Rule::Announced, is_new, || format!("{} reused an epoch", life.record));
