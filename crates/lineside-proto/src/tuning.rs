@@ -135,7 +135,7 @@ pub(crate) const CROWD_SPAN: Duration = ms(500);
 /// A lease may be twice what arrives, so this part of the median is half of what most desks are getting.
 pub(crate) const SLOWEST_IN_CROWD: f64 = 0.25;
 
-/// Leases double each step, so a crowd that is still slow after this long will stay slow.
+/// Leases double each step, so a crowd that has been far slower than a member for this long will stay so.
 pub(crate) const SPEED_FOUND_IN: Duration = ms(200);
 
 /// Four probes of a shadow can be lost by chance about never. A desk that hears none is deaf to it.

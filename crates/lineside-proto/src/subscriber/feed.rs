@@ -209,7 +209,7 @@ impl Feed {
     /// Settles every stream for good.
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         if self.standing == Standing::Current {
-            self.streams.end(&self.contact, &mut desk.sink());
+            self.streams.end(&self.contact, self.liveness.is_leaving(), &mut desk.sink());
             if self.lacks_names() {
                 self.notices.tell_of_end(QueuedEvent::LossOfUnnamed, &mut desk.inbox);
             }

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
-use std::time::Duration;
 
 use crate::tuning::{SLOWEST_IN_CROWD, SPEED_FOUND_IN};
 use crate::{Group, Instant};
@@ -27,20 +26,21 @@ pub(super) struct Turnout {
 pub(super) struct Members {
     members: BTreeMap<SocketAddrV4, Member>,
     median_speed: f64,
-    /// How long there has been a crowd, as of the last census.
-    age: Duration,
-    gathered_at: Instant,
     /// When the lease lapses of each desk that its crowd does not suit.
     outliers: BTreeMap<SocketAddrV4, Instant>,
+    quicker_since: BTreeMap<SocketAddrV4, Instant>,
 }
 
 impl Members {
-    /// Whether a desk is better off with the crowd: it can keep up, and would not go far quicker alone.
+    /// Whether a desk is better off with the crowd: it can keep up, and has not long been able to go far quicker alone.
     /// One that is strained may well be behind the crowd's own bottleneck.
-    pub fn suits(&self, peer: SocketAddrV4, speed: f64, is_strained: bool) -> bool {
+    pub fn suits(&mut self, now: Instant, peer: SocketAddrV4, speed: f64, is_strained: bool) -> bool {
         let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
-        let is_held_back = self.age > SPEED_FOUND_IN && speed * part_for_one_of(outliers) > 3.0 * self.median_speed;
-        self.can_keep_up(speed) && (is_strained || !is_held_back)
+        if is_strained || self.members.len() < 3 || speed * part_for_one_of(outliers) <= 3.0 * self.median_speed {
+            self.quicker_since.remove(&peer);
+            return self.can_keep_up(speed);
+        }
+        now - *self.quicker_since.entry(peer).or_insert(now) < SPEED_FOUND_IN
     }
 
     fn can_keep_up(&self, speed: f64) -> bool {
@@ -66,11 +66,8 @@ impl Members {
     /// Forgets those whose leases have lapsed, and counts the rest.
     pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
         self.members.retain(|_, member| now < member.lapses_at);
-        if self.members.len() < 3 {
-            self.gathered_at = now;
-        }
         self.outliers.retain(|_, lapses_at| now < *lapses_at);
-        self.age = now - self.gathered_at;
+        self.quicker_since.retain(|peer, _| self.members.contains_key(peer) || self.outliers.contains_key(peer));
         let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
         let middle = speeds.len() / 2;
         self.median_speed =

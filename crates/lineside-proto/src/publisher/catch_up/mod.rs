@@ -143,7 +143,7 @@ impl CatchUp {
         needed.dedup();
         let speed = lease / needed.iter().map(|shadow| self.weights[shadow]).sum::<f64>().max(1.0);
         let is_in_crowd = fetch.can_share && now < self.outlets[own].in_crowd_until;
-        let is_shared = is_in_crowd && self.members.suits(peer, speed, is_strained);
+        let is_shared = is_in_crowd && self.members.suits(now, peer, speed, is_strained);
         let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > SMALL_DEBT_BYTES;
         credit::grant(&mut holes, fetch.credit as f64, window);
 

@@ -357,7 +357,9 @@ impl CatchUp {
         let insisted = if self.is_shared && self.insisting.try_again(now) { to_keep_up } else { 0.0 };
         // Delay may be the path's own, and is never worth losing messages for.
         let to_beat_window = to_keep_up + 3.0 * self.debt.bytes / self.debt.window.max(STEP).as_secs_f64();
-        insisted.max(if signal == Signal::Queued {
+        // What a crowd takes of a path is then small beside the lanes, so cutting it further would cure nothing.
+        let beside_lanes = if self.is_shared { self.debt.bytes_per_second / 8.0 } else { 0.0 };
+        insisted.max(beside_lanes).max(if signal == Signal::Queued {
             to_beat_window.min(2.0 * arrived.max(self.lease.peak()))
         } else {
             0.0

@@ -256,13 +256,14 @@ impl Streams {
         self.streams.iter_mut().for_each(|stream| stream.expire(contact.heard_at(), outlet));
     }
 
-    pub fn end(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
+    pub fn end(&mut self, contact: &Contact, is_closed: bool, sink: &mut Sink<'_>) {
         self.drop_history(contact, sink.hold);
         let outlet = &mut sink.outlet(&self.directory, self.slot);
         for (id, stream) in (0..).map(StreamId).zip(&mut self.streams) {
             stream.end(self.routes.is_final(id), outlet);
         }
-        for index in 0..self.streams.len() {
+        // An epoch that was only taken for dead may yet pay.
+        for index in (0..self.streams.len()).filter(|_| is_closed) {
             self.streams[index].change_partings(Partings::take_all).for_each(|topic| self.let_go(topic, sink));
         }
     }
