@@ -115,7 +115,7 @@ pub(crate) const FULL_CORE: f64 = 0.95;
 
 /// A fetch is repeated each step, unless that would be oftener than once for so many bytes: requests must stay small
 /// beside their answers. The longest wait is still short of what passes for silence.
-pub(crate) const BYTES_BETWEEN_FETCHES: f64 = 16_000.0;
+pub(crate) const BYTES_BETWEEN_FETCHES: f64 = 8_000.0;
 pub(crate) const FETCH_INTERVALS: RangeInclusive<Duration> = STEP..=ms(75);
 
 /// A fetch has credit for so many intervals, so that two may be lost. After that its sender no longer counts.

@@ -36,7 +36,7 @@ impl Members {
     /// One that is strained may well be behind the crowd's own bottleneck.
     pub fn suits(&mut self, now: Instant, peer: SocketAddrV4, speed: f64, is_strained: bool) -> bool {
         let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
-        if is_strained || self.members.len() < 3 || speed * part_for_one_of(outliers) <= 3.0 * self.median_speed {
+        if is_strained || self.members.len() < 3 || speed * part_for_one_of(outliers) <= 2.0 * self.median_speed {
             self.quicker_since.remove(&peer);
             return self.can_keep_up(speed);
         }

@@ -156,7 +156,7 @@ impl CatchUp {
                 self.members.renew(peer, lapses_at, speed, shadows.iter().map(|shadow| shadow.group).collect());
             }
             (true, false) => holes.clear(),
-            (false, _) if is_in_crowd => lease *= self.members.set_apart(peer, lapses_at),
+            (false, _) if is_in_crowd => lease = (lease * self.members.set_apart(peer, lapses_at)).max(SMALLEST_LEASE / 2.0),
             (false, _) => self.members.remove(peer),
         }
         // What is left has no shadow that the desk has joined.

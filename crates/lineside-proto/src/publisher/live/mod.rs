@@ -181,7 +181,12 @@ impl Lanes {
         // When most have left the lanes, the room is needed for what they fetch.
         self.sends_unheard = !audience.is_mostly_off_lanes();
         for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.group.0 < self.groups) {
-            lane.adapt_to(now, audience.of_lane(lane.group), block_time);
+            let mut listeners = audience.of_lane(lane.group);
+            // Parity on quiet lanes would double an opening, which is already quick. It waits unless resends cost more.
+            if self.playhead.is_opening() && listeners.losers < 1.0 && !crate::k('o') {
+                (listeners.weighted_losers, listeners.typical_loss) = (0.0, 0.0);
+            }
+            lane.adapt_to(now, listeners, block_time);
             self.timers.set(index, lane.deadline());
         }
     }

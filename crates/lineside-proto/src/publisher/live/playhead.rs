@@ -33,6 +33,10 @@ impl Playhead {
         self.next.push(Position::start_of(1));
     }
 
+    pub fn is_opening(&self) -> bool {
+        self.opening.is_some() && !self.is_drained()
+    }
+
     pub fn open_at(&mut self, time: Instant) {
         self.opening = Some(Opening::new(time));
     }

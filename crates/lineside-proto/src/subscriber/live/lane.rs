@@ -8,7 +8,7 @@ use super::backoff::Backoff;
 use super::decoder::{Decoder, Equation};
 use super::recent::{Recent, Ring};
 use crate::time::us;
-use crate::tuning::{BLOCK_TIMES, LONGEST_OUTAGE, NAK_ATTEMPTS, WIDEST_GAP};
+use crate::tuning::{BLOCK_TIMES, LANE_MEMORY, LONGEST_OUTAGE, NAK_ATTEMPTS, STEP, WIDEST_GAP};
 use crate::wire::{Data, LaneHeader, Parity};
 use crate::{Group, Instant, SubscriberCounters};
 
@@ -45,6 +45,8 @@ struct Missing {
     number: u64,
     /// By the publisher's uptime.
     sent_after: Duration,
+    /// The publisher's lane will have forgotten it by then.
+    too_late_at: Instant,
     nak_at: Instant,
     attempts: u8,
     is_of_outage: bool,
@@ -110,9 +112,10 @@ impl Lane {
         self.newest_at.1
     }
 
-    /// What was sent on it before this uptime has arrived or been given up on. There is none until it is heard.
+    /// What was sent on it before this uptime has arrived, or has had its chance of repair. There is none until it is heard.
     pub fn echo(&self) -> Option<Duration> {
-        self.newest.map(|_| self.missing.first().map_or(self.newest_at.0, |missing| missing.sent_after))
+        let settled = self.missing.first().map_or(self.newest_at.0, |missing| missing.sent_after);
+        self.newest.map(|_| settled.max(self.newest_at.0.saturating_sub(LANE_MEMORY / if crate::k('e') {1} else {2})))
     }
 
     /// If the packet is the newest so far, says how many were missed before it.
@@ -182,7 +185,8 @@ impl Lane {
     pub(super) fn nak(&mut self, now: Instant, bench: &mut Workbench<'_>) -> Option<Request> {
         let is_due =
             |missing: &Missing, decoder: &Decoder| missing.nak_at <= now && !decoder.will_follow(missing.number);
-        if self.missing.extract_if(.., |it| is_due(it, &self.decoder) && it.attempts >= NAK_ATTEMPTS).count() > 0 {
+        let is_hopeless = |it: &Missing| it.attempts >= NAK_ATTEMPTS || (it.attempts > 0 && now >= it.too_late_at);
+        if self.missing.extract_if(.., |it| is_due(it, &self.decoder) && is_hopeless(it)).count() > 0 {
             (self.decoder, self.has_given_up) = (Decoder::default(), true);
         }
         let due = self.missing.iter().filter(|missing| is_due(missing, &self.decoder));
@@ -198,7 +202,7 @@ impl Lane {
             request.missing.push(missing.number);
             request.fresh += usize::from(missing.attempts == 0);
             if missing.nak_at <= now {
-                (missing.nak_at, missing.attempts) = (retry_at, missing.attempts + 1);
+                (missing.nak_at, missing.attempts) = (retry_at.min(missing.too_late_at.max(now + STEP)), missing.attempts + 1);
             }
         }
         Some(request)
@@ -257,6 +261,7 @@ impl Lane {
         self.missing.extend(gap.map(|number| Missing {
             number,
             sent_after,
+            too_late_at: now + LANE_MEMORY,
             nak_at,
             attempts,
             is_of_outage: !is_chance,
