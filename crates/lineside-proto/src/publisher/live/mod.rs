@@ -183,7 +183,7 @@ impl Lanes {
         for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.group.0 < self.groups) {
             let mut listeners = audience.of_lane(lane.group);
             // Parity on quiet lanes would double an opening, which is already quick. It waits unless resends cost more.
-            if self.playhead.is_opening() && listeners.losers < 1.0 && !crate::k('o') {
+            if self.playhead.is_opening() && listeners.losers < 1.0 {
                 (listeners.weighted_losers, listeners.typical_loss) = (0.0, 0.0);
             }
             lane.adapt_to(now, listeners, block_time);

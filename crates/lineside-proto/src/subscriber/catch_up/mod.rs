@@ -21,7 +21,7 @@ pub(super) use self::load::{Load, LoadMeter};
 use super::streams::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
-    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, FIRST_WINDOW, FRUITLESS_CUTS, HOLDOFF, LANE_MEMORY, LANES_FIRST,
+    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_WINDOW, FRUITLESS_CUTS, HOLDOFF, LANE_MEMORY, LANES_FIRST,
     LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
 };
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
@@ -71,6 +71,7 @@ pub(super) struct CatchUp {
     insisting: Holdoff,
     /// Whether the publisher last said that we are served on the shadows.
     is_shared: bool,
+    lacked_at: Instant,
     sharing: Holdoff,
     last_replay: u64,
     /// Whether any records have come since the last fetch.
@@ -109,6 +110,7 @@ impl CatchUp {
             rejoining: Holdoff::default(),
             insisting: Holdoff::default(),
             is_shared: false,
+            lacked_at: now,
             sharing: Holdoff::default(),
             last_replay: 0,
             is_answered: false,
@@ -219,7 +221,10 @@ impl CatchUp {
         let is_rejoining = self.has_moved_within(now, STEP * 3 / 2);
         let lacking = self.fetcher.poll(now, streams, (self.is_on_lanes() && !is_rejoining).then_some(patience));
         if lacking.is_empty() {
-            (self.is_shared, self.paid_bytes) = (false, 0);
+            self.paid_bytes = 0;
+        } else {
+            // The publisher keeps our place in a crowd this long, and asking again would cost a round trip.
+            self.is_shared &= now - std::mem::replace(&mut self.lacked_at, now) < CROWD_SPAN / 2;
         }
         lacking
     }
@@ -227,7 +232,7 @@ impl CatchUp {
     /// A switch whose table is full floods a new group for as long as it has members. So desks whose lanes overload a
     /// link keep off the shadows until all of them have left the lanes.
     pub fn must_wait_for_shadows(&self, now: Instant) -> bool {
-        self.is_shared
+        self.is_shared && self.fetcher.is_fetching()
             && match self.place {
                 Place::OnLanes => self.congestion.cuts() > 1 && self.congestion.is_losing(),
                 Place::Overloaded => self.has_moved_within(now, STEP * 2),
@@ -278,7 +283,7 @@ impl CatchUp {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let arrived = std::mem::take(&mut self.arrived_bytes) as f64 / elapsed.max(STEP).as_secs_f64();
         let is_in_debt = self.fetcher.is_fetching();
-        if arrived > 0.0 || !self.is_shared || self.debt.bytes == 0.0 || self.must_wait_for_shadows(now) {
+        if arrived > 0.0 || !self.is_shared || !is_in_debt || self.debt.bytes == 0.0 || self.must_wait_for_shadows(now) {
             self.served_at = now;
         }
         let share = if is_in_debt { (self.claim() / room.claims).min(1.0) } else { 1.0 };

@@ -115,7 +115,7 @@ impl Lane {
     /// What was sent on it before this uptime has arrived, or has had its chance of repair. There is none until it is heard.
     pub fn echo(&self) -> Option<Duration> {
         let settled = self.missing.first().map_or(self.newest_at.0, |missing| missing.sent_after);
-        self.newest.map(|_| settled.max(self.newest_at.0.saturating_sub(LANE_MEMORY / if crate::k('e') {1} else {2})))
+        self.newest.map(|_| settled.max(self.newest_at.0.saturating_sub(LANE_MEMORY / 2)))
     }
 
     /// If the packet is the newest so far, says how many were missed before it.
