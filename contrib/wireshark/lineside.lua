@@ -6,7 +6,7 @@
 -- envelope is shown. Topics are named if the capture holds their catalog, which `lineside ls` makes publishers send.
 
 local lineside = Proto("lineside", "Lineside")
-local MAGIC, VERSION, SEALED = 0x4c, 2, 0xe5
+local MAGIC, VERSION, SEALED = 0x4c, 3, 0xe5
 
 -- Layouts, as in crates/lineside-proto/src/wire. A field is "name type", and is filtered as lineside.name.
 -- A type is an encoding or another layout. Before it, ? marks an optional field, * a list that ends the datagram,
@@ -43,7 +43,8 @@ local layouts = {
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "until Position" },
     ShadowEcho = { "group number", "echo time" },
-    Fetch = { "token tag", "lease number", "credit number", "echo time", "can_share flag", "shadow #ShadowEcho", "want *Want" },
+    Fetch = { "token tag", "number number", "lease number", "credit number", "echo time", "can_share flag",
+              "shadow #ShadowEcho", "want *Want" },
     Replay = { "sent_at time", "number number", "is_shared flag", "record *record" },
 
     Inquiry = { "token tag", "nonce tag" },

@@ -11,9 +11,6 @@
 //!   A lane may give up, move or vanish at any moment: whatever it misses is a hole in some stream, and is fetched.
 #![forbid(unsafe_code)]
 
-#[doc(hidden)]
-#[allow(missing_docs)]
-pub(crate) fn k(c: char) -> bool { static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default()); K.contains(c) }
 mod budget;
 mod counters;
 mod cover;

@@ -52,7 +52,7 @@ fn list<T: Field<'static> + PartialEq + Debug>(items: &[T]) -> List<'static, T> 
 
 #[track_caller]
 fn is_written_as(body: Body<'_>, kind: u8, fields: &str) {
-    let (expected, mut buffer) = (bytes(&format!("4c 02 {kind:x} EPOCH {fields}")), [0; 200]);
+    let (expected, mut buffer) = (bytes(&format!("4c 03 {kind:x} EPOCH {fields}")), [0; 200]);
     let len = body.start(EPOCH, &mut buffer).finish();
     assert_eq!(buffer[..len], expected);
     let packet = Packet { epoch: EPOCH, body };
@@ -172,12 +172,20 @@ fn fetch_and_its_answers() {
     let wants = list(&[Want { stream: StreamId(2), from: Position { seq: 9, piece: 1 }, until: Position::END }]);
     let shadows = bytes("85 08  c8 01");
     assert_eq!(List::new(&shadows).collect::<Vec<ShadowEcho>>(), [ShadowEcho { group: Group(1029), echo: us(200) }]);
-    let fetch =
-        Fetch { token: TOKEN, lease: 10_000, credit: 40, echo: us(100), can_share: true, shadows: &shadows, wants };
+    let fetch = Fetch {
+        token: TOKEN,
+        number: 7,
+        lease: 10_000,
+        credit: 40,
+        echo: us(100),
+        can_share: true,
+        shadows: &shadows,
+        wants,
+    };
     is_written_as(
         Body::Fetch(fetch),
         32,
-        "TOKEN  90 4e  28  64  01  04 85 08 c8 01   02  09 01  80 80 80 80 80 80 80 80 20 00",
+        "TOKEN  07  90 4e  28  64  01  04 85 08 c8 01   02  09 01  80 80 80 80 80 80 80 80 20 00",
     );
     let replay = Replay { sent_at: us(100), number: 6, is_shared: false, records: list(&[WHOLE]) };
     is_written_as(Body::Replay(replay), 33, "64  06  00  WHOLE");
@@ -211,7 +219,7 @@ fn inquiry_and_status() {
 
 #[test]
 fn a_zero_ends_the_records_and_the_rest_is_padding() {
-    let plain = bytes("4c 02 01 EPOCH LANE 00 WHOLE");
+    let plain = bytes("4c 03 01 EPOCH LANE 00 WHOLE");
     assert_eq!(Packet::parse(&[&plain[..], &[0; 5]].concat()).unwrap(), Packet::parse(&plain).unwrap());
 }
 
@@ -220,17 +228,17 @@ fn a_bad_datagram_is_refused_whole_and_with_a_reason() {
     let reason = |text| Packet::parse(&bytes(text)).unwrap_err();
     assert_eq!(reason("4d 02 03 EPOCH LANE"), Malformed::Foreign);
     assert_eq!(reason("4c 01 03 EPOCH LANE"), Malformed::Version(1));
-    assert_eq!(reason("4c 02 01 EPOCH LANE 00 WHOLE  01 06 0a 02 68"), Malformed::Truncated);
+    assert_eq!(reason("4c 03 01 EPOCH LANE 00 WHOLE  01 06 0a 02 68"), Malformed::Truncated);
     for (text, why) in [
-        ("4c 02 06 EPOCH", "unknown kind of packet"),
-        ("4c 02 03 EPOCH 05  80 80 80 80 80 80 80 80 40  01", "number too large"),
-        ("4c 02 03 EPOCH 80 80 04  01  01", "Group out of range"),
-        ("4c 02 22 EPOCH 06  28  03", "unknown kind of packet"),
-        ("4c 02 11 EPOCH NONCE STAMP TOKEN 00 00 00 03 00 00  00", "Pressure out of range"),
-        ("4c 02 01 EPOCH LANE 02", "bool out of range"),
-        ("4c 02 21 EPOCH 64 06 00  01 01 01 04 04 00", "piece beyond the end of its message"),
-        ("4c 02 21 EPOCH 64 06 00  80 00 06 09 00", "record without a stamp"),
-        ("4c 02 14 EPOCH 00 00  01 ff 00 00", "text is not UTF-8"),
+        ("4c 03 06 EPOCH", "unknown kind of packet"),
+        ("4c 03 03 EPOCH 05  80 80 80 80 80 80 80 80 40  01", "number too large"),
+        ("4c 03 03 EPOCH 80 80 04  01  01", "Group out of range"),
+        ("4c 03 22 EPOCH 06  28  03", "unknown kind of packet"),
+        ("4c 03 11 EPOCH NONCE STAMP TOKEN 00 00 00 03 00 00  00", "Pressure out of range"),
+        ("4c 03 01 EPOCH LANE 02", "bool out of range"),
+        ("4c 03 21 EPOCH 64 06 00  01 01 01 04 04 00", "piece beyond the end of its message"),
+        ("4c 03 21 EPOCH 64 06 00  80 00 06 09 00", "record without a stamp"),
+        ("4c 03 14 EPOCH 00 00  01 ff 00 00", "text is not UTF-8"),
     ] {
         assert_eq!(reason(text), Malformed::Invalid(why));
     }

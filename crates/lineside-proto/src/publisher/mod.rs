@@ -304,7 +304,13 @@ impl Publisher {
             }
             Body::Fetch(fetch) if fetch.token == token => {
                 self.counters.fetches_received += 1;
-                self.catch_up.handle_fetch(now, (from, self.audience.is_strained(from)), &fetch, &self.window, &mut self.lanes)
+                self.catch_up.handle_fetch(
+                    now,
+                    (from, self.audience.is_strained(from)),
+                    &fetch,
+                    &self.window,
+                    &mut self.lanes,
+                )
             }
             Body::Inquiry(inquiry) if inquiry.token == token => {
                 let figures = presence::figures(now - self.born_at, &self.counters, &self.settings).into();
@@ -374,14 +380,16 @@ impl Publisher {
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
         self.counters.block_time_us = self.block_time.get().as_micros() as u64;
-        if crate::k('P') { let c=&self.counters; eprintln!("P {:.2} bytes {} data {} par {} probe {} rep {} cu {} sh {} nak {} fet {} blk {} lanes {} loss {}", (now-self.born_at).as_secs_f64(), c.bytes_sent/1000, c.data_sent, c.parity_sent, c.probes_sent, c.repairs_sent, c.catch_up_sent, c.catch_up_shared, c.naks_received, c.fetches_received, c.block_time_us, c.lanes, self.audience.typical_loss_ppm()); }
         self.counters.lanes = self.lanes.count_heard() as u64;
     }
 
     fn review_block_time(&mut self, now: Instant) {
         let before = self.block_time.get();
-        self.block_time
-            .review(now, if self.scheduler.is_late() { Pressure::Strained } else { self.audience.pressure() }, self.lanes.are_trunks_copies(self.audience.size()));
+        self.block_time.review(
+            now,
+            if self.scheduler.is_late() { Pressure::Strained } else { self.audience.pressure() },
+            self.lanes.are_trunks_copies(self.audience.size()),
+        );
         if self.block_time.get() > before {
             self.lanes.adapt_to(now, &self.audience, self.block_time.get());
             // Desks that hear of it give it time to work before they leave the lanes.

@@ -186,7 +186,14 @@ impl Feed {
     pub fn reconsider(&mut self, now: Instant, pattern: &str, desk: &mut Desk) {
         let (subscriptions, _, mut sink) = desk.for_names();
         // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
-        self.streams.reconsider(now, pattern, self.standing == Standing::Closed, &self.survey.clock, subscriptions, &mut sink);
+        self.streams.reconsider(
+            now,
+            pattern,
+            self.standing == Standing::Closed,
+            &self.survey.clock,
+            subscriptions,
+            &mut sink,
+        );
         if self.streams.needs_tuning || self.lacks_names() {
             self.follow_up(now, desk);
         }
@@ -413,7 +420,7 @@ impl Feed {
                 self.catch_up.congestion.count(header.sent_at, bytes, missed, is_new);
                 self.backoff.is_congested = self.catch_up.congestion.is_congested();
                 // What congestion loses must not bring more parity.
-                    self.loss.count(missed > 0 && self.catch_up.congestion.cuts() == 0);
+                self.loss.count(missed > 0 && self.catch_up.congestion.cuts() == 0);
             }
             None if matches!(body, Body::Data(_)) => self.catch_up.congestion.count_overtaken(),
             None => {}

@@ -12,6 +12,8 @@ layout! {
     pub struct Fetch<'a> {
         /// From the publisher's welcome.
         pub token: Tag,
+        /// Counts the sender's fetches, so that one which has been overtaken can be ignored.
+        pub number: u64,
         /// How many bytes a second the sender may be sent.
         pub lease: u64,
         /// How many bytes of the holes to send, counting those on their way.

@@ -239,8 +239,16 @@ fn a_small_hole_does_not_wait_behind_history_on_the_same_lease() {
     let wants = [want(0, Position::start_of(1000)), want(1, Position::start_of(2))];
     for (holes, millis) in [(1, 200), (2, 400)] {
         let (echo, shadows) = (Duration::ZERO, &[]);
-        let fetch =
-            Fetch { token, lease: 16_000, credit: 1 << 20, echo, can_share: false, shadows, wants: List::default() };
+        let fetch = Fetch {
+            token,
+            number: 1 << 30,
+            lease: 16_000,
+            credit: 1 << 20,
+            echo,
+            can_share: false,
+            shadows,
+            wants: List::default(),
+        };
         let fetch = siege.encode(Body::Fetch(fetch), wants[..holes].to_vec());
         let (publisher, now) = siege.bus.publisher(siege.feed);
         publisher.handle_datagram(now, desk.address(), &fetch);

@@ -42,7 +42,16 @@ fn a_repeated_fetch_is_answered_again_only_once_its_echo_has_passed_the_answer()
     let mut siege = Siege::new(1);
     let mut fetch = |echo| {
         let (token, wants) = (siege.mad[0].1, List::default());
-        let fetch = Fetch { token, lease: 5_000_000, credit: 1 << 20, echo, can_share: false, shadows: &[], wants };
+        let fetch = Fetch {
+            token,
+            number: 1 << 30,
+            lease: 5_000_000,
+            credit: 1 << 20,
+            echo,
+            can_share: false,
+            shadows: &[],
+            wants,
+        };
         let hole = Want { stream: StreamId(0), from: Position::start_of(1001), until: Position::start_of(1021) };
         let request = siege.encode(Body::Fetch(fetch), [hole]);
         let answers = answers_to(&mut siege, &request, Purpose::CatchUp);

@@ -5,14 +5,22 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
-use crate::tuning::{SLOWEST_IN_CROWD, SPEED_FOUND_IN};
+use crate::tuning::{SLOWEST_IN_CROWD, SPEED_FOUND_IN, STEP};
 use crate::{Group, Instant};
 
 #[derive(Debug)]
 struct Member {
     lapses_at: Instant,
     speed: f64,
+    joined_at: Instant,
     shadows: Vec<Group>,
+}
+
+impl Member {
+    /// A first lease says nothing of the path. It follows what arrives within a step or two.
+    fn is_new(&self, now: Instant) -> bool {
+        now - self.joined_at < STEP * 3
+    }
 }
 
 /// What one shadow's members amount to.
@@ -38,7 +46,8 @@ impl Members {
         let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
         if is_strained || self.members.len() < 3 || speed * part_for_one_of(outliers) <= 2.0 * self.median_speed {
             self.quicker_since.remove(&peer);
-            return self.can_keep_up(speed);
+            let is_new = self.members.get(&peer).map_or(!self.outliers.contains_key(&peer), |it| it.is_new(now));
+            return (is_new && !is_strained) || self.can_keep_up(speed);
         }
         now - *self.quicker_since.entry(peer).or_insert(now) < SPEED_FOUND_IN
     }
@@ -47,9 +56,10 @@ impl Members {
         speed >= self.median_speed * SLOWEST_IN_CROWD
     }
 
-    pub fn renew(&mut self, peer: SocketAddrV4, lapses_at: Instant, speed: f64, shadows: Vec<Group>) {
+    pub fn renew(&mut self, now: Instant, peer: SocketAddrV4, lapses_at: Instant, speed: f64, shadows: Vec<Group>) {
         self.outliers.remove(&peer);
-        self.members.insert(peer, Member { lapses_at, speed, shadows });
+        let joined_at = self.members.get(&peer).map_or(now, |member| member.joined_at);
+        self.members.insert(peer, Member { lapses_at, speed, joined_at, shadows });
     }
 
     pub fn remove(&mut self, peer: SocketAddrV4) {
@@ -73,10 +83,11 @@ impl Members {
         self.median_speed =
             if speeds.is_empty() { 0.0 } else { *speeds.select_nth_unstable_by(middle, f64::total_cmp).1 };
         let mut shadows = BTreeMap::new();
-        for member in self.members.values().filter(|member| self.can_keep_up(member.speed)) {
-            for &group in &member.shadows {
-                let turnout = shadows.entry(group).or_insert(Turnout { members: 0, speed: member.speed });
-                (turnout.members, turnout.speed) = (turnout.members.saturating_add(1), turnout.speed.min(member.speed));
+        for member in self.members.values() {
+            let speed = if member.is_new(now) { member.speed.max(self.median_speed) } else { member.speed };
+            for &group in member.shadows.iter().filter(|_| self.can_keep_up(speed)) {
+                let turnout = shadows.entry(group).or_insert(Turnout { members: 0, speed });
+                (turnout.members, turnout.speed) = (turnout.members.saturating_add(1), turnout.speed.min(speed));
             }
         }
         shadows

@@ -30,6 +30,9 @@ use crate::{Destination, Epoch, Group, Instant, Purpose, Settings, StreamId, Tra
 /// Fetches that would need more sweeps than this are dropped, and their senders ask again.
 const MAX_SWEEPS: usize = 4096;
 
+/// A fetch that seems further behind its sender's latest than this is of a new series.
+const MOST_OVERTAKEN: u64 = 64;
+
 /// A sweep remembers what is on its way for this long after it was last asked for.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
@@ -48,6 +51,7 @@ struct Outlet {
     sent_at: Instant,
     is_backlog: bool,
     /// The rest are for a desk's own outlet.
+    latest_fetch: (u64, Instant),
     replays: u64,
     /// A packet is owed even if there are no records for it, so that the asker's echo moves on.
     owes_timestamp: bool,
@@ -115,8 +119,9 @@ impl CatchUp {
         self.outlets.retain(|outlet| now - outlet.asked_at < FORGET_AFTER);
         if self.outlets.len() < before {
             self.slots = self.outlets.iter().enumerate().map(|(slot, outlet)| (outlet.to, slot)).collect();
-            (0..before).for_each(|slot| {
-                match self.outlets.get(slot) { Some(outlet) => self.agenda.set(slot, outlet.queue(), now), None => self.agenda.set(slot, Queue::default(), Instant::NEVER) }
+            (0..before).for_each(|slot| match self.outlets.get(slot) {
+                Some(outlet) => self.agenda.set(slot, outlet.queue(), now),
+                None => self.agenda.set(slot, Queue::default(), Instant::NEVER),
             });
         }
     }
@@ -131,6 +136,12 @@ impl CatchUp {
         lanes: &mut Lanes,
     ) -> bool {
         let Some(own) = self.open(now, Destination::Peer(peer)) else { return false };
+        // It would undo a later one. The time limit is for a desk that has restarted on the same address.
+        let (latest, heard_at) = self.outlets[own].latest_fetch;
+        if (latest.saturating_sub(MOST_OVERTAKEN)..latest).contains(&fetch.number) && now - heard_at < CROWD_SPAN {
+            return true;
+        }
+        self.outlets[own].latest_fetch = (fetch.number, now);
         let mut holes = credit::holes_in(fetch.wants.clone(), window);
         if self.crowds.has_company(now, peer, &holes, window) {
             self.outlets[own].in_crowd_until = now + CROWD_SPAN;
@@ -153,10 +164,12 @@ impl CatchUp {
                 let mut shadows: Vec<ShadowEcho> = List::new(fetch.shadows).take(u8::MAX.into()).collect();
                 shadows.retain(|shadow| needed.binary_search(&shadow.group).is_ok());
                 shadows.iter().for_each(|&shadow| self.share(now, shadow, speed, is_backlog, &mut holes));
-                self.members.renew(peer, lapses_at, speed, shadows.iter().map(|shadow| shadow.group).collect());
+                self.members.renew(now, peer, lapses_at, speed, shadows.iter().map(|shadow| shadow.group).collect());
             }
             (true, false) => holes.clear(),
-            (false, _) if is_in_crowd => lease = (lease * self.members.set_apart(peer, lapses_at)).max(SMALLEST_LEASE / 2.0),
+            (false, _) if is_in_crowd => {
+                lease = (lease * self.members.set_apart(peer, lapses_at)).max(SMALLEST_LEASE / 2.0)
+            }
             (false, _) => self.members.remove(peer),
         }
         // What is left has no shadow that the desk has joined.
@@ -276,6 +289,7 @@ impl CatchUp {
                 sent_at: Instant::default(),
                 owes_timestamp: false,
                 is_backlog: false,
+                latest_fetch: (0, now),
                 replays: 0,
                 in_crowd_until: now,
                 is_shared: false,

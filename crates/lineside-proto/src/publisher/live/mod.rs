@@ -224,7 +224,8 @@ impl Lanes {
         let (echo, can_decode, is_of_outage) = (self.born_at + nak.echo, nak.can_decode, nak.is_of_outage);
         let request = Request { peer, missing: &missing, echo, can_decode, is_of_outage };
         let outcome = lane.repairs.handle_nak(now, request, &mut lane.history, || {
- asker.may_cause_repair(now, packets) && self.repair_budget.try_spend(now) });
+            asker.may_cause_repair(now, packets) && self.repair_budget.try_spend(now)
+        });
         self.repairs.extend(std::iter::repeat_n(index, outcome.queued));
         let is_redundant = outcome.queued == 0 && !outcome.is_refused;
         counters.naks_refused += u64::from(outcome.is_refused);

@@ -77,6 +77,8 @@ pub struct Congestion {
     delay_after_gaps: Duration,
     usual_loss: f32,
     tolerated_loss: f32,
+    /// The last step showed loss, but no queue.
+    is_cut_in_doubt: bool,
     is_idle: bool,
     /// Steps that have lately shown congestion, and how many running have shown a level queue.
     cuts: u8,
@@ -107,6 +109,7 @@ impl Congestion {
             delay_after_gaps: Duration::ZERO,
             usual_loss: HEALTHY_LOSS / 2.0,
             tolerated_loss: 0.0,
+            is_cut_in_doubt: false,
             is_idle: true,
             cuts: 0,
             level_steps: 0,
@@ -136,7 +139,9 @@ impl Congestion {
 
     /// Whether a repair would only push something else out, or wait so long that every listener would ask for it.
     pub fn is_congested(&self) -> bool {
-        self.is_losing() || (self.cuts > 0 && self.delay > STEP) || (self.is_in_short_queue() && self.excess_losses > 1.0)
+        self.is_losing()
+            || (self.cuts > 0 && self.delay > STEP)
+            || (self.is_in_short_queue() && self.excess_losses > 1.0)
     }
 
     /// A queue this short can fill between two steps and then looks level. Only its losses tell it from a longer path.
@@ -199,7 +204,8 @@ impl Congestion {
         self.tolerated_loss *= kept;
         self.peak_delay = self.peak_delay.mul_f32(kept).max(self.delay);
         // What is tolerated fades with the delay that called for it.
-        self.tolerated_delay = self.tolerated_delay.min(self.peak_delay * 9 / 8).max(self.tolerated_delay.mul_f32(kept));
+        self.tolerated_delay =
+            self.tolerated_delay.min(self.peak_delay * 9 / 8).max(self.tolerated_delay.mul_f32(kept));
         if self.bytes > 0 {
             self.disorder = (self.disorder * 3 + std::mem::take(&mut self.overtaken_by)) / 4;
         }
@@ -216,7 +222,14 @@ impl Congestion {
         let least = std::mem::replace(&mut self.least, [i64::MAX; 2]).into_iter().filter(|&least| least < i64::MAX);
         self.base = least.clone().fold(self.base, i64::min);
         let Some(slowest) = least.max() else { return Signal::Unsure };
+        if std::mem::take(&mut self.is_cut_in_doubt) && self.disorder > STANDING_QUEUE {
+            // The gaps were packets that had been overtaken (RFC 4015).
+            (self.tolerated_loss, self.excess_losses, self.cuts) =
+                (self.tolerated_loss.max(self.recent_loss * 1.5), 0.0, 0);
+            return Signal::Tolerated;
+        }
         let signal = self.read(Duration::from_nanos(slowest.abs_diff(self.base)));
+        self.is_cut_in_doubt = signal == Signal::Lossy && self.delay_after_gaps < EMPTY_QUEUE;
         match signal {
             Signal::Clear => (self.cuts, self.level_steps) = (self.cuts.min(FRUITLESS_CUTS) / 2, 0),
             Signal::Unsure | Signal::Tolerated => {}
@@ -244,7 +257,8 @@ impl Congestion {
 
     /// A queue would have grown, drained or overflowed by now, and loss would have ended when so much less came.
     fn doubt(&mut self, signal: Signal, leased: Leased) -> Signal {
-        let is_bounded = (!self.is_growing || self.delay < self.peak_delay) && !(self.is_in_short_queue() && self.excess_losses >= 1.0);
+        let is_bounded = (!self.is_growing || self.delay < self.peak_delay)
+            && !(self.is_in_short_queue() && self.excess_losses >= 1.0);
         self.level_steps = if signal == Signal::Queued { self.level_steps + u8::from(is_bounded) } else { 0 };
         let is_unqueued = (self.cuts > 1 || self.tolerated_loss > HEALTHY_LOSS) && self.delay_after_gaps < EMPTY_QUEUE;
         let is_uncured = self.cuts > FRUITLESS_CUTS && leased == Leased::Everything && self.rate < self.peak_rate / 4.0;

@@ -35,7 +35,14 @@ pub struct Lease {
 
 impl Default for Lease {
     fn default() -> Self {
-        Self { rate: FIRST_LEASE, first: FIRST_LEASE, feed: 0.0, affordable: f64::INFINITY, peak: 0.0, clear_steps: None }
+        Self {
+            rate: FIRST_LEASE,
+            first: FIRST_LEASE,
+            feed: 0.0,
+            affordable: f64::INFINITY,
+            peak: 0.0,
+            clear_steps: None,
+        }
     }
 }
 
@@ -93,7 +100,11 @@ impl Lease {
                 let grown = self.rate.max(if self.clear_steps.is_none() { arrived } else { 0.0 }) * (1.0 + growth)
                     + self.first * GROWTH.start() / 3.0;
                 let usual = if self.clear_steps.is_none() { 2.0 * self.first } else { 0.0 };
-                let limit = if is_in_debt { (2.0 * self.peak.max(usual)).max(self.rate) } else { self.first };
+                let limit = if is_in_debt {
+                    (2.0 * self.peak.max(usual)).max(self.rate)
+                } else {
+                    self.first.max(self.rate * CUT)
+                };
                 self.rate = grown.min(limit);
                 self.clear_steps.take_if(|_| !is_in_debt && self.rate == self.first);
             }

@@ -21,13 +21,12 @@ pub(super) use self::load::{Load, LoadMeter};
 use super::streams::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
-    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_WINDOW, FRUITLESS_CUTS, HOLDOFF, LANE_MEMORY, LANES_FIRST,
-    LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
+    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_WINDOW, FRUITLESS_CUTS, HOLDOFF, LANE_MEMORY,
+    LANES_FIRST, LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
 };
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
 
-static DBG: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("DBG").is_ok());
 /// What a feed owes the desk, and how busy it is.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Debt {
@@ -73,6 +72,7 @@ pub(super) struct CatchUp {
     is_shared: bool,
     lacked_at: Instant,
     sharing: Holdoff,
+    fetches: u64,
     last_replay: u64,
     /// Whether any records have come since the last fetch.
     is_answered: bool,
@@ -112,6 +112,7 @@ impl CatchUp {
             is_shared: false,
             lacked_at: now,
             sharing: Holdoff::default(),
+            fetches: 0,
             last_replay: 0,
             is_answered: false,
             debt: Debt::default(),
@@ -232,7 +233,8 @@ impl CatchUp {
     /// A switch whose table is full floods a new group for as long as it has members. So desks whose lanes overload a
     /// link keep off the shadows until all of them have left the lanes.
     pub fn must_wait_for_shadows(&self, now: Instant) -> bool {
-        self.is_shared && self.fetcher.is_fetching()
+        self.is_shared
+            && self.fetcher.is_fetching()
             && match self.place {
                 Place::OnLanes => self.congestion.cuts() > 1 && self.congestion.is_losing(),
                 Place::Overloaded => self.has_moved_within(now, STEP * 2),
@@ -253,8 +255,17 @@ impl CatchUp {
     pub fn fetch<'a>(&mut self, now: Instant, token: Tag, round_trip: Duration, shadows: &'a [u8]) -> Fetch<'a> {
         let (lease, round_trip) = (self.lease.bytes_per_second(), self.without_queue(round_trip));
         let (echo, can_share) = (self.congestion.echo(Socket::Unicast), self.sharing.try_again(now));
-        let mut fetch =
-            Fetch { token, lease: lease as u64, credit: 0, echo, can_share, shadows, wants: List::default() };
+        self.fetches += 1;
+        let mut fetch = Fetch {
+            token,
+            number: self.fetches,
+            lease: lease as u64,
+            credit: 0,
+            echo,
+            can_share,
+            shadows,
+            wants: List::default(),
+        };
         let mut credit = lease * (fetch.interval() * LEASE_TERM + round_trip).as_secs_f64();
         // Most debts are small, and should not wait for steps to pass. This window is paced by its own arrival.
         let window = FIRST_WINDOW + self.paid_bytes as f64;
@@ -263,7 +274,8 @@ impl CatchUp {
         let is_calm =
             self.lease.is_untried() && self.pressure.0 < Pressure::Strained && self.block_time == *BLOCK_TIMES.start();
         if is_calm && !is_backlog && !self.is_shared && window < SMALL_DEBT {
-            (fetch.lease, credit) = ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window.max(credit));
+            (fetch.lease, credit) =
+                ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window.max(credit));
         }
         // What follows a lost packet has to be held. Beyond that, credit is a gamble, worth taking to span a round trip.
         let credit = credit.min(self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(2.0 * self.hold_bytes));
@@ -283,7 +295,8 @@ impl CatchUp {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let arrived = std::mem::take(&mut self.arrived_bytes) as f64 / elapsed.max(STEP).as_secs_f64();
         let is_in_debt = self.fetcher.is_fetching();
-        if arrived > 0.0 || !self.is_shared || !is_in_debt || self.debt.bytes == 0.0 || self.must_wait_for_shadows(now) {
+        if arrived > 0.0 || !self.is_shared || !is_in_debt || self.debt.bytes == 0.0 || self.must_wait_for_shadows(now)
+        {
             self.served_at = now;
         }
         let share = if is_in_debt { (self.claim() / room.claims).min(1.0) } else { 1.0 };
@@ -311,22 +324,6 @@ impl CatchUp {
         self.affordable_debt = room.free_hold_bytes / 2.0
             * self.speed
             * (self.debt.bytes_per_second / room.debt.bytes_per_second.max(1.0)).max(LEAST_SHARE);
-        if *DBG && (is_in_debt || !matches!(signal, Signal::Clear | Signal::Unsure)) {
-            eprintln!(
-                "D {:x} t {:.3} {:?} {signal:?} cuts {} delay {:?} lease {:.0} arr {arrived:.0} feed {:.0} debt {:.0} sh {} aff {:.0} live {:.2} floor {floor:.0}",
-                self as *const _ as usize >> 4 & 0xfffffff,
-                self.uptime.as_secs_f64() - 1.0,
-                self.place,
-                self.congestion.cuts(),
-                self.congestion.delay(),
-                self.lease.bytes_per_second(),
-                self.debt.bytes_per_second,
-                self.debt.bytes,
-                self.is_shared,
-                room.load.affordable * share,
-                room.load.live
-            );
-        }
         let place = self.choose_place(now, signal, room);
         if place != self.place {
             self.move_to(now, place);

@@ -202,7 +202,8 @@ impl Lane {
             request.missing.push(missing.number);
             request.fresh += usize::from(missing.attempts == 0);
             if missing.nak_at <= now {
-                (missing.nak_at, missing.attempts) = (retry_at.min(missing.too_late_at.max(now + STEP)), missing.attempts + 1);
+                (missing.nak_at, missing.attempts) =
+                    (retry_at.min(missing.too_late_at.max(now + STEP)), missing.attempts + 1);
             }
         }
         Some(request)

@@ -113,7 +113,8 @@ impl Lanes {
             }
             let Some(request) = lane.nak(now, bench) else { continue };
             // Repairs are not leased, so on a congested path they would only push out something else.
-            if bench.backoff.is_congested || now < self.naks.ready_at()
+            if bench.backoff.is_congested
+                || now < self.naks.ready_at()
                 || !self.allowance.try_spend(now, request.fresh.max(1) as f32, QUIET_REPAIRS, WIDEST_GAP as f32)
             {
                 lane.give_up();

@@ -112,8 +112,16 @@ impl Siege {
     /// `pace` is in packets a second.
     pub fn fetch(&self, token: Tag, pace: u32, hole: std::ops::Range<Position>) -> Vec<u8> {
         let (lease, credit) = (u64::from(pace) * PACKET_BYTES, u64::from(u16::MAX) * PACKET_BYTES);
-        let fetch =
-            Fetch { token, lease, credit, echo: ALL_SEEN, can_share: false, shadows: &[], wants: List::default() };
+        let fetch = Fetch {
+            token,
+            number: 1 << 30,
+            lease,
+            credit,
+            echo: ALL_SEEN,
+            can_share: false,
+            shadows: &[],
+            wants: List::default(),
+        };
         let want = Want { stream: StreamId(0), from: hole.start, until: hole.end };
         self.encode(Body::Fetch(fetch), [want])
     }
