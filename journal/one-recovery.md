@@ -1,0 +1,77 @@
+# One recovery in place of a dozen
+
+Every figure here is simulated, unless it says otherwise. The results of the code that ships are in
+[docs/performance.md](../docs/performance.md).
+
+## The problem, and how we knew
+
+At `round-1` the bus held 1.17 ms on a calm, roomy network, and nowhere else. With 5% loss its p99.9 was 5.4 s. With twice the
+messages, or packets twice as dear, it collapsed within half a second, and on 2.5G ports it lost 12.5 million messages in
+5 s. Each earlier failure had been given a mechanism (pace, jam, ration, thrift, convoy, rerun), and each new workload found
+a gap between them. They had one fault in common: trouble made a message dearer, which made more trouble.
+
+So we wrote down five invariants first (they head `tuning.rs`), and kept only what serves one of them.
+
+## What we built
+
+| Part | Invariant | Replaces |
+|---|---|---|
+| Every request echoes the latest timestamp seen, and what was sent since is not sent again | Conserved | Retry timers |
+| A desk leases a speed to each publisher, and cuts it on delay or loss | Bounded, Outvoted | Pace, appetite, jam, ration, slack |
+| What three desks lack goes once, on shadow groups that are ordinary lanes | Once | Convoy, rerun |
+| Block time follows the median desk, from 1 to 64 ms | Cheaper under strain | Thrift, stretch, airtime |
+| NAKs are answered with parity, out of an allowance | Bounded, Once | Plain resends |
+
+We began with one request for both jobs, on paper. We kept two. A NAK names packets of a lane and can be answered by parity
+within a millisecond; a fetch names messages and always works. The echo is what they share.
+
+## Choices that we did not measure both ways
+
+Three trade-offs deserved two builds each, and got one. They are open.
+
+- **Shadows, not a reserved pool of groups.** Shadows filter as well as lanes do. Their price showed on `cheap-network`: the
+  supervisors' rack has no free entries, so there every shadow floods a link that is already full.
+- **Stay on the lanes while the hold lasts.** A desk with a large debt leaves at once, and one with a small debt stays.
+- **Block time may reach 64 ms.** A healthy minority then waits up to 16 ms for a fuller packet.
+
+## What failed on the way
+
+Each row is an invariant that the first version of its mechanism did not keep.
+
+| What we saw | Why | The mend |
+|---|---|---|
+| A few sick desks took a publisher's core with NAKs | Only repairs were bounded, not requests | A desk earns its NAKs from what it receives. Repeats cost too, and a congested desk sends none |
+| Desks that left the lanes starved beside those that stayed | Lanes give way to nothing, and leases do | A desk off the lanes insists on the feed's rate for a while |
+| A crowd's speed fell to nothing | Members cut one after another, each from the last one's cut | A cut starts from the recent peak |
+| A deep queue never drained | Desks with the same backlog had different *first* holes, so they were served one by one | Crowds are matched by the widest hole, and four are told apart on a stream |
+| A desk stopped fetching for ever when its feed went quiet | Evidence of loss faded only as packets came | It fades with time too. A test on real sockets and a found seed both showed this |
+| A 20 ms queue stayed full and read as clear | It fills between two steps, and then looks like a longer path. Its bursts of loss counted as one outage | In a short queue every lost packet counts, and loss ends tolerance |
+| Catch-up at a fifth of the spare room overflowed that queue | Fifty shadows at one pace sent in the same instant | Shadows are paced together, in turn. Pacing them without turns starved some, whose members then fell back to unicast |
+| Strain *raised* the cost of a feed that everyone wanted whole | Its one trunk was dropped for fifty branches | Trunks go only where they are second copies |
+| A path that reorders made crowds crawl | Late fetches carried old, low leases, and a shadow follows the lowest | Fetches are numbered |
+
+The last took longest to find. On 25 seeds of `reordered_answers_do_not_slow_a_fetch`, 126 messages were lost. We guessed at
+the lanes' patience (156), the echo (150), the overlap on leaving (114), and ignoring congestion altogether (136). Never
+sharing lost none, and would have been a mode for one failure. Sharing at twenty times the pace lost 4, which pointed at
+the pace. Numbering the fetches lost 1.
+
+## Wrong guesses
+
+- **That an outage is best mended by a fetch.** It is too slow: a crowd takes two round trips to form. Outages are resent on
+  the lane, to the first two askers by unicast and then to all. Resending to all at once drew 6.6 NAKs for a shared loss, but
+  made each desk pay for every other's outages.
+- **That a quick start is free.** A first window that doubled each millisecond suited small debts. Given to four desks with
+  a backlog, on a link with half a feed to spare, it cost all 48 desks packets, and 4 s. Backlogs now start at half the feed's rate.
+- **That delay is enough.** A path that has become longer, or swings, looks like a queue that will not drain. What five cuts do
+  not cure is tolerated. This is the least tidy part of the design, and `congestion.rs` is where we would look first.
+- **That the simulator's narrow links were hard enough.** The audit's, on real processes, broke the first version in twelve
+  cases of twelve. One of them is now on the fake clock, in `tests/scenarios/narrow.rs`.
+
+## What is still wrong
+
+- **It can still collapse behind a narrow link.** Of 180 fresh seeds of `lineside-lab swarm --narrow`, 108 fail a test of stability, and 41 of those lose
+  messages that could have been saved. (At `round-1`, 156 of 200 failed.) Two causes are known. On a link that is always narrow, block time falls until the link
+  overflows and then rises again. And a minority behind such a link cannot move the median.
+- **A crowd goes at its busiest member's speed.** In `half-away` the mean desk uses 0.55 of its core while the busiest uses 0.9.
+- **Leaving and rejoining the lanes** has more rules than any other part, and is where most slow recoveries end up.
+- **It is not smaller.** The core has 13,100 lines, against 11,700 at `round-1`, freshness and partings included. `tuning.rs` has 43 constants, where we aimed at 30.
