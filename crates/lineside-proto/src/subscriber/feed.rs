@@ -384,7 +384,7 @@ impl Feed {
     #[inline]
     fn is_answer(&self, body: &Body<'_>, desk: &Desk) -> bool {
         match body {
-            Body::Replay(replay) => !replay.records.as_bytes().is_empty(),
+            Body::Replay(replay) => self.catch_up.is_answered_by(replay),
             Body::Data(data) => desk.groups.is_shadow(data.lane.group),
             Body::Located(located) => located.streams.clone().next().is_some(),
             Body::Catalog(page) => self.lookup.is_answered_by(page),

@@ -34,8 +34,8 @@ pub(super) struct Turnout {
 pub(super) struct Members {
     members: BTreeMap<SocketAddrV4, Member>,
     median_speed: f64,
-    /// When the lease lapses of each desk that its crowd does not suit.
-    outliers: BTreeMap<SocketAddrV4, Instant>,
+    /// When the lease lapses of each desk that its crowd does not suit, and its speed.
+    outliers: BTreeMap<SocketAddrV4, (Instant, f64)>,
     quicker_since: BTreeMap<SocketAddrV4, Instant>,
 }
 
@@ -67,18 +67,20 @@ impl Members {
     }
 
     /// Returns the part of its lease that such a desk may have.
-    pub fn set_apart(&mut self, peer: SocketAddrV4, lapses_at: Instant) -> f64 {
+    pub fn set_apart(&mut self, peer: SocketAddrV4, lapses_at: Instant, speed: f64) -> f64 {
         self.members.remove(&peer);
-        self.outliers.insert(peer, lapses_at);
+        self.outliers.insert(peer, (lapses_at, speed));
         part_for_one_of(self.outliers.len())
     }
 
     /// Forgets those whose leases have lapsed, and counts the rest.
     pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
         self.members.retain(|_, member| now < member.lapses_at);
-        self.outliers.retain(|_, lapses_at| now < *lapses_at);
+        self.outliers.retain(|_, (lapses_at, _)| now < *lapses_at);
         self.quicker_since.retain(|peer, _| self.members.contains_key(peer) || self.outliers.contains_key(peer));
         let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
+        // Without these, each desk set apart would raise the median, and so set the next apart.
+        speeds.extend(self.outliers.values().map(|&(_, speed)| speed));
         let middle = speeds.len() / 2;
         self.median_speed =
             if speeds.is_empty() { 0.0 } else { *speeds.select_nth_unstable_by(middle, f64::total_cmp).1 };

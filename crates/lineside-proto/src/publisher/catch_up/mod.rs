@@ -168,7 +168,7 @@ impl CatchUp {
             }
             (true, false) => holes.clear(),
             (false, _) if is_in_crowd => {
-                lease = (lease * self.members.set_apart(peer, lapses_at)).max(SMALLEST_LEASE / 2.0)
+                lease = (lease * self.members.set_apart(peer, lapses_at, speed)).max(SMALLEST_LEASE / 2.0)
             }
             (false, _) => self.members.remove(peer),
         }
@@ -271,7 +271,7 @@ impl CatchUp {
         for (group, turnout) in self.members.take_census(now) {
             if let (Some(&slot), Some(weight)) = (self.slots.get(&Destination::Group(group)), self.weights.get(&group))
             {
-                self.outlets[slot].sweep.bytes_per_second = turnout.speed * weight;
+                self.outlets[slot].sweep.bytes_per_second = (turnout.speed * weight).max(SMALLEST_LEASE);
                 self.shadows_bytes_per_second += turnout.speed * weight;
                 lanes.set_shadow_audience(now, group, turnout.members);
             }

@@ -98,7 +98,7 @@ impl Lease {
                     self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
                 // The constant part lets desks that share a link drift towards equal speeds.
                 let grown = self.rate.max(if self.clear_steps.is_none() { arrived } else { 0.0 }) * (1.0 + growth)
-                    + self.first * GROWTH.start() / 3.0;
+                    + self.clear_steps.map_or(0.0, |_| self.first * GROWTH.start() / 3.0);
                 let usual = if self.clear_steps.is_none() { 2.0 * self.first } else { 0.0 };
                 let limit = if is_in_debt {
                     (2.0 * self.peak.max(usual)).max(self.rate)

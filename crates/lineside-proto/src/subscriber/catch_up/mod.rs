@@ -21,8 +21,8 @@ pub(super) use self::load::{Load, LoadMeter};
 use super::streams::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
-    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_WINDOW, FRUITLESS_CUTS, HOLDOFF, LANE_MEMORY,
-    LANES_FIRST, LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
+    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_LEASE, FIRST_WINDOW, FRUITLESS_CUTS, HOLDOFF,
+    LANE_MEMORY, LANES_FIRST, LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
 };
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
@@ -184,6 +184,11 @@ impl CatchUp {
         if self.half_credit_bytes == 0 && self.fetcher.is_fetching() {
             self.fetcher.hurry(now);
         }
+    }
+
+    /// Even an empty replay shows that fetches get through, unless it follows records that did not.
+    pub fn is_answered_by(&self, replay: &Replay<'_>) -> bool {
+        !replay.records.as_bytes().is_empty() || replay.number == self.last_replay + 1
     }
 
     pub fn hear_replay(&mut self, now: Instant, replay: &Replay<'_>) {
@@ -359,9 +364,9 @@ impl CatchUp {
         let insisted = if self.is_shared && self.insisting.try_again(now) { to_keep_up } else { 0.0 };
         // Delay may be the path's own, and is never worth losing messages for.
         let to_beat_window = to_keep_up + 3.0 * self.debt.bytes / self.debt.window.max(STEP).as_secs_f64();
-        // What a crowd takes of a path is then small beside the lanes, so cutting it further would cure nothing.
-        let beside_lanes = if self.is_shared { self.debt.bytes_per_second / 8.0 } else { 0.0 };
-        insisted.max(beside_lanes).max(if signal == Signal::Queued {
+        // What a crowd takes of a path is then small, so cutting it further would cure nothing.
+        let negligible = (self.debt.bytes_per_second / 8.0).max(to_beat_window.min(FIRST_LEASE));
+        insisted.max(if self.is_shared { negligible } else { 0.0 }).max(if signal == Signal::Queued {
             to_beat_window.min(2.0 * arrived.max(self.lease.peak()))
         } else {
             0.0

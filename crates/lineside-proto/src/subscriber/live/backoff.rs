@@ -30,7 +30,9 @@ impl Backoff {
     pub fn draw(self, listeners: u16, is_outage: bool, rng: &mut impl Rng) -> Duration {
         let crowd = f64::from(listeners.max(1)).ln();
         let share = (rng.random::<f64>() * (crowd + 1.0).exp_m1()).ln_1p() / (crowd + 1.0);
-        self.round_trip.mul_f64(crowd * 1.5).min(LONGEST).mul_f64(share * if is_outage { 1.0 } else { self.spread })
+        // An outage is resent to all only at its third NAK, so it needs the more time.
+        let (round_trips, spread) = if is_outage { (crowd * 3.0, 1.0) } else { (crowd * 1.5, self.spread) };
+        self.round_trip.mul_f64(round_trips).min(LONGEST).mul_f64(share * spread)
     }
 
     /// How long to wait for the answer to a NAK. A repeat that comes too soon costs only itself.
