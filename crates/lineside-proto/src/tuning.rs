@@ -138,6 +138,9 @@ pub(crate) const SLOWEST_IN_CROWD: f64 = 0.25;
 /// Leases double each step, so a crowd that has been far slower than a member for this long will stay so.
 pub(crate) const SPEED_FOUND_IN: Duration = ms(200);
 
+/// A desk in a crowd hears from the publisher this often, so that two answers may be lost before it seems silent.
+pub(crate) const ANSWER_WITHIN: Duration = ms(100);
+
 /// Four probes of a shadow can be lost by chance about never. A desk that hears none is deaf to it.
 pub(crate) const SHADOW_PROBE_INTERVAL: Duration = ms(40);
 pub(crate) const DEAF_AFTER: Duration = ms(160);

@@ -13,7 +13,7 @@ use super::live::{Backoff, Lanes, LossMeter, Workbench};
 use super::presence::{Contact, Directory, EarlyNames, Listened, Liveness, NameLookup, RequestTimeout, Standing};
 use super::streams::{EpochNotices, GRACE, Locator, QueuedEvent, Stream, Streams, Survey};
 use crate::time::ms;
-use crate::tuning::{DEAF_AFTER, OUTAGE, STEP};
+use crate::tuning::{CROWD_SPAN, DEAF_AFTER, OUTAGE, STEP};
 use crate::wire::{
     Body, Catalog, Heartbeat, LaneHeader, List, Reader, Record, Report, ShadowEcho, Stamp, Tag, Welcome, Writer,
 };
@@ -282,7 +282,7 @@ impl Feed {
         // Only while heartbeats come does a shadow's silence say anything about the shadow.
         let deaf_before = self.contact.heard_at() - (DEAF_AFTER + self.contact.answer_time());
         let is_deaf = self.shadows.iter().any(|it| it.is_wanted() && it.heard_at() < deaf_before);
-        let is_unserved = self.catch_up.served_at() < deaf_before;
+        let is_unserved = self.catch_up.served_at() < deaf_before - CROWD_SPAN * 2;
         if self.catch_up.is_shared() && (is_unserved || (is_deaf && self.catch_up.congestion.cuts() == 0)) {
             self.catch_up.stop_sharing(now);
         }
@@ -384,7 +384,7 @@ impl Feed {
     #[inline]
     fn is_answer(&self, body: &Body<'_>, desk: &Desk) -> bool {
         match body {
-            Body::Replay(replay) => self.catch_up.is_answered_by(replay),
+            Body::Replay(_) => true,
             Body::Data(data) => desk.groups.is_shadow(data.lane.group),
             Body::Located(located) => located.streams.clone().next().is_some(),
             Body::Catalog(page) => self.lookup.is_answered_by(page),

@@ -23,7 +23,7 @@ use self::sweep::{LATE_WAKE_UP, Sweep};
 use super::live::Lanes;
 use super::window::Window;
 use crate::budget::Budget;
-use crate::tuning::{CROWD_SPAN, LEASE_TERM, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP};
+use crate::tuning::{ANSWER_WITHIN, CROWD_SPAN, LEASE_TERM, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP};
 use crate::wire::{self, Body, Fetch, List, Replay, ShadowEcho, Want, Writer};
 use crate::{Destination, Epoch, Group, Instant, Purpose, Settings, StreamId, Transmit};
 
@@ -60,6 +60,12 @@ struct Outlet {
 }
 
 impl Outlet {
+    fn replay(&mut self, sent_at: Duration, epoch: Epoch, records: &[u8], buffer: &mut [u8]) -> Transmit {
+        self.replays += 1;
+        let replay = Replay { sent_at, number: self.replays, is_shared: self.is_shared, records: List::new(records) };
+        Transmit { to: self.to, len: Body::Replay(replay).start(epoch, buffer).finish(), purpose: Purpose::CatchUp }
+    }
+
     fn queue(&self) -> Queue {
         Queue { is_backlog: self.is_backlog, is_shadow: matches!(self.to, Destination::Group(_)) }
     }
@@ -73,8 +79,8 @@ pub(super) struct CatchUp {
     outlets: Vec<Outlet>,
     slots: FxHashMap<Destination, usize>,
     agenda: Agenda,
-    /// Shadows whose members are owed a timestamp.
-    probes: VecDeque<Group>,
+    /// Who is owed a bare timestamp, which waits for no pace.
+    timestamps: VecDeque<Destination>,
     budget: Budget,
     crowds: Crowds,
     members: Members,
@@ -95,7 +101,7 @@ impl CatchUp {
             outlets: Vec::new(),
             slots: FxHashMap::default(),
             agenda: Agenda::default(),
-            probes: VecDeque::new(),
+            timestamps: VecDeque::new(),
             budget: Budget::pacer(Instant::default(), PACKETS_PER_SECOND),
             crowds: Crowds::default(),
             members: Members::default(),
@@ -153,8 +159,9 @@ impl CatchUp {
         needed.sort_unstable();
         needed.dedup();
         let speed = lease / needed.iter().map(|shadow| self.weights[shadow]).sum::<f64>().max(1.0);
-        let is_in_crowd = fetch.can_share && now < self.outlets[own].in_crowd_until;
-        let is_shared = is_in_crowd && self.members.suits(now, peer, speed, is_strained);
+        // Desks that cannot hear shadows get a copy each, for as long as their path has room.
+        let is_in_crowd = (fetch.can_share || is_strained) && now < self.outlets[own].in_crowd_until;
+        let is_shared = is_in_crowd && fetch.can_share && self.members.suits(now, peer, speed, is_strained);
         let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > SMALL_DEBT_BYTES;
         credit::grant(&mut holes, fetch.credit as f64, window);
 
@@ -167,15 +174,18 @@ impl CatchUp {
                 self.members.renew(now, peer, lapses_at, speed, shadows.iter().map(|shadow| shadow.group).collect());
             }
             (true, false) => holes.clear(),
-            (false, _) if is_in_crowd => {
-                lease = (lease * self.members.set_apart(peer, lapses_at, speed)).max(SMALLEST_LEASE / 2.0)
-            }
+            (false, _) if is_in_crowd => lease *= self.members.set_apart(peer, lapses_at, speed),
             (false, _) => self.members.remove(peer),
         }
         // What is left has no shadow that the desk has joined.
         let outlet = &mut self.outlets[own];
         (outlet.is_shared, outlet.is_backlog, outlet.sweep.bytes_per_second) = (is_shared, is_backlog, lease);
         outlet.owes_timestamp |= is_shared != has_joined || (!holes.is_empty() && now - outlet.sent_at >= STEP / 8);
+        // However slowly it is served, a desk must be able to tell that its fetches get through.
+        if is_in_crowd && now - outlet.sent_at >= ANSWER_WITHIN {
+            outlet.sent_at = now;
+            self.timestamps.push_back(Destination::Peer(peer));
+        }
         let has_work = outlet.owes_timestamp || !holes.is_empty();
         if holes.is_empty() {
             outlet.sweep.cancel();
@@ -189,7 +199,7 @@ impl CatchUp {
     }
 
     pub fn deadline(&self) -> Instant {
-        if self.probes.is_empty() { self.agenda.earliest() } else { Instant::default() }.max(self.budget.ready_at())
+        if self.timestamps.is_empty() { self.agenda.earliest() } else { Instant::default() }.max(self.budget.ready_at())
     }
 
     pub fn poll_transmit(
@@ -200,8 +210,14 @@ impl CatchUp {
         lanes: &mut Lanes,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        if let Some(group) = self.probes.pop_front() {
-            return Some(lanes.probe_shadow(now, group, buffer));
+        while let Some(to) = self.timestamps.pop_front() {
+            match (to, self.slots.get(&to)) {
+                (Destination::Group(group), _) => return Some(lanes.probe_shadow(now, group, buffer)),
+                (_, Some(&slot)) => {
+                    return Some(self.outlets[slot].replay(now - self.born_at, self.epoch, &[], buffer));
+                }
+                (_, None) => {}
+            }
         }
         while let Some(slot) = self.agenda.due(now, admits_backlogs).filter(|_| now >= self.budget.ready_at()) {
             let (outlet, mut records) = (&mut self.outlets[slot], Writer::new(&mut self.records));
@@ -223,11 +239,8 @@ impl CatchUp {
                     self.agenda.space_shadows(now - LATE_WAKE_UP, space);
                     lanes.send_on_shadow(now, group, records, buffer)
                 }
-                Destination::Peer(peer) if has_records || (is_idle && outlet.owes_timestamp) => {
-                    outlet.replays += 1;
-                    let (sent_at, number, is_shared) = (now - self.born_at, outlet.replays, outlet.is_shared);
-                    let replay = Body::Replay(Replay { sent_at, number, is_shared, records: List::new(records) });
-                    Transmit::unicast(peer, replay.start(self.epoch, buffer).finish(), Purpose::CatchUp)
+                Destination::Peer(_) if has_records || (is_idle && outlet.owes_timestamp) => {
+                    outlet.replay(now - self.born_at, self.epoch, records, buffer)
                 }
                 _ => continue,
             };
@@ -253,7 +266,7 @@ impl CatchUp {
         let outlet = &mut self.outlets[slot];
         if now - outlet.sent_at >= SHADOW_PROBE_INTERVAL {
             outlet.sent_at = now;
-            self.probes.push_back(group);
+            self.timestamps.push_back(outlet.to);
             // It may have had no members at the last census.
             self.census_at =
                 self.census_at.min(if outlet.sweep.bytes_per_second == 0.0 { now } else { Instant::NEVER });

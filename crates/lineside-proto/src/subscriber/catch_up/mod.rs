@@ -186,11 +186,6 @@ impl CatchUp {
         }
     }
 
-    /// Even an empty replay shows that fetches get through, unless it follows records that did not.
-    pub fn is_answered_by(&self, replay: &Replay<'_>) -> bool {
-        !replay.records.as_bytes().is_empty() || replay.number == self.last_replay + 1
-    }
-
     pub fn hear_replay(&mut self, now: Instant, replay: &Replay<'_>) {
         let is_latest = replay.sent_at >= self.congestion.echo(Socket::Unicast);
         self.congestion.hear(now, replay.sent_at, Socket::Unicast);
