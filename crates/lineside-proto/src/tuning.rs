@@ -135,10 +135,11 @@ pub(crate) const CROWD_SPAN: Duration = ms(500);
 /// A lease may be twice what arrives, so this part of the median is half of what most desks are getting.
 pub(crate) const SLOWEST_IN_CROWD: f64 = 0.25;
 
-/// Leases double each step, so a crowd that has been far slower than a member for this long will stay so.
+/// Leases double each step, so a desk that has been far quicker than its crowd for this long will stay so. A slow one
+/// has twice as long, since it holds nobody back meanwhile.
 pub(crate) const SPEED_FOUND_IN: Duration = ms(200);
 
-/// A desk in a crowd hears from the publisher this often, so that two answers may be lost before it seems silent.
+/// However slowly a desk is served, it is answered this often, so that its publisher does not seem silent.
 pub(crate) const ANSWER_WITHIN: Duration = ms(100);
 
 /// Four probes of a shadow can be lost by chance about never. A desk that hears none is deaf to it.

@@ -584,7 +584,7 @@ impl Feed {
         let mut joined = self.shadows.iter().filter(|shadow| shadow.is_wanted());
         _ = joined
             .all(|shadow| writer.try_put(&ShadowEcho { group: shadow.group, echo: shadow.echo().unwrap_or(latest) }));
-        let len = writer.finish();
+        let len = if self.catch_up.needs_reply(now) { 0 } else { writer.finish() };
         let mut fetch = self.catch_up.fetch(now, token, round_trip, &echoes[..len]);
         fetch.can_share &= lacking.iter().any(|&(stream, _)| desk.groups.is_lane(self.streams.branch_of(stream)));
         let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);

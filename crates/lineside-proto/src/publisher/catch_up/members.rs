@@ -36,20 +36,21 @@ pub(super) struct Members {
     median_speed: f64,
     /// When the lease lapses of each desk that its crowd does not suit, and its speed.
     outliers: BTreeMap<SocketAddrV4, (Instant, f64)>,
-    quicker_since: BTreeMap<SocketAddrV4, Instant>,
+    unlike_since: BTreeMap<SocketAddrV4, Instant>,
 }
 
 impl Members {
-    /// Whether a desk is better off with the crowd: it can keep up, and has not long been able to go far quicker alone.
-    /// One that is strained may well be behind the crowd's own bottleneck.
+    /// Whether a desk belongs with the crowd. Leases swing, so only one that has long been far from the median does not.
     pub fn suits(&mut self, now: Instant, peer: SocketAddrV4, speed: f64, is_strained: bool) -> bool {
         let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
-        if is_strained || self.members.len() < 3 || speed * part_for_one_of(outliers) <= 2.0 * self.median_speed {
-            self.quicker_since.remove(&peer);
-            let is_new = self.members.get(&peer).map_or(!self.outliers.contains_key(&peer), |it| it.is_new(now));
-            return (is_new && !is_strained) || self.can_keep_up(speed);
+        // One that is strained may well be behind the crowd's own bottleneck.
+        let is_held_back =
+            !is_strained && self.members.len() > 2 && speed * part_for_one_of(outliers) > 2.0 * self.median_speed;
+        if self.can_keep_up(speed) && !is_held_back {
+            self.unlike_since.remove(&peer);
+            return true;
         }
-        now - *self.quicker_since.entry(peer).or_insert(now) < SPEED_FOUND_IN
+        now - *self.unlike_since.entry(peer).or_insert(now) < SPEED_FOUND_IN * if is_held_back { 1 } else { 2 }
     }
 
     fn can_keep_up(&self, speed: f64) -> bool {
@@ -77,7 +78,7 @@ impl Members {
     pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
         self.members.retain(|_, member| now < member.lapses_at);
         self.outliers.retain(|_, (lapses_at, _)| now < *lapses_at);
-        self.quicker_since.retain(|peer, _| self.members.contains_key(peer) || self.outliers.contains_key(peer));
+        self.unlike_since.retain(|peer, _| self.members.contains_key(peer) || self.outliers.contains_key(peer));
         let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
         // Without these, each desk set apart would raise the median, and so set the next apart.
         speeds.extend(self.outliers.values().map(|&(_, speed)| speed));

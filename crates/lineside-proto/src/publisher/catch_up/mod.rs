@@ -182,7 +182,7 @@ impl CatchUp {
         (outlet.is_shared, outlet.is_backlog, outlet.sweep.bytes_per_second) = (is_shared, is_backlog, lease);
         outlet.owes_timestamp |= is_shared != has_joined || (!holes.is_empty() && now - outlet.sent_at >= STEP / 8);
         // However slowly it is served, a desk must be able to tell that its fetches get through.
-        if is_in_crowd && now - outlet.sent_at >= ANSWER_WITHIN {
+        if is_in_crowd && !is_shared && now - outlet.sent_at >= ANSWER_WITHIN {
             outlet.sent_at = now;
             self.timestamps.push_back(Destination::Peer(peer));
         }

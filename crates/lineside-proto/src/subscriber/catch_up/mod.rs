@@ -21,8 +21,8 @@ pub(super) use self::load::{Load, LoadMeter};
 use super::streams::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
-    BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_LEASE, FIRST_WINDOW, FRUITLESS_CUTS, HOLDOFF,
-    LANE_MEMORY, LANES_FIRST, LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
+    ANSWER_WITHIN, BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_LEASE, FIRST_WINDOW, FRUITLESS_CUTS,
+    HOLDOFF, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
 };
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
@@ -90,6 +90,7 @@ pub(super) struct CatchUp {
     half_credit_bytes: usize,
     /// When records last came under the lease, or were last not awaited.
     served_at: Instant,
+    prompted_at: Instant,
     reviewed_at: Instant,
     /// The publisher's, as of then.
     uptime: Duration,
@@ -124,6 +125,7 @@ impl CatchUp {
             paid_bytes: 0,
             half_credit_bytes: 0,
             served_at: now,
+            prompted_at: now,
             reviewed_at: now,
             uptime: Duration::ZERO,
             block_time: *BLOCK_TIMES.start(),
@@ -138,6 +140,15 @@ impl CatchUp {
 
     pub fn has_just_left(&self, now: Instant) -> bool {
         self.place == Place::Overloaded && self.has_moved_within(now, STEP * 3)
+    }
+
+    /// Says whether the next fetch should name no shadows. That draws a reply, which shows that fetches get through.
+    pub fn needs_reply(&mut self, now: Instant) -> bool {
+        let is_due = self.is_shared && now - self.served_at.max(self.prompted_at) >= ANSWER_WITHIN;
+        if is_due {
+            self.prompted_at = now;
+        }
+        is_due
     }
 
     pub fn served_at(&self) -> Instant {
