@@ -466,6 +466,9 @@ impl Feed {
         if self.contact.accept(now, welcome, &mut desk.rng) {
             self.contact.hear(now, welcome.uptime);
             self.survey.clock.learn(now, Instant::from_nanos(welcome.stamp.0), welcome.uptime);
+            if self.survey.clock.is_loose() {
+                self.contact.report_soon(now);
+            }
             self.backoff.round_trip = self.contact.round_trip();
             std::mem::take(&mut self.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
             self.follow_up(now, desk);

@@ -22,7 +22,7 @@ use super::streams::Stream;
 use crate::holdoff::Holdoff;
 use crate::tuning::{
     ANSWER_WITHIN, BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_LEASE, FIRST_WINDOW, FRUITLESS_CUTS,
-    HOLDOFF, LANE_MEMORY, LANES_FIRST, LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
+    HOLDOFF, LANES_FIRST, LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
 };
 use crate::wire::{Fetch, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
@@ -227,8 +227,8 @@ impl CatchUp {
 
     /// The streams to fetch now, each up to a position. Call it at the fetcher's deadline.
     pub fn poll(&mut self, now: Instant, streams: &[Stream], round_trip: Duration) -> Vec<(StreamId, Position)> {
-        let patience =
-            (LANES_FIRST + self.block_time + (round_trip + self.congestion.delay()) * 4).min(LANE_MEMORY * 2 / 3);
+        let patience = (LANES_FIRST + self.block_time + (round_trip + self.congestion.delay()) * 4)
+            .min(self.block_time + STEP * 2);
         // Until the switches have acted on its joins, a desk that is back on the lanes goes on fetching everything.
         let is_rejoining = self.has_moved_within(now, STEP * 3 / 2);
         let lacking = self.fetcher.poll(now, streams, (self.is_on_lanes() && !is_rejoining).then_some(patience));

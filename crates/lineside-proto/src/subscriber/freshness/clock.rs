@@ -7,10 +7,16 @@ use crate::Instant;
 /// Two clocks are assumed to drift apart by less than one part in this many.
 const DRIFT: i64 = 2000;
 
+/// A tenth of the usual limit of freshness. A path that is slower so many times running is simply long.
+const QUICK_ANSWER: Duration = Duration::from_millis(25);
+const MOST_TRIES: u8 = 8;
+
 #[derive(Debug, Clone, Copy, Default)]
 pub struct PublisherClock {
     /// Its uptime was `.1` no earlier than `.0` of ours, both in nanoseconds.
     proof: Option<(i64, i64)>,
+    answers: u8,
+    has_had_quick_answer: bool,
 }
 
 impl PublisherClock {
@@ -19,10 +25,17 @@ impl PublisherClock {
     /// An answer errs by the time that its hello took, and then by drift as it grows old. So the tighter of the two
     /// proofs is kept, unless the old one has become impossible, as it does if our clock stands still for a while.
     pub fn learn(&mut self, now: Instant, asked_at: Instant, uptime: Duration) {
+        self.answers = self.answers.saturating_add(1);
+        self.has_had_quick_answer |= now - asked_at < QUICK_ANSWER;
         let by_old_proof = self.signed_age(now, uptime);
         if by_old_proof.is_none_or(|age| age < 0 || age >= nanos(now - asked_at)) {
             self.proof = Some((nanos(asked_at - Instant::default()), nanos(uptime)));
         }
+    }
+
+    /// Whether another hello is worth sending at once. Until one is quick, ages err by as much as the quickest took.
+    pub fn is_loose(&self) -> bool {
+        !self.has_had_quick_answer && self.answers < MOST_TRIES
     }
 
     /// An epoch that has never answered may be of any age.
