@@ -420,7 +420,7 @@ impl Feed {
                 self.catch_up.congestion.count(header.sent_at, bytes, missed, is_new);
                 self.backoff.is_congested = self.catch_up.congestion.is_congested();
                 // What congestion loses must not bring more parity.
-                self.loss.count(missed > 0 && self.catch_up.congestion.cuts() == 0);
+                self.loss.count(missed > 0 && self.catch_up.congestion.is_clear());
             }
             None if matches!(body, Body::Data(_)) => self.catch_up.congestion.count_overtaken(),
             None => {}

@@ -32,6 +32,8 @@ pub(super) struct Request<'a> {
     pub echo: Instant,
     pub can_decode: bool,
     pub is_of_outage: bool,
+    /// Most listeners are. What looks like an outage is then a queue overflowing, which a burst of repairs would refill.
+    pub is_strained: bool,
 }
 
 /// What came of it.
@@ -68,9 +70,13 @@ impl Repairs {
         mut may_cause_one: impl FnMut() -> bool,
     ) -> Outcome {
         // Enough for an outage as long as the lane remembers, and for a quiet lane's last packet to be lost a few times.
-        let most_saved = (history.len().min(2 * WIDEST_GAP) + usize::from(NAK_ATTEMPTS)) as f32;
+        let outage = if request.is_strained { MOST_CODED } else { history.len().min(2 * WIDEST_GAP) };
+        let most_saved = (outage + usize::from(NAK_ATTEMPTS)) as f32;
         let (Request { peer, mut missing, echo, .. }, mut outcome) = (request, Outcome::default());
-        let first = missing.first().filter(|_| request.is_of_outage).and_then(|&first| history.resends(first));
+        let first = missing
+            .first()
+            .filter(|_| request.is_of_outage && !request.is_strained)
+            .and_then(|&first| history.resends(first));
         let is_private = first.is_some_and(|first| {
             let mut askers = first.began_outage_of.iter_mut();
             askers.any(|asker| *asker.get_or_insert(peer) == peer)

@@ -149,6 +149,10 @@ impl Congestion {
         (STANDING_QUEUE + self.disorder * 3 / 2..STEP * 2).contains(&self.delay)
     }
 
+    pub fn is_clear(&self) -> bool {
+        self.cuts == 0 && !self.is_in_short_queue()
+    }
+
     pub fn cuts(&self) -> u8 {
         self.cuts
     }

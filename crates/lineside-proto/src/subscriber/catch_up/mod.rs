@@ -247,7 +247,7 @@ impl CatchUp {
         self.is_shared
             && self.fetcher.is_fetching()
             && match self.place {
-                Place::OnLanes => self.congestion.cuts() > 1 && self.congestion.is_losing(),
+                Place::OnLanes => self.are_lanes_dear() && self.congestion.cuts() > 1 && self.congestion.is_losing(),
                 Place::Overloaded => self.has_moved_within(now, STEP * 2),
                 Place::OutOfRoom => false,
             }
@@ -343,6 +343,11 @@ impl CatchUp {
         }
     }
 
+    /// Lanes that have given way cost no more than the shadows. Leaving them would only make a link carry both.
+    fn are_lanes_dear(&self) -> bool {
+        self.block_time < LONGEST_LINGER
+    }
+
     fn has_moved_within(&self, now: Instant, time: Duration) -> bool {
         self.moved_at.is_some_and(|at| now - at < time)
     }
@@ -397,15 +402,13 @@ impl CatchUp {
         // Lanes cost more than shadows, so they wait until every feed has caught up.
         let is_current =
             [self.debt, room.debt].iter().all(|debt| debt.bytes <= debt.bytes_per_second * (2 * STEP).as_secs_f64());
-        // Lanes that have given way cost no more than the shadows, and a link is spared carrying both.
         // If we are losing ground, it may be beside neighbours who stayed, because the lanes alone do fit.
         let is_losing_ground = has_struck(*HOLDOFF.end() / 2)
             && self.debt.bytes > std::mem::replace(&mut self.earlier_debt, self.debt.bytes);
         let is_worth_trying = is_current
-            || (self.debt.bytes <= self.affordable_debt / 2.0
-                && (is_losing_ground || self.block_time >= LONGEST_LINGER));
+            || (self.debt.bytes <= self.affordable_debt / 2.0 && (is_losing_ground || !self.are_lanes_dear()));
         match self.place {
-            Place::OnLanes if is_overloaded && !self.is_giving_way => Place::Overloaded,
+            Place::OnLanes if is_overloaded && !self.is_giving_way && self.are_lanes_dear() => Place::Overloaded,
             Place::OutOfRoom | Place::Overloaded
                 if is_time
                     && is_worth_trying
