@@ -9,6 +9,8 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 ## Where it stands
 
+**With the new recovery, [the audit fails](../docs/promises.md#what-the-audit-shows).** The rest of this section is of the earlier one.
+
 | | |
 |---|---|
 | Wrong answers | None in the 223 runs since 9fc0a7d: no wrong message, duplicate, silent gap, early expiry or mixed epochs. Reading found [a silent gap](#the-fifth-audit) that no scene aims at, which 443ee38 closed |
