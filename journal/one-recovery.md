@@ -48,6 +48,9 @@ Each row is an invariant that the first version of its mechanism did not keep.
 | A 20 ms queue stayed full and read as clear | It fills between two steps, and then looks like a longer path. Its bursts of loss counted as one outage | In a short queue every lost packet counts, and loss ends tolerance |
 | Catch-up at a fifth of the spare room overflowed that queue | Fifty shadows at one pace sent in the same instant | Shadows are paced together, in turn. Pacing them without turns starved some, whose members then fell back to unicast |
 | Strain *raised* the cost of a feed that everyone wanted whole | Its one trunk was dropped for fifty branches | Trunks go only where they are second copies |
+| On real processes, a crowd paid its debt too slowly to beat the window | The median left out those set apart, so each one raised it and set the next apart | They count, and only a lasting difference sets a desk apart |
+| On real processes, five times a link's capacity went by unicast | Desks that gave up on slow shadows got a full lease each | If strained, they share two leases with the rest who are apart |
+| Half the desks left lanes that fitted the link, and starved | The link then had to carry lanes and shadows both | Nobody leaves lanes that have already given way |
 | A path that reorders made crowds crawl | Late fetches carried old, low leases, and a shadow follows the lowest | Fetches are numbered |
 
 The last took longest to find. On 25 seeds of `reordered_answers_do_not_slow_a_fetch`, 126 messages were lost. We guessed at
@@ -64,6 +67,10 @@ the pace. Numbering the fetches lost 1.
   a backlog, on a link with half a feed to spare, it cost all 48 desks packets, and 4 s. Backlogs now start at half the feed's rate.
 - **That delay is enough.** A path that has become longer, or swings, looks like a queue that will not drain. What five cuts do
   not cure is tolerated. This is the least tidy part of the design, and `congestion.rs` is where we would look first.
+- **That a reply to every member is harmless.** Ten bare timestamps a second, to keep publishers from seeming silent, took one narrow scene from 1.6 s to 7 s
+  in seven seeds of eight. We did not find out why. A member now asks for one only when it has had nothing.
+- **That a wider backoff is free.** On 1.5 s of `shared-outages`, 1.5, 3 and 6 round trips for each e-fold of listeners drew 112, 36 and 12 NAKs a loss,
+  with freezes of 72, 36 and 90 ms (one run each; the last also allowed larger bursts of NAKs). We took 3.
 - **That the simulator's narrow links were hard enough.** The audit's, on real processes, broke the first version in twelve
   cases of twelve. One of them is now on the fake clock, in `tests/scenarios/narrow.rs`.
 
