@@ -70,15 +70,21 @@ the pace. Numbering the fetches lost 1.
 - **That a reply to every member is harmless.** Ten bare timestamps a second, to keep publishers from seeming silent, took one narrow scene from 1.6 s to 7 s
   in seven seeds of eight. We did not find out why. A member now asks for one only when it has had nothing.
 - **That a wider backoff is free.** On 1.5 s of `shared-outages`, 1.5, 3 and 6 round trips for each e-fold of listeners drew 112, 36 and 12 NAKs a loss,
-  with freezes of 72, 36 and 90 ms (one run each; the last also allowed larger bursts of NAKs). We took 3.
+  with freezes of 72, 36 and 90 ms (one run each; the last also allowed larger bursts of NAKs). We took 3. Over the whole file, on other seeds, that
+  took NAKs from 114 to 35 but p99.9 from 11 to 41 ms, so it may be the wrong choice.
 - **That the simulator's narrow links were hard enough.** The audit's, on real processes, broke the first version in twelve
   cases of twelve. One of them is now on the fake clock, in `tests/scenarios/narrow.rs`.
 
 ## What is still wrong
 
-- **It can still collapse behind a narrow link.** Of 180 fresh seeds of `lineside-lab swarm --narrow`, 108 fail a test of stability, and 41 of those lose
+- **It can still collapse behind a narrow link.** Of 200 seeds of `lineside-lab swarm --narrow --from 2000`, 120 fail a test of stability, and 39 of those lose
   messages that could have been saved. (At `round-1`, 156 of 200 failed.) Two causes are known. On a link that is always narrow, block time falls until the link
   overflows and then rises again. And a minority behind such a link cannot move the median.
+- **Large worlds are no better than before.** One batch of 16 (`--large --commit 4e739f7`) had one stable. Seeds 82262519000000, 2, 5, 7 and 11 were unstable, and none has been
+  diagnosed. Seven ran out of 28 GiB: desks now hold live data while they catch up, and the simulator stores every desk's copy.
+- **Two rows got slower.** `core-outage` went from 4.5 s to 5.6 (7.3 on another seed, at 4e739f7), and `hiccups` from 2.75 s to 3.5. We suspect flooded shadows in the
+  first, and in the second a crowd that newcomers keep pulling back. Neither is shown.
+- **Small seeds that lose messages:** `--promises-only --replay 7413319221367`. At 4e739f7, 9800710 and 10120794 did too.
 - **A crowd goes at its busiest member's speed.** In `half-away` the mean desk uses 0.55 of its core while the busiest uses 0.9.
 - **Leaving and rejoining the lanes** has more rules than any other part, and is where most slow recoveries end up.
-- **It is not smaller.** The core has 13,100 lines, against 11,700 at `round-1`, freshness and partings included. `tuning.rs` has 43 constants, where we aimed at 30.
+- **It is not smaller.** The core has 13,100 lines, against 11,700 at `round-1`, freshness and partings included. `tuning.rs` has 44 constants, where we aimed at 30.
