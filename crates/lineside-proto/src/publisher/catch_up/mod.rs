@@ -268,8 +268,9 @@ impl CatchUp {
             outlet.sent_at = now;
             self.timestamps.push_back(outlet.to);
             // It may have had no members at the last census.
-            self.census_at =
-                self.census_at.min(if outlet.sweep.bytes_per_second == 0.0 { now } else { Instant::NEVER });
+            if outlet.sweep.bytes_per_second == 0.0 {
+                self.census_at = self.census_at.min(now);
+            }
             outlet.sweep.bytes_per_second = outlet.sweep.bytes_per_second.max(speed * self.weights[&group]);
         }
         let is_on_it = |hole: &mut Want| self.shadow_of.get(hole.stream.index()) == Some(&group);

@@ -1,6 +1,6 @@
 //! How fast one publisher may send a desk what it has missed. This is the only congestion controller in the bus.
 //!
-//! A lease begins at the feed's own rate, and doubles each step until congestion is first seen. From then on it is cut at
+//! A lease begins at half the feed's own rate, and doubles each step until congestion is first seen. From then on it is cut at
 //! each step that shows congestion, and grows ever faster at each that does not. It never grows beyond twice what
 //! arrives, nor beyond the feed's part of the core.
 
@@ -94,12 +94,14 @@ impl Lease {
                 self.clear_steps = self.clear_steps.map(|steps| steps + 1);
                 // If it has grown this long without meeting the limit, that has moved.
                 self.clear_steps.take_if(|steps| GROWTH.start() * f64::from(*steps) > *GROWTH.end());
-                let growth =
-                    self.clear_steps.map_or(1.0, |steps| (GROWTH.start() * f64::from(steps)).min(*GROWTH.end()));
-                // The constant part lets desks that share a link drift towards equal speeds.
-                let grown = self.rate.max(if self.clear_steps.is_none() { arrived } else { 0.0 }) * (1.0 + growth)
-                    + self.clear_steps.map_or(0.0, |_| self.first * GROWTH.start() / 3.0);
-                let usual = if self.clear_steps.is_none() { 2.0 * self.first } else { 0.0 };
+                let (grown, usual) = match self.clear_steps {
+                    None => (2.0 * self.rate.max(arrived), 2.0 * self.first),
+                    Some(steps) => {
+                        // The constant part lets desks that share a link drift towards equal speeds.
+                        let constant = self.first * GROWTH.start() / 3.0;
+                        (self.rate * (1.0 + GROWTH.start() * f64::from(steps)) + constant, 0.0)
+                    }
+                };
                 let limit = if is_in_debt {
                     (2.0 * self.peak.max(usual)).max(self.rate)
                 } else {
