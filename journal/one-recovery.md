@@ -88,4 +88,10 @@ the pace. Numbering the fetches lost 1.
 - **Small seeds that lose messages:** `--promises-only --replay 7413319221367`. At 4e739f7, 9800710 and 10120794 did too.
 - **A crowd goes at its busiest member's speed.** In `half-away` the mean desk uses 0.55 of its core while the busiest uses 0.9.
 - **Leaving and rejoining the lanes** has more rules than any other part, and is where most slow recoveries end up.
+- **Some rules were added to get one scene through,** which is how the old recovery grew. They mend no invariant, and should go when the mechanism under them is mended:
+  - No parity during an opening, if under one listener loses the average packet (`narrow.rs`, whose start overflowed its link). *Bounded* had broken: the lanes' overhead still has no cap.
+  - A separate test of loss for queues under 50 ms, so that `a_few_desks_with_a_backlog_are_not_starved_by_a_delay_that_many_feel` still passed.
+  - No first window for a backlog, and a shared lease's floor of an eighth of the feed (`narrow.rs`).
+  - No private resends and no saved repairs from a block time of 8 ms (the audit's `stop`). *Bounded* had broken, and with only a minority strained it still does: private resends are outside the lane's allowance.
+  - A new member may be sent more than its lease for three steps, and lanes get at most 50 ms beyond their block time (`reordered_answers_do_not_slow_a_fetch`).
 - **It is not smaller.** The core has 13,100 lines, against 11,700 at `round-1`, freshness and partings included. `tuning.rs` has 44 constants, where we aimed at 30.
