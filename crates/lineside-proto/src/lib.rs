@@ -22,6 +22,7 @@ pub mod observer;
 mod publisher;
 mod rate;
 mod settings;
+mod spill;
 mod subscriber;
 mod time;
 mod timers;
@@ -37,6 +38,7 @@ pub use event::{Behind, Cause, Current, Deafness, Event, Freshness, Loss, Messag
 pub use ids::{Epoch, Group, Position, Seq, StreamId, SubscriptionId, TopicId};
 pub use publisher::Publisher;
 pub use settings::{MAX_MESSAGE_BYTES, MAX_TOPICS, Settings};
+pub use spill::{Spill, SpilledRun};
 pub use subscriber::{Events, Subscriber};
 pub use time::Instant;
 pub use transmit::{Destination, Membership, Purpose, Transmit};

@@ -43,6 +43,25 @@ fn the_report_depends_on_the_seed_and_not_on_the_threads() {
 }
 
 #[test]
+fn the_report_is_the_same_whether_or_not_desks_share_what_they_hold_back() {
+    for (rate, size) in [(200_000, "[16, 400]"), (20_000, "[1000, 9000]")] {
+        let plan = plan(&format!(
+            "duration_s = 0.5\nwarmup_s = 0\n\
+             feed = [{{ name = 'f', publishers = 2, racks = [0, 0], topics = 8, rate = {rate}, size = {size} }}]\n\
+             desks = [{{ name = 'd', count = 6, racks = [1, 1], topics = 8 }}]\n{LOSS}\
+             [[fault]]\nkind = 'link'\non = 'desks'\nloss = 1\nat_s = 0.1\nfor_s = 0.2"
+        ));
+        let report = |unshared_hold_bytes, threads| {
+            let options = Options { unshared_hold_bytes, threads, held_bytes: Some(64 << 10), ..Options::default() };
+            let outcome = run(&plan, options);
+            assert!(outcome.costs.desks.counters["records_unheld"] > 0, "the holds never filled");
+            format!("{}{}", outcome.costs, judge(&plan, &outcome.run).to_json())
+        };
+        assert!(report(usize::MAX, 1) == report(0, 2), "sizes {size}");
+    }
+}
+
+#[test]
 fn a_message_crosses_two_links_within_a_rack_and_four_between_racks() {
     let median_ms = |rack: usize, delay_us: u32| {
         let plan = plan(&format!(

@@ -101,6 +101,12 @@ impl Subscriber {
         })
     }
 
+    /// Keeps what is held back beyond `own_bytes` in `spill`. It is still charged to [`Settings::held_bytes`], so the
+    /// subscriber does exactly what it would have done.
+    pub fn spill_hold(&mut self, own_bytes: usize, spill: Box<dyn crate::Spill>) {
+        self.desk.hold.spill = Some((own_bytes, spill));
+    }
+
     /// Asks for everything published on matching topics from now on, and for `rewind` of what the windows still hold.
     ///
     /// No message is ever delivered twice, so a rewind stops short of whatever a stream has delivered or passed.

@@ -4,6 +4,7 @@ mod cpu;
 mod desk;
 mod feed;
 mod io;
+mod shared_hold;
 mod shared_loss;
 mod sockets;
 
@@ -22,6 +23,7 @@ use self::desk::Desk;
 use self::feed::Feed;
 use self::io::Io;
 pub(crate) use self::io::Outbox;
+pub(crate) use self::shared_hold::SharedHold;
 use self::shared_loss::SharedLosses;
 use self::sockets::Sockets;
 use crate::network::{Datagram, PacketCopy, PacketStore, socket_address};
@@ -60,6 +62,7 @@ struct History {
     slot: usize,
     impairment: Spans,
     shared_losses: SharedLosses,
+    shared_hold: SharedHold,
     publishers: Vec<PublisherRecord>,
     subscribers: Vec<SubscriberRecord>,
 }
@@ -78,7 +81,14 @@ struct Condition {
 }
 
 impl Process {
-    pub fn new(plan: &Arc<Plan>, options: &Options, who: workload::Process, host: u16, slot: usize) -> Self {
+    pub fn new(
+        plan: &Arc<Plan>,
+        options: &Options,
+        hold: &SharedHold,
+        who: workload::Process,
+        host: u16,
+        slot: usize,
+    ) -> Self {
         let uptime = chance(plan.seed, "uptime", [host.into(), 0]).u64(..1 << 50);
         Self {
             application: None,
@@ -98,6 +108,7 @@ impl Process {
                 slot,
                 impairment: plan.impairment(who),
                 shared_losses: SharedLosses::default(),
+                shared_hold: hold.clone(),
                 publishers: Vec::new(),
                 subscribers: Vec::new(),
             }),
@@ -192,7 +203,9 @@ impl Process {
                 Application::Feed(Box::new(Feed::start(plan, index, life, now, settings.clone(), seed, &self.cpu)))
             }
             workload::Process::Subscriber(index) => {
-                Application::Desk(Box::new(Desk::start(plan, index, settings.clone(), seed, &self.cpu)))
+                let mut desk = Desk::start(plan, index, settings.clone(), seed, &self.cpu);
+                self.history.shared_hold.serve(&mut desk.subscriber);
+                Application::Desk(Box::new(desk))
             }
         });
         self.deadline = now;

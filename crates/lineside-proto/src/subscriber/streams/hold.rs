@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::wire::{List, Record, Stamp, Writer};
-use crate::{MAX_MESSAGE_BYTES, Position};
+use crate::{MAX_MESSAGE_BYTES, Position, Spill, SpilledRun};
 
 /// What a run costs beyond its bytes: its place on a reorder buffer, and the allocator's books.
 const OVERHEAD_BYTES: usize = 96;
@@ -16,34 +16,55 @@ const MAX_SPARE: usize = 1024;
 const LARGE_BYTES: usize = 24 << 10;
 const LARGEST_PART: usize = 32;
 
-/// Consecutive records that arrived before their turn, encoded as they are in a packet.
+/// Consecutive records that arrived before their turn. Wherever it is kept, it is charged for their encoding.
 #[derive(Debug)]
 pub struct Run {
     pub span: Range<Position>,
-    bytes: Vec<u8>,
-    len: usize,
+    store: Store,
+    room_bytes: u32,
+    used_bytes: u32,
     last_stamp: Stamp,
 }
 
+#[derive(Debug)]
+enum Store {
+    /// Encoded as they are in a packet.
+    Own(Box<[u8]>),
+    Spilled(Box<dyn SpilledRun>),
+}
+
 impl Run {
-    pub fn records(&self) -> List<'_, Record<'_>> {
-        List::new(&self.bytes[..self.len])
+    #[inline]
+    pub fn for_each(&self, visit: impl FnMut(Record<'_>)) {
+        match &self.store {
+            Store::Own(bytes) => List::<Record<'_>>::new(&bytes[..self.used_bytes as usize]).for_each(visit),
+            Store::Spilled(run) => run.records().for_each(visit),
+        }
     }
 
     pub fn cost_bytes(&self) -> usize {
-        self.bytes.len() + OVERHEAD_BYTES
+        self.room_bytes as usize + OVERHEAD_BYTES
     }
 
     /// Adds the record that follows its last, if there is room.
     #[inline]
     pub fn try_push(&mut self, record: &Record<'_>) -> bool {
-        let mut writer = Writer::new(&mut self.bytes[self.len..]);
+        // A writer counts what it has no room for, too.
+        let mut writer = Writer::new(match &mut self.store {
+            Store::Own(bytes) => &mut bytes[self.used_bytes as usize..],
+            Store::Spilled(_) => &mut [],
+        });
         writer.stamp = self.last_stamp;
-        let fits = writer.try_put(record);
-        if fits {
-            (self.len, self.span.end, self.last_stamp) = (self.len + writer.finish(), record.end(), record.stamp);
+        writer.put(record);
+        let used_bytes = self.used_bytes + writer.len() as u32;
+        if used_bytes > self.room_bytes {
+            return false;
         }
-        fits
+        if let Store::Spilled(run) = &mut self.store {
+            run.push(record);
+        }
+        (self.used_bytes, self.span.end, self.last_stamp) = (used_bytes, record.end(), record.stamp);
+        true
     }
 }
 
@@ -52,12 +73,14 @@ pub struct Hold {
     limit_bytes: usize,
     held_bytes: usize,
     assembling_bytes: usize,
-    spare: Vec<Vec<u8>>,
+    spare: Vec<Box<[u8]>>,
+    /// Takes the runs that begin while so many bytes are held.
+    pub spill: Option<(usize, Box<dyn Spill>)>,
 }
 
 impl Hold {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, spare: Vec::new() }
+        Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, spare: Vec::new(), spill: None }
     }
 
     pub fn bytes(&self) -> usize {
@@ -77,9 +100,12 @@ impl Hold {
         let grown = after_bytes.map_or(0, |bytes| (bytes - OVERHEAD_BYTES) * 2);
         let size =
             grown.min(LARGE_BYTES).min(self.limit_bytes / LARGEST_PART).max(SMALL_BYTES).max(record.most_bytes());
-        let spare = if size == SMALL_BYTES { self.spare.pop() } else { None };
-        let (bytes, span) = (spare.unwrap_or_else(|| vec![0; size]), record.position..record.position);
-        let mut run = Run { span, bytes, len: 0, last_stamp: Stamp::default() };
+        let store = match &self.spill {
+            Some((own_bytes, spill)) if self.held_bytes >= *own_bytes => Store::Spilled(spill.begin_run()),
+            _ => Store::Own(self.spare.pop_if(|_| size == SMALL_BYTES).unwrap_or_else(|| vec![0; size].into())),
+        };
+        let span = record.position..record.position;
+        let mut run = Run { span, store, room_bytes: size as u32, used_bytes: 0, last_stamp: Stamp::default() };
         assert!(run.try_push(record), "a run has room for its first record");
         self.held_bytes += run.cost_bytes();
         run
@@ -87,8 +113,11 @@ impl Hold {
 
     pub fn release(&mut self, run: Run) {
         self.held_bytes -= run.cost_bytes();
-        if run.bytes.len() == SMALL_BYTES && self.spare.len() < MAX_SPARE {
-            self.spare.push(run.bytes);
+        if let Store::Own(bytes) = run.store
+            && bytes.len() == SMALL_BYTES
+            && self.spare.len() < MAX_SPARE
+        {
+            self.spare.push(bytes);
         }
     }
 

@@ -91,7 +91,11 @@ impl ReorderBuffer {
         let edge = Position::start_of(seq);
         while let Some(run) = self.runs.pop_front_if(|first| first.span.start < edge) {
             self.strike_off(&run);
-            run.records().filter(|record| record.position >= edge).for_each(|record| _ = self.put(&record, hold));
+            run.for_each(|record| {
+                if record.position >= edge {
+                    self.put(&record, hold);
+                }
+            });
             hold.release(run);
         }
     }

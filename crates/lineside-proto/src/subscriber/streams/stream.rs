@@ -319,13 +319,13 @@ impl Stream {
         while self.next.seq < self.stop
             && let Some(run) = self.held.take_due(self.next)
         {
-            for record in run.records() {
+            run.for_each(|record| {
                 if self.next.seq >= self.stop {
                     self.held.put(&record, outlet.hold);
                 } else if record.position == self.next {
                     self.deliver(&record, outlet);
                 }
-            }
+            });
             outlet.hold.release(run);
         }
     }
