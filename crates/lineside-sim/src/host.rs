@@ -8,7 +8,7 @@ use lineside_workload::{FOREVER, Nanos, Network, Plan, START, Target};
 use crate::Options;
 use crate::layout::Place;
 use crate::network::{Datagram, Direction, Link, PacketCopy, PacketStore};
-use crate::process::{Outbox, Process, SharedHold};
+use crate::process::{Outbox, Process, SharedSpill};
 
 pub(crate) struct Host {
     pub number: u16,
@@ -51,7 +51,7 @@ impl Output {
 }
 
 impl Host {
-    pub fn new(plan: &Arc<Plan>, options: &Options, hold: &SharedHold, number: u16, place: Place) -> Self {
+    pub fn new(plan: &Arc<Plan>, options: &Options, spill: &SharedSpill, number: u16, place: Place) -> Self {
         let target = Target::Host(number.into());
         let processes = plan.hosts[usize::from(number)].processes.iter().enumerate();
         Self {
@@ -59,7 +59,7 @@ impl Host {
             place,
             down: Link::new(plan, target, Direction::Down),
             up: Link::new(plan, target, Direction::Up),
-            processes: processes.map(|(slot, &who)| Process::new(plan, options, hold, who, number, slot)).collect(),
+            processes: processes.map(|(slot, &who)| Process::new(plan, options, spill, who, number, slot)).collect(),
             outbox: Outbox::default(),
             largest_wire_bytes: (plan.network.max_datagram() + Network::WIRE_OVERHEAD_BYTES) as u32,
             next_time: START,

@@ -41,8 +41,8 @@ pub struct Options {
     pub charges: Charges,
     /// Replaces the bus's default for [`Settings::held_bytes`], which small workloads would never reach.
     pub held_bytes: Option<usize>,
-    /// Desks share one copy of what they hold back beyond this. It changes nothing but the memory and time taken.
-    pub unshared_hold_bytes: usize,
+    /// Desks share one copy of what their holds and rings keep beyond this. It changes only the memory and time taken.
+    pub unshared_bytes: usize,
     /// A sleeping process's timers fire only at multiples of this, as a real one's are late. With 0 they are exact.
     pub timer_tick: Nanos,
     /// A packet takes as much of a socket's buffer as Linux would allocate for it, and not just its own length.
@@ -57,7 +57,7 @@ impl Default for Options {
             threads: 1,
             charges: Charges::default(),
             held_bytes: None,
-            unshared_hold_bytes: 1 << 20,
+            unshared_bytes: 2 << 20,
             timer_tick: 0,
             kernel_sockets: false,
             limits: Limits::default(),

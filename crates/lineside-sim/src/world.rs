@@ -13,7 +13,7 @@ use crate::host::Host;
 use crate::layout::{FAR, Layout, NEAR};
 use crate::limits::Watchdog;
 use crate::network::{CoreArrival, PacketStore, Route};
-use crate::process::{Process, SharedHold};
+use crate::process::{Process, SharedSpill};
 use crate::zone::Zone;
 use crate::{Moment, Options, Outcome};
 
@@ -37,8 +37,8 @@ impl World {
     pub fn new(plan: &Arc<Plan>, options: &Options) -> Self {
         let layout = Layout::new(plan);
         let crew = Crew::new(options.threads.min(plan.hosts.len()));
-        let hold = SharedHold::new(options.unshared_hold_bytes);
-        let zones = [NEAR, FAR].map(|zone| Zone::new(plan, options, &hold, &layout, zone, crew.workers()));
+        let spill = SharedSpill::new(options.unshared_bytes);
+        let zones = [NEAR, FAR].map(|zone| Zone::new(plan, options, &spill, &layout, zone, crew.workers()));
         let (store, watchdog) = (PacketStore::default(), Watchdog::new(options.limits));
         Self { plan: plan.clone(), layout, zones, store, crew, reaching_core: Vec::new(), watchdog }
     }

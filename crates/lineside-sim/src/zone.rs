@@ -10,7 +10,7 @@ use crate::crew::Crew;
 use crate::host::{Host, Output};
 use crate::layout::Layout;
 use crate::network::{CoreArrival, GroupChange, PacketCopy, PacketStore, Rack};
-use crate::process::SharedHold;
+use crate::process::SharedSpill;
 use crate::time::Agenda;
 
 /// A round with fewer packets than this is over before other threads could be told of it.
@@ -34,14 +34,17 @@ impl Zone {
     pub fn new(
         plan: &Arc<Plan>,
         options: &Options,
-        hold: &SharedHold,
+        spill: &SharedSpill,
         layout: &Layout,
         zone: usize,
         workers: usize,
     ) -> Self {
         Self {
             racks: layout.racks_in(zone).map(|rack| Rack::new(plan, rack, layout.ports(rack))).collect(),
-            hosts: layout.hosts_in(zone).map(|host| Host::new(plan, options, hold, host, layout.place(host))).collect(),
+            hosts: layout
+                .hosts_in(zone)
+                .map(|host| Host::new(plan, options, spill, host, layout.place(host)))
+                .collect(),
             core: Agenda::default(),
             done_until: START,
             next_host_time: START,

@@ -43,7 +43,7 @@ fn the_report_depends_on_the_seed_and_not_on_the_threads() {
 }
 
 #[test]
-fn the_report_is_the_same_whether_or_not_desks_share_what_they_hold_back() {
+fn the_report_is_the_same_whether_or_not_desks_share_what_they_keep() {
     for (rate, size) in [(200_000, "[16, 400]"), (20_000, "[1000, 9000]")] {
         let plan = plan(&format!(
             "duration_s = 0.5\nwarmup_s = 0\n\
@@ -51,10 +51,11 @@ fn the_report_is_the_same_whether_or_not_desks_share_what_they_hold_back() {
              desks = [{{ name = 'd', count = 6, racks = [1, 1], topics = 8 }}]\n{LOSS}\
              [[fault]]\nkind = 'link'\non = 'desks'\nloss = 1\nat_s = 0.1\nfor_s = 0.2"
         ));
-        let report = |unshared_hold_bytes, threads| {
-            let options = Options { unshared_hold_bytes, threads, held_bytes: Some(64 << 10), ..Options::default() };
+        let report = |unshared_bytes, threads| {
+            let options = Options { unshared_bytes, threads, held_bytes: Some(64 << 10), ..Options::default() };
             let outcome = run(&plan, options);
             assert!(outcome.costs.desks.counters["records_unheld"] > 0, "the holds never filled");
+            assert!(outcome.costs.desks.counters["packets_decoded"] > 0, "the rings were never read");
             format!("{}{}", outcome.costs, judge(&plan, &outcome.run).to_json())
         };
         assert!(report(usize::MAX, 1) == report(0, 2), "sizes {size}");

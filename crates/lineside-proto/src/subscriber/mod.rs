@@ -101,9 +101,10 @@ impl Subscriber {
         })
     }
 
-    /// Keeps what is held back beyond `own_bytes` in `spill`. It is still charged to [`Settings::held_bytes`], so the
-    /// subscriber does exactly what it would have done.
-    pub fn spill_hold(&mut self, own_bytes: usize, spill: Box<dyn crate::Spill>) {
+    /// Lets the hold, and the ring of recent packets, each take about `own_bytes` and keep the rest in `spill`. They
+    /// are charged for it all the same, so the subscriber does exactly what it would have done. Call it before any datagram.
+    pub fn spill_beyond(&mut self, own_bytes: usize, spill: std::sync::Arc<dyn crate::Spill>) {
+        self.desk.ring = Ring::spilling(own_bytes, spill.clone());
         self.desk.hold.spill = Some((own_bytes, spill));
     }
 

@@ -4,8 +4,8 @@ mod cpu;
 mod desk;
 mod feed;
 mod io;
-mod shared_hold;
 mod shared_loss;
+mod shared_spill;
 mod sockets;
 
 use std::net::SocketAddrV4;
@@ -23,8 +23,8 @@ use self::desk::Desk;
 use self::feed::Feed;
 use self::io::Io;
 pub(crate) use self::io::Outbox;
-pub(crate) use self::shared_hold::SharedHold;
 use self::shared_loss::SharedLosses;
+pub(crate) use self::shared_spill::SharedSpill;
 use self::sockets::Sockets;
 use crate::network::{Datagram, PacketCopy, PacketStore, socket_address};
 use crate::time::Phases;
@@ -62,7 +62,7 @@ struct History {
     slot: usize,
     impairment: Spans,
     shared_losses: SharedLosses,
-    shared_hold: SharedHold,
+    shared_spill: SharedSpill,
     publishers: Vec<PublisherRecord>,
     subscribers: Vec<SubscriberRecord>,
 }
@@ -84,7 +84,7 @@ impl Process {
     pub fn new(
         plan: &Arc<Plan>,
         options: &Options,
-        hold: &SharedHold,
+        spill: &SharedSpill,
         who: workload::Process,
         host: u16,
         slot: usize,
@@ -108,7 +108,7 @@ impl Process {
                 slot,
                 impairment: plan.impairment(who),
                 shared_losses: SharedLosses::default(),
-                shared_hold: hold.clone(),
+                shared_spill: spill.clone(),
                 publishers: Vec::new(),
                 subscribers: Vec::new(),
             }),
@@ -204,7 +204,7 @@ impl Process {
             }
             workload::Process::Subscriber(index) => {
                 let mut desk = Desk::start(plan, index, settings.clone(), seed, &self.cpu);
-                self.history.shared_hold.serve(&mut desk.subscriber);
+                self.history.shared_spill.serve(&mut desk.subscriber);
                 Application::Desk(Box::new(desk))
             }
         });

@@ -3,6 +3,11 @@
 //! All lanes share one ring, so the memory is bounded however many there are, and is written in order. It grows only
 //! when it has proved too short, as it does with long blocks or a long round trip.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::Spill;
+
 const LEAST_BYTES: usize = 1 << 20;
 const MOST_BYTES: usize = 8 << 20;
 
@@ -11,11 +16,27 @@ const SLOTS: usize = 128;
 
 #[derive(Debug, Default)]
 pub struct Ring {
-    /// Empty until some lane is protected.
-    bytes: Vec<u8>,
+    /// Zero until some lane is protected.
+    size: usize,
+    store: Store,
     /// How many bytes have ever been written or skipped.
     written: u64,
     grown_at: u64,
+    /// Takes over when the ring outgrows so many bytes.
+    spill: Option<(usize, Arc<dyn Spill>)>,
+}
+
+#[derive(Debug)]
+enum Store {
+    Own(Vec<u8>),
+    /// The packets that have not been overwritten, each with its start.
+    Spilled(Arc<dyn Spill>, VecDeque<(u64, Arc<[u8]>)>),
+}
+
+impl Default for Store {
+    fn default() -> Self {
+        Self::Own(Vec::new())
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -32,8 +53,52 @@ pub(super) struct Recent {
 }
 
 impl Ring {
+    pub fn spilling(own_bytes: usize, spill: Arc<dyn Spill>) -> Self {
+        Self { spill: Some((own_bytes, spill)), ..Self::default() }
+    }
+
     pub fn bytes(&self) -> usize {
-        self.bytes.len()
+        self.size
+    }
+
+    fn start_afresh(&mut self, size: usize) {
+        self.size = size;
+        self.store = match &self.spill {
+            Some((own_bytes, spill)) if size > *own_bytes => Store::Spilled(spill.clone(), VecDeque::new()),
+            _ => Store::Own(vec![0; size]),
+        };
+    }
+
+    /// Returns where it starts.
+    #[inline]
+    fn write(&mut self, records: &[u8]) -> u64 {
+        let size = self.size;
+        if (self.written as usize & (size - 1)) + records.len() > size {
+            self.written = self.written.next_multiple_of(size as u64);
+        }
+        let start = self.written;
+        self.written += records.len() as u64;
+        match &mut self.store {
+            Store::Own(bytes) => bytes[start as usize & (size - 1)..][..records.len()].copy_from_slice(records),
+            Store::Spilled(spill, packets) => {
+                while packets.pop_front_if(|(start, _)| self.written - *start > size as u64).is_some() {}
+                packets.push_back((start, spill.keep_packet(records)));
+            }
+        }
+        start
+    }
+
+    fn read(&self, &Slot { start, len, .. }: &Slot) -> Option<&[u8]> {
+        if self.written - start > self.size as u64 {
+            return None;
+        }
+        match &self.store {
+            Store::Own(bytes) => Some(&bytes[start as usize % self.size..][..len]),
+            Store::Spilled(_, packets) => {
+                let index = packets.partition_point(|packet| packet.0 <= start).checked_sub(1);
+                index.map_or(&[][..], |index| &packets[index].1).get(..len)
+            }
+        }
     }
 }
 
@@ -42,30 +107,25 @@ impl Recent {
     pub fn keep(&mut self, ring: &mut Ring, number: u64, records: &[u8]) {
         if self.slots.is_empty() {
             self.slots.resize(SLOTS, Slot::default());
-            ring.bytes.resize(ring.bytes.len().max(LEAST_BYTES), 0);
+            if ring.size == 0 {
+                ring.start_afresh(LEAST_BYTES);
+            }
         }
-        let size = ring.bytes.len();
-        if (ring.written as usize & (size - 1)) + records.len() > size {
-            ring.written = ring.written.next_multiple_of(size as u64);
+        if records.len() <= ring.size {
+            self.slots[number as usize % SLOTS] = Slot { number, start: ring.write(records), len: records.len() };
         }
-        let Some(room) = ring.bytes[ring.written as usize & (size - 1)..].get_mut(..records.len()) else { return };
-        room.copy_from_slice(records);
-        self.slots[number as usize % SLOTS] = Slot { number, start: ring.written, len: records.len() };
-        ring.written += records.len() as u64;
     }
 
     pub fn get<'a>(&self, ring: &'a Ring, number: u64) -> Option<&'a [u8]> {
-        let slot = self.slots.get(number as usize % SLOTS)?;
-        let is_intact = slot.number == number && ring.written - slot.start <= ring.bytes.len() as u64;
-        is_intact.then(|| &ring.bytes[slot.start as usize % ring.bytes.len()..][..slot.len])
+        ring.read(self.slots.get(number as usize % SLOTS).filter(|slot| slot.number == number)?)
     }
 
     /// A packet was needed and not found. If the ring had overwritten it, the ring starts afresh at twice the size.
     pub fn make_room_for(&self, ring: &mut Ring, number: u64) {
-        let (size, slot) = (ring.bytes.len(), self.slots.get(number as usize % SLOTS));
+        let (size, slot) = (ring.size, self.slots.get(number as usize % SLOTS));
         if size < MOST_BYTES && slot.is_some_and(|slot| slot.number == number && slot.start >= ring.grown_at) {
-            ring.bytes.resize(size * 2, 0);
-            ring.written += ring.bytes.len() as u64;
+            ring.start_afresh(size * 2);
+            ring.written += ring.size as u64;
             ring.grown_at = ring.written;
         }
     }

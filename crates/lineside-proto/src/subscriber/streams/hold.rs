@@ -1,6 +1,7 @@
 //! The memory that all of a subscriber's streams share for what they cannot deliver yet.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::wire::{List, Record, Stamp, Writer};
 use crate::{MAX_MESSAGE_BYTES, Position, Spill, SpilledRun};
@@ -75,7 +76,7 @@ pub struct Hold {
     assembling_bytes: usize,
     spare: Vec<Box<[u8]>>,
     /// Takes the runs that begin while so many bytes are held.
-    pub spill: Option<(usize, Box<dyn Spill>)>,
+    pub spill: Option<(usize, Arc<dyn Spill>)>,
 }
 
 impl Hold {

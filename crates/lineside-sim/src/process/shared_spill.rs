@@ -1,11 +1,11 @@
-//! One copy of what the desks hold back. A thousand full holds would not fit in the machine, but they hold the same records.
+//! One copy of what the desks keep. A thousand full holds and rings would not fit in the machine, but have the same records.
 //!
 //! A record is shared only with one that equals it in every byte, so each desk gets back exactly what it put in, and a
 //! record that the bus has damaged still reaches the checker.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use dashmap::DashMap;
 use lineside_proto::wire::Record;
@@ -17,14 +17,21 @@ use smallvec::SmallVec;
 /// Whole messages are kept in pages of so many consecutive ones, so that a desk needs nothing for each.
 const PAGE_MESSAGES: u64 = 64;
 
+/// Desks that read a packet within about so many others of each other share it.
+const LATEST_PACKETS: usize = 1 << 17;
+
+/// By a hash of their first bytes.
+type LatestPackets = Box<[Mutex<Arc<[u8]>>]>;
+
 /// The pages that some desk holds.
 type Pages = DashMap<Key, Weak<Page>, FxBuildHasher>;
 
 #[derive(Clone, Debug)]
-pub(crate) struct SharedHold {
-    /// A shallow hold is quicker in the desk's own buffers.
+pub(crate) struct SharedSpill {
+    /// A little is quicker kept in the desk's own buffers.
     unshared_bytes: usize,
     pages: Arc<Pages>,
+    packets: Arc<OnceLock<LatestPackets>>,
 }
 
 /// Where to look for a record's equal.
@@ -62,19 +69,28 @@ struct Run {
     stretches: SmallVec<[(Arc<Page>, Range<u8>); 2]>,
 }
 
-impl SharedHold {
+impl SharedSpill {
     pub fn new(unshared_bytes: usize) -> Self {
-        Self { unshared_bytes, pages: Arc::default() }
+        Self { unshared_bytes, pages: Arc::default(), packets: Arc::default() }
     }
 
     pub fn serve(&self, subscriber: &mut Subscriber) {
-        subscriber.spill_hold(self.unshared_bytes, Box::new(self.clone()));
+        subscriber.spill_beyond(self.unshared_bytes, Arc::new(self.clone()));
     }
 }
 
-impl Spill for SharedHold {
+impl Spill for SharedSpill {
     fn begin_run(&self) -> Box<dyn SpilledRun> {
         Box::new(Run { pages: self.pages.clone(), stretches: SmallVec::new() })
+    }
+
+    fn keep_packet(&self, records: &[u8]) -> Arc<[u8]> {
+        let packets = self.packets.get_or_init(|| (0..LATEST_PACKETS).map(|_| Mutex::default()).collect());
+        let mut latest = packets[glance(records) as usize % LATEST_PACKETS].lock().expect("a panic ends the run");
+        if **latest != *records {
+            *latest = records.into();
+        }
+        latest.clone()
     }
 }
 
@@ -109,8 +125,13 @@ fn place(record: &Record<'_>) -> (Key, u8) {
         Some(Stamp { stream, life, .. }) => {
             (Key::Messages { stream: stream as u32, life, page: seq / PAGE_MESSAGES }, (seq % PAGE_MESSAGES) as u8)
         }
-        None => (Key::Alone { hash: FxBuildHasher.hash_one((seq, &record.bytes[..record.bytes.len().min(32)])) }, 0),
+        None => (Key::Alone { hash: glance(record.bytes) ^ seq }, 0),
     }
+}
+
+/// A hash of the first bytes, which nearly always tells two payloads or packets apart.
+fn glance(bytes: &[u8]) -> u64 {
+    FxBuildHasher.hash_one(&bytes[..bytes.len().min(32)])
 }
 
 fn find_page(pages: &Arc<Pages>, key: Key) -> Arc<Page> {
@@ -175,7 +196,7 @@ mod tests {
         (1..).zip(payloads.iter().map(Vec::as_slice)).map(record).collect()
     }
 
-    fn hold(shared: &SharedHold, records: &[Record<'_>]) -> Box<dyn SpilledRun> {
+    fn hold(shared: &SharedSpill, records: &[Record<'_>]) -> Box<dyn SpilledRun> {
         let mut run = shared.begin_run();
         records.iter().for_each(|record| run.push(record));
         assert!(run.records().eq(records.iter().copied()));
@@ -184,7 +205,7 @@ mod tests {
 
     #[test]
     fn runs_that_overlap_share_their_bytes_until_the_last_is_dropped() {
-        let (shared, payloads) = (SharedHold::new(0), payloads());
+        let (shared, payloads) = (SharedSpill::new(0), payloads());
         let records = records(&payloads);
         let runs = [hold(&shared, &records), hold(&shared, &records[70..])];
         let addresses = |run: usize| runs[run].records().map(|record| record.bytes.as_ptr());
@@ -195,13 +216,22 @@ mod tests {
     }
 
     #[test]
+    fn packets_are_shared_only_if_they_are_equal_to_the_end() {
+        let (shared, mut packet) = (SharedSpill::new(0), [7; 100]);
+        let first = shared.keep_packet(&packet);
+        assert!(Arc::ptr_eq(&first, &shared.keep_packet(&packet)));
+        packet[99] = 8;
+        assert_eq!((&*shared.keep_packet(&packet), &*first), (&packet[..], &[7; 100][..]));
+    }
+
+    #[test]
     fn a_damaged_record_comes_back_damaged_and_only_to_its_own_desk() {
         let (sound, mut damaged) = (payloads(), payloads());
         damaged[100][20] ^= 1;
         let (sound, mut damaged) = (records(&sound), records(&damaged));
         damaged[150].stamp.0 += 1;
         for order in [[&sound, &damaged], [&damaged, &sound]] {
-            let shared = SharedHold::new(0);
+            let shared = SharedSpill::new(0);
             let runs = order.map(|records| hold(&shared, records));
             assert!(runs[0].records().eq(order[0].iter().copied()));
         }
