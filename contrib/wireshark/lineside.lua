@@ -2,11 +2,13 @@
 --
 --     tshark -X lua_script:lineside.lua -r bus.pcapng -Y 'lineside.kind == "Nak"'
 --
--- Replies travel between ephemeral ports, so datagrams are known by their contents. Of a sealed datagram only the
+-- Subscribers have ephemeral ports, so datagrams are known by their contents. Of a sealed datagram only the
 -- envelope is shown. Topics are named if the capture holds their catalog, which `lineside ls` makes publishers send.
 
 local lineside = Proto("lineside", "Lineside")
 local MAGIC, VERSION, SEALED = 0x4c, 3, 0xe5
+-- Added to the kind of a packet that goes by unicast in place of multicast.
+local COPY = 0x80
 
 -- Layouts, as in crates/lineside-proto/src/wire. A field is "name type", and is filtered as lineside.name.
 -- A type is an encoding or another layout. Before it, ? marks an optional field, * a list that ends the datagram,
@@ -30,8 +32,9 @@ local layouts = {
     Move = { "still number", "newest number" },
     Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
     Report = { "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "behind_by ?time" },
-    Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "interests bytes", "group *number" },
-    Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time" },
+    Needs = { "lacks_multicast flag", "has_small_mtu flag" },
+    Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
+    Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number" },
     Lookup = { "token tag", "first_topic number" },
     CatalogEntry = { "topic text", "stream number", "stream_name ?text" },
     Catalog = { "first_topic number", "more flag", "entry *CatalogEntry" },
@@ -39,6 +42,11 @@ local layouts = {
     Locate = { "token tag", "nonce tag", "topics number", "since *Since" },
     Start = { "stream number", "seq number" },
     Located = { "nonce tag", "start *Start" },
+
+    Knock = { "bus tag", "padding rest" },
+    SizeProbe = { "token tag" },
+    Filler = { "is_full flag", "padding rest" },
+    Fragment = { "number number", "whole_bytes number", "index number", "count number", "part rest" },
 
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "until Position" },
@@ -62,6 +70,8 @@ local kinds = {
     [1] = { "Data" }, [2] = { "Resend", "Data" }, [3] = { "Probe", "Lane" }, [4] = { "Parity" }, [5] = { "Nak" },
     [16] = { "Heartbeat" }, [17] = { "Hello" }, [18] = { "Welcome" }, [19] = { "Lookup" }, [20] = { "Catalog" },
     [21] = { "Locate" }, [22] = { "Located" }, [23] = { "Digest" },
+    [24] = { "Knock" }, [25] = { "Greeting", "Heartbeat" }, [26] = { "SizeProbe" }, [27] = { "Filler" },
+    [28] = { "Fragment" },
     [32] = { "Fetch" }, [33] = { "Replay" },
     [48] = { "Inquiry" }, [49] = { "Status" },
 }
@@ -84,7 +94,7 @@ local declare = {
 
 local kind_names = {}
 for number, kind in pairs(kinds) do kind_names[number] = kind[1] end
-local fields = { kind = ProtoField.uint8("lineside.kind", "kind", base.DEC, kind_names) }
+local fields = { kind = ProtoField.uint8("lineside.kind", "kind", base.DEC, kind_names, COPY - 1) }
 
 local function field(name, type)
     fields[name] = fields[name] or (declare[type] or ProtoField.none)("lineside." .. name, (name:gsub("_", " ")))
@@ -98,7 +108,8 @@ for _, layout in pairs(layouts) do
     end
 end
 for name, type in pairs({
-    version = "number", epoch = "tag", published_ms = "number", topic_id = "number", pieces = "number", payload = "bytes",
+    is_copy = "flag", version = "number",
+    epoch = "tag", published_ms = "number", topic_id = "number", pieces = "number", payload = "bytes",
     key_id = "number", sender_id = "bytes", channel = "number", counter = "number", sealed = "bytes",
 }) do field(name, type) end
 
@@ -229,11 +240,12 @@ local function summary(kind, seen)
 end
 
 local function dissect_plain(tvb, tree)
-    local kind, epoch = kinds[tvb(2, 1):uint()], tvb(3, 8):le_uint64():tohex()
+    local kind, epoch = kinds[tvb(2, 1):uint() % COPY], tvb(3, 8):le_uint64():tohex()
     topic_names[epoch] = topic_names[epoch] or {}
     local reader = { tvb = tvb, at = 3, topics = topic_names[epoch], seen = {} }
     add(reader, tree, "version", tvb(1, 1), UInt64(VERSION))
     add(reader, tree, "kind", tvb(2, 1))
+    add(reader, tree, "is_copy", tvb(2, 1), tvb(2, 1):uint() >= COPY)
     add(reader, tree, "epoch", encodings.tag(reader))
     local is_sound, problem = pcall(read_layout, reader, tree, layouts[kind[2] or kind[1]])
     if not is_sound or reader.at < tvb:len() then
@@ -264,11 +276,11 @@ local function dissect_sealed(tvb, tree)
 end
 
 local function choose(tvb, pinfo)
-    if tvb:len() >= 11 and tvb(0, 2):uint() == MAGIC * 256 + VERSION and kinds[tvb(2, 1):uint()] then
+    if tvb:len() >= 11 and tvb(0, 2):uint() == MAGIC * 256 + VERSION and kinds[tvb(2, 1):uint() % COPY] then
         return dissect_plain
     end
     local is_multicast = (tonumber(tostring(pinfo.dst):match("^%d+")) or 0) >= 224
-    if tvb:len() >= 40 and tvb(0, 1):uint() == SEALED and (is_multicast or tvb(12, 2):uint() == 0xffff) then
+    if tvb:len() >= 40 and tvb(0, 1):uint() == SEALED and (is_multicast or tvb(12, 2):uint() >= 0xfffe) then
         return dissect_sealed
     end
 end

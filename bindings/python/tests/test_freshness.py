@@ -48,5 +48,7 @@ def no_match_over_events_is_exhaustive(event: Event) -> None:
             pass
         case lineside.NameConflict() | lineside.Behind() | lineside.Current() | Deaf() | Hearing():
             pass
+        case lineside.Unicast() | lineside.OverBudget() | lineside.Multicast():
+            pass
         case _:
             assert_never(event)  # type: ignore[arg-type]

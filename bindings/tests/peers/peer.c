@@ -63,6 +63,9 @@ static void show(const lineside_event *event) {
     case LINESIDE_BACK: printf("Back"); break;
     case LINESIDE_CLOSED: printf("Closed"); break;
     case LINESIDE_NAME_CONFLICT: printf("NameConflict"); break;
+    case LINESIDE_UNICAST: printf("Unicast"); break;
+    case LINESIDE_OVER_BUDGET: printf("OverBudget"); break;
+    case LINESIDE_MULTICAST: printf("Multicast"); break;
     case LINESIDE_BEHIND: printf("Behind %.*s %" PRIu64, TEXT(event->topic), event->lag_ns / 1000000); break;
     case LINESIDE_CURRENT: printf("Current %.*s", TEXT(event->topic)); break;
     case LINESIDE_DEAF: printf("Deaf %s", causes[event->cause]); break;

@@ -232,6 +232,21 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_HEARING 11
 
 /**
+ * The publisher's multicast does not arrive, or its long datagrams do not, so it sends copies. This is the slow path.
+ */
+#define LINESIDE_UNICAST 12
+
+/**
+ * Its multicast does not arrive, and its `unicast_budget` is spent. Nothing comes until either changes.
+ */
+#define LINESIDE_OVER_BUDGET 13
+
+/**
+ * It is heard by multicast again, after either of those two.
+ */
+#define LINESIDE_MULTICAST 14
+
+/**
  * The event has no cause to give.
  */
 #define LINESIDE_CAUSE_NONE 0
@@ -453,6 +468,9 @@ void lineside_on_warning(lineside_warning_handler handler, void *context);
 #undef LINESIDE_CURRENT
 #undef LINESIDE_DEAF
 #undef LINESIDE_HEARING
+#undef LINESIDE_UNICAST
+#undef LINESIDE_OVER_BUDGET
+#undef LINESIDE_MULTICAST
 #endif
 
 /**

@@ -38,6 +38,12 @@ pub const LINESIDE_CURRENT: EventKind = 9;
 pub const LINESIDE_DEAF: EventKind = 10;
 /// A deaf subscriber hears a publisher.
 pub const LINESIDE_HEARING: EventKind = 11;
+/// The publisher's multicast does not arrive, or its long datagrams do not, so it sends copies. This is the slow path.
+pub const LINESIDE_UNICAST: EventKind = 12;
+/// Its multicast does not arrive, and its `unicast_budget` is spent. Nothing comes until either changes.
+pub const LINESIDE_OVER_BUDGET: EventKind = 13;
+/// It is heard by multicast again, after either of those two.
+pub const LINESIDE_MULTICAST: EventKind = 14;
 
 /// Why messages were lost, or why a subscriber is deaf. Later versions add causes.
 pub type Cause = u32;
@@ -104,6 +110,9 @@ pub extern "C" fn lineside_kind_name(kind: EventKind) -> *const c_char {
         LINESIDE_CURRENT => c"current",
         LINESIDE_DEAF => c"deaf",
         LINESIDE_HEARING => c"hearing",
+        LINESIDE_UNICAST => c"unicast",
+        LINESIDE_OVER_BUDGET => c"over_budget",
+        LINESIDE_MULTICAST => c"multicast",
         _ => c"unknown",
     };
     name.as_ptr()
@@ -162,6 +171,9 @@ impl Event {
                 ..Self::bare(LINESIDE_DEAF)
             },
             bus::Event::Hearing => Self::bare(LINESIDE_HEARING),
+            bus::Event::Unicast(source) => Self::about(LINESIDE_UNICAST, source),
+            bus::Event::OverBudget(source) => Self::about(LINESIDE_OVER_BUDGET, source),
+            bus::Event::Multicast(source) => Self::about(LINESIDE_MULTICAST, source),
             _ => return None,
         })
     }

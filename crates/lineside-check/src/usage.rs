@@ -29,13 +29,15 @@ pub enum Purpose {
     CatchUp,
     /// Discovery, heartbeats and reports.
     Control,
+    /// A multicast packet once more, by unicast.
+    Copy,
 }
 
 impl Purpose {
     /// All of them, in order.
-    pub const ALL: [Purpose; 8] = {
+    pub const ALL: [Purpose; 9] = {
         use Purpose::*;
-        [Data, Parity, Repair, Probe, Nak, Fetch, CatchUp, Control]
+        [Data, Parity, Repair, Probe, Nak, Fetch, CatchUp, Control, Copy]
     };
 }
 

@@ -18,6 +18,9 @@ pub struct BusOptions {
     /// The network interface, by name or IPv4 address [default: from the routing table]
     #[arg(long, global = true, value_name = "NAME")]
     interface: Option<String>,
+    /// Publishers' hosts to ask by unicast, where multicast may not arrive
+    #[arg(long, global = true, value_name = "HOST,...")]
+    peers: Option<String>,
     /// Any setting, such as window=30s; may be repeated
     #[arg(long, global = true, value_name = "KEY=VALUE", value_parser = key_and_value)]
     set: Vec<(String, String)>,
@@ -29,6 +32,9 @@ impl BusOptions {
         let mut config = Config::load_from(self.config.as_deref())?;
         for (key, value) in &self.set {
             config.set(key, value)?;
+        }
+        if let Some(peers) = &self.peers {
+            config.set("peers", peers)?;
         }
         config.bus = self.bus.clone().unwrap_or(config.bus);
         config.interface = self.interface.clone().or(config.interface);

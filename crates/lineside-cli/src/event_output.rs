@@ -57,6 +57,13 @@ fn describe(event: Event<'_>) -> String {
         Event::Back(_) => "is back".to_owned(),
         Event::Closed(_) => "has closed".to_owned(),
         Event::NameConflict(_) => "shares its name with another live process".to_owned(),
+        Event::Unicast(_) => {
+            "sends copies by unicast, since its multicast or its long packets do not arrive".to_owned()
+        }
+        Event::OverBudget(_) => {
+            "sends NOTHING: its multicast does not arrive, and its unicast_budget is spent".to_owned()
+        }
+        Event::Multicast(_) => "is heard by multicast again".to_owned(),
         Event::Behind(it) if it.topic == Loss::UNNAMED => "any topic may be BEHIND: some names are missing".to_owned(),
         Event::Behind(it) => format!("{} is BEHIND, by {}", it.topic, span(it.lag)),
         Event::Current(it) if it.topic == Loss::UNNAMED => "no names are missing".to_owned(),
@@ -80,6 +87,9 @@ fn kind_and_source(event: Event<'_>) -> (&'static str, Option<Source<'_>>) {
         Event::Back(source) => ("back", Some(source)),
         Event::Closed(source) => ("closed", Some(source)),
         Event::NameConflict(source) => ("name_conflict", Some(source)),
+        Event::Unicast(source) => ("unicast", Some(source)),
+        Event::OverBudget(source) => ("over_budget", Some(source)),
+        Event::Multicast(source) => ("multicast", Some(source)),
         Event::Behind(_) => ("behind", None),
         Event::Current(_) => ("current", None),
         Event::Deaf(_) => ("deaf", None),

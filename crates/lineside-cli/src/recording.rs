@@ -132,6 +132,9 @@ impl Line<'_> {
             ("back", _) => Event::Back(source),
             ("closed", _) => Event::Closed(source),
             ("name_conflict", _) => Event::NameConflict(source),
+            ("unicast", _) => Event::Unicast(source),
+            ("over_budget", _) => Event::OverBudget(source),
+            ("multicast", _) => Event::Multicast(source),
             (unknown, _) => bail!("unknown event `{unknown}`"),
         })
     }

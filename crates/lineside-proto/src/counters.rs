@@ -74,6 +74,9 @@ counters! {
             probes_sent: "Packets sent to expose a lost last packet.",
             catch_up_sent: "Packets sent in answer to fetches.",
             catch_up_shared: "Those of them that went to several subscribers at once.",
+            copies_sent: "Unicast copies of multicast packets.",
+            copies_dropped: "Multicast packets that were not copied, for want of budget or time.",
+            packets_split: "Packets sent in fragments, for a path with a small MTU.",
             naks_received: "NAKs received.",
             naks_redundant: "NAKs whose repair was already on its way.",
             naks_refused: "NAKs over the repair budget, or for packets no longer kept.",
@@ -86,6 +89,11 @@ counters! {
             subscribers: "Subscribers that have reported lately.",
             block_time_us: "How long a message may wait on a lane. It rises above 1,000 while most subscribers are strained.",
             lanes: "Lanes that have listeners.",
+            unicast_subscribers: "Subscribers that are sent copies by unicast.",
+            unicast_load: "The bytes a second that those copies count against unicast_budget.",
+            over_budget: "Subscribers without multicast that get nothing, because unicast_budget is spent.",
+            small_mtu: "Subscribers that the longest datagrams do not reach.",
+            splits_multicast: "1 while those are so many that long multicast packets are split for everybody.",
         }
     }
 }
@@ -119,6 +127,10 @@ counters! {
             deaf: "1 while no publisher is heard, or 2 if there is traffic under another key instead.",
             publishers: "Live publishers known.",
             off_lanes: "Publishers whose live lanes it has left, to fetch everything.",
+            without_multicast: "Publishers that answer by unicast, but whose multicast is not heard.",
+            small_mtu: "Publishers whose longest datagrams do not arrive.",
+            unicast_feeds: "Publishers that send it copies by unicast.",
+            over_budget: "Publishers that send it nothing, because their unicast_budget is spent.",
             groups: "Multicast groups joined.",
         }
     }
@@ -136,6 +148,7 @@ impl PublisherCounters {
             Purpose::Repair => self.repairs_sent += 1,
             Purpose::Probe => self.probes_sent += 1,
             Purpose::CatchUp => self.catch_up_sent += 1,
+            Purpose::Copy => self.copies_sent += 1,
             Purpose::Nak | Purpose::Fetch | Purpose::Control => {}
         }
     }

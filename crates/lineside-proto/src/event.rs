@@ -24,6 +24,13 @@ pub enum Event<'a> {
     Closed(Source<'a>),
     /// This epoch is alive at the same time as another of the same name. Their streams are kept apart.
     NameConflict(Source<'a>),
+    /// A publisher's multicast does not arrive, or its long datagrams do not, so it sends copies by unicast. Every
+    /// promise holds, but this is the slow path, and it has room for few.
+    Unicast(Source<'a>),
+    /// A publisher's multicast does not arrive, and its `unicast_budget` is spent. Nothing comes until either changes.
+    OverBudget(Source<'a>),
+    /// A publisher is heard by multicast again, after `Unicast` or `OverBudget`.
+    Multicast(Source<'a>),
     /// The bus cannot show that the application has been handed everything on a topic up to `behind_after` ago.
     /// This and the three kinds below are about the present, so they overtake any messages that are waiting.
     Behind(Behind<'a>),

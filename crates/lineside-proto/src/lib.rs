@@ -19,6 +19,7 @@ mod event;
 mod holdoff;
 mod ids;
 pub mod observer;
+mod peers;
 mod publisher;
 mod rate;
 mod settings;

@@ -10,9 +10,10 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use crate::peers::Peers;
 use crate::time::ms;
 use crate::wire::{
-    Body, Catalog, Figures, Heartbeat, Hello, Inquiry, List, ListenerState, Lookup, Malformed, Packet, Report,
+    Body, Catalog, Figures, Heartbeat, Hello, Inquiry, List, ListenerState, Lookup, Malformed, Needs, Packet, Report,
     StreamState, Tag,
 };
 use crate::{Epoch, Error, Instant, MAX_TOPICS, Purpose, Settings, StreamId, Transmit, topic};
@@ -33,6 +34,7 @@ pub struct Observer {
     rng: ChaCha12Rng,
     watched: BTreeMap<Epoch, Watch>,
     strangers: Strangers,
+    peers: Peers,
 }
 
 /// Datagrams on the bus's addresses that are not the bus's.
@@ -111,7 +113,12 @@ impl Observer {
     pub fn new(settings: &Settings, seed: [u8; 32]) -> Result<Self, Error> {
         settings.validate()?;
         let (bus, rng) = (Tag(settings.bus_tag()), ChaCha12Rng::from_seed(seed));
-        Ok(Self { bus, rng, watched: BTreeMap::new(), strangers: Strangers::default() })
+        Ok(Self { bus, rng, watched: BTreeMap::new(), strangers: Strangers::default(), peers: Peers::new(bus) })
+    }
+
+    /// Looks at these addresses too. A publisher that is heard only there shows no streams.
+    pub fn set_peers(&mut self, addresses: &[SocketAddrV4]) {
+        self.peers.set(addresses);
     }
 
     /// Every publisher heard lately.
@@ -129,9 +136,11 @@ impl Observer {
         match Packet::parse(bytes) {
             Err(Malformed::Version(_)) => self.strangers.other_version += 1,
             Err(_) => self.strangers.foreign += 1,
-            Ok(Packet { body: Body::Heartbeat(beat), .. }) if beat.bus != self.bus => self.strangers.foreign += 1,
+            Ok(Packet { body: Body::Heartbeat(beat) | Body::Greeting(beat), .. }) if beat.bus != self.bus => {
+                self.strangers.foreign += 1
+            }
             Ok(Packet { epoch, body }) => {
-                if let Body::Heartbeat(beat) = &body {
+                if let Body::Heartbeat(beat) | Body::Greeting(beat) = &body {
                     self.notice(now, epoch, from, beat.name);
                 }
                 if let Some(watch) = self.watched.get_mut(&epoch).filter(|watch| watch.sighting.address == from) {
@@ -144,12 +153,16 @@ impl Observer {
     /// Runs timers and writes the next question, if one is due.
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         self.watched.retain(|_, watch| now - watch.heard_at < FORGET_AFTER);
-        self.watched.values_mut().find_map(|watch| watch.ask(now, buffer))
+        if !self.peers.has_due() {
+            let heard = self.watched.values().filter(|watch| now - watch.heard_at < EAGER_INTERVAL);
+            self.peers.review(now, heard.map(|watch| watch.sighting.address));
+        }
+        self.watched.values_mut().find_map(|watch| watch.ask(now, buffer)).or_else(|| self.peers.poll_transmit(buffer))
     }
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again.
     pub fn next_deadline(&self) -> Instant {
-        self.watched.values().map(|watch| watch.ask_at).min().unwrap_or(Instant::NEVER)
+        self.watched.values().map(|watch| watch.ask_at).fold(self.peers.deadline(), Instant::min)
     }
 
     fn notice(&mut self, now: Instant, epoch: Epoch, address: SocketAddrV4, name: &str) {
@@ -188,7 +201,9 @@ impl Watch {
     fn take(&mut self, now: Instant, body: Body<'_>) {
         let sighting = &mut self.sighting;
         match body {
-            Body::Heartbeat(beat) if beat.uptime >= sighting.uptime => self.take_heartbeat(now, beat),
+            Body::Heartbeat(beat) | Body::Greeting(beat) if beat.uptime >= sighting.uptime => {
+                self.take_heartbeat(now, beat)
+            }
             Body::Welcome(welcome) if welcome.nonce == self.nonce => {
                 sighting.round_trip = Some(now - Instant::from_nanos(welcome.stamp.0));
                 if self.token.replace(welcome.token).is_none() {
@@ -257,6 +272,7 @@ impl Watch {
                     stamp,
                     token,
                     report: Report::default(),
+                    needs: Needs::default(),
                     interests: &[],
                     lanes: List::default(),
                 }))

@@ -43,6 +43,8 @@ pub struct Settings {
     /// How far a subscriber may lag on a topic before it is told that it is behind. A quiet topic lags by up to 50 ms
     /// and a round trip, and by 50 ms more for each heartbeat that is lost.
     pub behind_after: Duration,
+    /// How many bytes a second a publisher may spend on subscribers that multicast does not reach.
+    pub unicast_budget: usize,
 }
 
 impl Default for Settings {
@@ -56,6 +58,7 @@ impl Default for Settings {
             held_bytes: 128 << 20,
             close_linger: ms(500),
             behind_after: ms(250),
+            unicast_budget: 32 << 20,
         }
     }
 }

@@ -53,6 +53,8 @@ pub enum Purpose {
     CatchUp,
     /// Heartbeats, introductions and reports.
     Control,
+    /// A multicast datagram once more, for one subscriber that it would not reach.
+    Copy,
 }
 
 /// A change to the groups that a subscriber listens to.

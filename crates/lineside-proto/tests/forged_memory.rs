@@ -74,7 +74,11 @@ impl Victim {
             let answer = match body {
                 Body::Hello(Hello { nonce, stamp, .. }) if self.is_answered => {
                     let uptime = self.now - Instant::default();
-                    encode(epoch, Body::Welcome(Welcome { nonce, stamp, token: Tag(1), uptime }), NO_ITEMS)
+                    encode(
+                        epoch,
+                        Body::Welcome(Welcome { nonce, stamp, token: Tag(1), uptime, service: Default::default() }),
+                        NO_ITEMS,
+                    )
                 }
                 Body::Locate(locate) => {
                     let starts = locate.streams.map(|since| Start { stream: since.stream, seq: 1 });
@@ -154,7 +158,8 @@ fn subscribers_and_neighbours_of_a_publisher() -> usize {
     let epoch = publisher.epoch();
     let hello = |peer, token| {
         let (report, interests, lanes) = (Report::default(), &[0xff; 400], List::default());
-        let hello = Hello { nonce: Tag(peer), stamp: Tag(0), token, report, interests, lanes };
+        let hello =
+            Hello { nonce: Tag(peer), stamp: Tag(0), token, report, needs: Default::default(), interests, lanes };
         encode(epoch, Body::Hello(hello), (0..).map(Group))
     };
     for peer in 0..20_000 {

@@ -66,7 +66,15 @@ impl Bus {
 
     /// Returns the token.
     fn hello(&mut self, from: SocketAddrV4, token: Tag, report: Report) -> Tag {
-        let hello = Hello { nonce: Tag(1), stamp: Tag(1), token, report, interests: &[1], lanes: List::default() };
+        let hello = Hello {
+            nonce: Tag(1),
+            stamp: Tag(1),
+            token,
+            report,
+            needs: Default::default(),
+            interests: &[1],
+            lanes: List::default(),
+        };
         match Packet::parse(&self.ask(from, Body::Hello(hello))[0]).unwrap().body {
             Body::Welcome(welcome) => welcome.token,
             other => panic!("{other:?}"),

@@ -121,7 +121,8 @@ fn heartbeat() {
                   01  00  02
                   ac 02  14  05 00  01 06 01 07
                   00  00  06 01 07  00";
-    is_written_as(Body::Heartbeat(heartbeat), 16, fields);
+    is_written_as(Body::Heartbeat(heartbeat.clone()), 16, fields);
+    is_written_as(Body::Greeting(heartbeat), 25, fields);
 }
 
 #[test]
@@ -142,9 +143,31 @@ fn hello_and_welcome() {
         behind_by: Some(us(500)),
     };
     let (nonce, stamp, token, lanes) = (NONCE, STAMP, TOKEN, list(&[Group(5), Group(300)]));
-    let hello = Hello { nonce, stamp, token, report, interests: &[0b101], lanes };
-    is_written_as(Body::Hello(hello), 17, "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  01 f4 03  01 05  05  ac 02");
-    is_written_as(Body::Welcome(Welcome { nonce, stamp, token, uptime: us(500) }), 18, "NONCE STAMP TOKEN  f4 03");
+    let needs = Needs { lacks_multicast: true, has_small_mtu: false };
+    let hello = Hello { nonce, stamp, token, report, needs, interests: &[0b101], lanes };
+    is_written_as(
+        Body::Hello(hello),
+        17,
+        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  01 f4 03  01 00  01 05  05  ac 02",
+    );
+    let welcome = Welcome { nonce, stamp, token, uptime: us(500), service: Service::OverBudget };
+    is_written_as(Body::Welcome(welcome), 18, "NONCE STAMP TOKEN  f4 03  02");
+}
+
+#[test]
+fn knock_size_probe_filler_and_fragment() {
+    is_written_as(Body::Knock(Knock { bus: STAMP, padding: Rest(&[0, 0]) }), 24, "STAMP  00 00");
+    is_written_as(Body::SizeProbe(SizeProbe { token: TOKEN }), 26, "TOKEN");
+    is_written_as(Body::Filler(Filler { is_full: true, padding: Rest(&[0, 0]) }), 27, "01  00 00");
+    let fragment = Fragment { number: 300, whole_bytes: 1400, index: 1, count: 2, bytes: Rest(b"hi") };
+    is_written_as(Body::Fragment(fragment), 28, "ac 02  f8 0a  01  02  68 69");
+}
+
+#[test]
+fn a_copy_differs_only_in_the_top_bit_of_its_kind() {
+    let (original, copy) = (bytes("4c 03 03 EPOCH LANE"), bytes("4c 03 83 EPOCH LANE"));
+    assert_eq!(Packet::parse(&copy), Ok(Packet { epoch: EPOCH, body: Body::Probe(LANE) }));
+    assert!(is_copy(&copy) && !is_copy(&original));
 }
 
 #[test]

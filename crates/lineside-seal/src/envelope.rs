@@ -8,8 +8,9 @@
 //!
 //! The channel is the group's number, or 0xFFFF for unicast. Each channel counts for itself, because a desk hears
 //! only some groups, and reads them apart from unicast, in an order that says nothing about the order of sending.
+//! Unicast from or to a process that is [`ANYWHERE`] has the channel 0xFFFE.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
 
@@ -22,6 +23,11 @@ pub(crate) const HEADER_BYTES: usize = 24;
 const TAG_BYTES: usize = 16;
 const MARKER: u8 = 0xE5;
 const UNICAST: u16 = u16::MAX;
+const THROUGH_NAT: u16 = u16::MAX - 1;
+
+/// The address of a subscriber that may be behind NAT. What it seals opens wherever it seems to come from, and what is
+/// sealed for it opens at any other such subscriber too. The other end is bound to its address as usual.
+pub const ANYWHERE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 
 /// Whether a datagram claims to be sealed, so that a process with no key can say why it hears nothing.
 pub fn is_sealed(datagram: &[u8]) -> bool {
@@ -31,16 +37,17 @@ pub fn is_sealed(datagram: &[u8]) -> bool {
 /// Where a datagram is going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
-    /// To the bus's multicast group of this number, which is below 65,535.
+    /// To the bus's multicast group of this number, which is below 65,534.
     Group(u16),
     /// To one process. No other can open it.
     Peer(SocketAddrV4),
 }
 
 impl Route {
-    pub(crate) fn channel(self) -> u16 {
+    pub(crate) fn channel(self, from: SocketAddrV4) -> u16 {
         match self {
             Route::Group(number) => number,
+            Route::Peer(to) if [from, to].contains(&ANYWHERE) => THROUGH_NAT,
             Route::Peer(_) => UNICAST,
         }
     }
@@ -71,16 +78,17 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    /// Splits a datagram into its header and its ciphertext with tag.
-    pub fn parse(from: SocketAddrV4, datagram: &[u8]) -> Option<(Header, &[u8])> {
+    /// Splits a datagram into its header and its ciphertext with tag, for the process at `here`.
+    pub fn parse(from: SocketAddrV4, here: SocketAddrV4, datagram: &[u8]) -> Option<(Header, &[u8])> {
         let rest = datagram.get(1..).filter(|_| is_sealed(datagram))?;
         let (&key, rest) = rest.split_first_chunk()?;
         let (&id, rest) = rest.split_first_chunk()?;
         let (&channel, rest) = rest.split_first_chunk()?;
         let (&counter, rest) = rest.split_first_chunk()?;
         let (&random, rest) = rest.split_first_chunk()?;
-        let sender = Sender { key: KeyId(key), id, address: from };
         let (channel, counter) = (u16::from_be_bytes(channel), u32::from_be_bytes(counter));
+        let address = if channel == THROUGH_NAT && here != ANYWHERE { ANYWHERE } else { from };
+        let sender = Sender { key: KeyId(key), id, address };
         Some((Header { sender, channel, counter, random }, rest))
     }
 
@@ -101,7 +109,7 @@ impl Header {
 
     /// The route that the sender must have named, if this datagram was meant for the process at `here`.
     pub fn route(&self, here: SocketAddrV4) -> Route {
-        if self.channel == UNICAST { Route::Peer(here) } else { Route::Group(self.channel) }
+        if self.channel >= THROUGH_NAT { Route::Peer(here) } else { Route::Group(self.channel) }
     }
 }
 

@@ -24,7 +24,7 @@ mod opener;
 mod replay;
 mod sealer;
 
-pub use envelope::{OVERHEAD_BYTES, Route, is_sealed};
+pub use envelope::{ANYWHERE, OVERHEAD_BYTES, Route, is_sealed};
 pub use keyring::{KeyError, KeyId, Keyring};
 pub use opener::{Opener, Refusal};
 pub use sealer::Sealer;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use aws_lc_rs::aead::LessSafeKey;
 use rustc_hash::FxHashMap;
 
-use crate::envelope::{Header, Sender};
+use crate::envelope::{ANYWHERE, Header, Route, Sender};
 use crate::keyring::{KeyId, Keyring};
 use crate::replay::ReplayWindow;
 
@@ -43,6 +43,8 @@ pub struct Opener {
     address: SocketAddrV4,
     /// Only a key holder can add an entry, so the hash need not resist chosen keys.
     senders: FxHashMap<Sender, Heard>,
+    /// Where senders that are [`ANYWHERE`] were last heard from.
+    translated: FxHashMap<SocketAddrV4, Sender>,
     windows: usize,
     last_sweep: Option<Duration>,
     untracked: u64,
@@ -53,13 +55,23 @@ struct Heard {
     cipher: LessSafeKey,
     windows: FxHashMap<u16, ReplayWindow>,
     last: Duration,
+    seen_at: Option<SocketAddrV4>,
 }
 
 impl Opener {
     /// An opener for the process whose unicast socket others see as `address`.
     pub fn new(keys: &Keyring, address: SocketAddrV4) -> Self {
         let senders = FxHashMap::default();
-        Self { keys: keys.clone(), address, senders, windows: 0, last_sweep: None, untracked: 0, plaintext: Vec::new() }
+        Self {
+            keys: keys.clone(),
+            address,
+            senders,
+            translated: FxHashMap::default(),
+            windows: 0,
+            last_sweep: None,
+            untracked: 0,
+            plaintext: Vec::new(),
+        }
     }
 
     /// Opens with these keys, and no others, from now on.
@@ -70,7 +82,7 @@ impl Opener {
 
     /// Authenticates and decrypts a datagram that arrived from `from`. `now` is a monotonic clock, of any origin.
     pub fn open(&mut self, now: Duration, from: SocketAddrV4, datagram: &[u8]) -> Result<&[u8], Refusal> {
-        let (header, sealed) = Header::parse(from, datagram).ok_or(Refusal::NotSealed)?;
+        let (header, sealed) = Header::parse(from, self.address, datagram).ok_or(Refusal::NotSealed)?;
         self.plaintext.clear();
         self.plaintext.extend_from_slice(sealed);
         let mut decrypt = |cipher: &LessSafeKey| {
@@ -93,7 +105,29 @@ impl Opener {
             len = decrypt(&cipher)?;
             self.remember(now, &header, Some(cipher));
         }
+        if header.sender.address == ANYWHERE {
+            self.follow(header.sender, from);
+        } else if !self.translated.is_empty() {
+            self.translated.remove(&from);
+        }
         Ok(&self.plaintext[..len])
+    }
+
+    /// How to seal for the process that is heard from this address.
+    #[inline]
+    pub fn route_to(&self, peer: SocketAddrV4) -> Route {
+        Route::Peer(if self.translated.contains_key(&peer) { ANYWHERE } else { peer })
+    }
+
+    /// Each sender has one address at a time, which bounds the table.
+    fn follow(&mut self, sender: Sender, from: SocketAddrV4) {
+        let Some(heard) = self.senders.get_mut(&sender) else { return };
+        if let Some(old) =
+            heard.seen_at.replace(from).filter(|old| *old != from && self.translated.get(old) == Some(&sender))
+        {
+            self.translated.remove(&old);
+        }
+        self.translated.insert(from, sender);
     }
 
     /// How many genuine datagrams were opened with no check for replay, because the table of senders was full.
@@ -119,7 +153,8 @@ impl Opener {
             return;
         }
         if let Some(cipher) = cipher {
-            self.senders.insert(header.sender, Heard { cipher, windows: FxHashMap::default(), last: now });
+            self.senders
+                .insert(header.sender, Heard { cipher, windows: FxHashMap::default(), last: now, seen_at: None });
         }
         if let Some(heard) = self.senders.get_mut(&header.sender) {
             heard.windows.entry(header.channel).or_default().admit(header.counter);
@@ -130,6 +165,7 @@ impl Opener {
 
     fn forget(&mut self, is_unwanted: impl Fn(&Sender, &Heard) -> bool) {
         self.senders.retain(|sender, heard| !is_unwanted(sender, heard));
+        self.translated.retain(|_, sender| self.senders.contains_key(sender));
         self.windows = self.senders.values().map(|heard| heard.windows.len()).sum();
     }
 }
@@ -137,7 +173,7 @@ impl Opener {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Route, Sealer};
+    use crate::Sealer;
 
     const HERE: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1);
 

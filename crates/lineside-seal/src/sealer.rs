@@ -54,9 +54,14 @@ impl Sealer {
             *self = Self::with_key(self.key.clone(), self.sender.address);
         }
         self.datagrams_left -= 1;
-        let counter = self.counters.entry(route.channel()).or_default();
+        let counter = self.counters.entry(route.channel(self.sender.address)).or_default();
         *counter += 1;
-        let mut header = Header { sender: self.sender, channel: route.channel(), counter: *counter, random: [0; 6] };
+        let mut header = Header {
+            sender: self.sender,
+            channel: route.channel(self.sender.address),
+            counter: *counter,
+            random: [0; 6],
+        };
         crate::fill_random(&mut header.random);
 
         buffer.copy_within(..len, HEADER_BYTES);
@@ -96,7 +101,7 @@ mod tests {
         for _restart in 0..100 {
             let mut sealer = Sealer::new(&keys, HERE);
             for route in [Route::Group(0), Route::Group(1), Route::Peer(HERE)].repeat(20) {
-                let (header, _) = Header::parse(HERE, &sealed(&mut sealer, route)).unwrap();
+                let (header, _) = Header::parse(HERE, HERE, &sealed(&mut sealer, route)).unwrap();
                 assert!(seen.insert((header.sender.id, header.channel, header.counter)));
             }
         }

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use lineside_seal::{Keyring, OVERHEAD_BYTES, Opener, Refusal, Route, Sealer};
+use lineside_seal::{ANYWHERE, Keyring, OVERHEAD_BYTES, Opener, Refusal, Route, Sealer};
 
 const FEED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 4000);
 const DESK: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 2), 5000);
@@ -28,6 +28,25 @@ fn opens_a_datagram_sealed_by_another_implementation() {
     let keys = Keyring::parse("seal 000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f").unwrap();
     let wire = "e5 26011d 1112131415161718 ffff 00000005 a1a2a3a4a5a6 c21b3c3c561d 983731279939bd4e302c5d23a6669bf6";
     assert_eq!(open(&mut Opener::new(&keys, DESK), FEED, &hex::decode(wire.replace(' ', "")).unwrap()), Ok(()));
+}
+
+#[test]
+fn a_desk_behind_nat_is_heard_and_answered_but_its_publisher_stays_bound_to_its_address() {
+    let keys = Keyring::generate();
+    let (mut from_feed, mut at_feed) = (Sealer::new(&keys, FEED), Opener::new(&keys, FEED));
+    let (mut from_desk, mut at_desk) = (Sealer::new(&keys, ANYWHERE), Opener::new(&keys, ANYWHERE));
+    for translated in [DESK, ELSEWHERE] {
+        let request = seal(&mut from_desk, Route::Peer(FEED));
+        assert_eq!(open(&mut Opener::new(&keys, ELSEWHERE), translated, &request), Err(Refusal::Forged));
+        assert_eq!(open(&mut at_feed, translated, &request), Ok(()));
+        assert_eq!(open(&mut at_feed, FEED, &request), Err(Refusal::Replayed));
+        let answer = seal(&mut from_feed, at_feed.route_to(translated));
+        assert_eq!(open(&mut at_desk, ELSEWHERE, &answer), Err(Refusal::Forged));
+        assert_eq!(open(&mut Opener::new(&keys, translated), FEED, &answer), Err(Refusal::Forged));
+        assert_eq!(open(&mut at_desk, FEED, &answer), Ok(()));
+    }
+    assert_eq!(at_feed.route_to(DESK), Route::Peer(DESK));
+    assert_eq!(open(&mut at_desk, FEED, &seal(&mut from_feed, Route::Group(0))), Ok(()));
 }
 
 #[test]

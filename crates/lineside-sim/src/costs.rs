@@ -10,9 +10,9 @@ use lineside_workload::{Nanos, Plan, Process, seconds};
 use crate::host::Host;
 
 /// In the order of the protocol's declaration.
-const PURPOSES: [lineside_check::Purpose; 8] = {
+const PURPOSES: [lineside_check::Purpose; 9] = {
     use lineside_check::Purpose::*;
-    [Data, Parity, Repair, Probe, Nak, Fetch, CatchUp, Control]
+    [Data, Parity, Repair, Probe, Nak, Fetch, CatchUp, Control, Copy]
 };
 
 pub(crate) fn checker_purpose(purpose: Purpose) -> lineside_check::Purpose {

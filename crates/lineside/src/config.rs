@@ -11,7 +11,7 @@ use std::{env, fs};
 use lineside_proto::{Group, Settings};
 use serde::{Serialize, Serializer};
 
-use crate::{Addresses, Error, Result};
+use crate::{Addresses, Error, Peer, Ports, Result};
 
 const SYSTEM_FILE: &str = "/etc/lineside.toml";
 const VARIABLE_PREFIX: &str = "LINESIDE_";
@@ -41,6 +41,13 @@ pub struct Config {
     /// The addresses of all publishers' hosts, for source-specific multicast, which wants a `first_group` in 232.0.0.0/8.
     /// Groups are then joined for these senders only. By default they are joined for any.
     pub sources: Vec<Ipv4Addr>,
+    /// The publishers' hosts, for a subscriber that multicast may not reach: names or addresses, each with a port or a
+    /// range of them if those are not `unicast_ports`. Such a subscriber may be behind NAT.
+    pub peers: Vec<Peer>,
+    /// A publisher takes the first of these that is free, so that `peers` can find it. By default the bus's name picks 16.
+    pub unicast_ports: Option<Ports>,
+    /// How many bytes a second a publisher may spend on subscribers that multicast does not reach.
+    pub unicast_budget: usize,
     /// The largest UDP payload: the network's MTU less 28 bytes.
     pub max_datagram: usize,
     /// How long a published message stays repairable.
@@ -72,6 +79,9 @@ impl Default for Config {
             groups: protocol.groups,
             ttl: 1,
             sources: Vec::new(),
+            peers: Vec::new(),
+            unicast_ports: None,
+            unicast_budget: protocol.unicast_budget,
             max_datagram: protocol.max_datagram,
             window: protocol.window,
             window_bytes: protocol.window_bytes,
@@ -94,6 +104,9 @@ impl Config {
         "groups",
         "ttl",
         "sources",
+        "peers",
+        "unicast_ports",
+        "unicast_budget",
         "max_datagram",
         "window",
         "window_bytes",
@@ -136,10 +149,10 @@ impl Config {
             "port" => self.port = Some(parse(key, value)?),
             "groups" => self.groups = parse(key, value)?,
             "ttl" => self.ttl = parse(key, value)?,
-            "sources" => {
-                let addresses = value.split([',', ' ']).filter(|address| !address.is_empty());
-                self.sources = addresses.map(|address| parse(key, address)).collect::<Result<_>>()?;
-            }
+            "sources" => self.sources = parse_list(key, value)?,
+            "peers" => self.peers = parse_list(key, value)?,
+            "unicast_ports" => self.unicast_ports = Some(parse(key, value)?),
+            "unicast_budget" => self.unicast_budget = size()?,
             "max_datagram" => self.max_datagram = size()?,
             "window" => self.window = duration()?,
             "window_bytes" => self.window_bytes = size()?,
@@ -189,6 +202,11 @@ impl Config {
         }
     }
 
+    /// The ports that publishers choose from.
+    pub fn publisher_ports(&self) -> Ports {
+        self.unicast_ports.unwrap_or_else(|| Ports::of_bus(&self.bus))
+    }
+
     /// The highest group that the bus may use, counting those for catching up.
     pub fn last_group(&self) -> Group {
         Group(self.groups.saturating_sub(1)).shadow(self.groups)
@@ -205,6 +223,7 @@ impl Config {
             held_bytes: self.held_bytes,
             close_linger: self.close_linger,
             behind_after: self.behind_after,
+            unicast_budget: self.unicast_budget,
         }
     }
 
@@ -247,6 +266,10 @@ fn parse<T: FromStr<Err: Display>>(key: &str, value: &str) -> Result<T> {
     value.parse().map_err(|problem| Error::bad_setting(key, value, problem))
 }
 
+fn parse_list<T: FromStr<Err: Display>>(key: &str, value: &str) -> Result<Vec<T>> {
+    value.split([',', ' ']).filter(|item| !item.is_empty()).map(|item| parse(key, item)).collect()
+}
+
 fn duration_as_text<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(&humantime::format_duration(*duration))
 }
@@ -273,6 +296,9 @@ mod tests {
             groups: 64,
             ttl: 3,
             sources: vec![Ipv4Addr::new(192, 0, 2, 1), Ipv4Addr::new(192, 0, 2, 2)],
+            peers: vec!["feed1".parse().unwrap(), "192.0.2.7:5000".parse().unwrap()],
+            unicast_ports: Some("6000-6003".parse().unwrap()),
+            unicast_budget: 5 << 20,
             max_datagram: 8972,
             window: Duration::from_millis(2500),
             window_bytes: 123_456_789,
@@ -326,6 +352,10 @@ mod tests {
             ("port = 0", "`port`"),
             ("first_group = '232.1.0.0'", "`sources`"),
             ("sources = ['feed1']", "`sources`"),
+            ("peers = ['feed1:http']", "`peers`"),
+            ("peers = [':5000']", "`peers`"),
+            ("unicast_ports = '6000-5000'", "`unicast_ports`"),
+            ("unicast_ports = '1-60000'", "at most 256"),
             ("groups = 0", "groups"),
             ("first_group = '10.0.0.1'", "`first_group`"),
             ("first_group = '239.255.255.0'", "all 1024 groups"),

@@ -68,8 +68,10 @@ impl Departures {
         let is_nearly_full = |it: &Queued| it.transmit.len >= self.slot_bytes * 7 / 10;
         let runs = self.queued.chunk_by_mut(|a, b| a.leader == b.leader && is_nearly_full(a) && is_nearly_full(b));
         for run in runs.filter(|run| run.len() >= SHORTEST_PADDED_RUN) {
-            let longest = run.iter().map(|it| it.transmit.len).max().unwrap_or(0);
-            for Queued { transmit, start, .. } in run {
+            // A filler tests whether its length passes, so nothing else may be made as long.
+            let of_messages = run.iter().filter(|it| it.transmit.purpose != Purpose::Control);
+            let longest = of_messages.map(|it| it.transmit.len).max().unwrap_or(0);
+            for Queued { transmit, start, .. } in run.iter_mut().filter(|it| it.transmit.len < longest) {
                 let (datagram, rest) = self.slots[*start..][..longest].split_at_mut(transmit.len);
                 if wire::accepts_padding(datagram) {
                     rest.fill(0);

@@ -45,11 +45,12 @@ impl Envelope {
 
     /// Turns the datagram in `slot[..len]` into what goes on the wire, and returns the new length.
     pub(crate) fn wrap(&mut self, to: Destination, slot: &mut [u8], len: usize) -> usize {
+        let Some(keyed) = &mut self.keyed else { return len };
         let route = match to {
             Destination::Group(group) => Route::Group(group.0),
-            Destination::Peer(peer) => Route::Peer(peer),
+            Destination::Peer(peer) => keyed.opener.route_to(peer),
         };
-        self.keyed.as_mut().map_or(len, |keyed| keyed.sealer.seal_in_place(route, slot, len))
+        keyed.sealer.seal_in_place(route, slot, len)
     }
 
     /// What the protocol may see of a datagram from the wire, if anything.

@@ -40,7 +40,9 @@ mod link;
 mod load;
 mod moment;
 pub mod observer;
+mod peers;
 mod portion;
+mod ports;
 mod publisher;
 mod subscriber;
 #[allow(unsafe_code)]
@@ -55,6 +57,8 @@ pub use lineside_proto::{
     MAX_MESSAGE_BYTES, Message, PublisherCounters, Seq, Source, SubscriberCounters, SubscriptionId, TopicId,
 };
 pub use moment::Moment;
+pub use peers::Peer;
+pub use ports::Ports;
 pub use publisher::Publisher;
 pub use subscriber::{Batch, Subscriber};
 pub use transport::SocketCounters;

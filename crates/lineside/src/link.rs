@@ -25,13 +25,20 @@ impl Link {
     /// Also returns the settings under which the protocol's datagrams fit this link.
     pub(crate) fn new(config: &Config, transport: Box<dyn Transport>) -> Result<(Self, Settings)> {
         config.validate()?;
+        // One that needs `peers` may be behind NAT, where it cannot know its address.
+        let address = if config.peers.is_empty() { transport.local_address() } else { lineside_seal::ANYWHERE };
         let link = Self {
-            envelope: Envelope::new(config.key_file.as_deref(), transport.local_address())?,
+            envelope: Envelope::new(config.key_file.as_deref(), address)?,
             transport,
             departures: Departures::new(config.max_datagram),
             tended_at: clock::now(),
         };
         Ok((link, config.protocol_settings()))
+    }
+
+    /// A publisher has no use for `peers`, though it may read them from a file that it shares.
+    pub(crate) fn for_publisher(config: &Config, transport: Box<dyn Transport>) -> Result<(Self, Settings)> {
+        Self::new(&Config { peers: Vec::new(), ..config.clone() }, transport)
     }
 
     /// Lends `write` a slot, and queues the datagram it wrote there, if any. A full link must [`send`](Self::send) first.

@@ -8,21 +8,26 @@ pub use lineside_proto::wire::{Figures, ListenerState};
 use lineside_proto::{self as proto, Group};
 
 use crate::error::Doing;
-use crate::link::{Link, TEND_INTERVAL};
+use crate::link::Link;
+use crate::peers::Resolver;
 use crate::transport::{Multicast, Transport};
 use crate::{Config, Result, SocketCounters, clock};
+
+/// Peers may be found meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
 /// Learns who publishes what, and which subscribers are in trouble. It receives no messages, and costs no subscriber
 /// anything.
 pub struct Observer {
     protocol: proto::observer::Observer,
     link: Link,
+    resolver: Option<Resolver>,
 }
 
 impl Observer {
     /// Joins the bus's control group.
     pub fn open(config: &Config) -> Result<Self> {
-        Self::with_transport(config, Multicast::open(config)?)
+        Self::with_transport(config, Multicast::open_for_subscriber(config)?)
     }
 
     /// Like [`open`](Self::open), on a bus that runs over something other than the kernel's multicast.
@@ -30,7 +35,11 @@ impl Observer {
         let (mut link, settings) = Link::new(config, Box::new(transport))?;
         link.transport.join(Group::CONTROL).doing("join the bus's control group")?;
         link.transport.settle();
-        Ok(Self { protocol: proto::observer::Observer::new(&settings, clock::seed()?)?, link })
+        Ok(Self {
+            protocol: proto::observer::Observer::new(&settings, clock::seed()?)?,
+            link,
+            resolver: Resolver::start(config)?,
+        })
     }
 
     /// Listens and asks for this long, or until a signal arrives. Nothing is learnt between calls.
@@ -38,7 +47,10 @@ impl Observer {
         let start = clock::now();
         let mut now = start;
         while now - start < time {
-            let patience = (time - (now - start)).min(self.protocol.next_deadline() - now).min(TEND_INTERVAL);
+            if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
+                self.protocol.set_peers(&addresses);
+            }
+            let patience = (time - (now - start)).min(self.protocol.next_deadline() - now).min(LONGEST_WAIT);
             match self.link.transport.wait(patience) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => break,
                 outcome => outcome.doing("wait for datagrams")?,

@@ -1,4 +1,4 @@
-//! The application's [`poll`](Subscriber::poll) does all of a subscriber's work. Its one thread only joins groups.
+//! The application's [`poll`](Subscriber::poll) does all of a subscriber's work. Its threads only join groups and look up names.
 
 use std::cell::Cell;
 use std::io::ErrorKind;
@@ -17,6 +17,7 @@ use crate::deafness::Deafness;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
+use crate::peers::Resolver;
 use crate::portion::{BATCH_TIME, Portion};
 use crate::transport::{BATCH, Multicast, Transport};
 use crate::{Config, Result, SocketCounters, sys};
@@ -40,6 +41,7 @@ pub struct Subscriber {
     page: CounterPage,
     load: Load,
     deafness: Deafness,
+    resolver: Option<Resolver>,
 }
 
 /// The events of one [`Subscriber::poll`], borrowed until the next call. That call discards them, read or not.
@@ -58,7 +60,7 @@ pub struct Batch<'a> {
 impl Subscriber {
     /// Joins the bus.
     pub fn open(config: &Config) -> Result<Self> {
-        Self::with_transport(config, Multicast::open(config)?)
+        Self::with_transport(config, Multicast::open_for_subscriber(config)?)
     }
 
     /// Joins a bus that runs over something other than the kernel's multicast.
@@ -66,16 +68,29 @@ impl Subscriber {
         let descriptor = Descriptor::new(transport.as_fd())?;
         let (mut link, settings) = Link::new(config, Box::new(transport))?;
         let mut protocol = proto::Subscriber::new(settings, clock::seed()?, clock::now())?;
-        // Later joins are retried, but without the control group there is no bus.
+        // Later joins are retried, but without the control group or peers there is no bus.
+        let resolver = Resolver::start(config)?;
         while let Some(Membership::Join(group)) = protocol.poll_membership() {
-            link.transport.join(group).doing("join the bus's control group")?;
+            let outcome = link.transport.join(group).or_else(|error| resolver.as_ref().map(drop).ok_or(error));
+            outcome.doing("join the bus's control group")?;
         }
         link.transport.settle();
         let counters = protocol.counters().entries().chain(link.counters().entries());
         let page = CounterPage::new(&config.bus, None, link.transport.local_address(), counters);
         let now = clock::now();
         let (portion, load, deafness) = (Portion::new(), Load::new(now), Deafness::new(now));
-        Ok(Self { protocol, link, lent: 0, kept_back: AtomicUsize::new(0), portion, descriptor, page, load, deafness })
+        Ok(Self {
+            protocol,
+            link,
+            lent: 0,
+            kept_back: AtomicUsize::new(0),
+            portion,
+            descriptor,
+            page,
+            load,
+            deafness,
+            resolver,
+        })
     }
 
     /// Asks for everything published from now on, by any publisher, on the topics that match `pattern`.
@@ -212,6 +227,9 @@ impl Subscriber {
     }
 
     fn respond(&mut self, now: Instant) {
+        if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
+            self.protocol.set_peers(&addresses);
+        }
         while self.link.queue(|slot| self.protocol.poll_transmit(now, slot)).is_some() {
             if self.link.is_full() {
                 self.link.send();

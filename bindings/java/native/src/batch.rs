@@ -32,6 +32,9 @@ enum Tag {
     Current,
     Deaf,
     Hearing,
+    Unicast,
+    OverBudget,
+    Multicast,
 }
 
 #[derive(Default)]
@@ -57,6 +60,9 @@ impl BatchWriter {
             Event::Back(source) => self.begin(Tag::Back, source),
             Event::Closed(source) => self.begin(Tag::Closed, source),
             Event::NameConflict(source) => self.begin(Tag::NameConflict, source),
+            Event::Unicast(source) => self.begin(Tag::Unicast, source),
+            Event::OverBudget(source) => self.begin(Tag::OverBudget, source),
+            Event::Multicast(source) => self.begin(Tag::Multicast, source),
             Event::Behind(behind) => {
                 self.begin_with_text(Tag::Behind, behind.topic);
                 self.bytes.extend(nanos(behind.lag).to_le_bytes());

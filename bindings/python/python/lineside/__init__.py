@@ -24,11 +24,14 @@ from .events import (
     Hearing,
     Loss,
     Message,
+    Multicast,
     NameConflict,
     NewEpoch,
     Notice,
+    OverBudget,
     PublisherNotice,
     Silent,
+    Unicast,
 )
 
 __version__ = _native.VERSION
@@ -45,13 +48,16 @@ __all__ = [
     "Hearing",
     "Loss",
     "Message",
+    "Multicast",
     "NameConflict",
     "NewEpoch",
     "Notice",
+    "OverBudget",
     "Publisher",
     "PublisherNotice",
     "Silent",
     "Subscriber",
+    "Unicast",
     "WindowFullError",
 ]
 

@@ -68,6 +68,21 @@ class NameConflict(PublisherNotice):
 
 
 @dataclass(frozen=True, slots=True)
+class Unicast(PublisherNotice):
+    """A publisher's multicast does not arrive, or its long datagrams do not, so it sends copies. This is the slow path."""
+
+
+@dataclass(frozen=True, slots=True)
+class OverBudget(PublisherNotice):
+    """A publisher's multicast does not arrive, and its unicast_budget is spent. Nothing comes until either changes."""
+
+
+@dataclass(frozen=True, slots=True)
+class Multicast(PublisherNotice):
+    """A publisher is heard by multicast again, after Unicast or OverBudget."""
+
+
+@dataclass(frozen=True, slots=True)
 class Behind(Notice):
     """The picture of a topic may be stale. This and the three kinds below overtake any messages that are waiting."""
 

@@ -183,7 +183,7 @@ impl Report {
 }
 
 pub(super) fn name_of(purpose: Purpose) -> &'static str {
-    ["data", "parity", "repair", "probe", "NAK", "fetch", "catch-up", "control"][purpose as usize]
+    ["data", "parity", "repair", "probe", "NAK", "fetch", "catch-up", "control", "copy"][purpose as usize]
 }
 
 pub(super) fn latency(ms: Option<f64>, lost: u64) -> String {

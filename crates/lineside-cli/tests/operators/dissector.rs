@@ -151,6 +151,11 @@ fn it_reads_the_rarer_packets() {
         (packet(3, &[&lane]), "Probe group=5 number=30"),
         (packet(4, &[&lane, &[12, 7, 0xde, 0xad]]), "Parity group=5 number=30 span=12"),
         (packet(5, &[&[8; 8], &[5, 100], &[0, 0, 1], &[27, 29]]), "Nak group=5 missing=27 (+1)"),
+        (packet(0x83, &[&[6, 30, 2, 100]]), "Probe group=6 number=30"),
+        (packet(24, &[&[8; 8], &[0; 9]]), "Knock"),
+        (packet(26, &[&[8; 8]]), "SizeProbe"),
+        (packet(27, &[&[1], &[0; 9]]), "Filler"),
+        (packet(28, &[&[9, 4, 1, 2], b"hi"]), "Fragment number=9"),
         (packet(23, &[&[10, 20, 2], &[0, 30, 4, 7]]), "Digest"),
     ];
     assert!(packets.iter().all(|(bytes, _)| Packet::parse(bytes).is_ok()));
@@ -160,7 +165,7 @@ fn it_reads_the_rarer_packets() {
         (file.metadata().ok()?.len() > 2000).then(|| dissect(&file, fields))
     });
     let read = |summary| dissected.iter().find(|it| it[0] == summary).unwrap_or_else(|| panic!("{dissected:?}"));
-    let [.., nak, digest] = packets.map(|(_, summary)| read(summary));
+    let [_, _, _, nak, .., digest] = packets.map(|(_, summary)| read(summary));
     assert!(dissected.iter().all(|it| it[1].is_empty()), "{dissected:?}");
     // Wireshark 4.2 changed how it prints a flag.
     assert!(["1", "True"].contains(&&*nak[2]), "{nak:?}");
@@ -174,7 +179,8 @@ fn it_knows_every_kind_of_packet_that_the_library_does() {
         Packet::parse(&datagram) != Err(Malformed::Invalid("unknown kind of packet"))
     };
     let source = std::fs::read_to_string(DISSECTOR.split_once(':').unwrap().1).unwrap();
-    let in_dissector = (0..=255).filter(|kind| source.contains(&format!("[{kind}] = {{ \"")));
+    // The top bit marks a copy.
+    let in_dissector = (0..=255).filter(|kind| source.contains(&format!("[{}] = {{ \"", kind & 0x7f)));
     assert_eq!(Vec::from_iter(in_dissector), Vec::from_iter((0..=255).filter(is_known)));
 }
 

@@ -7,4 +7,5 @@ mod isolation;
 mod keys;
 mod repair;
 mod scene;
+mod unicast;
 mod window;

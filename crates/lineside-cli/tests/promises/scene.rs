@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use lineside_testnet::{Network, PATIENCE, Packet, Process, Tap, arrivals, mortal};
+use lineside_testnet::{Namespace, Network, PATIENCE, Packet, Process, Tap, arrivals, mortal};
 use serde::Deserialize;
 
 pub struct Scene {
@@ -33,9 +33,14 @@ impl Scene {
     }
 
     pub fn feed_with(&self, host: usize, name: &'static str, environment: &[(&str, &str)]) -> Feed {
+        self.feed_in(self.network.host(host), name, environment)
+    }
+
+    /// The same, in a namespace that need not be of the scene's network.
+    pub fn feed_in(&self, host: &Namespace, name: &'static str, environment: &[(&str, &str)]) -> Feed {
         let mut command = self.lineside(&["pub", &format!("feed.{name}"), "--name", name]);
         command.envs(environment.iter().copied()).stdin(Stdio::piped());
-        Feed { process: self.network.host(host).spawn(&mut command).unwrap(), name, sent: 0, padding: 100 }
+        Feed { process: host.spawn(&mut command).unwrap(), name, sent: 0, padding: 100 }
     }
 
     /// A subscriber to every feed.
@@ -44,9 +49,13 @@ impl Scene {
     }
 
     pub fn desk_with(&self, host: usize, environment: &[(&str, &str)]) -> Desk {
+        self.desk_in(self.network.host(host), environment)
+    }
+
+    pub fn desk_in(&self, host: &Namespace, environment: &[(&str, &str)]) -> Desk {
         let mut command = self.lineside(&["sub", "feed.>", "--json"]);
         command.envs(environment.iter().copied());
-        let mut process = self.network.host(host).spawn(command.stdout(Stdio::piped())).unwrap();
+        let mut process = host.spawn(command.stdout(Stdio::piped())).unwrap();
         let output = BufReader::new(process.stdout.take().unwrap());
         let (sender, lines) = mpsc::channel();
         let reading = Arc::new(Mutex::new(()));
@@ -124,6 +133,9 @@ pub enum Kind {
     Back,
     Closed,
     NameConflict,
+    Unicast,
+    OverBudget,
+    Multicast,
     Behind { topic: String },
     Current { topic: String },
     Deaf { cause: String },
@@ -134,7 +146,7 @@ impl Kind {
     /// Whether a starved machine can bring it about for a moment, at any point of any test.
     fn is_passing(&self) -> bool {
         use Kind::*;
-        matches!(self, Silent | Back | Behind { .. } | Current { .. } | Deaf { .. } | Hearing)
+        matches!(self, Silent | Back | Behind { .. } | Current { .. } | Deaf { .. } | Hearing | Unicast | Multicast)
     }
 }
 

@@ -6,6 +6,7 @@ use std::net::SocketAddrV4;
 use lineside::Config;
 use lineside::transport::{Multicast, Transport};
 use lineside_fabric::Port;
+use lineside_workload::Process;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,9 +19,12 @@ pub enum Attachment {
 
 impl Attachment {
     /// `host` is an index into the plan's hosts.
-    pub fn open(&self, config: &Config, host: usize) -> anyhow::Result<Box<dyn Transport>> {
+    pub fn open(&self, config: &Config, host: usize, process: Process) -> anyhow::Result<Box<dyn Transport>> {
         match self {
-            Attachment::Multicast => Ok(Box::new(Multicast::open(config)?)),
+            Attachment::Multicast => Ok(Box::new(match process {
+                Process::Publisher(_) => Multicast::open_for_publisher(config)?,
+                Process::Subscriber(_) => Multicast::open_for_subscriber(config)?,
+            })),
             Attachment::Fabric { switches } => {
                 Ok(Box::new(Port::attach(switches[&host], host, config.socket_buffer_bytes)?))
             }

@@ -23,7 +23,7 @@ pub(super) const MAX_LANES: usize = 368;
 const MAX_INTEREST_BYTES: usize = 368;
 
 /// Reports come each second, so this forgives two lost ones.
-const FORGET_AFTER: Duration = ms(3500);
+pub(super) const FORGET_AFTER: Duration = ms(3500);
 
 /// The last few to fall silent are shown to operators, for as long as it may take one to come and look.
 const MAX_ABSENT: usize = 16;

@@ -2,7 +2,8 @@
 //!
 //! Each part imports only from those after it: `presence` sends heartbeats and names, `catch_up` answers fetches,
 //! `mapping` puts streams onto groups, `live` sends and mends packets, and `window` keeps the messages. Beneath them,
-//! `audience` knows who is listening, and the `scheduler` says whose packet goes next.
+//! `audience` knows who is listening, and the `scheduler` says whose packet goes next. `unicast` passes finished
+//! datagrams on to those whom they would not reach.
 
 mod audience;
 mod catch_up;
@@ -10,6 +11,7 @@ mod live;
 mod mapping;
 mod presence;
 mod scheduler;
+mod unicast;
 mod window;
 
 use std::net::SocketAddrV4;
@@ -24,12 +26,13 @@ use self::live::{BlockTime, Lanes};
 use self::mapping::Map;
 use self::presence::{Announcer, Catalog, Digest, HeartbeatTimer, RateLimiter, Replies, Reply, StatusCache};
 use self::scheduler::{Answer, Scheduler};
+use self::unicast::{Copies, Roster, Splitter};
 use self::window::Window;
 use crate::time::ms;
-use crate::wire::{Body, Heartbeat, List, Packet, Pressure, Route, StreamState, Tag, Welcome};
+use crate::wire::{self, Body, Heartbeat, Knock, List, Packet, Pressure, Route, StreamState, Tag, Welcome};
 use crate::{
-    Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId, TopicId,
-    Transmit, topic,
+    Destination, Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId,
+    TopicId, Transmit, topic,
 };
 
 /// A publisher younger than this has yet to hear who else is on the bus.
@@ -61,6 +64,9 @@ pub struct Publisher {
     rate_limiter: RateLimiter,
     replies: Replies,
     catch_up: CatchUp,
+    roster: Roster,
+    copies: Copies,
+    splitter: Splitter,
     scheduler: Scheduler,
     has_twin: bool,
     counters: PublisherCounters,
@@ -103,6 +109,9 @@ impl Publisher {
             rate_limiter: RateLimiter::new(),
             replies: Replies::new(),
             catch_up: CatchUp::new(now, epoch, &settings),
+            roster: Roster::new(&settings),
+            copies: Copies::new(settings.unicast_budget),
+            splitter: Splitter::default(),
             scheduler: Scheduler::default(),
             has_twin: false,
             counters: PublisherCounters::default(),
@@ -195,7 +204,8 @@ impl Publisher {
         match Packet::parse(bytes) {
             Err(reason) => self.counters.count_malformed(reason),
             Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, epoch, &beat),
-            Ok(Packet { body: Body::Catalog(_) | Body::Resend(_) | Body::Digest(_), .. }) => {}
+            Ok(Packet { body: Body::Catalog(_) | Body::Resend(_) | Body::Digest(_) | Body::Fragment(_), .. }) => {}
+            Ok(Packet { body: knock @ Body::Knock(_), .. }) => self.handle_request(now, from, knock),
             Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, from, body),
             Ok(_) => self.counters.dropped_unknown_epoch += 1,
         }
@@ -204,14 +214,21 @@ impl Publisher {
     /// Runs timers and writes the most urgent datagram, if any is due, into a buffer of at least `max_datagram` bytes.
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         let buffer = &mut buffer[..self.settings.max_datagram];
+        if let Some(fragment) = self.splitter.poll_transmit(self.epoch, buffer) {
+            self.counters.packets_sent += 1;
+            self.counters.bytes_sent += fragment.len as u64;
+            return Some(fragment);
+        }
         if now >= self.block_time.deadline() {
             self.review_block_time(now);
         }
+        self.review_roster(now);
         let transmit = self
             .announce(now, buffer)
             .or_else(|| self.scheduler.before_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
             .or_else(|| self.lanes.poll_transmit(now, &self.window, &mut self.counters, buffer))
             .or_else(|| self.scheduler.after_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))?;
+        let transmit = self.pass_on(now, transmit, buffer)?;
         self.counters.count_sent(&transmit);
         Some(transmit)
     }
@@ -220,7 +237,9 @@ impl Publisher {
     pub fn next_deadline(&self) -> Instant {
         let announce_at = if self.digest.is_due() { self.born_at } else { self.heartbeat_timer.deadline() };
         let answers_at = self.replies.deadline().min(self.catch_up.deadline());
-        announce_at.min(self.lanes.deadline()).min(self.block_time.deadline()).min(answers_at)
+        let unicast_at = if self.splitter.is_busy() { self.born_at } else { self.copies.deadline() };
+        let reviews_at = self.block_time.deadline().min(self.roster.deadline());
+        announce_at.min(self.lanes.deadline()).min(reviews_at).min(answers_at).min(unicast_at)
     }
 
     /// This life's epoch.
@@ -266,11 +285,47 @@ impl Publisher {
         match kind {
             Answer::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
             Answer::Reply => self.replies.poll_transmit(now, self.epoch, &self.catalog, buffer),
+            Answer::Copy => self.copies.poll_transmit(&self.roster, buffer),
             Answer::CatchUp => {
                 let admits_backlogs = self.scheduler.admits_backlogs();
                 self.catch_up.poll_transmit(now, admits_backlogs, &self.window, &mut self.lanes, buffer)
             }
         }
+    }
+
+    /// Has a finished datagram copied for those who need that. Returns it, or its first fragment if it is too long.
+    #[inline]
+    fn pass_on(&mut self, now: Instant, transmit: Transmit, buffer: &mut [u8]) -> Option<Transmit> {
+        let datagram = &buffer[..transmit.len];
+        if let Destination::Group(group) = transmit.to {
+            self.roster.count(group, transmit.len);
+            let takers = self.roster.takers(group).len();
+            self.counters.copies_dropped += u64::from(takers > 0 && !self.copies.push(now, group, datagram, takers));
+        }
+        // The only long control packet is a filler, which is meant to be.
+        let is_long = transmit.len > wire::BASE_DATAGRAM && transmit.purpose != Purpose::Control;
+        if !is_long || !self.roster.has_small_mtu(transmit.to) {
+            return Some(transmit);
+        }
+        self.counters.packets_split += 1;
+        self.splitter.begin(transmit, datagram);
+        self.splitter.poll_transmit(self.epoch, buffer)
+    }
+
+    /// A greeting makes a desk say hello, and so learn how it is served now.
+    #[inline]
+    fn review_roster(&mut self, now: Instant) {
+        if now >= self.roster.deadline() {
+            for desk in self.roster.review(now, self.audience.size(), &mut self.counters) {
+                self.replies.push(desk, self.greeting(now));
+            }
+        }
+    }
+
+    fn greeting(&self, now: Instant) -> Reply {
+        let mut buffer = Knock::PADDING;
+        let len = Body::Greeting(self.heartbeat(now)).start(self.epoch, &mut buffer).finish();
+        Reply::Greeting(buffer[..len].to_vec())
     }
 
     /// Passes a request to the part that answers it.
@@ -283,13 +338,23 @@ impl Publisher {
             Body::Hello(hello) => {
                 if hello.token == token {
                     self.audience.take_report(now, from, &hello);
+                    self.roster.take_report(now, from, &hello);
+                    self.review_roster(now);
                     hello.lanes.clone().for_each(|group| self.lanes.add_listener(group));
                     if self.audience.pressure() == Pressure::Strained {
                         self.review_block_time(now);
                     }
                 }
-                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime: now - self.born_at };
+                let (uptime, service) = (now - self.born_at, self.roster.service(from, hello.needs));
+                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime, service };
                 self.replies.push(from, Reply::Welcome(welcome))
+            }
+            Body::Knock(knock) if knock.bus.0 != self.settings.bus_tag() => return self.counters.dropped_foreign += 1,
+            Body::Knock(knock) if knock.padding.0.len() >= Knock::PADDING.len() => {
+                self.replies.push(from, self.greeting(now))
+            }
+            Body::SizeProbe(probe) if probe.token == token => {
+                [true, false].into_iter().all(|is_full| self.replies.push(from, Reply::Filler { is_full }))
             }
             Body::Lookup(lookup) if lookup.token == token => {
                 self.replies.push(from, Reply::Catalog { next_topic: lookup.first_topic, pages_sent: 0 })
@@ -304,6 +369,7 @@ impl Publisher {
             }
             Body::Fetch(fetch) if fetch.token == token => {
                 self.counters.fetches_received += 1;
+                let fetch = self.roster.restrict(now, from, fetch);
                 self.catch_up.handle_fetch(
                     now,
                     (from, self.audience.is_strained(from)),
@@ -318,7 +384,12 @@ impl Publisher {
                 let status = listeners.map(|listeners| Reply::Status { nonce: inquiry.nonce, figures, listeners });
                 status.is_some_and(|status| self.replies.push(from, status))
             }
-            Body::Lookup(_) | Body::Locate(_) | Body::Nak(_) | Body::Fetch(_) | Body::Inquiry(_) => {
+            Body::Lookup(_)
+            | Body::Locate(_)
+            | Body::Nak(_)
+            | Body::Fetch(_)
+            | Body::Inquiry(_)
+            | Body::SizeProbe(_) => {
                 return self.counters.dropped_bad_token += 1;
             }
             _ => return self.counters.dropped_malformed += 1,
@@ -344,7 +415,8 @@ impl Publisher {
     fn announce(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         if self.digest.is_due() {
             let (uptimes, newest) = ((now - self.born_at, self.sent_until(now)), |id| self.lanes.playhead.newest(id));
-            let len = self.digest.write_page(self.epoch, uptimes, self.window.stream_count(), newest, buffer);
+            let len =
+                self.digest.write_page(self.epoch, uptimes, self.window.stream_count(), newest, wire::base_of(buffer));
             return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
         }
         if now < self.heartbeat_timer.deadline() {
@@ -354,7 +426,11 @@ impl Publisher {
             if self.heartbeat_timer.is_between_beats() {
                 self.tidy(now);
             }
-            Some(Transmit::multicast(Group::CONTROL, self.write_heartbeat(now, buffer), Purpose::Control))
+            Some(Transmit::multicast(
+                Group::CONTROL,
+                self.write_heartbeat(now, wire::base_of(buffer)),
+                Purpose::Control,
+            ))
         })
     }
 
@@ -370,6 +446,7 @@ impl Publisher {
         self.window.expire(now);
         self.lanes.forget_old_packets(now);
         self.audience.take_census(now);
+        self.roster.update_prices(now - self.born_at);
         if self.map.tend(now, now - self.born_at, self.catalog.topic_count(), &self.audience, &mut self.lanes) {
             self.heartbeat_timer.hurry();
         }
@@ -406,8 +483,9 @@ impl Publisher {
         self.lanes.playhead.waiting_since(&self.window).unwrap_or(now).min(self.collected_until).min(now) - self.born_at
     }
 
-    fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
-        let heartbeat = Heartbeat {
+    /// Without its list.
+    fn heartbeat(&self, now: Instant) -> Heartbeat<'_> {
+        Heartbeat {
             bus: Tag(self.settings.bus_tag()),
             name: &self.name,
             uptime: now - self.born_at,
@@ -423,8 +501,11 @@ impl Publisher {
             is_hurried: self.lanes.is_hurried(),
             first_stream: StreamId(self.heartbeat_timer.next_stream as u32),
             streams: List::default(),
-        };
-        let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
+        }
+    }
+
+    fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+        let mut writer = Body::Heartbeat(self.heartbeat(now)).start(self.epoch, buffer);
         while self.heartbeat_timer.next_stream < self.window.stream_count() {
             let stream = StreamId(self.heartbeat_timer.next_stream as u32);
             let newest = self.lanes.playhead.newest(stream);

@@ -5,7 +5,7 @@
 /// Longer than any burst of a publisher that is keeping up.
 const LONGEST_RUN: usize = 256;
 
-/// After such a run, one packet in this many may be an answer.
+/// After such a run, one packet in this many may be an answer, and half as many again a copy.
 const ONE_IN: usize = 4;
 
 /// So many packets without a break take a core about 25 ms.
@@ -15,6 +15,7 @@ const LATE_RUN: usize = 8192;
 pub(super) enum Answer {
     Repair,
     Reply,
+    Copy,
     CatchUp,
 }
 
@@ -37,7 +38,11 @@ impl Scheduler {
     pub fn before_lanes(&mut self) -> &'static [Answer] {
         self.run += 1;
         let must_yield = self.run > LONGEST_RUN && self.run.is_multiple_of(ONE_IN);
-        if must_yield { &ROTA[self.run / ONE_IN % 3..][..3] } else { &[] }
+        match must_yield {
+            true => &ROTA[self.run / ONE_IN % 3..][..3],
+            false if self.run > LONGEST_RUN && self.run % (2 * ONE_IN) == 1 => &[Answer::Copy],
+            false => &[],
+        }
     }
 
     /// A desk with a backlog is behind anyway, so busy lanes give it only some of the turns that they yield.
@@ -48,6 +53,6 @@ impl Scheduler {
     /// The same, when the lanes have nothing to send.
     pub fn after_lanes(&mut self) -> &'static [Answer] {
         self.run = 0;
-        &ROTA[..3]
+        &[Answer::Repair, Answer::Reply, Answer::Copy, Answer::CatchUp]
     }
 }

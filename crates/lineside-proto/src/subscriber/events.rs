@@ -5,6 +5,7 @@ use std::collections::vec_deque;
 use super::feed::Feed;
 use super::freshness::Notice;
 use super::streams::{Inbox, QueuedEvent};
+use crate::wire::Service;
 use crate::{Cause, Event, Instant, Loss, Message, Seq};
 
 /// The events that are waiting, oldest first.
@@ -62,6 +63,9 @@ impl<'a> Iterator for Events<'a> {
             QueuedEvent::Back => Event::Back(source),
             QueuedEvent::Closed => Event::Closed(source),
             QueuedEvent::NameConflict => Event::NameConflict(source),
+            QueuedEvent::Served(Service::Multicast) => Event::Multicast(source),
+            QueuedEvent::Served(Service::Unicast) => Event::Unicast(source),
+            QueuedEvent::Served(Service::OverBudget) => Event::OverBudget(source),
         })
     }
 

@@ -10,14 +10,16 @@ use super::catch_up::{self, CatchUp, Debt, Room, Socket};
 use super::desk::Desk;
 use super::freshness::Monitor;
 use super::live::{Backoff, Lanes, LossMeter, Workbench};
+use super::path::Path;
 use super::presence::{Contact, Directory, EarlyNames, Listened, Liveness, NameLookup, RequestTimeout, Standing};
 use super::streams::{EpochNotices, GRACE, Locator, QueuedEvent, Stream, Streams, Survey};
 use crate::time::ms;
 use crate::tuning::{CROWD_SPAN, DEAF_AFTER, OUTAGE, STEP};
 use crate::wire::{
-    Body, Catalog, Heartbeat, LaneHeader, List, Reader, Record, Report, ShadowEcho, Stamp, Tag, Welcome, Writer,
+    Body, Catalog, Heartbeat, LaneHeader, List, Needs, Reader, Record, Report, ShadowEcho, SizeProbe, Stamp, Tag,
+    Welcome, Writer,
 };
-use crate::{Epoch, Instant, Purpose, Source, TopicId, Transmit};
+use crate::{Epoch, Instant, Purpose, Source, TopicId, Transmit, peers};
 
 /// Rates drift, so the choice between trunk and branches is made again this often.
 const RETUNE_INTERVAL: Duration = ms(200);
@@ -33,6 +35,8 @@ pub(super) struct Feed {
     pub contact: Contact,
     pub liveness: Liveness,
     pub survey: Survey,
+    pub path: Path,
+    bus: Tag,
     /// Something has come during its silence, so it is worth a hello.
     has_stirred: bool,
     /// Whether we want something of it, and it is in a hurry.
@@ -76,6 +80,8 @@ impl Feed {
             contact: Contact::new(now, address, beat.uptime, &mut desk.rng),
             liveness: Liveness::default(),
             survey: Survey::default(),
+            path: Path::default(),
+            bus: beat.bus,
             has_stirred: false,
             is_hurried: false,
             backlog: 0,
@@ -140,6 +146,10 @@ impl Feed {
 
     #[inline]
     pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
+        // The first greeting stands in for a heartbeat. Any other would hide a silence.
+        if matches!(body, Body::Greeting(_)) && !self.contact.uptime().is_zero() {
+            return self.report_needs(now);
+        }
         if self.liveness.is_silent() {
             (self.has_stirred, self.wake_at) = (true, now);
             if Liveness::could_be_recorded(now, &body, &self.contact) {
@@ -150,8 +160,9 @@ impl Feed {
             self.tell(desk);
         }
         match body {
-            Body::Heartbeat(beat) => self.handle_heartbeat(now, from, &beat, desk),
+            Body::Heartbeat(beat) | Body::Greeting(beat) => self.handle_heartbeat(now, from, &beat, desk),
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
+            Body::Filler(_) => {}
             _ if self.is_over() => desk.counters.dropped_unknown_epoch += 1,
             Body::Data(ref data) | Body::Resend(ref data) => {
                 self.receive(now, data.records.clone(), desk);
@@ -176,6 +187,9 @@ impl Feed {
             | Body::Locate(_)
             | Body::Fetch(_)
             | Body::Inquiry(_)
+            | Body::Knock(_)
+            | Body::SizeProbe(_)
+            | Body::Fragment(_)
             | Body::Status(_) => {
                 desk.counters.dropped_malformed += 1;
             }
@@ -241,6 +255,7 @@ impl Feed {
         let (was_silent, was_stale) = (self.liveness.is_silent(), self.is_stale());
         self.liveness.review(now, listened, read, &self.contact);
         self.contact.reviewed_at = now;
+        self.review_path(now, read.length, desk);
         if self.is_over() {
             return;
         }
@@ -250,8 +265,8 @@ impl Feed {
                 return self.end(now, desk);
             }
         }
-        if self.standing == Standing::Current && self.liveness.has_expired(now, &self.contact) {
-            self.streams.expire(&self.contact, &mut desk.sink());
+        if self.standing == Standing::Current && self.liveness.has_expired(now) {
+            self.streams.expire(&self.contact, self.liveness.beat_seen_at, &mut desk.sink());
         }
         if self.liveness.is_silent() && !was_silent {
             self.streams.abandon_assemblies(&mut desk.hold);
@@ -266,6 +281,26 @@ impl Feed {
         let has_moved = self.review_catch_up(now, room, desk);
         if has_moved || has_resumed || self.liveness.is_silent() != was_silent || self.is_stale() != was_stale {
             self.follow_up(now, desk);
+        }
+    }
+
+    fn report_needs(&mut self, now: Instant) {
+        if self.path.needs() != Needs::default() {
+            self.contact.report_soon(now);
+            (self.has_stirred, self.wake_at) = (true, now);
+        }
+    }
+
+    fn review_path(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
+        let with_holes = self.streams.all().iter().filter(|stream| stream.has_hole() && !self.is_over());
+        let backlog = with_holes.map(|it| it.unheard_of().saturating_sub(it.next().seq)).reduce(u64::saturating_add);
+        if self.path.review(listened, backlog) {
+            self.contact.report_soon(now);
+            self.has_stirred = true;
+            self.follow_up(now, desk);
+        }
+        if !self.is_over() && (self.path.reception.is_knock_due() || self.path.mtu.is_probe_due()) {
+            self.wake_at = now;
         }
     }
 
@@ -325,6 +360,9 @@ impl Feed {
     }
 
     pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
+        if self.path.reception.poll_knock() && self.contact.token().is_some() && !self.is_over() {
+            return Some(peers::knock(self.bus, self.contact.address, buffer));
+        }
         // Asking a publisher that cannot be heard is pointless, and its next heartbeat wakes the feed.
         self.wake_at = Instant::NEVER;
         let has_stirred = std::mem::take(&mut self.has_stirred);
@@ -332,7 +370,10 @@ impl Feed {
             return None;
         }
         if self.liveness.is_silent() {
-            let hello = (has_stirred && now >= self.contact.hello_due_at()).then(|| self.write_hello(now, buffer));
+            // A desk that needs copies will hear nothing more until it has asked for them.
+            let is_due =
+                now >= self.contact.hello_due_at() || (self.path.needs().lacks_multicast && self.contact.has_news());
+            let hello = (has_stirred && is_due).then(|| self.write_hello(now, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer);
@@ -469,6 +510,7 @@ impl Feed {
             if self.survey.clock.is_loose() {
                 self.contact.report_soon(now);
             }
+            self.path.hear_service(welcome.service);
             self.backoff.round_trip = self.contact.round_trip();
             std::mem::take(&mut self.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
             self.follow_up(now, desk);
@@ -491,6 +533,7 @@ impl Feed {
         if self.is_over() {
             return;
         }
+        self.lanes.set_copied(self.path.shuns_groups(), &mut desk.groups);
         let kept = self.directory().topic_count();
         let next_name = self.streams.name_scan.next_name(kept, desk.topic_room, self.lookup.declared);
         self.lookup.ask_from(next_name, now.max(self.contact.named_by()));
@@ -519,7 +562,7 @@ impl Feed {
         if self.standing == Standing::Current {
             let is_shut_out = self.streams.name_scan.is_shut_out(self.directory().topic_count(), desk.topic_room);
             let is_wanted = is_shut_out || self.streams.wanted().next().is_some();
-            self.notices.tell(is_wanted, is_shut_out || self.is_stale(), &mut desk.inbox);
+            self.notices.tell(is_wanted, is_shut_out || self.is_stale(), self.path.service(), &mut desk.inbox);
         }
     }
 
@@ -546,6 +589,9 @@ impl Feed {
         }
         if self.lanes.have_given_up() | self.shadows.have_given_up() {
             self.catch_up.fetcher.give_up_on_lanes(now, self.streams.all());
+        }
+        if self.path.mtu.poll_probe() {
+            return Some((Body::SizeProbe(SizeProbe { token }).start(epoch, buffer).finish(), Purpose::Control));
         }
         if let Some(lookup) = self.lookup.poll(now, token, self.contact.answer_time()) {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
@@ -610,7 +656,8 @@ impl Feed {
             behind_by: self.survey.behind_by,
         };
         let interests = self.streams.interests(buffer.len() / 4);
-        let mut writer = Body::Hello(self.contact.hello(now, report, &interests)).start(self.epoch, buffer);
+        let mut writer =
+            Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests)).start(self.epoch, buffer);
         _ = self.lanes.groups().iter().all(|group| writer.try_put(group));
         writer.finish()
     }

@@ -3,7 +3,7 @@
 //! There is a `feed` for each epoch heard, which connects that epoch's parts, and `succession` decides between feeds
 //! of one name. Each part imports only from those after it: `catch_up` fetches what is missing, `live` mends lost
 //! packets, and `streams` puts messages in order. Beneath them, `mapping` chooses groups, `presence` knows who is
-//! alive, and `freshness` how far the application lags.
+//! alive, `path` what fails to reach us, and `freshness` how far the application lags.
 
 mod catch_up;
 mod desk;
@@ -12,6 +12,7 @@ mod feed;
 mod freshness;
 mod live;
 mod mapping;
+mod path;
 mod presence;
 mod streams;
 mod succession;
@@ -30,12 +31,14 @@ use self::feed::Feed;
 use self::freshness::{Hearing, Monitor};
 use self::live::Ring;
 use self::mapping::Groups;
+use self::path::{Path, Reassembly};
 use self::presence::{RESERVED_NAMES, Reading, Standing};
 use self::streams::{Hold, Inbox, JoinPoint, Subscriptions};
+use crate::peers::Peers;
 use crate::time::ms;
 use crate::timers::Timers;
 use crate::tuning::STEP;
-use crate::wire::{Body, Heartbeat, Packet};
+use crate::wire::{self, Body, Heartbeat, Packet, Service, Tag};
 use crate::{
     Deafness, Epoch, Error, Freshness, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
     Transmit, topic,
@@ -59,8 +62,11 @@ const REMEMBER_CLOSED: Duration = Duration::from_secs(60);
 /// Feed it datagrams only while no events are waiting, or in bounded batches: that is what bounds the events.
 #[derive(Debug)]
 pub struct Subscriber {
-    max_datagram: usize,
+    /// Requests must pass any path.
+    max_request: usize,
     bus_tag: u64,
+    peers: Peers,
+    reassembly: Reassembly,
     feeds: Vec<Option<Feed>>,
     slots: FxHashMap<Epoch, usize>,
     timers: Timers,
@@ -77,8 +83,10 @@ impl Subscriber {
     pub fn new(settings: Settings, seed: [u8; 32], now: Instant) -> Result<Self, Error> {
         settings.validate()?;
         Ok(Self {
-            max_datagram: settings.max_datagram,
+            max_request: settings.max_datagram.min(wire::BASE_DATAGRAM),
             bus_tag: settings.bus_tag(),
+            peers: Peers::new(Tag(settings.bus_tag())),
+            reassembly: Reassembly::new(settings.max_datagram),
             feeds: Vec::new(),
             slots: FxHashMap::default(),
             timers: Timers::default(),
@@ -134,18 +142,30 @@ impl Subscriber {
         true
     }
 
+    /// Looks for publishers at these addresses too, by unicast, in place of any given before.
+    pub fn set_peers(&mut self, addresses: &[SocketAddrV4]) {
+        self.peers.set(addresses);
+    }
+
     /// Takes in a datagram from any group or peer.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
         self.desk.counters.packets_received += 1;
         self.desk.load.packets += 1;
         self.reading.note_datagram();
-        let Packet { epoch, body } = match Packet::parse(bytes) {
+        let whole;
+        let (mut bytes, mut packet) = (bytes, Packet::parse(bytes));
+        if let Ok(Packet { epoch, body: Body::Fragment(fragment) }) = &packet {
+            let Some(joined) = self.reassembly.add(*epoch, fragment) else { return };
+            whole = joined;
+            (bytes, packet) = (&whole, Packet::parse(&whole));
+        }
+        let Packet { epoch, body } = match packet {
             Ok(packet) => packet,
             Err(reason) => return self.desk.counters.count_malformed(reason),
         };
         let slot = match (self.slots.get(&epoch), &body) {
             (Some(&slot), _) => Some(slot),
-            (None, Body::Heartbeat(beat)) => self.discover(now, from, epoch, beat),
+            (None, Body::Heartbeat(beat) | Body::Greeting(beat)) => self.discover(now, from, epoch, beat),
             (None, _) => return self.desk.counters.dropped_unknown_epoch += 1,
         };
         let Some((slot, Some(feed))) = slot.map(|slot| (slot, &mut self.feeds[slot])) else { return };
@@ -153,6 +173,7 @@ impl Subscriber {
         if matches!(body, Body::Catalog(_)) {
             self.monitor.note_news();
         }
+        feed.path.note_arrival(&body, wire::is_copy(bytes));
         feed.handle(now, from, body, &mut self.desk);
         self.timers.set(slot, feed.deadline());
         if may_be_admitted && feed.contact.token().is_some() {
@@ -210,14 +231,14 @@ impl Subscriber {
         self.check_freshness(now);
         while let Some(slot) = self.timers.due(now) {
             let feed = self.feeds[slot].as_mut().expect("only feeds have timers");
-            let transmit = feed.poll_transmit(now, &mut self.desk, &mut buffer[..self.max_datagram]);
+            let transmit = feed.poll_transmit(now, &mut self.desk, &mut buffer[..self.max_request]);
             self.timers.set(slot, feed.deadline());
             if let Some(transmit) = transmit {
                 self.desk.counters.count_sent(&transmit);
                 return Some(transmit);
             }
         }
-        None
+        self.peers.poll_transmit(buffer).inspect(|knock| self.desk.counters.count_sent(knock))
     }
 
     /// For a subscriber that is ending: tells one more publisher so, until all know. It is a courtesy, which saves
@@ -240,7 +261,8 @@ impl Subscriber {
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
     pub fn next_deadline(&self) -> Instant {
-        self.timers.earliest().min(self.reviewed_at + STEP).min(self.monitor.due_at())
+        let review_at = if self.peers.has_due() { self.reviewed_at } else { self.reviewed_at + STEP };
+        self.timers.earliest().min(review_at).min(self.monitor.due_at())
     }
 
     /// Whether a publisher that it follows flushes its messages, so that datagrams should be read as they come.
@@ -316,6 +338,7 @@ impl Subscriber {
         let room = Room { load, free_hold_bytes: self.desk.hold.free_bytes() as f64, claims, debt, is_overloaded };
         self.each_feed(|feed, desk| feed.review(now, listened, read, room, desk));
         self.settle_names(now);
+        self.review_paths(now);
 
         let live = || {
             self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.liveness.is_silent())
@@ -329,6 +352,18 @@ impl Subscriber {
         counters.held_bytes = self.desk.hold.bytes() as u64;
         self.desk.inbox.notices.extend(self.hearing.review(live().map(|it| it.liveness.unheard).min(), read.length));
         counters.deaf = self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });
+    }
+
+    fn review_paths(&mut self, now: Instant) {
+        let present =
+            || self.feeds.iter().flatten().filter(|feed| !feed.is_over() && feed.path.reception.is_answering());
+        self.peers.review(now, present().map(|feed| feed.contact.address));
+        let count = |holds: fn(&Path) -> bool| present().filter(|feed| holds(&feed.path)).count() as u64;
+        let counters = &mut self.desk.counters;
+        counters.without_multicast = count(|path| path.needs().lacks_multicast);
+        counters.small_mtu = count(|path| path.needs().has_small_mtu);
+        counters.unicast_feeds = count(|path| path.service() == Service::Unicast);
+        counters.over_budget = count(|path| path.service() == Service::OverBudget);
     }
 
     fn settle_names(&mut self, now: Instant) {
@@ -378,7 +413,7 @@ impl Subscriber {
         let is_crowded = self.feeds.iter().flatten().filter(|feed| is_proven(feed)).count() > NEARLY_FULL;
         let silent = self.feeds.iter_mut().flatten().filter(|feed| is_proven(feed) && feed.liveness.is_silent());
         let longest = silent.max_by_key(|feed| feed.liveness.quiet())?;
-        let is_spent = longest.liveness.has_expired(now, &longest.contact);
+        let is_spent = longest.liveness.has_expired(now);
         let room = self.desk.topic_room;
         (is_crowded || (room <= RESERVED_NAMES && is_spent) || (room == 0 && longest.is_over())).then(|| {
             longest.end(now, &mut self.desk);

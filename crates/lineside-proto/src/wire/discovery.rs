@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use super::codec::{as_number, layout};
-use super::{Field, List, Malformed, Reader, Tag, Writer};
+use super::{Field, List, Malformed, Needs, Reader, Service, Tag, Writer};
 use crate::{Group, StreamId};
 
 layout! {
@@ -90,6 +90,8 @@ layout! {
         pub token: Tag,
         /// How the subscriber is doing.
         pub report: Report,
+        /// What its path lacks.
+        pub needs: Needs,
         /// A bit for each stream, lowest first, set if the subscriber wants it.
         pub interests: &'a [u8],
         /// The publisher's lanes that the subscriber listens to.
@@ -147,6 +149,8 @@ layout! {
         pub token: Tag,
         /// When this was sent.
         pub uptime: Duration,
+        /// What is done about the hello's needs.
+        pub service: Service,
     }
 }
 

@@ -11,6 +11,7 @@ mod malformed;
 mod record;
 mod stamp;
 mod status;
+mod unicast;
 
 pub use catch_up::{Fetch, Replay, ShadowEcho, Want};
 pub use codec::{Field, List, Reader, Tag, Writer};
@@ -26,6 +27,8 @@ pub(crate) use record::{payload_room, piece_bytes};
 pub use stamp::Stamp;
 pub(crate) use stamp::Step;
 pub use status::{Figures, Inquiry, ListenerState, Status};
+pub use unicast::{BASE_DATAGRAM, Filler, Fragment, Knock, Needs, Service, SizeProbe, is_copy};
+pub(crate) use unicast::{base_of, mark_as_copy};
 
 use crate::Epoch;
 
@@ -98,6 +101,16 @@ bodies! {
     22 => Located(Located<'a>),
     /// Which streams have moved lately.
     23 => Digest(Digest<'a>),
+    /// Asks by unicast who is there.
+    24 => Knock(Knock<'a>),
+    /// The answer: a heartbeat that lists no streams.
+    25 => Greeting(Heartbeat<'a>),
+    /// Asks for fillers.
+    26 => SizeProbe(SizeProbe),
+    /// Tests what length passes.
+    27 => Filler(Filler<'a>),
+    /// A part of a datagram that would not pass.
+    28 => Fragment(Fragment<'a>),
     /// Asks for missing messages.
     32 => Fetch(Fetch<'a>),
     /// Messages from the window, for one subscriber.
@@ -122,7 +135,7 @@ impl<'a> Packet<'a> {
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let (kind, rest) = match bytes {
-            [MAGIC, VERSION, kind, rest @ ..] => (*kind, rest),
+            [MAGIC, VERSION, kind, rest @ ..] => (kind & !unicast::COPY, rest),
             [MAGIC, version, _, ..] => return Err(Malformed::Version(*version)),
             _ => return Err(Malformed::Foreign),
         };

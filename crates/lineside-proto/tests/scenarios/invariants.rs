@@ -146,7 +146,15 @@ fn block_times(siege: &mut Siege, strained: usize, millis: u64) -> (Duration, Du
         for (number, (node, token)) in siege.mad.clone().into_iter().enumerate() {
             let pressure = if number < strained { Pressure::Strained } else { Pressure::Easy };
             let (report, lanes) = (Report { pressure, ..Report::default() }, List::default());
-            let hello = Hello { nonce: Tag(1), stamp: Tag(1), token, report, interests: &[1], lanes };
+            let hello = Hello {
+                nonce: Tag(1),
+                stamp: Tag(1),
+                token,
+                report,
+                needs: Default::default(),
+                interests: &[1],
+                lanes,
+            };
             let hello = siege.encode(Body::Hello(hello), 0..0u64);
             let (publisher, now) = siege.bus.publisher(siege.feed);
             publisher.handle_datagram(now, node.address(), &hello);

@@ -24,4 +24,5 @@ mod recordings;
 mod right_of_way;
 mod silence;
 mod subscriptions;
+mod unicast;
 mod window;

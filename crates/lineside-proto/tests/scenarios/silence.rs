@@ -30,11 +30,11 @@ fn silence_is_told_within_500_ms_and_so_is_the_return() {
 }
 
 #[test]
-fn a_network_that_passes_only_unicast_is_silence_within_500_ms() {
+fn a_publisher_that_answers_but_whose_heartbeats_never_come_is_silent_within_500_ms() {
     for offset in (0..1200).step_by(7) {
         let (mut bus, feed, desk) = Bus::pair();
         bus.run(ms(offset));
-        bus.net.lose(|datagram| datagram.is_multicast);
+        bus.net.lose(|datagram| datagram.is_multicast || datagram.purpose == Purpose::Copy);
         bus.run(ms(500));
         assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed)], "from {offset} ms");
         bus.run(ms(5000));

@@ -32,13 +32,13 @@ pub struct Publisher {
 impl Publisher {
     /// Starts a new epoch of the publisher `name`, which no other live process on the bus should use.
     pub fn open(config: &Config, name: &str) -> Result<Self> {
-        Self::with_transport(config, name, Multicast::open(config)?)
+        Self::with_transport(config, name, Multicast::open_for_publisher(config)?)
     }
 
     /// Like [`open`](Self::open), on a bus that runs over something other than the kernel's multicast.
     pub fn with_transport(config: &Config, name: &str, transport: impl Transport + 'static) -> Result<Self> {
         let arrivals = transport.as_fd().try_clone_to_owned().doing("watch the sockets")?;
-        let (mut link, settings) = Link::new(config, Box::new(transport))?;
+        let (mut link, settings) = Link::for_publisher(config, Box::new(transport))?;
         link.transport.join(Group::CONTROL).doing("join the bus's control group")?;
         link.transport.settle();
         let now = clock::now();

@@ -20,8 +20,8 @@ pub struct Interface {
 }
 
 impl Interface {
-    /// The interface that `config` names. If it names none: the one that the routing table gives for the bus, or
-    /// else the only one there is, or else the loopback interface.
+    /// The interface that `config` names. If it names none: the one that the routing table gives for the first
+    /// of its peers or for the bus, or else the only one there is, or else the loopback interface.
     pub fn find(config: &Config) -> Result<Self> {
         let candidates = candidates()?;
         let chosen = match &config.interface {
@@ -59,7 +59,11 @@ fn candidates() -> Result<Vec<Candidate>> {
 /// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
 fn routed_source(config: &Config) -> Option<IpAddr> {
     let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
-    probe.connect(config.addresses().socket_address(Group::CONTROL)).ok()?;
+    let group = config.addresses().socket_address(Group::CONTROL);
+    let peer = config.peers.first().and_then(|peer| peer.look_up().ok()?.first().copied());
+    // A publisher may share the setting, and find itself there under a name that means the loopback interface.
+    let peer = peer.filter(|peer| !peer.is_loopback());
+    peer.and_then(|peer| probe.connect((peer, group.port())).ok()).or_else(|| probe.connect(group).ok())?;
     Some(probe.local_addr().ok()?.ip()).filter(|source| !source.is_unspecified())
 }
 

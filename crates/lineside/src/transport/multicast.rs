@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Once;
 use std::time::Duration;
 
+use lineside_proto::wire::BASE_DATAGRAM;
 use nix::sys::epoll::Epoll;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
@@ -17,7 +18,7 @@ use super::overflow::Overflow;
 use super::{BATCH, Datagram, Destination, Group, Interface, SocketCounters, Transport, filter};
 use crate::error::Doing;
 use crate::sys::{self, Inbox, Outbox};
-use crate::{Addresses, Config, Error, Result};
+use crate::{Addresses, Config, Error, Ports, Result};
 
 const IP_AND_UDP_HEADER_BYTES: usize = 28;
 /// How long one batch may wait for this host's own network card to make room.
@@ -52,17 +53,31 @@ pub struct Multicast {
 impl Multicast {
     /// Opens the sockets. Nothing is sent or joined yet.
     pub fn open(config: &Config) -> Result<Self> {
+        Self::open_with(config, None, config.max_datagram)
+    }
+
+    /// The same, at a port where subscribers without multicast will look.
+    pub fn open_for_publisher(config: &Config) -> Result<Self> {
+        Self::open_with(config, Some(config.publisher_ports()), config.max_datagram)
+    }
+
+    /// The same, for a process whose own datagrams are short, and which may therefore be at the end of a tunnel.
+    pub fn open_for_subscriber(config: &Config) -> Result<Self> {
+        Self::open_with(config, None, config.max_datagram.min(BASE_DATAGRAM + lineside_seal::OVERHEAD_BYTES))
+    }
+
+    fn open_with(config: &Config, ports: Option<Ports>, longest_sent: usize) -> Result<Self> {
         config.validate()?;
         let (addresses, interface) = (config.addresses(), Interface::find(config)?);
         let from_groups = open_receiver(addresses.port).doing("open the bus's port")?;
-        let (peers, local_address) = open_own_port(interface.address).doing("open a socket")?;
+        let (peers, local_address) = open_known_port(interface.address, ports, config.unicast_ports.is_some())?;
         let shared_port = SocketAddrV4::new(addresses.first_group, local_address.port());
         let to_groups = open_group_sender(shared_port, config.ttl).doing("open a socket")?;
         sys::send_multicast_through(&to_groups, &interface).doing("choose the interface")?;
 
         let mtu = sys::interface_mtu(&peers, &interface.name).doing("read the interface's MTU")?;
         let room = mtu.saturating_sub(IP_AND_UDP_HEADER_BYTES);
-        if config.max_datagram > room {
+        if longest_sent > room {
             let problem = format!("{} has an MTU of {mtu}; set it to {room} or less on the whole bus", interface.name);
             return Err(Error::bad_setting("max_datagram", config.max_datagram, problem));
         }
@@ -253,9 +268,23 @@ fn open_receiver(port: u16) -> io::Result<Socket> {
     Ok(socket)
 }
 
-fn open_own_port(address: Ipv4Addr) -> io::Result<(Socket, SocketAddrV4)> {
+/// Takes the first of the ports that is free. If none is, any other will do, unless the operator `has_chosen` them.
+fn open_known_port(address: Ipv4Addr, ports: Option<Ports>, has_chosen: bool) -> Result<(Socket, SocketAddrV4)> {
+    if let Some(ports) = ports {
+        if let Some(opened) = ports.iter().find_map(|port| open_own_port(address, port).ok()) {
+            return Ok(opened);
+        }
+        if has_chosen {
+            return Err(Error::bad_setting("unicast_ports", ports, format!("none of them is free at {address}")));
+        }
+        tracing::warn!("ports {ports} are all taken, so `peers` will not find this publisher; widen `unicast_ports`");
+    }
+    open_own_port(address, 0).doing("open a socket")
+}
+
+fn open_own_port(address: Ipv4Addr, port: u16) -> io::Result<(Socket, SocketAddrV4)> {
     let socket = udp_socket()?;
-    socket.bind(&SocketAddrV4::new(address, 0).into())?;
+    socket.bind(&SocketAddrV4::new(address, port).into())?;
     let bound = socket.local_addr()?.as_socket_ipv4().expect("the socket is IPv4");
     Ok((socket, bound))
 }

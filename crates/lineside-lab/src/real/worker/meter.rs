@@ -143,6 +143,7 @@ fn reported_as(purpose: Purpose) -> lineside_check::Purpose {
         Purpose::Probe => Reported::Probe,
         Purpose::Nak => Reported::Nak,
         Purpose::Fetch => Reported::Fetch,
+        Purpose::Copy => Reported::Copy,
         Purpose::CatchUp => Reported::CatchUp,
         Purpose::Control => Reported::Control,
     }

@@ -119,7 +119,8 @@ impl Worker {
             socket_buffer_bytes: (network.socket_kib * 1024.0) as usize,
             ..Config::load()?
         };
-        let transport = self.orders.attachment.open(&config, self.plan.host_of(self.orders.process))?;
+        let transport =
+            self.orders.attachment.open(&config, self.plan.host_of(self.orders.process), self.orders.process)?;
         Ok((config, self.meter.wrap(transport)))
     }
 

@@ -10,7 +10,7 @@ use crate::publisher::live::Playhead;
 use crate::publisher::window::Window;
 use crate::settings::NAMES_AGAIN_AT;
 use crate::time::ms;
-use crate::wire::{Body, Data, LaneHeader, List, Want};
+use crate::wire::{self, Body, Data, LaneHeader, List, Want};
 use crate::{Epoch, Group, Instant, Position, Purpose, StreamId, Transmit};
 
 /// By then those who want a new stream have joined its lane.
@@ -73,7 +73,7 @@ impl Announcer {
             let (next, until) = (Position::start_of(1), now + LASTS);
             self.new_streams.extend(streams.map(|stream| NewStream { stream, next, until }));
             self.streams_named = window.stream_count();
-            let len = catalog.write_page(self.epoch, &mut self.topics_named, false, buffer);
+            let len = catalog.write_page(self.epoch, &mut self.topics_named, false, wire::base_of(buffer));
             return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
         }
         if std::mem::replace(&mut self.has_had_turn, true) {

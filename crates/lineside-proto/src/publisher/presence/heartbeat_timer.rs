@@ -16,7 +16,7 @@ const QUICK_BEATS: u8 = 4;
 const EARLY_BEATS: [Duration; 4] = [us(100), ms(1), ms(3), QUICK_INTERVAL];
 
 /// A publisher with more streams than this many packets can list takes several beats over them.
-const PAGES_PER_BEAT: u8 = 16;
+const PAGES_PER_BEAT: u8 = 20;
 
 #[derive(Debug)]
 pub struct HeartbeatTimer {

@@ -46,6 +46,10 @@ impl RateLimiter {
             Body::Hello(hello) if hello.token != token => {
                 return self.unproven.try_spend(now, token, FIRST_HELLO) && self.first_hellos.try_spend(now);
             }
+            Body::Knock(_) => {
+                return self.unproven.try_spend(now, token, FIRST_HELLO) && self.first_hellos.try_spend(now);
+            }
+            Body::SizeProbe(probe) if probe.token == token => ANSWER * 50,
             Body::Hello(hello) => ANSWER * 4 + reading(hello.lanes.as_bytes(), 20),
             Body::Lookup(lookup) if lookup.token == token => ANSWER * 16,
             Body::Locate(locate) if locate.token == token => ANSWER + reading(locate.streams.as_bytes(), 50),

@@ -1,4 +1,4 @@
-//! Answers to hellos, lookups, locates and inquiries, waiting for a moment when no live data does.
+//! Answers to all requests but NAKs and fetches, waiting for a moment when no live data does.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -6,7 +6,9 @@ use std::net::SocketAddrV4;
 use super::Catalog;
 use crate::budget::Budget;
 use crate::publisher::window::Window;
-use crate::wire::{Body, Figures, List, ListenerState, Locate, Located, Start, Status, Tag, Welcome};
+use crate::wire::{
+    self, Body, Figures, Filler, List, ListenerState, Locate, Located, Rest, Start, Status, Tag, Welcome,
+};
 use crate::{Epoch, Instant, Purpose, Transmit};
 
 /// Enough for several thousand subscribers that all find a restarted publisher at once.
@@ -17,9 +19,24 @@ const PAGES_PER_LOOKUP: u8 = 16;
 #[derive(Debug)]
 pub enum Reply {
     Welcome(Welcome),
-    Catalog { next_topic: u32, pages_sent: u8 },
-    Located { nonce: Tag, starts: Vec<Start> },
-    Status { nonce: Tag, figures: Box<Figures>, listeners: Vec<ListenerState> },
+    /// Already written.
+    Greeting(Vec<u8>),
+    Filler {
+        is_full: bool,
+    },
+    Catalog {
+        next_topic: u32,
+        pages_sent: u8,
+    },
+    Located {
+        nonce: Tag,
+        starts: Vec<Start>,
+    },
+    Status {
+        nonce: Tag,
+        figures: Box<Figures>,
+        listeners: Vec<ListenerState>,
+    },
 }
 
 impl Reply {
@@ -67,7 +84,17 @@ impl Replies {
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let (peer, reply) = self.waiting.pop_front_if(|_| self.budget.try_spend(now))?;
+        let buffer = if matches!(reply, Reply::Filler { is_full: true }) { buffer } else { wire::base_of(buffer) };
         let len = match reply {
+            Reply::Greeting(datagram) => {
+                buffer[..datagram.len()].copy_from_slice(&datagram);
+                datagram.len()
+            }
+            Reply::Filler { is_full } => {
+                buffer.fill(0);
+                Body::Filler(Filler { is_full, padding: Rest(&[]) }).start(epoch, buffer).finish();
+                buffer.len()
+            }
             Reply::Welcome(welcome) => Body::Welcome(welcome).start(epoch, buffer).finish(),
             Reply::Located { nonce, starts } => {
                 let mut writer = Body::Located(Located { nonce, streams: List::default() }).start(epoch, buffer);

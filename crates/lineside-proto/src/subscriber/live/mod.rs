@@ -32,12 +32,14 @@ pub(super) struct Lanes {
     /// Every listener pays for a repair, so a desk that loses much must fetch the rest under its lease.
     allowance: Allowance,
     naks: Budget,
+    /// They come as copies, so their groups are not joined.
+    is_copied: bool,
 }
 
 impl Default for Lanes {
     fn default() -> Self {
         let naks = Budget::new(NAKS_PER_SECOND, NAKS_PER_SECOND / 8);
-        Self { groups: SmallVec::new(), lanes: Vec::new(), allowance: Allowance::default(), naks }
+        Self { groups: SmallVec::new(), lanes: Vec::new(), allowance: Allowance::default(), naks, is_copied: false }
     }
 }
 
@@ -58,7 +60,9 @@ impl Lanes {
             if let Err(index) = self.groups.binary_search(&group) {
                 self.groups.insert(index, group);
                 self.lanes.insert(index, Lane::new(now, group));
-                groups.acquire(group);
+                if !self.is_copied {
+                    groups.acquire(group);
+                }
             }
         }
         for lane in &mut self.lanes {
@@ -71,7 +75,7 @@ impl Lanes {
     /// Leaves the lanes that are due to be left by then, and says whether there were any.
     pub fn leave_by(&mut self, time: Instant, groups: &mut Groups) -> bool {
         let left = self.lanes.extract_if(.., |lane| lane.leaves_at <= time);
-        let any = left.map(|lane| groups.release(lane.group)).count() > 0;
+        let any = left.map(|lane| (!self.is_copied).then(|| groups.release(lane.group))).count() > 0;
         if any {
             self.groups = self.lanes.iter().map(|lane| lane.group).collect();
         }
@@ -80,6 +84,13 @@ impl Lanes {
 
     pub fn leave_all(&mut self, groups: &mut Groups) {
         self.leave_by(Instant::NEVER, groups);
+    }
+
+    pub fn set_copied(&mut self, is_copied: bool, groups: &mut Groups) {
+        if std::mem::replace(&mut self.is_copied, is_copied) != is_copied {
+            let change = if is_copied { Groups::release } else { Groups::acquire };
+            self.groups.iter().for_each(|&group| change(groups, group));
+        }
     }
 
     /// The lane that a packet has come on, if it is one of ours.

@@ -9,7 +9,7 @@ use super::retry::Retry;
 use crate::Instant;
 use crate::settings::NAMES_AGAIN_AT;
 use crate::time::{ms, us};
-use crate::wire::{Hello, List, Report, Tag, Welcome};
+use crate::wire::{Hello, List, Needs, Report, Tag, Welcome};
 
 const REPORT_INTERVAL: Duration = ms(1000);
 
@@ -40,6 +40,7 @@ pub struct Contact {
     hello: Retry,
     /// A hello sent before this does not carry the latest news.
     news_at: Instant,
+    has_news: bool,
     /// When the subscriber was last known to be reading.
     pub reviewed_at: Instant,
     /// Every subscriber hears a publisher's news at the same moment, and each answers this much later.
@@ -69,6 +70,7 @@ impl Contact {
             hello: Retry::at(greets_at),
             stagger,
             news_at: now,
+            has_news: false,
             reviewed_at: now,
             round_trip: Duration::ZERO,
             samples: [STALE_AFTER; 3],
@@ -171,8 +173,13 @@ impl Contact {
 
     /// The publisher should hear from us without waiting for the next report.
     pub fn report_soon(&mut self, now: Instant) {
-        self.news_at = now;
+        (self.news_at, self.has_news) = (now, true);
         self.hello.request_by(now + self.stagger);
+    }
+
+    /// Whether there is news that no hello has carried yet.
+    pub fn has_news(&self) -> bool {
+        self.has_news
     }
 
     pub fn hello_due_at(&self) -> Instant {
@@ -182,12 +189,21 @@ impl Contact {
     /// A last hello that wants nothing, if there was ever a welcome.
     pub fn farewell(&mut self) -> Option<Hello<'static>> {
         let (token, stamp, report) = (self.token.take()?, Tag::default(), Report::default());
-        Some(Hello { nonce: self.nonce, stamp, token, report, interests: &[], lanes: List::default() })
+        Some(Hello {
+            nonce: self.nonce,
+            stamp,
+            token,
+            report,
+            needs: Needs::default(),
+            interests: &[],
+            lanes: List::default(),
+        })
     }
 
-    pub fn hello<'a>(&mut self, now: Instant, report: Report, interests: &'a [u8]) -> Hello<'a> {
+    pub fn hello<'a>(&mut self, now: Instant, report: Report, needs: Needs, interests: &'a [u8]) -> Hello<'a> {
+        self.has_news = false;
         self.hello.sent(now, if self.token.is_some() { self.answer_time() } else { FIRST_ANSWER_TIME });
         let (stamp, token) = (Tag(now.as_nanos()), self.token.unwrap_or_default());
-        Hello { nonce: self.nonce, stamp, token, report, interests, lanes: List::default() }
+        Hello { nonce: self.nonce, stamp, token, report, needs, interests, lanes: List::default() }
     }
 }

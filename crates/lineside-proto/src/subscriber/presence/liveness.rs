@@ -39,6 +39,7 @@ pub struct Liveness {
     pub unheard: Duration,
     /// Of the latest heartbeat. A welcome comes by another socket, and can be far ahead of it.
     beat_uptime: Duration,
+    pub beat_seen_at: Instant,
     window: Duration,
     /// After an outage, records can come before any heartbeat ends the silence.
     pub records_seen_at: Instant,
@@ -70,9 +71,9 @@ impl Liveness {
         self.leaves_at.is_some_and(|at| now > at) && self.quiet > GONE_AFTER
     }
 
-    /// Whether everything that it was heard to send has left its window.
-    pub fn has_expired(&self, now: Instant, contact: &Contact) -> bool {
-        let news_at = contact.heard_at().max(self.records_seen_at);
+    /// Whether everything that it was heard to send has left its window. A welcome tells of no messages.
+    pub fn has_expired(&self, now: Instant) -> bool {
+        let news_at = self.beat_seen_at.max(self.records_seen_at);
         self.is_silent() && now - news_at > self.window.saturating_add(SILENT_AFTER)
     }
 
@@ -93,7 +94,7 @@ impl Liveness {
     /// Takes in a heartbeat, and says whether it is recent enough to act on.
     pub fn hear(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, contact: &mut Contact) -> bool {
         if beat.uptime > self.beat_uptime {
-            (self.unheard, self.beat_uptime) = (Duration::ZERO, beat.uptime);
+            (self.unheard, self.beat_uptime, self.beat_seen_at) = (Duration::ZERO, beat.uptime, now);
         }
         if contact.hear(now, beat.uptime) {
             (self.quiet, contact.address) = (Duration::ZERO, from);

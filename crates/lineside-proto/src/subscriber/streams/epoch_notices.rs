@@ -1,6 +1,7 @@
 //! Tells the application how one epoch is doing: each change once, and before the messages that follow from it.
 
 use super::inbox::{Inbox, QueuedEvent};
+use crate::wire::Service;
 
 #[derive(Debug)]
 pub struct EpochNotices {
@@ -10,15 +11,23 @@ pub struct EpochNotices {
     told_of_epoch: bool,
     told_of_twin: bool,
     told_of_silence: bool,
+    told_of_service: Service,
 }
 
 impl EpochNotices {
     pub fn new(slot: usize) -> Self {
-        Self { slot, has_twin: false, told_of_epoch: false, told_of_twin: false, told_of_silence: false }
+        Self {
+            slot,
+            has_twin: false,
+            told_of_epoch: false,
+            told_of_twin: false,
+            told_of_silence: false,
+            told_of_service: Service::Multicast,
+        }
     }
 
     /// The application hears only of publishers that have, or have had, a topic that it wants.
-    pub fn tell(&mut self, is_wanted: bool, is_silent: bool, inbox: &mut Inbox) {
+    pub fn tell(&mut self, is_wanted: bool, is_silent: bool, service: Service, inbox: &mut Inbox) {
         if !self.told_of_epoch {
             if !is_wanted {
                 return;
@@ -29,6 +38,9 @@ impl EpochNotices {
         if self.has_twin && !self.told_of_twin {
             self.told_of_twin = true;
             inbox.push(self.slot, QueuedEvent::NameConflict);
+        }
+        if std::mem::replace(&mut self.told_of_service, service) != service {
+            inbox.push(self.slot, QueuedEvent::Served(service));
         }
         if is_silent != self.told_of_silence {
             self.told_of_silence = is_silent;

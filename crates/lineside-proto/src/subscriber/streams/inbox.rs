@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use crate::subscriber::freshness::Notices;
-use crate::wire::{Record, Stamp};
+use crate::wire::{Record, Service, Stamp};
 use crate::{Cause, StreamId, TopicId};
 
 /// A buffer that a burst has stretched beyond this is given back.
@@ -24,6 +24,7 @@ pub enum QueuedEvent {
     Back,
     Closed,
     NameConflict,
+    Served(Service),
 }
 
 #[derive(Debug, Default)]

@@ -250,10 +250,10 @@ impl Streams {
     }
 
     /// The publisher has been silent for longer than its window, so all that it is known to have sent has expired.
-    pub fn expire(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
+    pub fn expire(&mut self, contact: &Contact, heard_at: Instant, sink: &mut Sink<'_>) {
         self.drop_history(contact, sink.hold);
         let outlet = &mut sink.outlet(&self.directory, self.slot);
-        self.streams.iter_mut().for_each(|stream| stream.expire(contact.heard_at(), outlet));
+        self.streams.iter_mut().for_each(|stream| stream.expire(heard_at, outlet));
     }
 
     pub fn end(&mut self, contact: &Contact, is_closed: bool, sink: &mut Sink<'_>) {

@@ -102,7 +102,18 @@ impl Siege {
 
     pub fn hello(&self, token: Tag) -> Vec<u8> {
         let (report, lanes) = (Report::default(), List::default());
-        self.encode(Body::Hello(Hello { nonce: Tag(1), stamp: Tag(1), token, report, interests: &[], lanes }), 0..0u64)
+        self.encode(
+            Body::Hello(Hello {
+                nonce: Tag(1),
+                stamp: Tag(1),
+                token,
+                report,
+                needs: Default::default(),
+                interests: &[],
+                lanes,
+            }),
+            0..0u64,
+        )
     }
 
     pub fn fetch_everything(&self, token: Tag, pace: u32) -> Vec<u8> {

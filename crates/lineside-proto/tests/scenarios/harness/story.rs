@@ -23,6 +23,9 @@ pub enum Told {
     Back(Node),
     Closed(Node),
     NameConflict(Node),
+    Unicast(Node),
+    OverBudget(Node),
+    Multicast(Node),
 }
 
 struct Published {
@@ -103,6 +106,9 @@ impl Story {
             Event::Back(source) => (source, None, &Told::Back),
             Event::Closed(source) => (source, None, &Told::Closed),
             Event::NameConflict(source) => (source, None, &Told::NameConflict),
+            Event::Unicast(source) => (source, None, &Told::Unicast),
+            Event::OverBudget(source) => (source, None, &Told::OverBudget),
+            Event::Multicast(source) => (source, None, &Told::Multicast),
             _ => return self.screen.take(event),
         };
         let node = ledger.lives[&source.epoch];

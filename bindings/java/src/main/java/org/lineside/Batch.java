@@ -13,6 +13,7 @@ final class Batch {
     private static final byte MESSAGE = 0, NAMES = 1, LOSS = 2, NEW_EPOCH = 3;
     private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
+    private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14;
 
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;
@@ -90,6 +91,9 @@ final class Batch {
             case BACK -> new Event.Back(publisher, epoch);
             case CLOSED -> new Event.Closed(publisher, epoch);
             case NAME_CONFLICT -> new Event.NameConflict(publisher, epoch);
+            case UNICAST -> new Event.Unicast(publisher, epoch);
+            case OVER_BUDGET -> new Event.OverBudget(publisher, epoch);
+            case MULTICAST -> new Event.Multicast(publisher, epoch);
             default -> throw new LinkageError("the jar and its native library are of different versions");
         };
     }

@@ -101,6 +101,30 @@ public interface Event {
     record NameConflict(String publisher, Epoch epoch) implements FromPublisher {}
 
     /**
+     * A publisher's multicast does not arrive, or its long datagrams do not, so it sends copies. This is the slow path.
+     *
+     * @param publisher its name
+     * @param epoch its life
+     */
+    record Unicast(String publisher, Epoch epoch) implements FromPublisher {}
+
+    /**
+     * A publisher's multicast does not arrive, and its unicast_budget is spent. Nothing comes until either changes.
+     *
+     * @param publisher its name
+     * @param epoch its life
+     */
+    record OverBudget(String publisher, Epoch epoch) implements FromPublisher {}
+
+    /**
+     * A publisher is heard by multicast again, after Unicast or OverBudget.
+     *
+     * @param publisher its name
+     * @param epoch its life
+     */
+    record Multicast(String publisher, Epoch epoch) implements FromPublisher {}
+
+    /**
      * The picture of a topic may be stale. This and the three kinds below overtake any messages that are waiting.
      *
      * @param topic whoever publishes it; "&gt;" stands for topics whose names have not arrived, which could be any

@@ -1,0 +1,95 @@
+//! Finding publishers without multicast, by knocking at the addresses where they might be.
+//!
+//! A publisher takes the first free port of a range. So a new one is most likely at a port that has been in use, or at
+//! the next, and the rest of the range is tried only now and then.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::time::ms;
+use crate::wire::{Body, Knock, Tag};
+use crate::{Epoch, Instant, Purpose, Transmit};
+
+/// The shorter is well within the time that a publisher lingers after closing.
+const LIKELY_INTERVAL: Duration = ms(100);
+const UNLIKELY_INTERVAL: Duration = ms(1000);
+
+#[derive(Debug, Clone, Copy)]
+struct Door {
+    address: SocketAddrV4,
+    has_had_publisher: bool,
+    knocked_at: Option<Instant>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    bus: Tag,
+    /// Ascending.
+    doors: Vec<Door>,
+    due: Vec<SocketAddrV4>,
+    reviewed_at: Instant,
+}
+
+impl Peers {
+    pub fn new(bus: Tag) -> Self {
+        Self { bus, doors: Vec::new(), due: Vec::new(), reviewed_at: Instant::default() }
+    }
+
+    pub fn set(&mut self, addresses: &[SocketAddrV4]) {
+        let old: FxHashMap<_, _> = self.doors.drain(..).map(|door| (door.address, door)).collect();
+        let new = |address| Door { address, has_had_publisher: false, knocked_at: None };
+        self.doors.extend(addresses.iter().map(|address| old.get(address).copied().unwrap_or(new(*address))));
+        self.doors.sort_unstable_by_key(|door| door.address);
+        self.doors.dedup_by_key(|door| door.address);
+    }
+
+    /// Plans the knocks that are due, except where a publisher is known to be.
+    pub fn review(&mut self, now: Instant, known: impl Iterator<Item = SocketAddrV4>) {
+        if self.doors.is_empty() {
+            return;
+        }
+        for address in known {
+            if let Ok(index) = self.doors.binary_search_by_key(&address, |door| door.address) {
+                self.doors[index] = Door { address, has_had_publisher: true, knocked_at: Some(now) };
+            }
+        }
+        self.due.clear();
+        self.reviewed_at = now;
+        let mut before: Option<Door> = None;
+        for door in &mut self.doors {
+            let (ip, port) = (door.address.ip(), door.address.port());
+            let follows_unused = before
+                .is_some_and(|it| it.address.ip() == ip && it.address.port() + 1 == port && !it.has_had_publisher);
+            let interval = if follows_unused && !door.has_had_publisher { UNLIKELY_INTERVAL } else { LIKELY_INTERVAL };
+            if door.knocked_at.is_none_or(|at| now - at >= interval) {
+                door.knocked_at = Some(now);
+                self.due.push(door.address);
+            }
+            before = Some(*door);
+        }
+    }
+
+    /// When to poll, or else to review.
+    pub fn deadline(&self) -> Instant {
+        match (self.has_due(), self.doors.is_empty()) {
+            (true, _) => self.reviewed_at,
+            (false, false) => self.reviewed_at + LIKELY_INTERVAL,
+            (false, true) => Instant::NEVER,
+        }
+    }
+
+    pub fn has_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    #[inline]
+    pub fn poll_transmit(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        self.due.pop().map(|address| knock(self.bus, address, buffer))
+    }
+}
+
+pub(crate) fn knock(bus: Tag, address: SocketAddrV4, buffer: &mut [u8]) -> Transmit {
+    Transmit::unicast(address, Body::Knock(Knock::new(bus)).start(Epoch(0), buffer).finish(), Purpose::Control)
+}

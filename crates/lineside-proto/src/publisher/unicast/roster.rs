@@ -1,0 +1,225 @@
+//! Which subscribers get copies. Those who have been served longest keep their places, so nobody is served by halves.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::prices::Prices;
+use crate::publisher::audience::{FORGET_AFTER, MAX_LANES};
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::time::{ms, us};
+use crate::wire::{Fetch, Hello, Needs, Service};
+use crate::{Destination, Group, Instant, PublisherCounters, Settings};
+
+/// Any more are told that they are over the budget.
+const MAX_DESKS: usize = 4096;
+
+/// A desk is taken on if the copies then come to the first share of the budget, and let go at the second. The rest is
+/// for what they fetch.
+const ADMIT_SHARE: f64 = 0.75;
+const KEEP_SHARE: f64 = 0.9;
+
+/// News waits this long after the last review, and so much longer for each desk that a review has to go through.
+const REVIEW_GAP: Duration = ms(2);
+const REVIEW_GAP_PER_DESK: Duration = us(10);
+
+/// While a stream moves, its desks are priced for both lanes. So a place is lost only after this long over the budget.
+const GRACE: Duration = ms(150);
+
+/// Longer than any desk waits between fetches.
+const FETCHING_FOR: Duration = ms(150);
+
+#[derive(Debug)]
+struct Desk {
+    address: SocketAddrV4,
+    needs: Needs,
+    /// Kept while it is off the lanes, when it fetches as much as they would bring.
+    lanes: Vec<Group>,
+    is_off_lanes: bool,
+    price: f64,
+    service: Service,
+    fitted_at: Instant,
+    heard_at: Instant,
+    fetches_until: Instant,
+}
+
+#[derive(Debug)]
+pub struct Roster {
+    budget: f64,
+    groups: u16,
+    prices: Prices,
+    /// Those that are served come first, and the rest in the order of their asking.
+    desks: Vec<Desk>,
+    places: FxHashMap<SocketAddrV4, usize>,
+    takers: FxHashMap<Group, Vec<SocketAddrV4>>,
+    /// The sum of the prices of those that are served, and how many of them are fetching.
+    load: f64,
+    fetchers: usize,
+    splits_multicast: bool,
+    reviewed_at: Instant,
+    review_at: Instant,
+}
+
+impl Roster {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            budget: settings.unicast_budget as f64,
+            groups: settings.groups,
+            prices: Prices::default(),
+            desks: Vec::new(),
+            places: FxHashMap::default(),
+            takers: FxHashMap::default(),
+            load: 0.0,
+            fetchers: 0,
+            splits_multicast: false,
+            reviewed_at: Instant::default(),
+            review_at: Instant::NEVER,
+        }
+    }
+
+    /// Counts a datagram that was multicast.
+    #[inline]
+    pub fn count(&mut self, group: Group, len: usize) {
+        if group.0 < self.groups {
+            self.prices.count(group, len);
+        }
+    }
+
+    pub fn update_prices(&mut self, uptime: Duration) {
+        self.prices.update(uptime);
+    }
+
+    /// Who gets copies of a group.
+    #[inline]
+    pub fn takers(&self, group: Group) -> &[SocketAddrV4] {
+        self.takers.get(&group).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether long datagrams must be split on their way there.
+    #[inline]
+    pub fn has_small_mtu(&self, to: Destination) -> bool {
+        match to {
+            Destination::Group(_) => self.splits_multicast,
+            Destination::Peer(peer) => self.find(peer).is_some_and(|desk| desk.needs.has_small_mtu),
+        }
+    }
+
+    pub fn service(&self, peer: SocketAddrV4, needs: Needs) -> Service {
+        let unlisted = if needs.lacks_multicast && self.is_full() { Service::OverBudget } else { Service::Multicast };
+        self.find(peer).map_or(unlisted, |desk| desk.service)
+    }
+
+    /// Takes in a hello whose token is right, so that no stranger's address can get here.
+    pub fn take_report(&mut self, now: Instant, peer: SocketAddrV4, hello: &Hello<'_>) {
+        if !self.places.contains_key(&peer) {
+            if hello.needs == Needs::default() || self.is_full() {
+                return;
+            }
+            self.places.insert(peer, self.desks.len());
+            self.desks.push(Desk {
+                address: peer,
+                needs: Needs::default(),
+                lanes: Vec::new(),
+                is_off_lanes: false,
+                price: 0.0,
+                service: Service::Multicast,
+                fitted_at: now,
+                heard_at: now,
+                fetches_until: now,
+            });
+        }
+        let gap = REVIEW_GAP + REVIEW_GAP_PER_DESK * self.desks.len() as u32;
+        self.review_at = self.review_at.min(self.reviewed_at + gap);
+        let desk = &mut self.desks[self.places[&peer]];
+        (desk.needs, desk.is_off_lanes, desk.heard_at) = (hello.needs, hello.report.is_off_lanes, now);
+        if !desk.is_off_lanes {
+            let lanes = hello.lanes.clone().take(MAX_LANES);
+            desk.lanes = lanes.filter(|lane| (1..self.groups).contains(&lane.0)).collect();
+            desk.lanes.sort_unstable();
+            desk.lanes.dedup();
+        }
+    }
+
+    /// Keeps what a desk fetches within what the copies leave of the budget, and off the shadows, which it cannot hear.
+    pub fn restrict<'a>(&mut self, now: Instant, peer: SocketAddrV4, fetch: Fetch<'a>) -> Fetch<'a> {
+        let Some(desk) = self.places.get(&peer).map(|&place| &mut self.desks[place]) else { return fetch };
+        let most = match desk.service {
+            Service::Multicast => return fetch,
+            Service::OverBudget => 0.0,
+            Service::Unicast => {
+                let was_fetching = now < std::mem::replace(&mut desk.fetches_until, now + FETCHING_FOR);
+                self.fetchers += usize::from(!was_fetching);
+                let spare = (self.budget * (1.0 + KEEP_SHARE) / 2.0 - self.load) / self.fetchers.max(1) as f64;
+                spare.max(0.0) + if desk.is_off_lanes { desk.price } else { 0.0 }
+            }
+        };
+        Fetch { lease: fetch.lease.min(most as u64), can_share: false, ..fetch }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.review_at
+    }
+
+    /// Decides how each desk is served, and returns those for which that has changed. `audience` counts all listeners.
+    pub fn review(&mut self, now: Instant, audience: usize, counters: &mut PublisherCounters) -> Vec<SocketAddrV4> {
+        self.desks.retain(|desk| desk.needs != Needs::default() && now - desk.heard_at < FORGET_AFTER);
+        self.desks.iter_mut().for_each(|desk| desk.price = self.prices.of(&desk.lanes));
+        self.desks.sort_by_key(|desk| desk.service != Service::Unicast);
+        let changed = self.share_budget(now, audience);
+
+        self.places = self.desks.iter().enumerate().map(|(place, desk)| (desk.address, place)).collect();
+        self.takers.clear();
+        let served = || self.desks.iter().filter(|desk| desk.service == Service::Unicast);
+        for desk in served() {
+            let lanes = desk.lanes.iter().filter(|_| !desk.is_off_lanes);
+            for &group in lanes.chain(desk.needs.lacks_multicast.then_some(&Group::CONTROL)) {
+                self.takers.entry(group).or_default().push(desk.address);
+            }
+        }
+        self.fetchers = served().filter(|desk| now < desk.fetches_until).count();
+        self.reviewed_at = now;
+        self.review_at = if self.desks.is_empty() { Instant::NEVER } else { now + HEARTBEAT_INTERVAL };
+        counters.unicast_subscribers = served().count() as u64;
+        counters.over_budget = self.desks.iter().filter(|desk| desk.service == Service::OverBudget).count() as u64;
+        counters.small_mtu = self.desks.iter().filter(|desk| desk.needs.has_small_mtu).count() as u64;
+        counters.splits_multicast = self.splits_multicast.into();
+        counters.unicast_load = self.load as u64;
+        changed
+    }
+
+    /// Desks without multicast come first, having no other way. Those that only have a small MTU get copies too, unless
+    /// they are most of the audience or cost too much: then it is the multicast that is split, for as long as that lasts.
+    fn share_budget(&mut self, now: Instant, audience: usize) -> Vec<SocketAddrV4> {
+        let limit = |is_served| self.budget * if is_served { KEEP_SHARE } else { ADMIT_SHARE };
+        let (mut changed, mut load) = (Vec::new(), 0.0);
+        let mut serve = |desk: &mut Desk, service| {
+            changed.extend((std::mem::replace(&mut desk.service, service) != service).then_some(desk.address));
+        };
+        let (deaf, narrow): (Vec<_>, Vec<_>) = self.desks.iter_mut().partition(|desk| desk.needs.lacks_multicast);
+        for desk in deaf {
+            let is_served = desk.service == Service::Unicast;
+            let fits = load + desk.price < limit(is_served);
+            desk.fitted_at = if fits { now } else { desk.fitted_at };
+            let fits = fits || (is_served && now - desk.fitted_at < GRACE);
+            load += if fits { desk.price } else { 0.0 };
+            serve(desk, if fits { Service::Unicast } else { Service::OverBudget });
+        }
+        let with_narrow = load + narrow.iter().map(|desk| desk.price).sum::<f64>();
+        let is_too_dear = narrow.len() * 2 > audience || with_narrow >= limit(!self.splits_multicast);
+        self.splits_multicast = is_too_dear && !narrow.is_empty();
+        let service = if self.splits_multicast { Service::Multicast } else { Service::Unicast };
+        narrow.into_iter().for_each(|desk| serve(desk, service));
+        self.load = if self.splits_multicast { load } else { with_narrow };
+        changed
+    }
+
+    #[inline]
+    fn find(&self, peer: SocketAddrV4) -> Option<&Desk> {
+        self.places.get(&peer).map(|&place| &self.desks[place])
+    }
+
+    fn is_full(&self) -> bool {
+        self.desks.len() == MAX_DESKS
+    }
+}

@@ -1,0 +1,73 @@
+//! What the path from a publisher lacks, and how the publisher makes up for it.
+//!
+//! `reception` finds out that multicast is missing, and `mtu` that long datagrams are. `reassembly` joins their fragments.
+
+mod mtu;
+mod reassembly;
+mod reception;
+
+use std::time::Duration;
+
+use self::mtu::PathMtu;
+pub(super) use self::reassembly::Reassembly;
+use self::reception::Reception;
+use crate::wire::{Body, Needs, Service};
+
+#[derive(Debug, Default)]
+pub(super) struct Path {
+    pub reception: Reception,
+    pub mtu: PathMtu,
+    /// As of the last review.
+    needs: Needs,
+    service: Service,
+}
+
+impl Path {
+    pub fn needs(&self) -> Needs {
+        self.needs
+    }
+
+    pub fn service(&self) -> Service {
+        self.service
+    }
+
+    /// Whether the lanes' groups would bring only some of what their copies do.
+    pub fn shuns_groups(&self) -> bool {
+        self.needs.has_small_mtu && self.service == Service::Unicast
+    }
+
+    #[inline]
+    pub fn note_arrival(&mut self, body: &Body<'_>, is_copy: bool) {
+        match body {
+            Body::Data(_) | Body::Parity(_) | Body::Probe(_) => self.reception.note_lane_packet(is_copy),
+            Body::Heartbeat(_) => {
+                self.reception.note_heartbeat(is_copy);
+                if is_copy && self.needs.lacks_multicast {
+                    self.service = Service::Unicast;
+                }
+            }
+            Body::Greeting(_) => self.reception.note_greeting(),
+            Body::Filler(filler) => self.mtu.note_filler(filler.is_full),
+            _ => {}
+        }
+    }
+
+    /// Takes in what a welcome says. Without multicast, only a copy of a heartbeat shows that copies get through.
+    pub fn hear_service(&mut self, service: Service) {
+        if if self.needs.lacks_multicast { service == Service::OverBudget } else { self.needs.has_small_mtu } {
+            self.service = service;
+        }
+    }
+
+    /// We have read all that came in a further `listened`. `backlog` counts messages from each first hole on, if any.
+    /// Says whether the needs have changed.
+    pub fn review(&mut self, listened: Duration, backlog: Option<u64>) -> bool {
+        self.reception.review(listened, self.shuns_groups());
+        self.mtu.review(listened, backlog);
+        let needs = Needs { lacks_multicast: self.reception.lacks_multicast(), has_small_mtu: self.mtu.is_small() };
+        if needs == Needs::default() {
+            self.service = Service::Multicast;
+        }
+        std::mem::replace(&mut self.needs, needs) != needs
+    }
+}

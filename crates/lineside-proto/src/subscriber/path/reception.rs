@@ -1,0 +1,115 @@
+//! Whether a publisher's multicast reaches us.
+//!
+//! Silence alone proves nothing: the publisher may be stopped, or the whole path cut, and copies would then double the
+//! load just as it recovers. So we knock. Multicast is missing only if it stays away after unicast has been answered.
+
+use std::time::Duration;
+
+use crate::time::ms;
+
+/// Four heartbeats, and two more after the answer. That leaves time for copies to come before silence is told.
+const KNOCK_AFTER: Duration = ms(200);
+const CONFIRM_FOR: Duration = ms(100);
+
+/// Knocks slow down as a silence grows. A publisher that answers, but has no room for us, is asked oftener than a dead one.
+const SHORTEST_WAIT: Duration = ms(100);
+const LONGEST_WAIT_IF_ANSWERED: Duration = ms(1000);
+const LONGEST_WAIT: Duration = ms(4000);
+
+/// Multicast is back when it has been heard for this long, without a break of half as much.
+const BACK_AFTER: Duration = ms(250);
+
+/// Which ways packets have come.
+#[derive(Debug, Clone, Copy, Default)]
+struct Ways {
+    multicast: bool,
+    copy: bool,
+}
+
+impl Ways {
+    #[inline]
+    fn note(&mut self, is_copy: bool) {
+        *if is_copy { &mut self.copy } else { &mut self.multicast } = true;
+    }
+}
+
+/// All times count only while we are listening.
+#[derive(Debug, Default)]
+pub struct Reception {
+    /// Any packets since the last review, and lanes' packets since multicast was last away.
+    lately: Ways,
+    on_lanes: Ways,
+    without_multicast: Duration,
+    with_multicast: Duration,
+    /// Since unicast was first answered in this time without multicast.
+    answered_for: Option<Duration>,
+    lacks_multicast: bool,
+    /// How long nothing has come either way, and how long it will have been at the next knock.
+    quiet: Duration,
+    knock_at: Duration,
+    is_knock_due: bool,
+    unanswered_knocks: u8,
+}
+
+impl Reception {
+    pub fn lacks_multicast(&self) -> bool {
+        self.lacks_multicast
+    }
+
+    /// Whether this epoch still seems to be at its address.
+    pub fn is_answering(&self) -> bool {
+        self.unanswered_knocks == 0
+    }
+
+    #[inline]
+    pub fn note_lane_packet(&mut self, is_copy: bool) {
+        self.lately.note(is_copy);
+        self.on_lanes.note(is_copy);
+    }
+
+    pub fn note_heartbeat(&mut self, is_copy: bool) {
+        self.lately.note(is_copy);
+    }
+
+    pub fn note_greeting(&mut self) {
+        self.unanswered_knocks = 0;
+        self.answered_for.get_or_insert_default();
+        self.knock_at = self.knock_at.min(self.quiet + LONGEST_WAIT_IF_ANSWERED);
+    }
+
+    pub fn is_knock_due(&self) -> bool {
+        self.is_knock_due
+    }
+
+    /// Says whether to knock now.
+    pub fn poll_knock(&mut self) -> bool {
+        std::mem::take(&mut self.is_knock_due)
+    }
+
+    /// Lanes whose groups we have left, `are_lanes_left`, cannot be expected to be heard on them.
+    pub fn review(&mut self, listened: Duration, are_lanes_left: bool) {
+        let lately = std::mem::take(&mut self.lately);
+        if lately.multicast {
+            (self.without_multicast, self.answered_for) = (Duration::ZERO, None);
+        } else {
+            self.without_multicast += listened;
+            self.lacks_multicast |= self.answered_for.is_some_and(|time| time >= CONFIRM_FOR);
+            self.answered_for = self.answered_for.map(|time| time + listened);
+        }
+        self.with_multicast += listened;
+        if self.without_multicast >= BACK_AFTER / 2 || !self.lacks_multicast {
+            (self.with_multicast, self.on_lanes) = Default::default();
+        }
+        // Routers bring groups back one by one, and heartbeats are no use without the lanes.
+        let are_lanes_back = self.on_lanes.multicast || !self.on_lanes.copy || are_lanes_left;
+        self.lacks_multicast &= !(lately.multicast && self.with_multicast >= BACK_AFTER && are_lanes_back);
+
+        self.quiet += listened;
+        if lately.multicast || (lately.copy && self.lacks_multicast) {
+            (self.quiet, self.knock_at, self.unanswered_knocks, self.is_knock_due) = Default::default();
+        } else if self.quiet >= self.knock_at.max(KNOCK_AFTER) {
+            self.knock_at = self.quiet + (self.quiet / 2).clamp(SHORTEST_WAIT, LONGEST_WAIT);
+            (self.is_knock_due, self.unanswered_knocks) = (true, self.unanswered_knocks.saturating_add(1));
+        }
+    }
+}

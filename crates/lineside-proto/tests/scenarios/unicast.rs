@@ -1,0 +1,285 @@
+//! Desks that multicast does not reach, or reaches only in short datagrams.
+
+use std::time::Duration;
+
+use lineside_proto::wire::{Body, Hello, Knock, List, Needs, Report, Rest, SizeProbe, Tag};
+use lineside_proto::{Group, Purpose};
+
+use crate::harness::Told::*;
+use crate::harness::siege::Siege;
+use crate::harness::{Bus, Datagram, Node, Told, ms};
+
+const TUNNEL_BYTES: usize = 1400 - 28;
+
+/// All that a desk has been told, but for messages.
+fn notices(bus: &Bus, desk: Node) -> Vec<Told> {
+    bus.story(desk).into_iter().filter(|told| !matches!(told, Got(..))).collect()
+}
+
+fn crowd(bus: &mut Bus, desks: usize) -> (Node, Vec<Node>) {
+    let (feed, desks) = (bus.start_publisher("feed"), (0..desks).map(|_| bus.start_subscriber(">")).collect());
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    bus.keep_publishing(feed, "a", 300, Duration::from_micros(250));
+    bus.run(ms(1500));
+    (feed, desks)
+}
+
+fn finish(bus: &mut Bus, feed: Node, desks: &[Node]) {
+    bus.stop_publishing();
+    bus.run(ms(500));
+    desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+}
+
+fn start_peer(bus: &mut Bus, feeds: &[Node]) -> Node {
+    let desk = bus.start_subscriber(">");
+    bus.subscriber(desk).0.set_peers(&Vec::from_iter(feeds.iter().map(|feed| feed.address())));
+    desk
+}
+
+#[test]
+fn a_desk_that_loses_multicast_carries_on_within_half_a_second_and_goes_back() {
+    for offset in (0..100).step_by(9) {
+        let mut bus = Bus::seeded(offset);
+        let (feed, desks) = crowd(&mut bus, 2);
+        let (desk, healthy) = (desks[0], desks[1]);
+        bus.run(ms(offset));
+        bus.net.lose(move |it| it.is_multicast && it.to == desk);
+        bus.run(ms(500));
+        assert_eq!(notices(&bus, desk), [NewEpoch(feed), Unicast(feed)]);
+        bus.run(ms(500));
+        let fetches = bus.net.record(|it| it.purpose == Purpose::Fetch);
+        bus.run(ms(4000));
+        assert!(fetches.borrow().is_empty(), "copies are pushed");
+        bus.net.heal();
+        bus.run(ms(400));
+        let copies = bus.net.record(|it| it.purpose == Purpose::Copy);
+        finish(&mut bus, feed, &desks);
+        assert_eq!(notices(&bus, desk), [NewEpoch(feed), Unicast(feed), Multicast(feed)]);
+        assert_eq!(copies.borrow().len(), 0);
+        let latencies = [desk, healthy].map(|it| bus.worst_latency(it));
+        assert!(latencies[0] < ms(500) && latencies[1] < ms(2), "{latencies:?}");
+    }
+}
+
+#[test]
+fn copies_go_on_until_the_lanes_are_back_as_well_as_the_heartbeats() {
+    let mut bus = Bus::new();
+    let (feed, desks) = crowd(&mut bus, 1);
+    bus.net.lose(|it| it.is_multicast);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.net.lose(|it| it.is_multicast && it.purpose != Purpose::Control);
+    bus.run(ms(2000));
+    assert_eq!(notices(&bus, desks[0]), [NewEpoch(feed), Unicast(feed)]);
+}
+
+#[test]
+fn a_cut_or_a_pause_brings_no_copies() {
+    for fault in 0..3 {
+        let mut bus = Bus::new();
+        let (feed, desks) = crowd(&mut bus, 3);
+        match fault {
+            0 => bus.net.cut(feed),
+            1 => bus.net.lose(move |it| it.from == feed),
+            _ => bus.pause(feed),
+        }
+        bus.run(ms(2000));
+        bus.net.heal();
+        bus.resume(feed);
+        bus.run(ms(2000));
+        finish(&mut bus, feed, &desks);
+        assert_eq!(bus.publisher(feed).0.counters().copies_sent, 0);
+    }
+}
+
+#[test]
+fn when_multicast_fails_for_all_the_budget_holds_and_those_left_out_are_told() {
+    const BUDGET: usize = 8 << 20;
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = BUDGET;
+    let (feed, desks) = crowd(&mut bus, 30);
+    bus.net.lose(|it| it.is_multicast);
+    let sent = bus.net.record(move |it| it.from == feed);
+    for _ in 0..6 {
+        bus.run(ms(500));
+        let bytes: usize = sent.take().iter().map(|it| it.bytes.len() + 66).sum();
+        assert!(bytes <= BUDGET / 2, "{bytes} in half a second");
+    }
+    let (served, left_out): (Vec<_>, Vec<_>) =
+        desks.iter().partition(|&&desk| notices(&bus, desk) == [NewEpoch(feed), Unicast(feed)]);
+    assert!((3..=5).contains(&served.len()), "{served:?}");
+    for &desk in &left_out {
+        assert_eq!(notices(&bus, desk), [NewEpoch(feed), OverBudget(feed), Silent(feed)]);
+    }
+    assert_eq!(bus.publisher(feed).0.counters().over_budget, left_out.len() as u64);
+    assert!(served.iter().all(|&desk| bus.subscriber(desk).0.counters().lag_ms < 100));
+
+    // A place that falls free goes to one that waits.
+    bus.crash(served[0]);
+    bus.run(ms(4000));
+    assert_eq!(left_out.iter().filter(|&&desk| notices(&bus, desk).ends_with(&[Unicast(feed), Back(feed)])).count(), 1);
+    bus.net.heal();
+    bus.resume(served[0]);
+    bus.run(ms(8000));
+    finish(&mut bus, feed, &desks);
+    assert!(left_out.iter().all(|&desk| notices(&bus, desk).last() == Some(&Multicast(feed))));
+}
+
+#[test]
+fn a_feed_that_grows_lets_its_newest_desks_go_and_keeps_the_rest_whole() {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = 8 << 20;
+    bus.net.lose(|it| it.is_multicast);
+    let feed = bus.start_publisher("feed");
+    let desks = [(); 4].map(|()| (start_peer(&mut bus, &[feed]), bus.run(ms(300))).0);
+    bus.keep_publishing(feed, "a", 1300, Duration::from_micros(500));
+    bus.run(ms(3000));
+    finish(&mut bus, feed, &desks[..2]);
+    desks[..2].iter().for_each(|&desk| assert_eq!(notices(&bus, desk), [NewEpoch(feed), Unicast(feed)]));
+    assert!(desks[2..].iter().all(|&desk| notices(&bus, desk).contains(&OverBudget(feed))));
+}
+
+#[test]
+fn a_gap_is_named_in_time_though_its_publisher_only_answers_that_it_has_no_room() {
+    let mut bus = Bus::new();
+    (bus.settings.unicast_budget, bus.settings.window) = (0, ms(2000));
+    let (feed, desks) = crowd(&mut bus, 1);
+    bus.net.lose(|it| matches!(it.purpose, Purpose::Repair | Purpose::Parity | Purpose::CatchUp));
+    bus.net.lose_next(1, Purpose::Data);
+    bus.run(ms(20));
+    bus.net.lose(|it| it.is_multicast);
+    bus.run(ms(2500));
+    assert!(matches!(bus.account(desks[0], feed, "a")[..], [Got(..), Expired(..), Got(..)]));
+}
+
+#[test]
+fn a_bus_with_no_multicast_finds_its_publishers_and_follows_a_restart_through_loss() {
+    let mut bus = Bus::new();
+    bus.net.lose(|it| it.is_multicast);
+    bus.net.lose_at_random(0.02);
+    let old = bus.start_publisher("feed");
+    let desk = bus.start_subscriber(">");
+    let next_port = std::net::SocketAddrV4::new(*old.address().ip(), desk.address().port() + 1);
+    bus.subscriber(desk).0.set_peers(&[old.address(), next_port]);
+    bus.keep_publishing(old, "a", 5000, ms(2));
+    bus.run(ms(2000));
+    finish(&mut bus, old, &[desk]);
+    bus.crash(old);
+    let new = bus.start_publisher("feed");
+    bus.publish(new, "a", 3);
+    bus.close(new);
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, new, "a");
+    let open_notice = GoneFrom(old, bus.published(old, "a").end() + 1);
+    let told = [NewEpoch(old), Unicast(old), open_notice, NewEpoch(new), Unicast(new), Closed(new)];
+    assert_eq!(notices(&bus, desk), told);
+}
+
+#[test]
+fn a_desk_with_peers_that_hears_multicast_takes_no_copies() {
+    let mut bus = Bus::new();
+    let (feed, _) = crowd(&mut bus, 0);
+    let desk = start_peer(&mut bus, &[feed]);
+    bus.run(ms(2000));
+    assert_eq!(notices(&bus, desk), [NewEpoch(feed)]);
+    assert_eq!(bus.publisher(feed).0.counters().copies_sent, 0);
+}
+
+#[test]
+fn forged_requests_draw_no_more_than_they_carry_and_no_copies() {
+    let mut siege = Siege::new(1);
+    let (victim, bus) = (siege.mad[0].0, Tag(siege.bus.settings.bus_tag()));
+    let needs = Needs { lacks_multicast: true, has_small_mtu: false };
+    let (nonce, stamp, token, report, lanes) = (Tag(1), Tag(1), Tag(1), Report::default(), List::default());
+    let hello = Hello { nonce, stamp, token, report, needs, interests: &[1], lanes };
+    let requests = [
+        siege.encode(Body::Hello(hello), (1..20).map(Group)),
+        siege.encode(Body::Knock(Knock::new(bus)), 0..0u64),
+        siege.encode(Body::Knock(Knock { bus, padding: Rest(&[]) }), 0..0u64),
+        siege.encode(Body::SizeProbe(SizeProbe { token }), 0..0u64),
+    ];
+    for (request, is_answered) in requests.iter().zip([true, true, false, false]) {
+        siege.sent.take();
+        let (publisher, now) = siege.bus.publisher(siege.feed);
+        publisher.handle_datagram(now, victim.address(), request);
+        siege.bus.run(ms(200));
+        let drawn: usize = siege.sent.take().iter().filter(|it| it.to == victim).map(|it| it.bytes.len()).sum();
+        assert!(drawn <= request.len() && (drawn > 0) == is_answered, "{drawn} bytes for {}", request.len());
+    }
+}
+
+fn is_fragment(datagram: &Datagram) -> bool {
+    matches!(datagram.body(), Body::Fragment(_))
+}
+
+#[test]
+fn one_desks_tunnel_loses_nothing_and_shrinks_nobody_elses_packets() {
+    let mut bus = Bus::new();
+    let (feed, desks) = crowd(&mut bus, 3);
+    let (desk, others) = (desks[0], &desks[1..]);
+    bus.net.lose(move |it| (it.to == desk || it.from == desk) && it.bytes.len() > TUNNEL_BYTES);
+    bus.net.lose_at_random(0.01);
+    let split_for_others = bus.net.record(move |it| it.to != desk && is_fragment(it));
+    bus.keep_publishing(feed, "a", 20_000, ms(20));
+    bus.run(ms(3000));
+    assert_eq!(bus.net.groups_of(desk).len(), 1);
+    assert!(bus.subscriber(desk).0.counters().lag_ms < 100 && split_for_others.borrow().is_empty());
+    assert!(others.iter().all(|&other| notices(&bus, other) == [NewEpoch(feed)]));
+    bus.net.heal();
+    bus.run(ms(1500));
+    finish(&mut bus, feed, &desks);
+    let of_path = notices(&bus, desk).into_iter().filter(|told| matches!(told, Unicast(_) | Multicast(_)));
+    assert_eq!(Vec::from_iter(of_path), [Unicast(feed), Multicast(feed)]);
+    assert!(bus.net.groups_of(desk).len() > 1);
+    assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
+}
+
+#[test]
+fn a_tunnel_before_most_desks_or_too_many_splits_the_multicast_while_it_lasts() {
+    for (behind_it, unicast_budget) in [(9, 32 << 20), (2, 1 << 20)] {
+        let mut bus = Bus::new();
+        bus.settings.unicast_budget = unicast_budget;
+        let (feed, desks) = crowd(&mut bus, 9);
+        let narrow = desks[..behind_it].to_vec();
+        bus.net.lose(move |it| narrow.contains(&it.to) && it.bytes.len() > TUNNEL_BYTES);
+        bus.keep_publishing(feed, "a", 20_000, ms(20));
+        bus.run(ms(2000));
+        let dear = bus.net.record(|it| matches!(it.purpose, Purpose::Copy | Purpose::CatchUp));
+        bus.run(ms(2000));
+        assert_eq!(dear.borrow().len(), 0);
+        bus.net.heal();
+        bus.run(ms(1500));
+        let fragments = bus.net.record(is_fragment);
+        bus.run(ms(500));
+        finish(&mut bus, feed, &desks);
+        assert!(fragments.borrow().is_empty());
+    }
+}
+
+#[test]
+fn the_names_and_heartbeats_of_thousands_of_topics_reach_a_peer_through_the_smallest_tunnel() {
+    let mut bus = Bus::new();
+    bus.net.lose(|it| it.is_multicast || it.bytes.len() > 1280 - 28 - 40);
+    let feed = bus.start_publisher("feed");
+    let desk = start_peer(&mut bus, &[feed]);
+    let topics = Vec::from_iter((0..2000).map(|topic| format!("train.{topic}")));
+    topics.iter().for_each(|topic| bus.declare(feed, topic, &[topic]));
+    let busy = || topics.iter().step_by(50);
+    busy().for_each(|topic| _ = bus.try_publish(feed, topic, 2000).unwrap());
+    bus.run(ms(3000));
+    busy().for_each(|topic| bus.assert_got_all(desk, feed, topic));
+    assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0);
+}
+
+#[test]
+fn heavy_loss_is_not_taken_for_a_small_mtu() {
+    let mut bus = Bus::new();
+    let (feed, desks) = crowd(&mut bus, 3);
+    bus.net.lose_at_random(0.25);
+    bus.net.lose(|it| matches!(it.purpose, Purpose::Repair | Purpose::CatchUp));
+    let probes = bus.net.record(|it| matches!(it.body(), Body::SizeProbe(_)));
+    bus.run(ms(8000));
+    assert!((desks.len()..20 * desks.len()).contains(&probes.borrow().len()));
+    assert_eq!(bus.publisher(feed).0.counters().packets_split, 0);
+}
