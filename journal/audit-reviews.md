@@ -169,3 +169,11 @@ The same reader checked what follows, up to 090ce7e. Two changes were weaker, an
 | A draft of eight messages is cut six and two, not seven and one (2137777) | As strict: records grew by their stamps, the cut is still exact, and each stamp is checked |
 | New bytes in `wire.rs`; the dissector, the alerts, the fuzzer's rig and the scenarios' driver (2137777) | No expectation was dropped. The alerts' inputs follow their new gauges, and every scenario now checks ages |
 | 3503706 | It only added tests |
+
+## Harms that wait for the catch-up, and runs in processes of their own
+
+| Change | Why | As strict? |
+|---|---|---|
+| `catch-up` replaces `rerun` | Its harms struck 1.2 to 2 s after a cut, which suited a mechanism that is gone. Three kinds of six never met a catch-up, so it proved nothing | The same cast, draws, cuts, rules and limits, and the same demand for evidence. Only the moment of each harm changes. `crowd` still strikes by the clock. **Not yet checked by anybody else** |
+| Each run of a whole audit has a process of its own | Later runs started their clients seconds late, and a feed could begin after its fault. By inference, forking was slow once judging had made the process large | A run is now the same alone and among others |
+| A run whose stage starts a node over a second late is not proven | The judge had passed such a run | Stricter |

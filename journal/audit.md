@@ -111,12 +111,13 @@ are strangers, with another key, no key or another bus. The key, if there is one
 
 **`crowd`.** Three feeds of 550 messages a second reach 72 light desks through one link, with about four times the room that they need. It is cut
 three times for 3 s. Between 1.2 and 2 s after each cut, feeds are killed, closed or paused, and so are some desks. Six more desks are on the feeds' side
-of the link, and four of them have no fault at all, so must stay within 250 ms throughout. The counters must show a convoy.
+of the link, and four of them have no fault at all, so must stay within 250 ms throughout. The counters must show packets on shadows.
 
-**`rerun`.** The same, with too few groups for a convoy, so that cuts end in reruns. It passes only if the counter `reruns` shows that a
-kill, a close and a pause each struck a feed, and a desk, within 2 s of the start of one.
+**`catch-up`** (once `rerun`). The same on seven groups, but the harms do not go by the clock. The stage reads the feeds' records as they are written. Desks are struck as soon as
+any feed's counters show it sending a crowd the past faster than the present, and a feed 50 ms after its own do. It passes only if the records show that a
+kill, a close and a pause each struck a feed, and a desk, within 250 ms of such a sample.
 
-**`jam`.** The crowd at 300 messages a second, on a link with about 1.7 times the room. It was the first draft of `crowd`, whose link we had
+**`tight-crowd`** (once `jam`). The crowd at 300 messages a second, on a link with about 1.7 times the room. It was the first draft of `crowd`, whose link we had
 meant to be wider. Until c830ec3 `make audit` left it out. Its limits, timing and workload have not changed.
 
 **`slow`.** Three feeds, of 2,500, 200 and 5 messages a second, start a second or two after 20 desks, and nothing is lost. For some seconds seven applications, one of them in C, take from 0.4 ms to 1 s

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::{fs, io};
+use std::{env, fs, io, process};
 
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
@@ -55,43 +55,82 @@ fn main() -> ExitCode {
 }
 
 fn audit(seed: Option<u64>, keyed: Option<bool>, scene: Option<Scene>, case: Option<&str>) -> Result<u8> {
-    lineside_testnet::become_root_in_user_namespace()?;
     let seed = seed.map_or_else(|| rand::rngs::OsRng.try_next_u32().map(u64::from), Ok)?;
-    let mut statuses = Vec::new();
     let scenes = scene.or(case.map(|_| Scene::Narrow)).map_or(Scene::value_variants().to_vec(), |scene| vec![scene]);
     let runs = scenes.into_iter().flat_map(|scene| [(scene, false), (scene, true)]);
+    let mut parts = Vec::new();
     for (scene, is_keyed) in runs.filter(|&(_, is_keyed)| keyed.is_none_or(|keyed| keyed == is_keyed)) {
-        if scene != Scene::Narrow {
-            let name = format!("{scene:?}").to_lowercase();
-            let command = format!("lineside-audit run --seed {seed} --keyed {is_keyed} --scene {name}");
-            let seed = seed.wrapping_mul(2) + u64::from(is_keyed);
-            statuses.push(try_out(command, |folder| stage::perform(scene, seed, is_keyed, folder))?);
-        } else if !is_keyed {
-            for case in
-                case.map_or_else(|| Ok(Case::family(seed)), |name| Case::named(seed, name).map(|one| vec![one]))?
-            {
-                let command = format!("lineside-audit run --seed {seed} --case {}  # {case}", case.name);
-                statuses.push(try_out(command, |folder| stage::perform_case(&case, seed, folder))?);
-            }
+        match (scene, case) {
+            (Scene::Narrow, _) if is_keyed => {}
+            (Scene::Narrow, Some(name)) => parts.push(Part::Case(Case::named(seed, name)?)),
+            (Scene::Narrow, None) => parts.extend(Case::family(seed).into_iter().map(Part::Case)),
+            _ => parts.push(Part::Scene(scene, is_keyed)),
         }
     }
-    ensure!(!statuses.is_empty(), "the narrow scenes have no runs with a key");
-    for (command, status) in &statuses {
-        println!("{:<10} {command}", ["kept", "BROKEN", "NOT PROVEN"][usize::from(*status)]);
+    ensure!(!parts.is_empty(), "the narrow scenes have no runs with a key");
+    if let [part] = &parts[..] {
+        return try_out(part, seed);
     }
-    Ok(statuses.into_iter().map(|(_, status)| status).filter(|&status| status != 0).min().unwrap_or(0))
+    // Judging leaves a process large, and a large one is slow to fork the clients of the next run.
+    let statuses = parts.iter().map(|part| try_out_apart(part, seed)).collect::<Result<Vec<_>>>()?;
+    for (part, &status) in parts.iter().zip(&statuses) {
+        println!("{:<10} {}", ["kept", "BROKEN", "NOT PROVEN"][usize::from(status)], part.command(seed));
+    }
+    Ok(statuses.into_iter().filter(|&status| status != 0).min().unwrap_or(0))
 }
 
-/// Makes and judges one run. Returns the command that repeats it, and its status.
-fn try_out(command: String, perform: impl FnOnce(&Path) -> Result<Run>) -> Result<(String, u8)> {
-    println!("{command}");
+/// One run.
+enum Part {
+    /// With a key or without.
+    Scene(Scene, bool),
+    Case(Case),
+}
+
+impl Part {
+    /// Those that make this run alone.
+    fn arguments(&self, seed: u64) -> String {
+        match self {
+            Self::Scene(scene, is_keyed) => {
+                let scene = scene.to_possible_value().expect("no scene is hidden");
+                format!("run --seed {seed} --keyed {is_keyed} --scene {}", scene.get_name())
+            }
+            Self::Case(case) => format!("run --seed {seed} --case {}", case.name),
+        }
+    }
+
+    fn command(&self, seed: u64) -> String {
+        let remark = if let Self::Case(case) = self { format!("  # {case}") } else { String::new() };
+        format!("lineside-audit {}{remark}", self.arguments(seed))
+    }
+}
+
+/// Makes and judges one run, and returns its status. Its records are deleted if it passes.
+fn try_out(part: &Part, seed: u64) -> Result<u8> {
+    lineside_testnet::become_root_in_user_namespace()?;
+    println!("{}", part.command(seed));
     let folder = tempfile::Builder::new().prefix("lineside-audit-").tempdir()?;
-    fs::write(folder.path().join(RUN_FILE), serde_json::to_vec(&perform(folder.path())?)?)?;
+    let run = match *part {
+        Part::Scene(scene, is_keyed) => {
+            stage::perform(scene, seed.wrapping_mul(2) + u64::from(is_keyed), is_keyed, folder.path())?
+        }
+        Part::Case(ref case) => stage::perform_case(case, seed, folder.path())?,
+    };
+    fs::write(folder.path().join(RUN_FILE), serde_json::to_vec(&run)?)?;
     let status = report(&judge_folder(folder.path())?);
     if status != 0 {
         println!("The records are in {}\n", folder.keep().display());
     }
-    Ok((command, status))
+    Ok(status)
+}
+
+/// The same in a fresh process, which ends if this one does. One that gives no verdict has proved nothing.
+fn try_out_apart(part: &Part, seed: u64) -> Result<u8> {
+    let mut command = process::Command::new(env::current_exe()?);
+    let status = lineside_testnet::Process::spawn(command.args(part.arguments(seed).split(' ')), None)?.wait()?;
+    Ok(match status.code() {
+        Some(code @ (0 | 1)) => code as u8,
+        _ => 2,
+    })
 }
 
 fn judge_folder(folder: &Path) -> Result<Verdict> {

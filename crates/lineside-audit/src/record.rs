@@ -181,7 +181,12 @@ impl Recorder {
 }
 
 /// The lines of a record, less a last one that a crash cut short.
-pub fn parse(mut bytes: &[u8]) -> postcard::Result<Vec<Line<'_>>> {
+pub fn parse(bytes: &[u8]) -> postcard::Result<Vec<Line<'_>>> {
+    parse_whole_lines(bytes).map(|(lines, _)| lines)
+}
+
+/// The same, with the bytes of an unfinished last line.
+pub(crate) fn parse_whole_lines(mut bytes: &[u8]) -> postcard::Result<(Vec<Line<'_>>, &[u8])> {
     let mut lines = Vec::new();
     loop {
         match postcard::take_from_bytes(bytes) {
@@ -189,7 +194,7 @@ pub fn parse(mut bytes: &[u8]) -> postcard::Result<Vec<Line<'_>>> {
                 lines.push(line);
                 bytes = rest;
             }
-            Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok(lines),
+            Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok((lines, bytes)),
             Err(error) => return Err(error),
         }
     }
@@ -201,12 +206,12 @@ pub enum Scene {
     /// A few dozen clients, each with troubles of its own.
     #[default]
     Medley,
-    /// Many desks that all miss the same messages, and get them by convoy.
+    /// Many desks that all miss the same messages, and get them on shadows.
     Crowd,
-    /// The same with no group to spare for a convoy, so that the lanes must rerun.
-    Rerun,
+    /// The same on very few groups, with each harm timed to strike while the crowd is catching up.
+    CatchUp,
     /// The crowd on a link with little room to spare.
-    Jam,
+    TightCrowd,
     /// Applications that cannot keep up, and desks that hear nobody.
     Slow,
     /// A family of short cases: clients of the C API, one narrow link and one fault.
@@ -234,6 +239,9 @@ impl Bottleneck {
 /// What the stage did in one run.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Run {
+    /// The longest that the stage was late in starting a node.
+    #[serde(default)]
+    pub latest_start: Micros,
     /// Decides what it must have put the bus through.
     #[serde(default)]
     pub scene: Scene,

@@ -466,19 +466,29 @@ fn every_rule_is_tampered_with() {
 }
 
 #[test]
-fn a_run_proves_nothing_about_a_crash_that_missed_the_rerun() {
-    let is_proven = |rerun_at, shared: &[u64]| {
+fn a_run_proves_nothing_about_a_crash_that_missed_the_catch_up() {
+    let is_proven = |catch_up_at, shared: &[u64]| {
         let mut records = Records::honest();
-        records.run.scene = Scene::Rerun;
-        for (at, &value) in (rerun_at..).zip(shared) {
+        records.run.scene = Scene::CatchUp;
+        for (at, &value) in (catch_up_at..).zip(shared) {
             records.old.push(line(at, Fact::Counter { name: "catch_up_shared", value }));
             records.old.push(line(at, Fact::Counter { name: "data_sent", value: 10 }));
         }
-        !records.verdict().untested().contains(&"feeds killed in a rerun".into())
+        !records.verdict().untested().contains(&"feeds killed in a catch-up".into())
     };
     assert_eq!([SECOND / 5, SECOND, 9 * SECOND].map(|before| is_proven(CRASH - before, &[11])), [true, false, false]);
-    assert!(!is_proven(CRASH - SECOND / 5, &[1]), "one shared packet is no rerun");
+    assert!(!is_proven(CRASH - SECOND / 5, &[1]), "one shared packet is no catch-up");
     assert!(!is_proven(CRASH - SECOND / 5, &[11, 11]), "it was over");
+}
+
+#[test]
+fn a_run_whose_nodes_were_started_late_proves_nothing() {
+    let is_doubted = |latest_start| {
+        let mut records = Records::honest();
+        records.run.latest_start = latest_start;
+        records.verdict().untested().contains(&"a start on time".into())
+    };
+    assert_eq!([SECOND / 10, 3 * SECOND].map(is_doubted), [false, true]);
 }
 
 #[test]

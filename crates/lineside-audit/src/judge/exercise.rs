@@ -12,11 +12,22 @@ const DESK_COUNTERS: [&str; 3] = ["packets_decoded", "fell_behind", "records_unh
 /// Counters are noted five times a second, so a feed's last word on what it is doing may be this old.
 const BETWEEN_SAMPLES: Micros = SECOND / 4;
 
+/// A node that is started any later may miss a fault that was planned for it.
+const LATEST_START: Micros = SECOND;
+
+/// A feed that began after its fault would keep every promise for nothing.
+pub(super) fn check_start(run: &Run, verdict: &mut Verdict) {
+    verdict.measure("lateness of the stage", run.latest_start);
+    if run.latest_start > LATEST_START {
+        verdict.doubt("a start on time");
+    }
+}
+
 pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Verdict) {
     let counters: &[&str] = match (run.scene, life.is_feed) {
         (Scene::Medley, true) => &FEED_COUNTERS,
         (Scene::Medley, false) => &DESK_COUNTERS,
-        (Scene::Crowd | Scene::Jam, true) => &["catch_up_shared"],
+        (Scene::Crowd | Scene::TightCrowd, true) => &["catch_up_shared"],
         _ => &[],
     };
     for &name in counters {
@@ -41,7 +52,7 @@ pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Ve
 }
 
 /// Each time that a feed was seen to be sending a crowd the past, faster than the present, and had not yet finished.
-pub(super) fn reruns(lines: &[Line<'_>]) -> Vec<Micros> {
+pub(super) fn catch_ups(lines: &[Line<'_>]) -> Vec<Micros> {
     let rises = |name| {
         let mut seen = 0;
         samples(lines, name).map(move |(at, count)| (at, count.saturating_sub(std::mem::replace(&mut seen, count))))
@@ -52,28 +63,28 @@ pub(super) fn reruns(lines: &[Line<'_>]) -> Vec<Micros> {
     both.filter_map(|(sample, (&(at, past), (_, present)))| (past > present && goes_on(sample)).then_some(at)).collect()
 }
 
-/// `reruns` has the feed and the time of each sighting.
-pub(super) fn count_harm_in_reruns(run: &Run, reruns: &[(&Life, Micros)], verdict: &mut Verdict) {
-    if run.scene != Scene::Rerun {
+/// `catch_ups` has the feed and the time of each sighting.
+pub(super) fn count_harm_in_catch_ups(run: &Run, catch_ups: &[(&Life, Micros)], verdict: &mut Verdict) {
+    if run.scene != Scene::CatchUp {
         return;
     }
-    verdict.count("reruns", reruns.len() as u64);
+    verdict.count("sightings of a catch-up", catch_ups.len() as u64);
     let pauses = |life: &Life| -> Vec<_> {
         let faults = run.faults.iter().filter(|fault| fault.harm == Harm::Pause && fault.nodes.contains(&life.node));
         faults.map(|fault| fault.at_least.0).collect()
     };
     for life in &run.lives {
-        let is_in_rerun = |at: &Micros| {
-            let mut relevant = reruns.iter().filter(|(feed, _)| !life.is_feed || feed.record == life.record);
+        let is_in_catch_up = |at: &Micros| {
+            let mut relevant = catch_ups.iter().filter(|(feed, _)| !life.is_feed || feed.record == life.record);
             relevant.any(|&(feed, began)| (began..=feed.ending.min(began + BETWEEN_SAMPLES)).contains(at))
         };
         let [paused, killed, closed] = match life.is_feed {
-            true => ["feeds paused in a rerun", "feeds killed in a rerun", "feeds closed in a rerun"],
-            false => ["desks paused in a rerun", "desks killed in a rerun", "desks closed in a rerun"],
+            true => ["feeds paused in a catch-up", "feeds killed in a catch-up", "feeds closed in a catch-up"],
+            false => ["desks paused in a catch-up", "desks killed in a catch-up", "desks closed in a catch-up"],
         };
-        verdict.count(paused, pauses(life).into_iter().filter(is_in_rerun).count() as u64);
-        verdict.count(killed, (life.was_killed && is_in_rerun(&life.ending)).into());
-        verdict.count(closed, (!life.was_killed && is_in_rerun(&life.ending)).into());
+        verdict.count(paused, pauses(life).into_iter().filter(is_in_catch_up).count() as u64);
+        verdict.count(killed, (life.was_killed && is_in_catch_up(&life.ending)).into());
+        verdict.count(closed, (!life.was_killed && is_in_catch_up(&life.ending)).into());
     }
 }
 

@@ -34,6 +34,7 @@ pub use verdict::{Rule, Verdict};
 /// Judges a run. `record_of` is asked once for each life, so only one desk's lines need be in memory at a time.
 pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec<Line<'a>>, E>) -> Result<Verdict, E> {
     let mut verdict = Verdict::new(run.scene);
+    exercise::check_start(run, &mut verdict);
     if run.is_keyed {
         let legible = run.legible_datagrams;
         verdict.check(Rule::Private, legible == 0, || format!("{legible} datagrams could be read without the key"));
@@ -48,11 +49,11 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     }
 
     let mut epochs = BTreeMap::new();
-    let mut reruns = Vec::new();
+    let mut catch_ups = Vec::new();
     for life in run.lives.iter().filter(|life| life.is_feed) {
         let lines = record_of(life)?;
         exercise::count(run, life, &lines, &mut verdict);
-        reruns.extend(exercise::reruns(&lines).into_iter().map(|began| (life, began)));
+        catch_ups.extend(exercise::catch_ups(&lines).into_iter().map(|began| (life, began)));
         if let Some(epoch) = Epoch::read(run, life, &lines, &mut verdict) {
             let is_new = epochs.insert(epoch.source.epoch, epoch).is_none();
             verdict.check(Rule::Announced, is_new, || format!("{} reused an epoch", life.record));
@@ -60,7 +61,7 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     }
     introduce_twins(&mut epochs);
     epochs.values().for_each(|epoch| epoch.check_has_twin(epochs.values(), &mut verdict));
-    exercise::count_harm_in_reruns(run, &reruns, &mut verdict);
+    exercise::count_harm_in_catch_ups(run, &catch_ups, &mut verdict);
 
     for life in run.lives.iter().filter(|life| !life.is_feed) {
         let lines = record_of(life)?;

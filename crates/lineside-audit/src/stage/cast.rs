@@ -16,6 +16,8 @@ pub(super) struct Cast {
     /// The rack whose uplink has mishaps.
     pub troubled_rack: usize,
     pub uplink_mishaps: Vec<Mishap>,
+    /// A node's mishap does not go by the clock, but waits for the catch-up after the uplink's last one before it.
+    pub strikes_in_catch_up: bool,
     pub narrow_link: Option<(Link, Direction, Rate)>,
     /// Hosts that are all cut off in the same instant.
     pub shared_cut: Option<(Vec<usize>, Mishap)>,
@@ -66,6 +68,7 @@ impl Cast {
             racks: Vec::new(),
             troubled_rack,
             uplink_mishaps: Vec::new(),
+            strikes_in_catch_up: false,
             narrow_link: None,
             shared_cut: None,
             is_lossy: true,

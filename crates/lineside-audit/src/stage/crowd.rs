@@ -1,6 +1,6 @@
 //! A crowd of light desks that all miss the same seconds, behind a link too narrow to serve them one by one.
 //!
-//! A publisher then serves them as a convoy, or reruns its lanes. Meanwhile feeds and desks are killed, paused and closed, and the few
+//! A publisher then serves them on shadows. Meanwhile feeds and desks are killed, paused and closed, and the few
 //! desks on the feeds' side of the link, which missed nothing, must not notice.
 
 use lineside_testnet::{Direction, Link, Rate};
@@ -11,14 +11,13 @@ use super::cast::{Cast, FEED_RACK, Mishap};
 use crate::clients::{Desk, FAMILIES, Feed, Role};
 use crate::record::{Harm, MS, Micros, SECOND, WINDOW};
 
-/// A rerun takes 64 who are behind.
 const CROWD: usize = 72;
-/// Beside the control group, two for each feed. A feed needs a third to keep one for a convoy.
-pub(super) const TOO_FEW_GROUPS: u16 = 7;
+/// Beside the control group, two for each feed.
+pub(super) const FEW_GROUPS: u16 = 7;
 /// Crosses the link in a small part of the time allowed.
 const LARGEST_BYTES: usize = 32 << 10;
 
-/// Far enough apart for a publisher to be willing to rerun again.
+/// Far enough apart for the crowd to be current again in between.
 const CUTS: [Micros; 3] = [3 * SECOND, 15 * SECOND, 27 * SECOND];
 const CUT_LASTS: Micros = 3 * SECOND;
 
@@ -30,7 +29,7 @@ pub(super) struct Strait {
 
 /// About four times what the feeds take, with their parity and headers.
 pub(super) const NARROW: Strait = Strait { messages_per_s: 550, bits_per_s: 64_000_000 };
-/// Under twice, so that even a rerun overflows it.
+/// Under twice, so that even a shared catch-up can overflow it.
 pub(super) const TOO_NARROW: Strait = Strait { messages_per_s: 300, bits_per_s: 16_000_000 };
 
 impl Cast {
@@ -69,7 +68,7 @@ impl Cast {
         cast
     }
 
-    /// Each harm strikes in the rerun that follows one of the cuts.
+    /// Each harm follows one of the cuts.
     fn add_with_harms(&mut self, name: String, rack: usize, role: Role, harms: &[Option<Harm>]) {
         let mut strike = |(cut, harm): (Micros, &Option<Harm>)| {
             let at = cut + CUT_LASTS + self.random.random_range(1_200 * MS..2 * SECOND);

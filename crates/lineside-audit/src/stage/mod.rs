@@ -3,11 +3,13 @@
 mod cast;
 mod crowd;
 mod keys;
+mod lookout;
 mod meddler;
 mod medley;
 mod narrow;
 mod slow;
 
+use std::collections::BTreeMap;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Command;
@@ -24,12 +26,18 @@ use crate::clients::witness::Witness;
 use crate::record::{Clock, Fault, Harm, Life, MS, Micros, Run, SECOND, Scene, duration};
 use cast::{Cast, Mishap, Node, Standing};
 use keys::Keys;
+use lookout::Lookout;
 pub use narrow::Case;
 
 const TIME_TO_EXIT: Micros = 10 * SECOND;
 const SLOW_PORT: Rate = Rate { bits_per_s: 5_000_000, buffer_bytes: 32 << 10 };
 /// Every client has begun by then, and every feed has settled on its lanes.
 const UNDER_WAY: Micros = 2_500 * MS;
+/// If no catch-up is seen this long after a cut, the harms strike anyway, and the judge finds that they missed.
+const WAIT_FOR_CATCH_UP: Micros = 5 * SECOND;
+/// Desks are struck first, while their feeds still live.
+const FEEDS_REPRIEVE: Micros = 50 * MS;
+const LOOK_EVERY: Micros = 5 * MS;
 const HEAVY_LOSS: f64 = 0.4;
 const SIGKILL: i32 = signal_hook::consts::SIGKILL;
 
@@ -38,8 +46,10 @@ pub fn perform(scene: Scene, seed: u64, is_keyed: bool, folder: &Path) -> Result
     let cast = match scene {
         Scene::Medley => Cast::medley(seed),
         Scene::Crowd => Cast::crowd(seed, crowd::NARROW),
-        Scene::Rerun => Cast { groups: crowd::TOO_FEW_GROUPS, ..Cast::crowd(seed, crowd::NARROW) },
-        Scene::Jam => Cast::crowd(seed, crowd::TOO_NARROW),
+        Scene::CatchUp => {
+            Cast { groups: crowd::FEW_GROUPS, strikes_in_catch_up: true, ..Cast::crowd(seed, crowd::NARROW) }
+        }
+        Scene::TightCrowd => Cast::crowd(seed, crowd::TOO_NARROW),
         Scene::Slow => Cast::slow(seed),
         Scene::Narrow => bail!("this scene is performed one case at a time"),
     };
@@ -70,13 +80,23 @@ fn perform_with(cast: Cast, run: Run, seed: u64, folder: &Path) -> Result<Run> {
         println!("The switches have no cores of their own, which takes real root: {error}");
     }
 
-    let stage = &Stage { cast, network, keys, folder, clock: Clock::start(), run: Mutex::new(run) };
+    let stage = &Stage {
+        cast,
+        network,
+        keys,
+        folder,
+        clock: Clock::start(),
+        run: Mutex::new(run),
+        sightings: Mutex::default(),
+    };
     thread::scope(|scope| {
         let mut threads: Vec<_> = stage.cast.nodes.iter().map(|node| scope.spawn(|| stage.play(node))).collect();
         threads.push(scope.spawn(|| stage.trouble_uplink()));
         threads.push(scope.spawn(|| stage.cut_together()));
         threads.push(scope.spawn(|| stage.watch_tap()));
         threads.push(scope.spawn(|| stage.meter_bottleneck()));
+        let feeds = stage.cast.nodes.iter().filter(|node| stage.cast.strikes_in_catch_up && node.role.is_feed());
+        threads.extend(feeds.map(|feed| scope.spawn(|| stage.watch_feed(feed))));
         let keys = stage.keys.as_ref().filter(|_| stage.cast.is_key_replaced);
         threads.extend(keys.map(|keys| scope.spawn(|| keys.rotate(stage.clock))));
         threads.into_iter().try_for_each(|thread| thread.join().expect("the stage does not panic"))
@@ -104,6 +124,8 @@ struct Stage<'a> {
     folder: &'a Path,
     clock: Clock,
     run: Mutex<Run>,
+    /// When each feed was last seen to be serving a crowd.
+    sightings: Mutex<BTreeMap<String, Micros>>,
 }
 
 impl Stage<'_> {
@@ -112,8 +134,9 @@ impl Stage<'_> {
         let mut number = 0;
         let mut started = self.clock.now();
         let mut process = self.start(node, number)?;
+        self.note_start(node);
         for &mishap in &node.mishaps {
-            self.clock.sleep_until(mishap.at);
+            self.wait_for(node, mishap);
             let nodes = vec![node.name.clone()];
             match mishap.harm {
                 Harm::Kill | Harm::Close => {
@@ -134,6 +157,39 @@ impl Stage<'_> {
         let is_feed = node.role.is_feed();
         self.clock.sleep_until(if is_feed { self.cast.feeds_end } else { self.cast.desks_end() });
         self.end(node, (number, started), process, Harm::Close)
+    }
+
+    fn note_start(&self, node: &Node) {
+        let mut run = self.run.lock();
+        run.latest_start = run.latest_start.max(self.clock.now() - node.starts_at);
+    }
+
+    fn wait_for(&self, node: &Node, mishap: Mishap) {
+        let cut = self.cast.uplink_mishaps.iter().rfind(|cut| self.cast.strikes_in_catch_up && cut.at < mishap.at);
+        let Some(mended) = cut.map(|cut| cut.at + cut.lasts) else { return self.clock.sleep_until(mishap.at) };
+        self.clock.sleep_until(mended);
+        let is_feed = node.role.is_feed();
+        let is_cue = |(feed, at): (&String, &Micros)| *at > mended && (!is_feed || *feed == node.name);
+        while self.clock.now() < mended + WAIT_FOR_CATCH_UP && !self.sightings.lock().iter().any(is_cue) {
+            thread::sleep(duration(LOOK_EVERY));
+        }
+        if is_feed {
+            thread::sleep(duration(FEEDS_REPRIEVE));
+        }
+    }
+
+    fn watch_feed(&self, feed: &Node) -> Result<()> {
+        let (mut lives, mut lookout) = (0, None);
+        while self.clock.now() < self.cast.feeds_end {
+            if let Some(next) = Lookout::open(&self.folder.join(record_name(feed, lives))) {
+                (lives, lookout) = (lives + 1, Some(next));
+            }
+            if let Some(at) = lookout.as_mut().map_or(Ok(None), Lookout::look)? {
+                self.sightings.lock().insert(feed.name.clone(), at);
+            }
+            thread::sleep(duration(LOOK_EVERY));
+        }
+        Ok(())
     }
 
     fn trouble_uplink(&self) -> Result<()> {
