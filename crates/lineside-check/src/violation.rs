@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use lineside_workload::{Nanos, seconds};
+use lineside_workload::{Nanos, Plan, seconds};
 use serde::{Deserialize, Serialize};
 
 /// Examples kept of each kind. The rest are only counted.
@@ -104,4 +104,9 @@ impl Violations {
     pub(crate) fn total(&self) -> u64 {
         self.counts.values().sum()
     }
+}
+
+pub(crate) fn stream_name(plan: &Plan, stream: usize) -> String {
+    let stream = plan.streams[stream];
+    format!("{} from {}", plan.topics[stream.topic].name, plan.publishers[stream.publisher].name)
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 
 use lineside_proto::wire::{Body, Packet, Tag};
 
-use crate::rig::{MAX_DATAGRAM, address};
+use crate::network::{MAX_DATAGRAM, address};
 
 const FIRST_HOST: u8 = 10;
 const VOICES: usize = 16;

@@ -6,6 +6,7 @@
 
 mod chorus;
 mod edit;
+mod network;
 mod rig;
 mod script;
 mod sealed;

@@ -3,7 +3,7 @@
 //! The limits are small, so that a short script reaches them. Every step checks that nothing spins or grows.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use lineside_proto::observer::Observer;
@@ -12,9 +12,9 @@ use lineside_proto::{
 };
 
 use crate::chorus::Chorus;
+use crate::network::{MAX_DATAGRAM, address};
 use crate::witness::{Witness, payload};
 
-pub const MAX_DATAGRAM: usize = 480;
 /// Their shadows are as many again.
 const GROUPS: u16 = 16;
 const HELD_BYTES: usize = 1 << 16;
@@ -62,10 +62,6 @@ pub struct Rig {
     published: [u64; 5],
     in_flight: VecDeque<Datagram>,
     fuel: u32,
-}
-
-pub fn address(host: u8) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, host), 4000)
 }
 
 fn settings() -> Settings {

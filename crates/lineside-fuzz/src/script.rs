@@ -6,7 +6,8 @@ use arbitrary::{Arbitrary, Unstructured};
 use lineside_proto::Purpose;
 
 use crate::edit::Edit;
-use crate::rig::{Datagram, MAX_DATAGRAM, Rig, address};
+use crate::network::{MAX_DATAGRAM, address};
+use crate::rig::{Datagram, Rig};
 
 /// Who is sent forgeries. The second desk never is, so its events are checked to the end.
 #[derive(Clone, Copy)]

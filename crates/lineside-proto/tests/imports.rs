@@ -11,14 +11,20 @@ type Name = Vec<String>;
 /// For each module, the full name of all that it imports or declares as a child.
 type Imports = BTreeMap<Name, Vec<Name>>;
 
+/// This crate, and those that test it.
+const CRATES: [&str; 6] = ["proto", "audit", "check", "fuzz", "sim", "workload"];
+
 #[test]
 fn no_modules_import_each_other_in_a_circle() {
-    let source = |module: &Name| {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src").join(module.join("/"));
-        let files = [path.with_extension("rs"), path.join("mod.rs"), path.join("lib.rs")];
-        files.iter().find_map(|file| std::fs::read_to_string(file).ok()).expect("each module has a file")
-    };
-    assert_eq!(circles(&source), Vec::<String>::new());
+    for name in CRATES {
+        let source = |module: &Name| {
+            let path =
+                Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../lineside-{name}/src")).join(module.join("/"));
+            let files = [path.with_extension("rs"), path.join("mod.rs"), path.join("lib.rs")];
+            files.iter().find_map(|file| std::fs::read_to_string(file).ok()).expect("each module has a file")
+        };
+        assert_eq!(circles(&source), Vec::<String>::new(), "in lineside-{name}");
+    }
 }
 
 #[test]
@@ -61,7 +67,7 @@ fn read(module: Name, source: &dyn Fn(&Name) -> String, imports: &mut Imports) {
     for statement in text.replace("\n}", "}").lines() {
         let bare = ["pub ", "pub(crate) ", "pub(super) "].iter().fold(statement, |it, pre| it.trim_start_matches(pre));
         match bare.split_once(';').and_then(|(before, _)| before.split_once(' ')) {
-            Some(("mod", child)) => children.push(child.to_owned()),
+            Some(("mod", child)) if !child.contains('{') => children.push(child.to_owned()),
             Some(("use", tree)) => paths.extend(flatten(tree)),
             _ => {}
         }

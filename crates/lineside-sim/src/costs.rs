@@ -3,54 +3,11 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use lineside_check::{Flow, Usage};
-use lineside_proto::Purpose;
+use lineside_check::Usage;
 use lineside_workload::{Nanos, Plan, Process, seconds};
 
 use crate::host::Host;
-
-/// In the order of the protocol's declaration.
-const PURPOSES: [lineside_check::Purpose; 9] = {
-    use lineside_check::Purpose::*;
-    [Data, Parity, Repair, Probe, Nak, Fetch, CatchUp, Control, Copy]
-};
-
-pub(crate) fn checker_purpose(purpose: Purpose) -> lineside_check::Purpose {
-    PURPOSES[purpose as usize]
-}
-
-/// Packets and wire bytes, by purpose.
-#[derive(Clone, Debug, Default)]
-pub struct Traffic([Flow; PURPOSES.len()]);
-
-impl Traffic {
-    /// The part that had one purpose.
-    pub fn of(&self, purpose: Purpose) -> Flow {
-        self.0[purpose as usize]
-    }
-
-    /// Of all purposes together.
-    pub fn total(&self) -> Flow {
-        Flow {
-            packets: self.0.iter().map(|flow| flow.packets).sum(),
-            bytes: self.0.iter().map(|flow| flow.bytes).sum(),
-        }
-    }
-
-    #[inline]
-    pub(crate) fn add(&mut self, purpose: Purpose, wire_bytes: u32) {
-        let flow = &mut self.0[purpose as usize];
-        flow.packets += 1;
-        flow.bytes += u64::from(wire_bytes);
-    }
-
-    fn add_rise(&mut self, before: &Self, after: &Self) {
-        for (flow, (before, after)) in self.0.iter_mut().zip(before.0.iter().zip(&after.0)) {
-            flow.packets += after.packets - before.packets;
-            flow.bytes += after.bytes - before.bytes;
-        }
-    }
-}
+use crate::traffic::{PURPOSES, Traffic};
 
 /// Totals for all the publishers, or for all the desks.
 #[derive(Clone, Debug, Default)]

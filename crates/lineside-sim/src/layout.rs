@@ -7,11 +7,13 @@
 
 use lineside_workload::{Effect, Nanos, Plan};
 
-use crate::network::Link;
 use crate::time::{micros, millis};
 
 pub(crate) const NEAR: usize = 0;
 pub(crate) const FAR: usize = 1;
+
+/// Hosts run side by side for as long as no packet can pass between them, so no link may be instant.
+pub(crate) const LEAST_DELAY: Nanos = 1_000;
 
 pub(crate) struct Layout {
     /// No link is ever quicker than this.
@@ -36,7 +38,7 @@ pub(crate) struct Place {
 impl Layout {
     pub fn new(plan: &Plan) -> Self {
         let least_delay = micros(link_delays_us(plan).fold(f64::INFINITY, f64::min));
-        let link_delay = least_delay.max(Link::LEAST_DELAY);
+        let link_delay = least_delay.max(LEAST_DELAY);
         let join_delay = millis(plan.network.join_ms).max(link_delay);
         let mut caveats = Vec::new();
         if link_delay > least_delay {

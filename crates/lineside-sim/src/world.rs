@@ -13,6 +13,7 @@ use crate::host::Host;
 use crate::layout::{FAR, Layout, NEAR};
 use crate::limits::Watchdog;
 use crate::network::{CoreArrival, PacketStore, Route};
+use crate::options::settings;
 use crate::process::{Process, SharedSpill};
 use crate::zone::Zone;
 use crate::{Moment, Options, Outcome};
@@ -23,7 +24,29 @@ const STRIDE: Nanos = 100 * MILLISECOND;
 /// Handing memory back walks the whole heap, so it is done only a few times.
 const HOSTS_BETWEEN_RELEASES: usize = 64;
 
-pub(crate) struct World {
+/// Runs `plan`, now and then telling `progress` how far it has come.
+///
+/// # Errors
+/// If the bus cannot work with the plan's window, MTU or number of groups.
+pub fn simulate(
+    plan: &Arc<Plan>,
+    options: &Options,
+    progress: impl FnMut(Moment),
+) -> Result<Outcome, lineside_proto::Error> {
+    settings(plan, options).validate()?;
+    let mut outcome = World::new(plan, options).run(progress);
+    outcome.run.cpu_costs = options.charges.into();
+    outcome.run.notes.push(format!("Each process has one core, charged {}.", options.charges));
+    if options.timer_tick > 0 {
+        outcome.run.notes.push(format!("Timers fire at multiples of {} µs.", options.timer_tick as f64 / 1e3));
+    }
+    if options.kernel_sockets {
+        outcome.run.notes.push("Socket buffers are counted as Linux counts them.".to_owned());
+    }
+    Ok(outcome)
+}
+
+struct World {
     plan: Arc<Plan>,
     layout: Layout,
     zones: [Zone; 2],

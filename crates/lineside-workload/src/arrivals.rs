@@ -5,7 +5,6 @@ use std::sync::Arc;
 use crate::chance::{Chance, Purpose};
 use crate::file::Feed;
 use crate::payload::MIN_PAYLOAD_BYTES;
-use crate::plan::Plan;
 use crate::time::{FOREVER, Nanos, nanos};
 
 /// What all the streams of a feed have in common.
@@ -36,12 +35,12 @@ struct Stretch {
 }
 
 impl Rhythm {
-    pub(crate) fn new(plan: &Plan, feed: &Feed, first_topic: usize) -> Rhythm {
-        let stretches = stretches(feed, plan.workload.duration_s);
+    pub(crate) fn new(feed: &Feed, first_topic: usize, seed: u64, rate_div: u32, duration_s: f64) -> Rhythm {
+        let stretches = stretches(feed, duration_s);
         let eras = stretches.last().map_or(1, |last| last.era + 1);
         Rhythm {
             first_topic,
-            rates: (0..eras).map(|era| rates(plan, feed, first_topic, era)).collect(),
+            rates: (0..eras).map(|era| rates(feed, first_topic, seed, rate_div, era)).collect(),
             events_per_message: 1.0 / (feed.share * feed.burst) as f64,
             stretches,
             burst: feed.burst as u64,
@@ -49,7 +48,7 @@ impl Rhythm {
             sizes: feed.size.end() - feed.size.start() + 1,
             tick: nanos(feed.tick_ms / 1e3),
             duty: feed.duty,
-            duration: plan.duration,
+            duration: nanos(duration_s),
         }
     }
 
@@ -68,12 +67,12 @@ impl Rhythm {
     }
 }
 
-fn rates(plan: &Plan, feed: &Feed, first_topic: usize, era: usize) -> Vec<f64> {
-    let chance = Chance::of(plan.seed, Purpose::Rank).with(era);
+fn rates(feed: &Feed, first_topic: usize, seed: u64, rate_div: u32, era: usize) -> Vec<f64> {
+    let chance = Chance::of(seed, Purpose::Rank).with(era);
     let mut by_rank: Vec<usize> = (0..feed.topics).collect();
     by_rank.sort_by_cached_key(|q| chance.with(first_topic + q).unit().to_bits());
     let part = |rank: usize| (rank as f64).powf(-feed.zipf);
-    let rate_per_part = feed.rate / f64::from(plan.scale.rate_div) / (1..=feed.topics).map(part).sum::<f64>();
+    let rate_per_part = feed.rate / f64::from(rate_div) / (1..=feed.topics).map(part).sum::<f64>();
     let mut rates = vec![0.0; feed.topics];
     for (rank, q) in (1..).zip(by_rank) {
         rates[q] = rate_per_part * part(rank);
@@ -120,10 +119,8 @@ pub(crate) struct Cursor {
 }
 
 impl Arrivals {
-    pub(crate) fn new(plan: &Plan, stream: usize) -> Arrivals {
-        let topic = plan.streams[stream].topic;
-        let rhythm = Arc::clone(&plan.rhythms[plan.topics[topic].feed]);
-        let chance = |purpose| Chance::of(plan.seed, purpose).with(stream);
+    pub(crate) fn new(rhythm: Arc<Rhythm>, seed: u64, topic: usize, stream: usize) -> Arrivals {
+        let chance = |purpose| Chance::of(seed, purpose).with(stream);
         let topic_in_feed = topic - rhythm.first_topic;
         Arrivals { rhythm, topic_in_feed, gaps: chance(Purpose::Arrival), sizes: chance(Purpose::Size) }
     }

@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::file::MOST;
-use crate::plan::Process;
-use crate::table::{self, Error, Table, count, not_negative, one_of, positive, real, within};
+use crate::process::Process;
+use crate::table::{self, Error, MOST, Table, count, not_negative, one_of, positive, real, within};
 use crate::time::Span;
 
 /// One thing that happens to one target.

@@ -6,13 +6,10 @@ use std::path::Path;
 use toml::de::{DeTable, DeValue};
 
 use crate::network::Network;
-use crate::table::{self, Error, Reading, Table, count, ends, list, not_negative, one_of, within, word};
-use crate::timeline::FaultEntry;
-
-/// A bound on every count, so that a slip of the keyboard is an error rather than an exhausted memory.
-pub(crate) const MOST: usize = 1_000_000;
-/// A payload's stamp has room for times up to 39 hours.
-pub(crate) const LONGEST_S: f64 = 86_400.0;
+use crate::table::{
+    self, Error, LONGEST_S, MOST, Reading, Table, count, ends, list, not_negative, one_of, within, word,
+};
+use crate::timeline::{FaultEntry, Roster};
 
 const REGIONS: [&str; 8] = ["north", "northeast", "east", "southeast", "south", "southwest", "west", "northwest"];
 
@@ -127,10 +124,23 @@ impl Workload {
             workload.desks.push(DeskGroup::read(&table, &workload)?);
         }
         top.ensure(!workload.desks.is_empty(), "desks", "is required: add a [[desks]]")?;
-        for table in top.tables("fault")? {
-            workload.faults.push(FaultEntry::read(&table, &workload)?);
+        let roster = workload.roster();
+        let faults =
+            top.tables("fault")?.iter().map(|table| FaultEntry::read(table, &roster)).collect::<Result<_, _>>()?;
+        Ok(Workload { faults, ..workload })
+    }
+
+    fn roster(&self) -> Roster<'_> {
+        Roster {
+            racks: self.racks(),
+            feeds: self.feeds.iter().map(|feed| (feed.name.as_str(), feed.publishers)).collect(),
+            desk_groups: self.desks.iter().map(|group| (group.name.as_str(), group.count)).collect(),
+            subscribers: self
+                .desks
+                .iter()
+                .flat_map(|group| std::iter::repeat_n(group.subscribers, group.count))
+                .collect(),
         }
-        Ok(workload)
     }
 
     /// How many racks there are: 0 to the highest used.

@@ -1,7 +1,8 @@
 //! When a process is alive, and when it is impaired. Both follow from the faults alone, never from the bus.
 
 use crate::fault::{Effect, Fault, Target};
-use crate::plan::{Plan, Process};
+use crate::plan::Plan;
+use crate::process::Process;
 use crate::time::{FOREVER, MILLISECOND, Nanos, SECOND, START, Span, Spans};
 
 /// The format's quarter of a second: how long around a message a topic must be held for it to be owed, and how long

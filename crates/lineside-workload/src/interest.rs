@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use crate::chance::{Chance, Purpose};
 use crate::fault::Effect;
 use crate::file::Weighting;
-use crate::plan::{Plan, Process};
+use crate::plan::Plan;
+use crate::process::Process;
 use crate::time::Nanos;
 
 /// A subscriber's topics through the run. Changes go on while it is down: a new life takes up the topics of its day.

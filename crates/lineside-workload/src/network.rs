@@ -1,7 +1,6 @@
 //! The links and switches that a workload runs on.
 
-use crate::file::MOST;
-use crate::table::{Error, Table, count, not_negative, positive};
+use crate::table::{Error, MOST, Table, count, not_negative, positive};
 
 const IP_AND_UDP_BYTES: usize = 28;
 

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::arrivals::Rhythm;
-use crate::fault::Fault;
+use crate::arrivals::{Arrivals, Rhythm};
+use crate::fault::{Fault, Target};
 use crate::file::{Layout, Workload, rack_of};
 use crate::network::Network;
 use crate::payload::MIN_PAYLOAD_BYTES;
+use crate::process::Process;
 use crate::time::{Nanos, SECOND, nanos};
-use crate::timeline::{self, Targets};
-use crate::timetable::Timetables;
+use crate::timeline::Targets;
+use crate::timetable::{Timetable, Timetables};
 
 /// What may be changed about a workload at run time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,15 +80,6 @@ pub struct Host {
     pub rack: usize,
     /// One publisher, or one or more subscribers.
     pub processes: Vec<Process>,
-}
-
-/// A publisher or a subscriber, through all its lives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Process {
-    /// An index into [`Plan::publishers`].
-    Publisher(usize),
-    /// An index into [`Plan::subscribers`].
-    Subscriber(usize),
 }
 
 /// A publishing process.
@@ -173,7 +165,7 @@ impl Plan {
         (0..workload.feeds.len()).for_each(|feed| plan.add_feed(workload, feed));
         plan.timetables.resize_with(plan.streams.len(), Default::default);
         let desk_hosts = plan.add_desks(workload);
-        plan.faults = timeline::spell_out(&plan, &desk_hosts);
+        plan.faults = spell_out_faults(&plan, &desk_hosts);
         plan
     }
 
@@ -203,6 +195,16 @@ impl Plan {
         self.rhythms[self.topics[topic].feed].rate(topic, era)
     }
 
+    /// A stream's timetable. The first call for a stream draws all its messages.
+    pub fn timetable(&self, stream: usize) -> &Timetable {
+        self.timetables[stream].get_or_init(|| Timetable::new(self.arrivals(stream)))
+    }
+
+    pub(crate) fn arrivals(&self, stream: usize) -> Arrivals {
+        let topic = self.streams[stream].topic;
+        Arrivals::new(Arc::clone(&self.rhythms[self.topics[topic].feed]), self.seed, topic, stream)
+    }
+
     fn add_feed(&mut self, workload: &Workload, index: usize) {
         let feed = &workload.feeds[index];
         let first_publisher = self.publishers.len();
@@ -213,7 +215,7 @@ impl Plan {
             self.publishers.push(Publisher { name, host, feed: index, streams: Vec::new() });
         }
 
-        let rhythm = Rhythm::new(self, feed, self.topics.len());
+        let rhythm = Rhythm::new(feed, self.topics.len(), self.seed, self.scale.rate_div, workload.duration_s);
         for q in 0..feed.topics {
             let first = match feed.layout {
                 Layout::Block => q * feed.publishers / feed.topics,
@@ -270,4 +272,26 @@ impl Plan {
         }
         desk_hosts
     }
+}
+
+/// Every fault that starts before the run ends, in order of time. `desk_hosts` gives the host of each desk that was kept.
+fn spell_out_faults(plan: &Plan, desk_hosts: &[Option<usize>]) -> Vec<Fault> {
+    let mut faults = Vec::new();
+    for (entry, stated) in plan.workload.faults.iter().enumerate() {
+        let effect = stated.effect.scaled(plan.scale.rate_div.into());
+        let targets_on = |host: usize| stated.targets_on(host, &plan.hosts[host].processes);
+        let (Targets::Publishers(numbers) | Targets::Desks(numbers) | Targets::Racks(numbers)) = &stated.targets;
+        for (k, number) in numbers.clone().enumerate() {
+            let targets = match stated.targets {
+                Targets::Racks(_) => vec![Target::Rack(number)],
+                Targets::Publishers(_) => targets_on(number),
+                Targets::Desks(_) => desk_hosts[number].map_or(Vec::new(), targets_on),
+            };
+            for span in stated.spans(k, numbers.len()).take_while(|span| span.from < plan.end) {
+                faults.extend(targets.iter().map(|&target| Fault { entry, span, target, effect }));
+            }
+        }
+    }
+    faults.sort_by_key(|fault| (fault.span.from, fault.entry));
+    faults
 }

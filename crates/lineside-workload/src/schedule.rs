@@ -46,7 +46,7 @@ impl Plan {
     /// The messages that life number `life` of a publisher sends, if it begins with those scheduled at `from`.
     pub fn schedule(&self, publisher: usize, life: u16, from: Nanos) -> Schedule {
         let source = |&stream: &usize| {
-            let arrivals = Arrivals::new(self, stream);
+            let arrivals = self.arrivals(stream);
             let mut cursor = arrivals.first();
             while cursor.at < from.min(FOREVER) {
                 arrivals.advance(&mut cursor);

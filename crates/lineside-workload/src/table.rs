@@ -6,6 +6,11 @@ use std::path::PathBuf;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
+/// A bound on every count, so that a slip of the keyboard is an error rather than an exhausted memory.
+pub(crate) const MOST: usize = 1_000_000;
+/// A payload's stamp has room for times up to 39 hours.
+pub(crate) const LONGEST_S: f64 = 86_400.0;
+
 /// Why a workload was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,11 +1,10 @@
-//! The file's `[[fault]]` entries, and how each is spelt out for every target and repetition.
+//! The file's `[[fault]]` entries, and whom and when each strikes.
 
 use std::ops::{Range, RangeInclusive};
 
-use crate::fault::{Effect, Fault, Target};
-use crate::file::{LONGEST_S, MOST, Workload};
-use crate::plan::Plan;
-use crate::table::{self, Error, Table, count, ends, within};
+use crate::fault::{Effect, Target};
+use crate::process::Process;
+use crate::table::{self, Error, LONGEST_S, MOST, Table, count, ends, within};
 use crate::time::{FOREVER, Span, nanos};
 
 /// A `[[fault]]` of the file, unscaled.
@@ -36,12 +35,22 @@ pub enum Targets {
     Racks(Range<usize>),
 }
 
+/// What a fault's `on` can name.
+pub(crate) struct Roster<'a> {
+    pub racks: usize,
+    /// Each with its number of hosts.
+    pub feeds: Vec<(&'a str, usize)>,
+    pub desk_groups: Vec<(&'a str, usize)>,
+    /// By desk host.
+    pub subscribers: Vec<usize>,
+}
+
 impl FaultEntry {
-    pub(crate) fn read(table: &Table, workload: &Workload) -> Result<FaultEntry, Error> {
+    pub(crate) fn read(table: &Table, roster: &Roster) -> Result<FaultEntry, Error> {
         let effect = Effect::read(table)?;
         let on = table.required("on", table::text)?;
         let unknown = || table.error("on", "must name a feed or a desk group, or be desks, publishers or racks");
-        let mut targets = Targets::named(&on, workload).ok_or_else(unknown)?;
+        let mut targets = Targets::named(&on, roster).ok_or_else(unknown)?;
         let (Targets::Publishers(numbers) | Targets::Desks(numbers) | Targets::Racks(numbers)) = &mut targets;
         let pick = table.optional("pick", ends(0..=numbers.len() - 1))?;
         if let Some(pick) = &pick {
@@ -57,7 +66,7 @@ impl FaultEntry {
 
         let subscriber = table.optional("subscriber", count(0..=MOST))?;
         if let Some(index) = subscriber {
-            let has_it = matches!(&targets, Targets::Desks(desks) if most_subscribers(workload, desks) > index);
+            let has_it = matches!(&targets, Targets::Desks(desks) if roster.subscribers[desks.clone()].iter().any(|&count| count > index));
             table.ensure(has_it, "subscriber", format!("is {index}, and no target host has such a subscriber"))?;
         }
         Ok(FaultEntry {
@@ -75,7 +84,7 @@ impl FaultEntry {
     }
 
     /// When it strikes the `k`-th of `n` targets.
-    fn spans(&self, k: usize, n: usize) -> impl Iterator<Item = Span> {
+    pub(crate) fn spans(&self, k: usize, n: usize) -> impl Iterator<Item = Span> {
         (0..self.repeat).map(move |round| {
             let from = nanos(self.at_s + self.every_s * round as f64 + self.stagger_s * k as f64 / n as f64);
             match self.effect {
@@ -85,65 +94,37 @@ impl FaultEntry {
         })
     }
 
-    fn targets_on(&self, plan: &Plan, host: usize) -> Vec<Target> {
+    pub(crate) fn targets_on(&self, host: usize, processes: &[Process]) -> Vec<Target> {
         if matches!(self.effect, Effect::Link(_) | Effect::Clock { .. }) {
             return vec![Target::Host(host)];
         }
-        let processes = plan.hosts[host].processes.iter().enumerate();
+        let processes = processes.iter().enumerate();
         let chosen = processes.filter(|&(index, _)| self.subscriber.is_none_or(|only| only == index));
         chosen.map(|(_, &process)| Target::Process(process)).collect()
     }
 }
 
 impl Targets {
-    fn named(on: &str, workload: &Workload) -> Option<Targets> {
-        let feeds = workload.feeds.iter().map(|feed| (feed.name.as_str(), feed.publishers));
+    fn named(on: &str, Roster { racks, feeds, desk_groups, subscribers }: &Roster) -> Option<Targets> {
         match on {
-            "racks" => Some(Targets::Racks(0..workload.racks())),
-            "publishers" => Some(Targets::Publishers(0..feeds.map(|(_, hosts)| hosts).sum())),
-            "desks" => Some(Targets::Desks(0..workload.desks.iter().map(|group| group.count).sum())),
-            _ => {
-                let groups = workload.desks.iter().map(|group| (group.name.as_str(), group.count));
-                numbers_of(on, feeds).map(Targets::Publishers).or_else(|| numbers_of(on, groups).map(Targets::Desks))
-            }
+            "racks" => Some(Targets::Racks(0..*racks)),
+            "publishers" => Some(Targets::Publishers(0..feeds.iter().map(|(_, hosts)| hosts).sum())),
+            "desks" => Some(Targets::Desks(0..subscribers.len())),
+            _ => numbers_of(on, feeds)
+                .map(Targets::Publishers)
+                .or_else(|| numbers_of(on, desk_groups).map(Targets::Desks)),
         }
     }
 }
 
 /// The numbers of one group's hosts, counting on through the groups.
-fn numbers_of<'a>(wanted: &str, groups: impl Iterator<Item = (&'a str, usize)>) -> Option<Range<usize>> {
+fn numbers_of(wanted: &str, groups: &[(&str, usize)]) -> Option<Range<usize>> {
     let mut first = 0;
-    for (name, hosts) in groups {
+    for &(name, hosts) in groups {
         if name == wanted {
             return Some(first..first + hosts);
         }
         first += hosts;
     }
     None
-}
-
-fn most_subscribers(workload: &Workload, desks: &Range<usize>) -> usize {
-    let by_desk = workload.desks.iter().flat_map(|group| std::iter::repeat_n(group.subscribers, group.count));
-    by_desk.skip(desks.start).take(desks.len()).max().unwrap_or(0)
-}
-
-/// Every fault that starts before the run ends, in order of time. `desk_hosts` gives the host of each desk that was kept.
-pub(crate) fn spell_out(plan: &Plan, desk_hosts: &[Option<usize>]) -> Vec<Fault> {
-    let mut faults = Vec::new();
-    for (entry, stated) in plan.workload.faults.iter().enumerate() {
-        let effect = stated.effect.scaled(plan.scale.rate_div.into());
-        let (Targets::Publishers(numbers) | Targets::Desks(numbers) | Targets::Racks(numbers)) = &stated.targets;
-        for (k, number) in numbers.clone().enumerate() {
-            let targets = match stated.targets {
-                Targets::Racks(_) => vec![Target::Rack(number)],
-                Targets::Publishers(_) => stated.targets_on(plan, number),
-                Targets::Desks(_) => desk_hosts[number].map_or(Vec::new(), |host| stated.targets_on(plan, host)),
-            };
-            for span in stated.spans(k, numbers.len()).take_while(|span| span.from < plan.end) {
-                faults.extend(targets.iter().map(|&target| Fault { entry, span, target, effect }));
-            }
-        }
-    }
-    faults.sort_by_key(|fault| (fault.span.from, fault.entry));
-    faults
 }

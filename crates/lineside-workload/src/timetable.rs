@@ -3,7 +3,6 @@
 use std::sync::OnceLock;
 
 use crate::arrivals::{Arrivals, Cursor};
-use crate::plan::Plan;
 use crate::time::{FOREVER, Nanos};
 
 /// Messages between bookmarks. A look-up replays at most this many draws.
@@ -25,13 +24,6 @@ struct Bookmark {
 /// Each stream's timetable, made when first asked for.
 pub(crate) type Timetables = Vec<OnceLock<Timetable>>;
 
-impl Plan {
-    /// A stream's timetable. The first call for a stream draws all its messages.
-    pub fn timetable(&self, stream: usize) -> &Timetable {
-        self.timetables[stream].get_or_init(|| Timetable::new(Arrivals::new(self, stream)))
-    }
-}
-
 impl Timetable {
     /// How many messages are scheduled before `at`.
     pub fn count_before(&self, at: Nanos) -> u64 {
@@ -52,7 +44,7 @@ impl Timetable {
         cursor.at
     }
 
-    fn new(arrivals: Arrivals) -> Timetable {
+    pub(crate) fn new(arrivals: Arrivals) -> Timetable {
         let mut place = Bookmark { cursor: arrivals.first(), bytes_before: 0 };
         let mut bookmarks = vec![place];
         while place.cursor.at < FOREVER {

@@ -6,7 +6,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Client, Desk, POLL_TIMEOUT};
+use super::client::{Client, POLL_TIMEOUT};
+use super::role::Desk;
 use crate::record::{Fact, MS, Micros, News, SECOND, Source, duration};
 
 const QUESTIONS_EVERY: Micros = 10 * MS;

@@ -6,7 +6,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Client, Feed};
+use super::client::Client;
+use super::role::Feed;
 use crate::record::{Fact, MS, Micros, SECOND, Source};
 
 /// Topics are named `publisher.family.number`. Those of the last family form one stream.

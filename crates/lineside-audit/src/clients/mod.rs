@@ -1,13 +1,14 @@
 //! The programs under audit. They know the bus only by its public API.
 
 mod c;
+mod client;
 mod desk;
 mod feed;
+mod role;
 pub(crate) mod witness;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use lineside::Config;
@@ -15,11 +16,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Clock, Fact, MS, Micros, Recorder};
+use crate::record::{Clock, Fact, Recorder};
+use client::Client;
 pub(crate) use feed::{FAMILIES, WATERMARK};
-
-const COUNTERS_EVERY: Micros = 200 * MS;
-const POLL_TIMEOUT: Micros = 20 * MS;
+pub(crate) use role::{Desk, Feed, Labour, Role};
 
 /// All that a client's process is told.
 #[derive(Serialize, Deserialize)]
@@ -30,49 +30,6 @@ pub struct Orders {
     pub(crate) seed: u64,
     pub(crate) clock: Clock,
     pub(crate) record: PathBuf,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Role {
-    Feed(Feed),
-    Desk(Desk),
-    FeedInC { messages_per_s: i64 },
-    DeskInC(Desk),
-}
-
-impl Role {
-    pub fn is_feed(&self) -> bool {
-        matches!(self, Self::Feed(_) | Self::FeedInC { .. })
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Feed {
-    pub name: String,
-    pub messages_per_s: i64,
-    pub largest_bytes: usize,
-    /// A stranger's are not, since it may have no key to hide them with.
-    pub has_watermarks: bool,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Desk {
-    /// Held for life.
-    pub patterns: Vec<String>,
-    pub rewind: Micros,
-    /// Taken up and dropped again, all the time.
-    pub passing_patterns: Vec<String>,
-    /// Topics whose freshness it keeps asking for.
-    pub watched: Vec<String>,
-    pub labour: Option<Labour>,
-}
-
-/// A time in which the application takes long over each message.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Labour {
-    pub from: Micros,
-    pub until: Micros,
-    pub per_message: Micros,
 }
 
 /// Plays one life, until SIGTERM.
@@ -110,50 +67,4 @@ pub fn run(orders: &Orders) -> Result<()> {
     client.note(Fact::Finished);
     client.recorder.flush();
     Ok(())
-}
-
-struct Client {
-    clock: Clock,
-    recorder: Arc<Recorder>,
-    random: ChaCha8Rng,
-    is_stopping: Arc<AtomicBool>,
-    counters_due: Micros,
-}
-
-impl Client {
-    fn is_running(&self) -> bool {
-        !self.is_stopping.load(Ordering::Relaxed)
-    }
-
-    fn note(&self, fact: Fact<'_>) {
-        self.recorder.note(self.clock.now(), fact);
-    }
-
-    /// Writes down the events of a poll that was called at `polled`, and works on them as the application would.
-    fn handle<'a>(&self, polled: Micros, facts: impl Iterator<Item = Fact<'a>>, labour: Option<Labour>) {
-        let mut now = self.clock.now();
-        for (number, fact) in facts.enumerate() {
-            if number == 0 {
-                self.recorder.note(polled, Fact::Polled);
-            }
-            self.recorder.note(now, fact);
-            if let (Fact::Message { .. }, Some(Labour { from, until, per_message })) = (fact, labour)
-                && (from..until).contains(&now)
-            {
-                self.clock.sleep_until(until.min(now + per_message));
-                let since = std::mem::replace(&mut now, self.clock.now());
-                self.recorder.note(now, Fact::Worked { since });
-            }
-        }
-    }
-
-    fn note_counters_if_due<I: IntoIterator<Item = (&'static str, u64)>>(&mut self, counters: impl FnOnce() -> I) {
-        let now = self.clock.now();
-        if now >= self.counters_due {
-            self.counters_due = now + COUNTERS_EVERY;
-            for (name, value) in counters() {
-                self.recorder.note(now, Fact::Counter { name, value });
-            }
-        }
-    }
 }

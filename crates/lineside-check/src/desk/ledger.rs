@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use lineside_workload::{Change, FOREVER, MARGIN, Nanos, Plan, Process, Span, Spans, Stamp};
 
+use super::seen::{Delivery, Notice, Progress};
+use super::slot::{Slot, label};
 use super::stopwatch::Class;
-use super::{Delivery, Notice, Progress, Slot, label};
 use crate::record::{Holding, Hole, SubscriberRecord, Visit, Witness};
-use crate::violation::Breach;
+use crate::violation::{Breach, stream_name};
 
 /// While a stream's slot is in use, the slot and not the visit knows the next number.
 #[derive(Debug)]
@@ -220,7 +221,7 @@ impl Ledger {
             return index;
         };
         if seq > visit.next {
-            let (first, last, name) = (visit.next, seq - 1, crate::judge::stream_name(&self.plan, stream));
+            let (first, last, name) = (visit.next, seq - 1, stream_name(&self.plan, stream));
             self.flag(Breach::SilentGap, now, format_args!("{first}..{last} on {name} were passed over"));
             self.record.holes.push(Hole { visit: index, first, last: Some(last), at: now, noticed: false });
         }

@@ -5,18 +5,21 @@
 
 mod ledger;
 mod screen;
+mod seen;
+mod slot;
 mod stopwatch;
 
 use std::sync::Arc;
 
 use lineside_workload::{FOREVER, Nanos, Plan, Stamp};
-use serde::{Deserialize, Serialize};
 
 use self::ledger::Ledger;
 pub(crate) use self::screen::LONG_ALARM;
 use self::screen::{LIMIT, Screen};
+pub use self::seen::{Delivery, Notice, Progress};
+use self::slot::{Slot, label};
+use self::stopwatch::Stopwatch;
 pub(crate) use self::stopwatch::{CURRENT, interval_length, slice_length};
-use self::stopwatch::{Class, Stopwatch};
 use crate::record::{PUNCTUAL, SubscriberRecord, Visit};
 use crate::violation::Breach;
 
@@ -31,64 +34,6 @@ pub struct Checker {
     stopwatch: Stopwatch,
     ledger: Box<Ledger>,
     screen: Screen,
-}
-
-/// A message, as the application got it.
-#[derive(Clone, Copy, Debug)]
-pub struct Delivery<'a> {
-    /// The publisher's name.
-    pub publisher: &'a str,
-    /// Its epoch.
-    pub epoch: u64,
-    /// The topic's name.
-    pub topic: &'a str,
-    /// The message's number in its stream.
-    pub seq: u64,
-    /// Its bytes.
-    pub payload: &'a [u8],
-    /// How old the bus said that it was.
-    pub age: Nanos,
-}
-
-/// A loss notice, as the application got it.
-#[derive(Clone, Copy, Debug)]
-pub struct Notice<'a> {
-    /// The publisher's name.
-    pub publisher: &'a str,
-    /// Its epoch.
-    pub epoch: u64,
-    /// The stream's name, which is its topic's.
-    pub stream: &'a str,
-    /// The first number lost.
-    pub first: u64,
-    /// The last, or None for all the rest of the epoch.
-    pub last: Option<u64>,
-}
-
-/// Running totals, for a live display.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    /// Messages.
-    pub delivered: u64,
-    /// Loss notices.
-    pub notices: u64,
-    /// Violations that the subscriber could see for itself.
-    pub violations: u64,
-    /// That of the last message.
-    pub latest_latency: Nanos,
-}
-
-/// What the ledger expects of a stream's next messages. The default expects nothing.
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(align(32))]
-struct Slot {
-    /// The [`label`] they will have.
-    label: u64,
-    next: u64,
-    /// Those scheduled from here on may be of another class.
-    until: Nanos,
-    class: Class,
-    visit: u32,
 }
 
 impl Checker {
@@ -187,20 +132,4 @@ impl Checker {
             ..record
         }
     }
-}
-
-/// A hash of whose message this claims to be. Comparing the names themselves would chase four pointers.
-#[inline]
-fn label(message: Delivery, stamp: Stamp) -> u64 {
-    let stir = |hash: u64, word: u64| (hash.rotate_left(29) ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-    let with_name = |hash: u64, name: &str| {
-        let (name, hash) = (name.as_bytes(), stir(hash, name.len() as u64));
-        match name.last_chunk() {
-            Some(last) => {
-                name.as_chunks().0.iter().chain([last]).fold(hash, |hash, word| stir(hash, u64::from_le_bytes(*word)))
-            }
-            None => name.iter().fold(hash, |hash, &byte| stir(hash, byte.into())),
-        }
-    };
-    with_name(message.epoch, message.publisher) ^ with_name(!u64::from(stamp.life), message.topic).rotate_left(32)
 }

@@ -7,9 +7,9 @@ use std::ops::Range;
 use lineside_workload::{FOREVER, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, Timetable, seconds};
 
 use super::lives::{Life, next_crash};
-use super::{World, stream_name};
+use super::world::World;
 use crate::record::{Holding, Hole, SubscriberRecord, Visit};
-use crate::violation::{Breach, Violations};
+use crate::violation::{Breach, Violations, stream_name};
 
 /// What one life of a subscriber comes to.
 pub(super) struct Audit<'a> {

@@ -3,10 +3,10 @@
 use lineside_workload::{Effect, MILLISECOND, Nanos, Process, Span, Spans, nanos, seconds};
 
 use super::audit::Audit;
-use super::{World, stream_name};
+use super::world::World;
 use crate::desk::LONG_ALARM;
 use crate::record::{Claim, PublisherRecord};
-use crate::violation::{Breach, Violations};
+use crate::violation::{Breach, Violations, stream_name};
 
 /// A quiet topic lags by a heartbeat and a round trip, so behind a longer link it may rightly be called behind.
 const LONG_LINK: Nanos = 20 * MILLISECOND;

@@ -6,7 +6,7 @@ use lineside_workload::{Plan, Process, SECOND, START, Span, Spans, seconds};
 use rayon::prelude::*;
 
 use super::audit::Audit;
-use super::{BATCH, World};
+use super::world::{BATCH, World};
 use crate::desk::slice_length;
 use crate::histogram::Sketch;
 use crate::record::Run;

@@ -7,6 +7,7 @@ mod load;
 mod recovery;
 mod score;
 mod stability;
+mod world;
 
 use std::collections::HashSet;
 
@@ -14,39 +15,14 @@ use lineside_workload::{Effect, FOREVER, MARGIN, Nanos, Plan, Process, SECOND, S
 use rayon::prelude::*;
 
 use self::audit::Audit;
-use self::lives::{Life, next_crash};
+use self::lives::next_crash;
 use self::score::Scores;
 pub use self::stability::{Hold, verdict_time_s};
+use self::world::{BATCH, World};
 use crate::physics::Physics;
 use crate::record::{PublisherRecord, Run, SubscriberRecord};
 use crate::report::{ProcessReport, Report};
 use crate::violation::{Breach, Violations};
-
-/// Fewer items than twice this are not worth waking other threads for.
-const BATCH: usize = 16;
-
-/// What is true of a run whatever any one subscriber saw.
-struct World<'a> {
-    plan: &'a Plan,
-    ended: Nanos,
-    /// By publisher.
-    lives: Vec<Vec<Life>>,
-    /// By publisher: whether as many lives are known as the plan has.
-    has_every_life: Vec<bool>,
-    /// By publisher.
-    impaired: Vec<Spans>,
-}
-
-impl<'a> World<'a> {
-    fn new(plan: &'a Plan, ended: Nanos, publishers: &[PublisherRecord], desks: &[SubscriberRecord]) -> Self {
-        let lives = lives::lives(plan, publishers, desks);
-        let planned =
-            |publisher| plan.lives(Process::Publisher(publisher)).iter().filter(|life| life.from < ended).count();
-        let has_every_life =
-            lives.iter().enumerate().map(|(publisher, known)| known.len() >= planned(publisher)).collect();
-        World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment() }
-    }
-}
 
 /// Whether a subscriber has nothing more to wait for. Once all have, the run may end.
 pub fn is_settled(plan: &Plan, publishers: &[PublisherRecord], record: &SubscriberRecord) -> bool {
@@ -150,11 +126,6 @@ fn report(plan: &Plan, run: &Run, stability_with: Option<Hold>) -> Report {
     load::add_traffic(&mut report, &world, &audits, run);
     report.stability = stability_with.map(|hold| stability::judge(&world, &physics, &audits, run, &report, hold));
     report
-}
-
-pub(crate) fn stream_name(plan: &Plan, stream: usize) -> String {
-    let stream = plan.streams[stream];
-    format!("{} from {}", plan.topics[stream.topic].name, plan.publishers[stream.publisher].name)
 }
 
 fn check_publishers(world: &World, run: &Run) -> Violations {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use lineside_workload::{Effect, FOREVER, FaultEntry, MARGIN, Nanos, Plan, Process, Span, Spans, seconds};
 
-use super::World;
 use super::audit::Audit;
+use super::world::World;
 use crate::desk::CURRENT;
 use crate::physics::Physics;
 use crate::report::FaultReport;

@@ -4,9 +4,10 @@ use fastrand::Rng;
 use lineside_proto::Purpose;
 use lineside_workload::{self as workload, Effect, Nanos, Plan, START, Span, Target};
 
-use crate::chance;
-use crate::costs::Traffic;
+use crate::chance::chance;
+use crate::layout::LEAST_DELAY;
 use crate::time::{Phases, micros, millis};
+use crate::traffic::Traffic;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -71,7 +72,7 @@ impl Link {
             let nanos_per_byte = 8.0 / latest(|link| link.gbit).unwrap_or(gbit);
             let depth = latest(|link| link.buffer_kib).unwrap_or(buffer_kib) * 1024.0 * nanos_per_byte;
             let delay = micros(latest(|link| link.delay_us).unwrap_or(network.delay_us));
-            Shape { nanos_per_byte, depth: depth as Nanos, delay: delay.max(Self::LEAST_DELAY) }
+            Shape { nanos_per_byte, depth: depth as Nanos, delay: delay.max(LEAST_DELAY) }
         };
         let active_at = |at| (0..faults.len()).filter(|&index| faults[index].1.contains(at)).collect();
         let before = |span: Span| Span { from: span.from, until: span.from };
@@ -88,9 +89,6 @@ impl Link {
             overflowed: 0,
         }
     }
-
-    /// Hosts run side by side for as long as no packet can pass between them, so no link may be instant.
-    pub const LEAST_DELAY: Nanos = 1_000;
 
     /// Offers a packet at `now`, which never goes back. `arrive` is told when each copy, if any, reaches the far end.
     #[inline]

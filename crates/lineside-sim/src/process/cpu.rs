@@ -1,55 +1,9 @@
-//! A process's one core, and what its work is charged.
+//! A process's one core, and its clock.
 
-use std::fmt;
-
-use lineside_check::CpuCosts;
 use lineside_proto::Instant;
 use lineside_workload::{Nanos, START};
 
 use crate::Options;
-
-/// What work costs a simulated process, in nanoseconds of its core.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Charges {
-    /// For each packet read from a socket.
-    pub receive_ns: f64,
-    /// For each packet sent.
-    pub send_ns: f64,
-    /// For each message published or delivered.
-    pub message_ns: f64,
-    /// For each byte that passes through repair coding.
-    pub coded_byte_ns: f64,
-    /// Each time that an idle process is woken, by a packet or a timer. A busy one never pays it.
-    pub wake_ns: f64,
-}
-
-impl Default for Charges {
-    /// The cost of coding is that of `lineside-field` with AVX2.
-    fn default() -> Self {
-        Self { receive_ns: 2000.0, send_ns: 3000.0, message_ns: 100.0, coded_byte_ns: 0.04, wake_ns: 0.0 }
-    }
-}
-
-impl From<Charges> for CpuCosts {
-    fn from(Charges { receive_ns, send_ns, message_ns, .. }: Charges) -> Self {
-        Self { receive_ns, send_ns, message_ns }
-    }
-}
-
-impl fmt::Display for Charges {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [receive, send, message] = [self.receive_ns, self.send_ns, self.message_ns].map(|ns| ns / 1e3);
-        let coded = self.coded_byte_ns;
-        write!(
-            f,
-            "{receive} µs a packet received, {send} µs a packet sent, {message} µs a message, {coded} ns a byte coded"
-        )?;
-        if self.wake_ns > 0.0 {
-            write!(f, ", {} µs to wake", self.wake_ns / 1e3)?;
-        }
-        Ok(())
-    }
-}
 
 pub(super) struct Cpu {
     /// When the work begun so far is finished.

@@ -9,9 +9,9 @@ use lineside_workload::Nanos;
 
 use super::cpu::Cpu;
 use super::sockets::Sockets;
-use crate::costs::checker_purpose;
 use crate::network::{Datagram, PacketStore};
 use crate::time::Agenda;
+use crate::traffic::checker_purpose;
 
 /// How many packets a driver reads from one socket, or sends, before it turns to other work.
 pub(super) const BATCH: usize = 64;

@@ -17,7 +17,6 @@ use lineside_workload::{
     self as workload, Effect, FOREVER, MILLISECOND, Nanos, Plan, START, Spans, Target, nanos, seconds,
 };
 
-pub use self::cpu::Charges;
 use self::cpu::Cpu;
 use self::desk::Desk;
 use self::feed::Feed;
@@ -26,9 +25,10 @@ pub(crate) use self::io::Outbox;
 use self::shared_loss::SharedLosses;
 pub(crate) use self::shared_spill::SharedSpill;
 use self::sockets::Sockets;
+use crate::chance::chance;
 use crate::network::{Datagram, PacketCopy, PacketStore, socket_address};
+use crate::options::{Options, settings};
 use crate::time::Phases;
-use crate::{Options, chance};
 
 const MEMORY_SAMPLE_EVERY: Nanos = 200 * MILLISECOND;
 
@@ -102,7 +102,7 @@ impl Process {
             usage: Usage::new(who),
             history: Box::new(History {
                 plan: plan.clone(),
-                settings: crate::settings(plan, options),
+                settings: settings(plan, options),
                 who,
                 host,
                 slot,

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-use crate::chance;
+use crate::chance::chance;
 
 pub(super) struct Dice(Rng);
 

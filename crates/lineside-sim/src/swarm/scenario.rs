@@ -8,7 +8,8 @@ use std::ops::RangeInclusive;
 
 use fastrand::Rng;
 
-use crate::{Conditions, chance};
+use crate::Conditions;
+use crate::chance::chance;
 
 /// The text of the workload file for `seed`.
 pub fn scenario(seed: u64) -> String {

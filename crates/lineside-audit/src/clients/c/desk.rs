@@ -3,7 +3,8 @@
 use anyhow::Result;
 
 use super::handles::Subscriber;
-use crate::clients::{Client, Desk, POLL_TIMEOUT};
+use crate::clients::client::{Client, POLL_TIMEOUT};
+use crate::clients::role::Desk;
 use crate::record::Fact;
 
 pub(in crate::clients) fn run(client: &mut Client, settings: &[(String, String)], desk: &Desk) -> Result<()> {

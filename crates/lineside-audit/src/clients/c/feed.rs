@@ -6,7 +6,7 @@ use rand::{Rng, RngCore};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::handles::Publisher;
-use crate::clients::Client;
+use crate::clients::client::Client;
 use crate::record::{Fact, MS, Micros, SECOND, Source};
 
 const NAME: &str = "steady";

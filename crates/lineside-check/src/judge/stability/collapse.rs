@@ -5,8 +5,8 @@ use lineside_workload::{FOREVER, START, Span, Spans, seconds};
 use super::offer::Offer;
 use super::terms::Terms;
 use crate::desk::interval_length;
-use crate::judge::World;
 use crate::judge::audit::Audit;
+use crate::judge::world::World;
 
 /// The share of their best that deliveries must keep.
 const KEPT: f64 = 0.9;

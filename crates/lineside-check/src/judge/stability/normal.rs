@@ -6,8 +6,8 @@ use super::offer::Offer;
 use super::terms::Terms;
 use crate::desk::interval_length;
 use crate::histogram::Histogram;
-use crate::judge::World;
 use crate::judge::audit::Audit;
+use crate::judge::world::World;
 use crate::record::Run;
 use crate::usage::TICK;
 

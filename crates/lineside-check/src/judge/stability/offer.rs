@@ -2,8 +2,8 @@
 
 use lineside_workload::Span;
 
-use crate::judge::World;
 use crate::judge::audit::Audit;
+use crate::judge::world::World;
 
 /// What was scheduled in a span, by publishers that were alive, on topics that desks held in the middle of it.
 #[derive(Default)]

@@ -9,9 +9,9 @@ use lineside_workload::{Effect, FOREVER, Fault, MARGIN, Nanos, Process, SECOND, 
 use rayon::prelude::*;
 
 use super::terms::Terms;
-use crate::judge::BATCH;
 use crate::judge::audit::{Audit, Lost};
 use crate::judge::recovery::{behind, catch_up};
+use crate::judge::world::BATCH;
 
 /// A message must be saved if it has this long left in the window when the trouble ends.
 const TIME_TO_SAVE: Nanos = SECOND;

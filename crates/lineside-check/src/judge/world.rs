@@ -1,0 +1,32 @@
+//! What all of the judge's parts start from.
+
+use lineside_workload::{Nanos, Plan, Process, Spans};
+
+use super::lives::{self, Life};
+use crate::record::{PublisherRecord, SubscriberRecord};
+
+/// Fewer items than twice this are not worth waking other threads for.
+pub(super) const BATCH: usize = 16;
+
+/// What is true of a run whatever any one subscriber saw.
+pub(super) struct World<'a> {
+    pub plan: &'a Plan,
+    pub ended: Nanos,
+    /// By publisher.
+    pub lives: Vec<Vec<Life>>,
+    /// By publisher: whether as many lives are known as the plan has.
+    pub has_every_life: Vec<bool>,
+    /// By publisher.
+    pub impaired: Vec<Spans>,
+}
+
+impl<'a> World<'a> {
+    pub fn new(plan: &'a Plan, ended: Nanos, publishers: &[PublisherRecord], desks: &[SubscriberRecord]) -> Self {
+        let lives = lives::lives(plan, publishers, desks);
+        let planned =
+            |publisher| plan.lives(Process::Publisher(publisher)).iter().filter(|life| life.from < ended).count();
+        let has_every_life =
+            lives.iter().enumerate().map(|(publisher, known)| known.len() >= planned(publisher)).collect();
+        World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment() }
+    }
+}

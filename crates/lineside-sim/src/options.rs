@@ -1,0 +1,54 @@
+//! How a simulation is run, and what its bus is told.
+
+use std::time::Duration;
+
+use lineside_proto::Settings;
+use lineside_workload::{Nanos, Plan};
+
+use crate::charges::Charges;
+use crate::limits::Limits;
+
+/// How to run a simulation.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How many threads to use. It changes nothing but the time taken.
+    pub threads: usize,
+    /// What each process pays for its work.
+    pub charges: Charges,
+    /// Replaces the bus's default for [`Settings::held_bytes`], which small workloads would never reach.
+    pub held_bytes: Option<usize>,
+    /// Desks share one copy of what their holds and rings keep beyond this. It changes only the memory and time taken.
+    pub unshared_bytes: usize,
+    /// A sleeping process's timers fire only at multiples of this, as a real one's are late. With 0 they are exact.
+    pub timer_tick: Nanos,
+    /// A packet takes as much of a socket's buffer as Linux would allocate for it, and not just its own length.
+    pub kernel_sockets: bool,
+    /// When to give up.
+    pub limits: Limits,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            threads: 1,
+            charges: Charges::default(),
+            held_bytes: None,
+            unshared_bytes: 2 << 20,
+            timer_tick: 0,
+            kernel_sockets: false,
+            limits: Limits::default(),
+        }
+    }
+}
+
+/// All that a workload may tell the bus.
+pub(crate) fn settings(plan: &Plan, options: &Options) -> Settings {
+    let defaults = Settings::default();
+    Settings {
+        window: Duration::from_nanos(plan.window as u64),
+        groups: plan.network.group_budget(),
+        max_datagram: plan.network.max_datagram(),
+        held_bytes: options.held_bytes.unwrap_or(defaults.held_bytes),
+        ..defaults
+    }
+}
