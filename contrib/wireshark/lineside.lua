@@ -11,8 +11,8 @@ local MAGIC, VERSION, SEALED = 0x4c, 3, 0xe5
 local COPY = 0x80
 
 -- Layouts, as in crates/lineside-proto/src/wire. A field is "name type", and is filtered as lineside.name.
--- A type is an encoding or another layout. Before it, ? marks an optional field, * a list that ends the datagram,
--- and # a list that follows its length in bytes.
+-- A type is an encoding or another layout. Before it, ? marks an optional field, ! one that is
+-- there only after a 2, * a list that ends the datagram, and # a list that follows its length in bytes.
 local layouts = {
     Lane = { "group number", "number number", "listeners number", "sent_at time" },
     Data = { "lane Lane", "patience ?time", "record *record" },
@@ -25,10 +25,11 @@ local layouts = {
     Route = { "branch number", "trunk ?number" },
     StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route" },
     Heartbeat = {
-        "bus tag", "name text", "uptime time", "unsent_for time", "window time", "leaving_in ?time", "topics number",
-        "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
+        "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
+        "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
         "is_giving_way flag", "is_hurried flag", "first_stream number", "stream_state *StreamState",
     },
+    StateSummary = { "snapshot_topics number", "complete_topics ?number" },
     Move = { "still number", "newest number" },
     Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
     Report = { "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "behind_by ?time" },
@@ -36,12 +37,16 @@ local layouts = {
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number" },
     Lookup = { "token tag", "first_topic number" },
-    CatalogEntry = { "topic text", "stream number", "stream_name ?text" },
+    CatalogEntry = { "topic text", "stream number", "is_of_snapshots !flag", "stream_name ?text" },
     Catalog = { "first_topic number", "more flag", "entry *CatalogEntry" },
     Since = { "stream number", "uptime time", "rewind time" },
     Locate = { "token tag", "nonce tag", "topics number", "since *Since" },
     Start = { "stream number", "seq number" },
     Located = { "nonce tag", "start *Start" },
+    SnapshotNeed = { "stream number", "since_change number" },
+    SnapshotRequest = { "token tag", "need *SnapshotNeed" },
+    Snapshot = { "stream number", "first_seq number", "until_seq number", "since_change number", "through_change number", "expires_at time" },
+    SnapshotOffer = { "snapshot *Snapshot" },
 
     Knock = { "bus tag", "padding rest" },
     SizeProbe = { "token tag" },
@@ -72,7 +77,7 @@ local kinds = {
     [21] = { "Locate" }, [22] = { "Located" }, [23] = { "Digest" },
     [24] = { "Knock" }, [25] = { "Greeting", "Heartbeat" }, [26] = { "SizeProbe" }, [27] = { "Filler" },
     [28] = { "Fragment" },
-    [32] = { "Fetch" }, [33] = { "Replay" },
+    [32] = { "Fetch" }, [33] = { "Replay" }, [40] = { "SnapshotRequest" }, [41] = { "SnapshotOffer" },
     [48] = { "Inquiry" }, [49] = { "Status" },
 }
 
@@ -102,7 +107,7 @@ end
 
 for _, layout in pairs(layouts) do
     for place, line in ipairs(layout) do
-        local name, mark, type = line:match("^(%S+) ([?*#]?)(%S+)$")
+        local name, mark, type = line:match("^(%S+) ([?!*#]?)(%S+)$")
         layout[place] = { name = name, mark = mark, type = type }
         field(name, type)
     end
@@ -221,6 +226,11 @@ function read_layout(reader, tree, layout)
             local len = take_count(reader)
             local list_end = reader.at + len
             while reader.at < list_end do read_field(reader, tree, spec) end
+        elseif spec.mark == "!" then
+            if reader.at < reader.tvb:len() and reader.tvb(reader.at, 1):uint() == 2 then
+                take(reader, 1)
+                read_field(reader, tree, spec)
+            end
         elseif spec.mark == "" or take_count(reader) == 1 then
             read_field(reader, tree, spec)
         end

@@ -68,6 +68,7 @@ counters! {
             messages_published: "Messages accepted.",
             bytes_published: "Payload bytes accepted.",
             window_full: "Messages refused because the window was at its cap.",
+            snapshot_messages: "Values written to the window for watchers that lacked the state.",
             data_sent: "Packets of live messages.",
             parity_sent: "Repairs sent before anyone asked.",
             repairs_sent: "Repairs sent in answer to NAKs.",

@@ -21,6 +21,14 @@ pub enum Error {
     MessageTooLarge { bytes: usize, limit: usize },
     #[error("the window is full at {limit_bytes} bytes: publish more slowly, raise its cap or shorten it")]
     WindowFull { limit_bytes: usize },
+    #[error("topic number {id} keeps state: use put and delete")]
+    KeepsState { id: u32 },
+    #[error("topic number {id} keeps no state: declare it as one that does, or use publish")]
+    KeepsNoState { id: u32 },
+    #[error("a key of {bytes} bytes is refused: it must have from 1 to 255")]
+    BadKey { bytes: usize },
+    #[error("the state is full at {limit_bytes} bytes: delete some keys, or raise `state_bytes`")]
+    StateFull { limit_bytes: usize },
     #[error("the publisher is closed")]
     Closed,
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::{Epoch, Seq, TopicId};
+use crate::{Epoch, Seq, TopicId, TopicKind};
 
 /// The next thing that happened on the bus, as far as this subscriber's topics go. Later versions may add
 /// kinds and fields, and an application can skip those that it does not know.
@@ -61,6 +61,8 @@ pub struct Message<'a> {
     pub topic: &'a str,
     /// The topic's number within the source's epoch: a cheap key for caches.
     pub topic_id: TopicId,
+    /// Whether the payload is the application's own, or a change to keyed state.
+    pub kind: TopicKind,
     /// The stream that orders it, which is named as the topic unless the publisher declared otherwise.
     pub stream: &'a str,
     /// Its number in that stream.
@@ -74,7 +76,7 @@ pub struct Message<'a> {
 impl<'a> Message<'a> {
     /// For tests and recordings. Its other fields are zero.
     pub fn new(source: Source<'a>, topic: &'a str, stream: &'a str, seq: Seq, payload: &'a [u8]) -> Self {
-        Self { source, topic, topic_id: TopicId(0), stream, seq, payload, age: Duration::ZERO }
+        Self { source, topic, topic_id: TopicId(0), kind: TopicKind::Plain, stream, seq, payload, age: Duration::ZERO }
     }
 }
 

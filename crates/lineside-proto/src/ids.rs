@@ -50,6 +50,30 @@ impl Group {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TopicId(pub u32);
 
+impl TopicId {
+    /// For a topic that keeps state, the topic of its snapshots, which is declared just before it.
+    pub(crate) fn snapshots(self) -> Self {
+        Self(self.0.wrapping_sub(1))
+    }
+
+    /// For a topic of snapshots, the topic whose state they show.
+    pub fn changes(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// What a topic's messages are.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum TopicKind {
+    /// Whatever the application makes of them.
+    #[default]
+    Plain,
+    /// Changes to keyed state. The topic is a stream of its own.
+    State,
+    /// The values that such a topic had at some time. They are never sent live, and no subscription selects them.
+    Snapshots,
+}
+
 /// A stream's number within one epoch, from 0 in order of declaration.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u32);
@@ -57,6 +81,11 @@ pub struct StreamId(pub u32);
 impl StreamId {
     pub(crate) fn index(self) -> usize {
         self.0 as usize
+    }
+
+    /// For a stream of snapshots, the stream whose state they show.
+    pub(crate) fn changes(self) -> Self {
+        Self(self.0 + 1)
     }
 }
 

@@ -16,7 +16,7 @@ use crate::wire::{
     Body, Catalog, Figures, Heartbeat, Hello, Inquiry, List, ListenerState, Lookup, Malformed, Needs, Packet, Report,
     StreamState, Tag,
 };
-use crate::{Epoch, Error, Instant, MAX_TOPICS, Purpose, Settings, StreamId, Transmit, topic};
+use crate::{Epoch, Error, Instant, MAX_TOPICS, Purpose, Settings, StreamId, TopicKind, Transmit, topic};
 
 const ASK_INTERVAL: Duration = ms(500);
 /// Until a publisher has told us everything once.
@@ -67,6 +67,8 @@ pub struct Sighting {
     pub typical_loss_ppm: u32,
     /// How many topics it has declared.
     pub topic_count: u32,
+    /// How many of those only carry snapshots of others.
+    pub snapshot_topics: u32,
     /// Those of its topics whose names are known so far.
     pub topics: Vec<Topic>,
     /// Its streams, as of the last heartbeat that listed each.
@@ -84,6 +86,8 @@ pub struct Sighting {
 pub struct Topic {
     /// Its name.
     pub name: String,
+    /// What its messages are.
+    pub kind: TopicKind,
     /// Its stream.
     pub stream: StreamId,
     /// That stream's name.
@@ -183,6 +187,7 @@ impl Observer {
                 window: Duration::ZERO,
                 typical_loss_ppm: 0,
                 topic_count: 0,
+                snapshot_topics: 0,
                 topics: Vec::new(),
                 streams: BTreeMap::new(),
                 round_trip: None,
@@ -229,7 +234,7 @@ impl Watch {
         sighting.is_closed = beat.leaving_in.is_some();
         sighting.window = beat.window;
         sighting.typical_loss_ppm = beat.typical_loss_ppm;
-        sighting.topic_count = beat.topics;
+        (sighting.topic_count, sighting.snapshot_topics) = (beat.topics, beat.topics - beat.live_topics());
         // Only a publisher that has shown itself to be real may take more than a little memory.
         if self.token.is_some() {
             sighting.streams.extend((beat.first_stream.0..MAX_TOPICS as u32).map(StreamId).zip(beat.streams));
@@ -243,7 +248,12 @@ impl Watch {
         topics.extend(entries.map_while(|entry| {
             let stream_name = entry.stream_name.unwrap_or(entry.topic);
             topic::check_topic(entry.topic).and(topic::check_topic(stream_name)).ok()?;
-            Some(Topic { name: entry.topic.to_owned(), stream: entry.stream, stream_name: stream_name.to_owned() })
+            Some(Topic {
+                name: entry.topic.to_owned(),
+                kind: entry.kind,
+                stream: entry.stream,
+                stream_name: stream_name.to_owned(),
+            })
         }));
     }
 

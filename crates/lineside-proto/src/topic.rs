@@ -60,7 +60,8 @@ pub fn matches(pattern: &str, topic: &str) -> bool {
     tokens.next().is_none()
 }
 
-pub(crate) fn has_wildcard(pattern: &str) -> bool {
+/// Whether a checked pattern can select more than one topic.
+pub fn has_wildcard(pattern: &str) -> bool {
     pattern.contains(['*', '>'])
 }
 

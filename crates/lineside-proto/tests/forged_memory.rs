@@ -100,6 +100,7 @@ impl Victim {
             let names = [0, 1, 2].map(|n| format!("{:0200}", first_topic + n));
             let entry = |n: usize| CatalogEntry {
                 topic: &names[n],
+                kind: Default::default(),
                 stream: StreamId(first_topic + n as u32),
                 stream_name: Some(&names[n + 1]),
             };

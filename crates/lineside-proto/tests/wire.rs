@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use lineside_proto::wire::*;
-use lineside_proto::{Epoch, Group, Position, StreamId, TopicId};
+use lineside_proto::{Epoch, Group, Position, StreamId, TopicId, TopicKind};
 
 const EPOCH: Epoch = Epoch(0x0807_0605_0403_0201);
 const TOKEN: Tag = Tag(0xa1a2_a3a4_a5a6_a7a8);
@@ -105,6 +105,7 @@ fn heartbeat() {
         window: us(10_000_000),
         leaving_in: Some(us(500)),
         topics: 4,
+        state: Rare(None),
         message_bytes: 100,
         typical_loss_ppm: 10_000,
         spread_percent: 50,
@@ -122,7 +123,10 @@ fn heartbeat() {
                   ac 02  14  05 00  01 06 01 07
                   00  00  06 01 07  00";
     is_written_as(Body::Heartbeat(heartbeat.clone()), 16, fields);
-    is_written_as(Body::Greeting(heartbeat), 25, fields);
+    is_written_as(Body::Greeting(heartbeat.clone()), 25, fields);
+    let state = Rare(Some(StateSummary { snapshot_topics: 1, complete_topics: Some(3) }));
+    let fields = fields.replace("e2 04  01", "e2 04  02 01 01 03  01");
+    is_written_as(Body::Heartbeat(Heartbeat { state, ..heartbeat }), 16, &fields);
 }
 
 #[test]
@@ -174,11 +178,20 @@ fn a_copy_differs_only_in_the_top_bit_of_its_kind() {
 fn lookup_and_catalog() {
     is_written_as(Body::Lookup(Lookup { token: TOKEN, first_topic: 4 }), 19, "TOKEN  04");
     let entries = list(&[
-        CatalogEntry { topic: "a", stream: StreamId(2), stream_name: None },
-        CatalogEntry { topic: "b.c", stream: StreamId(3), stream_name: Some("b") },
+        CatalogEntry { topic: "a", kind: TopicKind::State, stream: StreamId(2), stream_name: None },
+        CatalogEntry { topic: "b.c", kind: TopicKind::Plain, stream: StreamId(3), stream_name: Some("b") },
     ]);
     let catalog = Catalog { first_topic: 4, more: true, entries };
-    is_written_as(Body::Catalog(catalog), 20, "04  01   01 61  02  00   03 62 2e 63  03  01 01 62");
+    is_written_as(Body::Catalog(catalog), 20, "04  01   01 61  02  02 00  00   03 62 2e 63  03  01 01 62");
+}
+
+#[test]
+fn snapshot_request_and_offer() {
+    let needs = list(&[SnapshotNeed { stream: StreamId(2), since: 300 }]);
+    is_written_as(Body::SnapshotRequest(SnapshotRequest { token: TOKEN, needs }), 40, "TOKEN   02  ac 02");
+    let snapshots =
+        list(&[Snapshot { stream: StreamId(2), first: 1, until: 9, since: 300, through: 301, expires_at: us(500) }]);
+    is_written_as(Body::SnapshotOffer(SnapshotOffer { snapshots }), 41, "02  01  09  ac 02  ad 02  f4 03");
 }
 
 #[test]

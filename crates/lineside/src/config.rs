@@ -55,6 +55,8 @@ pub struct Config {
     pub window: Duration,
     /// The most memory a publisher's window may take. When it is reached, `publish` fails.
     pub window_bytes: usize,
+    /// The most memory a publisher's keyed state may take. When it is reached, a `put` that needs more fails.
+    pub state_bytes: usize,
     /// The most memory a subscriber may spend on messages that wait behind a gap. The rest is fetched again.
     pub held_bytes: usize,
     /// How long a closing publisher stays to answer requests for repair.
@@ -85,6 +87,7 @@ impl Default for Config {
             max_datagram: protocol.max_datagram,
             window: protocol.window,
             window_bytes: protocol.window_bytes,
+            state_bytes: lineside_state::DEFAULT_STATE_BYTES,
             held_bytes: protocol.held_bytes,
             close_linger: protocol.close_linger,
             behind_after: protocol.behind_after,
@@ -110,6 +113,7 @@ impl Config {
         "max_datagram",
         "window",
         "window_bytes",
+        "state_bytes",
         "held_bytes",
         "close_linger",
         "behind_after",
@@ -156,6 +160,7 @@ impl Config {
             "max_datagram" => self.max_datagram = size()?,
             "window" => self.window = duration()?,
             "window_bytes" => self.window_bytes = size()?,
+            "state_bytes" => self.state_bytes = size()?,
             "held_bytes" => self.held_bytes = size()?,
             "close_linger" => self.close_linger = duration()?,
             "behind_after" => self.behind_after = duration()?,
@@ -302,6 +307,7 @@ mod tests {
             max_datagram: 8972,
             window: Duration::from_millis(2500),
             window_bytes: 123_456_789,
+            state_bytes: 5 << 20,
             held_bytes: 7 << 20,
             close_linger: Duration::from_secs(2),
             behind_after: Duration::from_millis(400),

@@ -23,6 +23,9 @@
 //! # Ok::<(), lineside::Error>(())
 //! ```
 //!
+//! A topic can also keep state, which a desk that starts late is given first: see [`Publisher::put`], [`Watcher`] and
+//! [`LiveMap`].
+//!
 //! The protocol itself is in `lineside-proto`. This crate gives it sockets, a clock and, for a publisher, a thread.
 //! Warnings, such as a socket buffer that is too small, go to [`tracing`].
 
@@ -37,6 +40,7 @@ mod departures;
 mod envelope;
 mod error;
 mod link;
+mod live_map;
 mod load;
 mod moment;
 pub mod observer;
@@ -48,17 +52,21 @@ mod subscriber;
 #[allow(unsafe_code)]
 mod sys;
 pub mod transport;
+mod watcher;
 
 pub use addresses::Addresses;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use lineside_proto::{
     Behind, Cause, Counter, Current, Deafness, Epoch, Error as ProtocolError, Event, Events, Freshness, Loss,
-    MAX_MESSAGE_BYTES, Message, PublisherCounters, Seq, Source, SubscriberCounters, SubscriptionId, TopicId,
+    MAX_MESSAGE_BYTES, Message, PublisherCounters, Seq, Source, SubscriberCounters, SubscriptionId, TopicId, TopicKind,
 };
+pub use lineside_state::{Change, Changes, Entry, Lapse, MAX_KEY_BYTES, Origin, Status, Update, WatchId};
+pub use live_map::{LiveMap, Record};
 pub use moment::Moment;
 pub use peers::Peer;
 pub use ports::Ports;
 pub use publisher::Publisher;
 pub use subscriber::{Batch, Subscriber};
 pub use transport::SocketCounters;
+pub use watcher::Watcher;

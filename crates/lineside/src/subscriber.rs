@@ -167,6 +167,28 @@ impl Subscriber {
         self.protocol.memory_bytes()
     }
 
+    pub(crate) fn protocol(&self) -> &proto::Subscriber {
+        &self.protocol
+    }
+
+    /// With the events that were lent consumed. A poll must follow.
+    pub(crate) fn protocol_mut(&mut self, now: Instant) -> &mut proto::Subscriber {
+        self.take_back_events(now);
+        &mut self.protocol
+    }
+
+    /// Changes its subscriptions.
+    pub(crate) fn change<T>(&mut self, now: Instant, change: impl FnOnce(&mut proto::Subscriber) -> T) -> T {
+        let outcome = change(self.protocol_mut(now));
+        self.wake_by(now);
+        outcome
+    }
+
+    /// Makes the descriptor readable by this time, until the next poll.
+    pub(crate) fn wake_by(&self, at: Instant) {
+        self.descriptor.wake_at(|| self.descriptor.alarm_at.get().map_or(at, |set| set.min(at)));
+    }
+
     fn pending(&self) -> usize {
         self.protocol.events(Instant::default()).len()
     }

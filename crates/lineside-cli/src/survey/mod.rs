@@ -9,6 +9,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use anyhow::Result;
+use lineside::TopicKind;
 use lineside::observer::{Figures, Observer, Sighting};
 use lineside::{Addresses, Config};
 use serde::Serialize;
@@ -144,7 +145,7 @@ impl Publisher {
             },
             uptime_s: now.uptime.as_secs_f64(),
             window_s: now.window.as_secs_f64(),
-            topics: now.topic_count,
+            topics: now.topic_count - now.snapshot_topics,
             groups: now.streams.values().flat_map(|it| it.route.lanes()).collect::<BTreeSet<_>>().len(),
             typical_loss: f64::from(now.typical_loss_ppm) / 1e6,
             desks: now.figures.map(|it| it.listeners),
@@ -176,7 +177,7 @@ impl Rates {
 
 impl Topic {
     fn all_of(now: &Sighting, before: Option<&Sighting>, addresses: Addresses) -> impl Iterator<Item = Self> {
-        now.topics.iter().filter_map(move |topic| {
+        now.topics.iter().filter(|topic| topic.kind != TopicKind::Snapshots).filter_map(move |topic| {
             let state = now.streams.get(&topic.stream)?;
             let rate = before.filter(|before| before.uptime < now.uptime).and_then(|before| {
                 let messages = state.newest.saturating_sub(before.streams.get(&topic.stream)?.newest);

@@ -3,7 +3,7 @@
 //! Each part imports only from those after it: `presence` sends heartbeats and names, `catch_up` answers fetches,
 //! `mapping` puts streams onto groups, `live` sends and mends packets, and `window` keeps the messages. Beneath them,
 //! `audience` knows who is listening, and the `scheduler` says whose packet goes next. `unicast` passes finished
-//! datagrams on to those whom they would not reach.
+//! datagrams on to those whom they would not reach. `snapshots` knows which messages make up a topic's state.
 
 mod audience;
 mod catch_up;
@@ -11,6 +11,7 @@ mod live;
 mod mapping;
 mod presence;
 mod scheduler;
+mod snapshots;
 mod unicast;
 mod window;
 
@@ -26,13 +27,14 @@ use self::live::{BlockTime, Lanes};
 use self::mapping::Map;
 use self::presence::{Announcer, Catalog, Digest, HeartbeatTimer, RateLimiter, Replies, Reply, StatusCache};
 use self::scheduler::{Answer, Scheduler};
+use self::snapshots::Snapshots;
 use self::unicast::{Copies, Roster, Splitter};
 use self::window::Window;
 use crate::time::ms;
-use crate::wire::{self, Body, Heartbeat, Knock, List, Packet, Pressure, Route, StreamState, Tag, Welcome};
+use crate::wire::{self, Body, Heartbeat, Knock, List, Packet, Pressure, Rare, Route, StreamState, Tag, Welcome};
 use crate::{
     Destination, Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId,
-    TopicId, Transmit, topic,
+    TopicId, TopicKind, Transmit, topic,
 };
 
 /// A publisher younger than this has yet to hear who else is on the bus.
@@ -54,6 +56,7 @@ pub struct Publisher {
     catalog: Catalog,
     announcer: Announcer,
     window: Window,
+    snapshots: Snapshots,
     map: Map,
     lanes: Lanes,
     block_time: BlockTime,
@@ -99,6 +102,7 @@ impl Publisher {
             catalog: Catalog::default(),
             announcer: Announcer::new(now, epoch),
             window: Window::new(now, &settings),
+            snapshots: Snapshots::default(),
             map: Map::new(now, name, &settings),
             lanes: Lanes::new(now, epoch, &settings),
             block_time: BlockTime::new(now),
@@ -135,12 +139,67 @@ impl Publisher {
         let ids = self.catalog.declare(now, stream, topics)?;
         if self.catalog.stream_names().len() > self.window.stream_count() {
             self.window.add_stream();
-            self.map.add_stream(&mut self.lanes);
+            self.map.add_stream(false, &mut self.lanes);
         }
         if self.announcer.has_news(&self.catalog) {
             self.heartbeat_timer.hurry();
         }
         Ok(ids)
+    }
+
+    /// Declares a topic that keeps state, or finds one that is already declared. It takes two topic numbers.
+    pub fn declare_state(&mut self, now: Instant, topic: &str) -> Result<TopicId, Error> {
+        if let Some(id) = self.catalog.find(topic).filter(|&id| self.kind_of(id) == Some(TopicKind::State)) {
+            return Ok(id);
+        }
+        if self.life != Life::Open {
+            return Err(Error::Closed);
+        }
+        let id = self.catalog.declare_state(now, topic)?;
+        self.snapshots.add(self.snapshot_stream(id), id);
+        self.window.add_snapshot_stream();
+        self.window.add_stream();
+        self.map.add_stream(true, &mut self.lanes);
+        self.map.add_stream(false, &mut self.lanes);
+        self.heartbeat_timer.hurry();
+        Ok(id)
+    }
+
+    /// Says that its topics now hold the whole of its state. Until then no snapshot is offered.
+    pub fn mark_complete(&mut self) {
+        self.snapshots.mark_complete(self.catalog.topic_count());
+        self.heartbeat_timer.hurry();
+    }
+
+    /// The topics of which some subscriber needs a newer snapshot than there is.
+    pub fn wanted_snapshots(&self) -> impl Iterator<Item = TopicId> {
+        self.snapshots.wanted()
+    }
+
+    /// Begins a snapshot of a topic that keeps state. Changes may go on until it is finished.
+    pub fn begin_snapshot(&mut self, now: Instant, topic: TopicId) {
+        self.snapshots.begin(self.snapshot_stream(topic), now - self.born_at + self.settings.window, &self.window);
+    }
+
+    /// Adds a message to the snapshot that has been begun. It is sent only to those who fetch it.
+    pub fn add_to_snapshot(&mut self, now: Instant, topic: TopicId, payload: &[u8]) {
+        self.window.append_snapshot(now, self.snapshot_stream(topic), topic.snapshots(), payload);
+        self.counters.snapshot_messages += 1;
+    }
+
+    /// From now on the snapshot is offered.
+    pub fn finish_snapshot(&mut self, now: Instant, topic: TopicId) {
+        self.snapshots.finish(self.snapshot_stream(topic), now - self.born_at, &self.window);
+    }
+
+    /// The memory that snapshots occupy, which does not count against `window_bytes`.
+    pub fn snapshot_bytes(&self) -> usize {
+        self.window.snapshot_bytes()
+    }
+
+    /// What a declared topic's messages are.
+    pub fn kind_of(&self, topic: TopicId) -> Option<TopicKind> {
+        self.catalog.kind_of(topic)
     }
 
     /// Adds a message to the window. Nothing that any subscriber does affects this call.
@@ -164,7 +223,8 @@ impl Publisher {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(Error::MessageTooLarge { bytes: payload.len(), limit: MAX_MESSAGE_BYTES });
         }
-        let stream = self.catalog.stream_of(topic).ok_or(Error::UnknownTopic { id: topic.0 })?;
+        let stream = self.catalog.stream_of(topic).filter(|_| self.kind_of(topic) != Some(TopicKind::Snapshots));
+        let stream = stream.ok_or(Error::UnknownTopic { id: topic.0 })?;
         let seq =
             self.window.append(published_at, stream, topic, payload).inspect_err(|_| self.counters.window_full += 1)?;
         self.counters.messages_published += 1;
@@ -277,7 +337,12 @@ impl Publisher {
 
     /// The memory that messages occupy.
     pub fn memory_bytes(&self) -> usize {
-        self.window.bytes()
+        self.window.bytes() + self.window.snapshot_bytes()
+    }
+
+    fn snapshot_stream(&self, topic: TopicId) -> StreamId {
+        assert_eq!(self.kind_of(topic), Some(TopicKind::State), "only state has snapshots");
+        self.catalog.stream_of(topic.snapshots()).expect("they are declared together")
     }
 
     #[inline]
@@ -362,6 +427,10 @@ impl Publisher {
             Body::Locate(locate) if locate.token == token => {
                 self.replies.push(from, Reply::located(now, self.born_at, &locate, &self.catalog, &self.window))
             }
+            Body::SnapshotRequest(request) if request.token == token => {
+                let snapshots = self.snapshots.offer(now - self.born_at, &request);
+                snapshots.is_empty() || self.replies.push(from, Reply::Snapshots(snapshots))
+            }
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
                 self.lanes.handle_nak(now, from, &nak, self.audience.charge_nak(now, from), &mut self.counters);
@@ -389,6 +458,7 @@ impl Publisher {
             | Body::Nak(_)
             | Body::Fetch(_)
             | Body::Inquiry(_)
+            | Body::SnapshotRequest(_)
             | Body::SizeProbe(_) => {
                 return self.counters.dropped_bad_token += 1;
             }
@@ -401,7 +471,7 @@ impl Publisher {
         if beat.bus.0 != self.settings.bus_tag() {
             self.counters.dropped_foreign += 1;
         } else if beat.name != self.name {
-            self.map.group_range.overhear(now, beat.name, beat.topics);
+            self.map.group_range.overhear(now, beat.name, beat.live_topics());
             if beat.uptime < NEWCOMER {
                 self.heartbeat_timer.hurry();
             }
@@ -447,7 +517,8 @@ impl Publisher {
         self.lanes.forget_old_packets(now);
         self.audience.take_census(now);
         self.roster.update_prices(now - self.born_at);
-        if self.map.tend(now, now - self.born_at, self.catalog.topic_count(), &self.audience, &mut self.lanes) {
+        let live_topics = self.catalog.topic_count() - self.snapshots.count();
+        if self.map.tend(now, now - self.born_at, live_topics, &self.audience, &mut self.lanes) {
             self.heartbeat_timer.hurry();
         }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
@@ -493,6 +564,7 @@ impl Publisher {
             window: self.settings.window,
             leaving_in: if let Life::Lingering { until } = self.life { Some(until - now) } else { None },
             topics: self.catalog.topic_count(),
+            state: Rare(self.snapshots.summary()),
             message_bytes: self.mean_message_bytes(),
             typical_loss_ppm: self.audience.typical_loss_ppm(),
             spread_percent: self.lanes.spread_percent(),

@@ -45,7 +45,8 @@ impl<'a> Iterator for Events<'a> {
             QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
                 let (topic, stream) = feed.directory().names(topic_id);
                 let (payload, age) = (&self.payloads[payload.clone()], feed.survey.clock.age(self.now, stamp.uptime()));
-                Event::Message(Message { source, topic, topic_id, stream, seq: Seq(seq), payload, age })
+                let kind = feed.directory().kind(topic_id);
+                Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
             }
             QueuedEvent::Loss { stream, first, last, cause } => {
                 let stream = feed.directory().stream_name(stream);

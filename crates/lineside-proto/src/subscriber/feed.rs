@@ -12,14 +12,14 @@ use super::freshness::Monitor;
 use super::live::{Backoff, Lanes, LossMeter, Workbench};
 use super::path::Path;
 use super::presence::{Contact, Directory, EarlyNames, Listened, Liveness, NameLookup, RequestTimeout, Standing};
-use super::streams::{EpochNotices, GRACE, Locator, QueuedEvent, Stream, Streams, Survey};
+use super::streams::{EpochNotices, GRACE, Locator, QueuedEvent, SnapshotRequests, Stream, Streams, Survey};
 use crate::time::ms;
 use crate::tuning::{CROWD_SPAN, DEAF_AFTER, OUTAGE, STEP};
 use crate::wire::{
-    Body, Catalog, Heartbeat, LaneHeader, List, Needs, Reader, Record, Report, ShadowEcho, SizeProbe, Stamp, Tag,
-    Welcome, Writer,
+    Body, Catalog, Heartbeat, LaneHeader, List, Needs, Reader, Record, Report, ShadowEcho, SizeProbe, Stamp,
+    StateSummary, Tag, Welcome, Writer,
 };
-use crate::{Epoch, Instant, Purpose, Source, TopicId, Transmit, peers};
+use crate::{Epoch, Instant, Purpose, Source, TopicId, TopicKind, Transmit, peers};
 
 /// Rates drift, so the choice between trunk and branches is made again this often.
 const RETUNE_INTERVAL: Duration = ms(200);
@@ -37,6 +37,8 @@ pub(super) struct Feed {
     pub survey: Survey,
     pub path: Path,
     bus: Tag,
+    pub state: Option<StateSummary>,
+    pub snapshots: SnapshotRequests,
     /// Something has come during its silence, so it is worth a hello.
     has_stirred: bool,
     /// Whether we want something of it, and it is in a hurry.
@@ -82,6 +84,8 @@ impl Feed {
             survey: Survey::default(),
             path: Path::default(),
             bus: beat.bus,
+            state: None,
+            snapshots: SnapshotRequests::new(),
             has_stirred: false,
             is_hurried: false,
             backlog: 0,
@@ -111,6 +115,14 @@ impl Feed {
     #[inline]
     pub fn directory(&self) -> &Directory {
         &self.streams.directory
+    }
+
+    pub fn streams(&self) -> &Streams {
+        &self.streams
+    }
+
+    pub fn may_lack_wanted_names(&self) -> bool {
+        self.streams.name_scan.may_lack_wanted(self.directory().topic_count(), self.lookup.declared)
     }
 
     pub fn is_over(&self) -> bool {
@@ -181,7 +193,12 @@ impl Feed {
                 self.locator.handle_located(&located, &mut self.streams, &mut desk.sink());
                 self.follow_up(now, desk);
             }
+            Body::SnapshotOffer(offer) => {
+                self.snapshots.handle_offer(now, &offer, &mut self.streams, &mut desk.sink());
+                self.follow_up(now, desk);
+            }
             Body::Nak(_)
+            | Body::SnapshotRequest(_)
             | Body::Hello(_)
             | Body::Lookup(_)
             | Body::Locate(_)
@@ -213,6 +230,13 @@ impl Feed {
         }
     }
 
+    pub fn want_snapshot(&mut self, now: Instant, topic: TopicId, since: Option<u64>, desk: &mut Desk) {
+        if self.standing == Standing::Current && self.directory().kind(topic) == TopicKind::State {
+            self.snapshots.set(now, topic.snapshots(), since, &mut self.streams, &mut desk.sink());
+            self.wake_at = now;
+        }
+    }
+
     /// Another epoch of its name has been alive at the same time.
     pub fn note_twin(&mut self, now: Instant, desk: &mut Desk) {
         if !std::mem::replace(&mut self.notices.has_twin, true) {
@@ -230,6 +254,7 @@ impl Feed {
     /// Settles every stream for good.
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         if self.standing == Standing::Current {
+            self.snapshots.end(&mut self.streams, &mut desk.sink());
             self.streams.end(&self.contact, self.liveness.is_leaving(), &mut desk.sink());
             if self.lacks_names() {
                 self.notices.tell_of_end(QueuedEvent::LossOfUnnamed, &mut desk.inbox);
@@ -259,8 +284,10 @@ impl Feed {
         if self.is_over() {
             return;
         }
+        self.snapshots.review(now, &self.contact, &mut self.streams, &mut desk.sink());
+        self.wake_at = self.wake_at.min(self.snapshots.deadline());
         if self.liveness.is_leaving() && self.standing == Standing::Current {
-            let is_complete = !self.lacks_names() && self.streams.are_complete();
+            let is_complete = !self.lacks_names() && self.snapshots.is_empty() && self.streams.are_complete();
             if is_complete || self.liveness.has_left(now) {
                 return self.end(now, desk);
             }
@@ -354,9 +381,14 @@ impl Feed {
         self.survey.worst_lag(now, pattern, &self.streams)
     }
 
+    pub fn lag_of_topic(&self, now: Instant, topic: TopicId) -> Option<Duration> {
+        self.survey.lag_of(now, topic, self.directory(), self.streams.all())
+    }
+
     /// Whether a message that is waiting is still wanted, or else old enough to be owed.
     pub fn still_owes(&self, now: Instant, topic: TopicId, stamp: Stamp) -> bool {
-        self.directory().is_wanted(topic) || self.survey.clock.age(now, stamp.uptime()) > GRACE
+        let is_of_snapshot = self.directory().kind(topic) == TopicKind::Snapshots;
+        is_of_snapshot || self.directory().is_wanted(topic) || self.survey.clock.age(now, stamp.uptime()) > GRACE
     }
 
     pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
@@ -385,6 +417,7 @@ impl Feed {
                 self.catch_up.fetcher.deadline(),
                 self.lookup.deadline(),
                 self.locator.deadline(),
+                self.snapshots.deadline(),
             ];
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
         }
@@ -490,6 +523,9 @@ impl Feed {
         }
         if !self.is_over() {
             self.lookup.declared = self.lookup.declared.max(beat.topics);
+            if self.state.is_none_or(|state| state.complete_topics.is_none()) {
+                self.state = beat.state.0.or(self.state);
+            }
             self.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
             self.backoff.block_time = beat.block_time;
             self.catch_up.hear_block_time(beat.block_time, beat.is_giving_way);
@@ -554,7 +590,7 @@ impl Feed {
     }
 
     /// Whether its topics may have moved on without us.
-    fn is_stale(&self) -> bool {
+    pub fn is_stale(&self) -> bool {
         self.liveness.is_silent() || self.request_timeout.has_expired()
     }
 
@@ -597,6 +633,9 @@ impl Feed {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
         if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, desk.topic_room, buffer) {
+            return Some((len, Purpose::Control));
+        }
+        if let Some(len) = self.snapshots.poll(now, (epoch, token), &self.contact, &self.streams, buffer) {
             return Some((len, Purpose::Control));
         }
         Some((self.poll_fetch(now, token, desk, buffer)?, Purpose::Fetch))

@@ -14,6 +14,7 @@ mod live;
 mod mapping;
 mod path;
 mod presence;
+mod state_source;
 mod streams;
 mod succession;
 
@@ -33,6 +34,7 @@ use self::live::Ring;
 use self::mapping::Groups;
 use self::path::{Path, Reassembly};
 use self::presence::{RESERVED_NAMES, Reading, Standing};
+pub use self::state_source::StateSource;
 use self::streams::{Hold, Inbox, JoinPoint, Subscriptions};
 use crate::peers::Peers;
 use crate::time::ms;
@@ -41,7 +43,7 @@ use crate::tuning::STEP;
 use crate::wire::{self, Body, Heartbeat, Packet, Service, Tag};
 use crate::{
     Deafness, Epoch, Error, Freshness, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
-    Transmit, topic,
+    TopicId, Transmit, topic,
 };
 
 /// Epochs known at once. When the table is nearly full, the one silent for longest is ended and forgotten.
@@ -72,6 +74,7 @@ pub struct Subscriber {
     timers: Timers,
     reviewed_at: Instant,
     reading: Reading,
+    listened: Duration,
     monitor: Monitor,
     hearing: Hearing,
     is_hurried: bool,
@@ -92,6 +95,7 @@ impl Subscriber {
             timers: Timers::default(),
             reviewed_at: now,
             reading: Reading::new(now),
+            listened: Duration::ZERO,
             monitor: Monitor::new(now, settings.behind_after),
             hearing: Hearing::default(),
             is_hurried: false,
@@ -145,6 +149,25 @@ impl Subscriber {
     /// Looks for publishers at these addresses too, by unicast, in place of any given before.
     pub fn set_peers(&mut self, addresses: &[SocketAddrV4]) {
         self.peers.set(addresses);
+    }
+
+    /// The epochs that it knows of which keep state.
+    pub fn state_sources(&self) -> impl Iterator<Item = StateSource<'_>> {
+        self.feeds.iter().flatten().filter(|feed| feed.state.is_some()).map(StateSource)
+    }
+
+    /// Gives up any snapshot of a topic that keeps state. With `since`, asks for one that was begun after that change.
+    /// Its messages come as events, and [`StateSource::snapshot_through`] says when they all have.
+    pub fn want_snapshot(&mut self, now: Instant, epoch: Epoch, topic: TopicId, since: Option<u64>) {
+        if let Some((slot, Some(feed))) = self.slots.get(&epoch).map(|&slot| (slot, &mut self.feeds[slot])) {
+            feed.want_snapshot(now, topic, since, &mut self.desk);
+            self.timers.set(slot, feed.deadline());
+        }
+    }
+
+    /// For how long it has been running and has read all that came.
+    pub fn listened(&self) -> Duration {
+        self.listened
     }
 
     /// Takes in a datagram from any group or peer.
@@ -221,6 +244,12 @@ impl Subscriber {
             [feed.lag_of(now, pattern), unnamed.filter(|&lag| self.monitor.is_too_much(lag))]
         });
         lags.flatten().max().map(|lag| Freshness { lag, is_behind: self.monitor.is_too_much(lag) })
+    }
+
+    /// The same for one topic of one epoch, and cheaper.
+    pub fn freshness_of(&self, now: Instant, epoch: Epoch, topic: TopicId) -> Option<Freshness> {
+        let lag = self.feeds[*self.slots.get(&epoch)?].as_ref()?.lag_of_topic(now, topic)?;
+        Some(Freshness { lag, is_behind: self.monitor.is_too_much(lag) })
     }
 
     /// Runs timers, which may add events, and writes a request, if any is due, into a buffer of `max_datagram` bytes.
@@ -327,6 +356,7 @@ impl Subscriber {
         self.desk.inbox.review();
         self.desk.hold.review();
         let read = self.reading.take();
+        self.listened += read.length;
         let claims = self.feeds.iter_mut().flatten().map(Feed::reckon_debt).sum();
         let is_overloaded = self.feeds.iter().flatten().any(|feed| feed.has_just_left_lanes(now));
         let debts = self.feeds.iter().flatten().filter(|feed| !feed.is_over()).map(Feed::debt);

@@ -209,6 +209,25 @@ impl<'a, T: Field<'a>> Field<'a> for Option<T> {
     }
 }
 
+/// A field that takes no room when it is absent: 2 and the value, or nothing. A flag must follow it, which is never 2.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rare<T>(pub Option<T>);
+
+impl<'a, T: Field<'a>> Field<'a> for Rare<T> {
+    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let Some(rest) = reader.0.strip_prefix(&[2]) else { return Ok(Self(None)) };
+        reader.0 = rest;
+        reader.get().map(Some).map(Self)
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        if let Some(value) = &self.0 {
+            writer.put_bytes(&[2]);
+            writer.put(value);
+        }
+    }
+}
+
 impl Field<'_> for Position {
     fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         Ok(Self { seq: reader.get()?, piece: reader.get()? })

@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use super::codec::{as_number, layout};
-use super::{Field, List, Malformed, Needs, Reader, Service, Tag, Writer};
-use crate::{Group, StreamId};
+use super::{Field, List, Malformed, Needs, Rare, Reader, Service, StateSummary, Tag, Writer};
+use crate::{Group, StreamId, TopicKind};
 
 layout! {
     /// Sent to the control group for as long as the publisher lives, so that discovery never fades.
@@ -21,6 +21,8 @@ layout! {
         pub unsent_for: Duration,
         /// How long messages stay repairable.
         pub window: Duration,
+        /// Present if it keeps state.
+        pub state: Rare<StateSummary>,
         /// Present once the publisher has closed and sent everything: how much longer it will answer.
         pub leaving_in: Option<Duration>,
         /// How many topics it has declared.
@@ -41,6 +43,13 @@ layout! {
         pub first_stream: StreamId,
         /// Consecutive streams.
         pub streams: List<'a, StreamState>,
+    }
+}
+
+impl Heartbeat<'_> {
+    /// How many of its topics are not of snapshots.
+    pub fn live_topics(&self) -> u32 {
+        self.topics.saturating_sub(self.state.0.map_or(0, |state| state.snapshot_topics))
     }
 }
 
@@ -183,8 +192,22 @@ layout! {
         pub topic: &'a str,
         /// Its stream.
         pub stream: StreamId,
+        /// What its messages are.
+        pub kind: TopicKind,
         /// That stream's name, if it is not the topic's.
         pub stream_name: Option<&'a str>,
+    }
+}
+
+/// Nothing for a plain topic, and otherwise a flag that says whether it is of snapshots.
+impl Field<'_> for TopicKind {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let Rare(is_of_snapshots) = reader.get()?;
+        Ok(is_of_snapshots.map_or(Self::Plain, |it| if it { Self::Snapshots } else { Self::State }))
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&Rare((*self != Self::Plain).then_some(*self == Self::Snapshots)));
     }
 }
 

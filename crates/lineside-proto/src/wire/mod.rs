@@ -9,12 +9,13 @@ mod discovery;
 mod lane;
 mod malformed;
 mod record;
+mod snapshot;
 mod stamp;
 mod status;
 mod unicast;
 
 pub use catch_up::{Fetch, Replay, ShadowEcho, Want};
-pub use codec::{Field, List, Reader, Tag, Writer};
+pub use codec::{Field, List, Rare, Reader, Tag, Writer};
 pub use digest::{Digest, Move};
 pub use discovery::{
     Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Pressure, Report, Route, Since, Start,
@@ -24,6 +25,7 @@ pub use lane::{Data, LaneHeader, Nak, Parity, Rest};
 pub use malformed::{Malformed, VERSION};
 pub use record::Record;
 pub(crate) use record::{payload_room, piece_bytes};
+pub use snapshot::{Snapshot, SnapshotNeed, SnapshotOffer, SnapshotRequest, StateSummary};
 pub use stamp::Stamp;
 pub(crate) use stamp::Step;
 pub use status::{Figures, Inquiry, ListenerState, Status};
@@ -115,6 +117,10 @@ bodies! {
     32 => Fetch(Fetch<'a>),
     /// Messages from the window, for one subscriber.
     33 => Replay(Replay<'a>),
+    /// Asks for snapshots of keyed state.
+    40 => SnapshotRequest(SnapshotRequest<'a>),
+    /// Which messages to fetch for them.
+    41 => SnapshotOffer(SnapshotOffer<'a>),
     /// Asks a publisher how things are.
     48 => Inquiry(Inquiry),
     /// Its figures, and its worst listeners.

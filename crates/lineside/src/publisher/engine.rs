@@ -8,8 +8,9 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use lineside_proto::{self as proto, Instant, Purpose, Seq, TopicId};
+use lineside_state::{Change, Keeper};
 
-use super::intake::{Intake, Tray};
+use super::intake::{Intake, Room, Tray};
 use super::repeater::Repeater;
 use super::rhythm::{ROUND, Sleep};
 use crate::clock::{self, Alarm};
@@ -31,6 +32,7 @@ struct OwnCacheLines<T>(T);
 
 struct Core {
     protocol: proto::Publisher,
+    keeper: Keeper,
     repeater: Repeater,
     /// The intake's other tray.
     tray: Tray,
@@ -57,17 +59,25 @@ impl Core {
     fn store_tray(&mut self) {
         self.tray.empty(|published_at, topic, payload| {
             self.now = self.now.max(published_at);
-            let outcome = self.protocol.publish_queued(self.now, published_at, topic, payload);
-            outcome.expect("the intake takes only what the window accepts");
+            let outcome = if self.keeper.keeps(topic) {
+                self.keeper.change((self.now, published_at), &mut self.protocol, topic, payload)
+            } else {
+                self.protocol.publish_queued(self.now, published_at, topic, payload)
+            };
+            outcome.expect("the intake takes only what the window and the state accept");
         });
+    }
+
+    fn room(&self) -> Room {
+        Room { window: self.protocol.sure_room(), state: self.keeper.sure_room() }
     }
 }
 
 impl Engine {
-    pub(super) fn new(link: Link, protocol: proto::Publisher, now: Instant) -> Result<Self> {
+    pub(super) fn new(link: Link, protocol: proto::Publisher, keeper: Keeper, now: Instant) -> Result<Self> {
         Ok(Self {
             link: link.into(),
-            core: Mutex::new(Core { protocol, repeater: Repeater::new(now), tray: Tray::default(), now }),
+            core: Mutex::new(Core { protocol, keeper, repeater: Repeater::new(now), tray: Tray::default(), now }),
             intake: OwnCacheLines(Mutex::new(Intake::new(now))),
             alarm: Alarm::new()?,
         })
@@ -80,8 +90,26 @@ impl Engine {
             return Ok(seq);
         }
         drop(intake);
-        self.change(|protocol, intake, now| {
+        self.change_state(|keeper, protocol, intake, now| {
+            if keeper.keeps(topic) {
+                return Err(proto::Error::KeepsState { id: topic.0 });
+            }
             protocol.publish(now, topic, payload).inspect(|&seq| intake.bypassed(topic, seq))
+        })
+    }
+
+    pub(super) fn put(&self, topic: TopicId, change: Change<'_>) -> Result<Seq> {
+        let bytes = change.check()?;
+        let (mut intake, now) = (self.intake(), clock::now());
+        if let Some(seq) = intake.offer_change(now, topic, change, bytes) {
+            intake.rhythm.published(now, &self.alarm);
+            return Ok(seq);
+        }
+        drop(intake);
+        let mut payload = Vec::with_capacity(bytes);
+        change.write(&mut payload);
+        self.change_state(|keeper, protocol, intake, now| {
+            keeper.change((now, now), protocol, topic, &payload).inspect(|&seq| intake.bypassed(topic, seq))
         })
     }
 
@@ -90,13 +118,21 @@ impl Engine {
         &self,
         call: impl FnOnce(&mut proto::Publisher, &mut Intake, Instant) -> Result<T, proto::Error>,
     ) -> Result<T> {
+        self.change_state(|_, protocol, intake, now| call(protocol, intake, now))
+    }
+
+    /// The same, with the keeper of its state.
+    pub(super) fn change_state<T>(
+        &self,
+        call: impl FnOnce(&mut Keeper, &mut proto::Publisher, &mut Intake, Instant) -> Result<T, proto::Error>,
+    ) -> Result<T> {
         let (mut guard, mut intake) = (lock(&self.core), self.intake());
         let core = &mut *guard;
-        intake.hand_over(&mut core.tray, 0);
+        intake.hand_over(&mut core.tray, Room::default());
         core.store_tray();
         let now = core.advance(clock::now());
-        let outcome = call(&mut core.protocol, &mut intake, now);
-        intake.reopen(&core.protocol);
+        let outcome = call(&mut core.keeper, &mut core.protocol, &mut intake, now);
+        intake.reopen(&core.protocol, core.room());
         intake.rhythm.wake_by(core.protocol.next_deadline().max(now + ROUND), &self.alarm);
         Ok(outcome?)
     }
@@ -153,7 +189,8 @@ impl Engine {
             if core.protocol.is_finished(began) {
                 return;
             }
-            let due = if has_more { began } else { core.protocol.next_deadline().max(began + ROUND) };
+            let deadline = core.protocol.next_deadline().min(core.keeper.next_deadline(&core.protocol));
+            let due = if has_more { began } else { deadline.max(began + ROUND) };
             let mut intake = self.intake();
             let waiting_since = intake.waiting_since();
             let sleep = intake.rhythm.plan(began, due, waiting_since, &self.alarm);
@@ -174,6 +211,9 @@ impl Engine {
         let mut core = lock(&self.core);
         self.collect(&mut core, |intake, since| since.is_none_or(|since| intake.rhythm.is_overdue(now, since)));
         let received = if must_read { core.receive(&mut link) } else { 0 };
+        let Core { keeper, protocol, now: told_at, .. } = &mut *core;
+        *told_at = now.max(*told_at);
+        keeper.tend(*told_at, protocol);
         let was_full = send_batch(core, &mut link).is_some();
         link.tend(now);
         was_full || received >= BATCH
@@ -192,7 +232,7 @@ impl Engine {
     /// Moves waiting messages into the window, if `is_time` agrees, and says whether there were any.
     fn collect(&self, core: &mut Core, is_time: impl FnOnce(&mut Intake, Option<Instant>) -> bool) -> bool {
         // `publish` reads the clock under the intake's lock, so whatever comes after this look is younger than `now`.
-        let (room, now) = (core.protocol.sure_room(), clock::now());
+        let (room, now) = (core.room(), clock::now());
         let mut intake = self.intake();
         let since = intake.waiting_since();
         if !is_time(&mut intake, since) {

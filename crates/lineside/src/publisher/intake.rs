@@ -2,9 +2,10 @@
 //!
 //! The protocol spends its time as subscribers ask: on repairs, parity and catch-up. A `publish` that shared its lock
 //! would wait for all that. So the intake numbers messages itself, and takes only as many as the window is sure to
-//! accept.
+//! accept. It is the same with `put`, and the state.
 
-use lineside_proto::{self as proto, Instant, MAX_MESSAGE_BYTES, Seq, TopicId};
+use lineside_proto::{self as proto, Instant, MAX_MESSAGE_BYTES, Seq, TopicId, TopicKind};
+use lineside_state::{Change, Keeper};
 
 use super::rhythm::Rhythm;
 use crate::sys;
@@ -12,11 +13,20 @@ use crate::sys;
 /// Beyond this, `publish` moves the waiting messages into the window itself.
 const MAX_WAITING_BYTES: usize = 4 << 20;
 
+/// How many bytes are sure to be accepted.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Room {
+    pub(super) window: usize,
+    pub(super) state: usize,
+}
+
 /// Messages that have their numbers, but are not yet in the window.
 #[derive(Default)]
 pub(super) struct Tray {
     entries: Vec<Entry>,
     payloads: Vec<u8>,
+    /// What its puts would add to the state if every key were new.
+    state_cost: usize,
 }
 
 struct Entry {
@@ -35,6 +45,7 @@ impl Tray {
             rest = later;
         }
         self.payloads.clear();
+        self.state_cost = 0;
     }
 
     fn cost(&self) -> usize {
@@ -44,9 +55,10 @@ impl Tray {
 
 pub(super) struct Intake {
     tray: Tray,
-    /// The most that the tray's cost may reach.
-    room: usize,
-    stream_of_topic: Vec<usize>,
+    /// The most that the tray's costs may reach.
+    room: Room,
+    /// Each one's stream and kind.
+    topics: Vec<(usize, TopicKind)>,
     newest_of_stream: Vec<u64>,
     pub(super) rhythm: Rhythm,
 }
@@ -54,27 +66,57 @@ pub(super) struct Intake {
 impl Intake {
     pub(super) fn new(now: Instant) -> Self {
         let rhythm = Rhythm::new(now);
-        Self { tray: Tray::default(), room: 0, stream_of_topic: Vec::new(), newest_of_stream: Vec::new(), rhythm }
+        Self { tray: Tray::default(), room: Room::default(), topics: Vec::new(), newest_of_stream: Vec::new(), rhythm }
     }
 
     /// Catches up with direct calls to the protocol, which may have declared topics or used room. The tray is empty.
-    pub(super) fn reopen(&mut self, protocol: &proto::Publisher) {
-        self.room = protocol.sure_room().min(MAX_WAITING_BYTES);
-        while let Some(stream) = protocol.stream_index(TopicId(self.stream_of_topic.len() as u32)) {
-            self.stream_of_topic.push(stream);
+    pub(super) fn reopen(&mut self, protocol: &proto::Publisher, room: Room) {
+        self.room = Room { window: room.window.min(MAX_WAITING_BYTES), ..room };
+        while let topic = TopicId(self.topics.len() as u32)
+            && let Some((stream, kind)) = protocol.stream_index(topic).zip(protocol.kind_of(topic))
+        {
+            self.topics.push((stream, kind));
             self.newest_of_stream.resize(self.newest_of_stream.len().max(stream + 1), 0);
         }
     }
 
     /// Takes a message, unless only the protocol can say whether it is acceptable.
     pub(super) fn offer(&mut self, now: Instant, topic: TopicId, payload: &[u8]) -> Option<Seq> {
-        let stream = *self.stream_of_topic.get(topic.0 as usize)?;
-        let cost = payload.len() + proto::Publisher::MESSAGE_OVERHEAD_BYTES;
-        if payload.len() > MAX_MESSAGE_BYTES || self.tray.cost() + cost > self.room {
+        self.take(now, (topic, TopicKind::Plain), payload.len(), |payloads| payloads.extend_from_slice(payload))
+    }
+
+    /// The same for a change whose payload has so many bytes.
+    pub(super) fn offer_change(
+        &mut self,
+        now: Instant,
+        topic: TopicId,
+        change: Change<'_>,
+        bytes: usize,
+    ) -> Option<Seq> {
+        let state_cost = self.tray.state_cost + change.value.map_or(0, |_| bytes + Keeper::KEY_OVERHEAD_BYTES);
+        if state_cost > self.room.state {
             return None;
         }
-        self.tray.entries.push(Entry { published_at: now, topic, len: payload.len() as u32 });
-        self.tray.payloads.extend_from_slice(payload);
+        let seq = self.take(now, (topic, TopicKind::State), bytes, |payloads| change.write(payloads))?;
+        self.tray.state_cost = state_cost;
+        Some(seq)
+    }
+
+    #[inline]
+    fn take(
+        &mut self,
+        now: Instant,
+        (topic, kind): (TopicId, TopicKind),
+        len: usize,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<Seq> {
+        let (stream, _) = *self.topics.get(topic.0 as usize).filter(|it| it.1 == kind)?;
+        let cost = len + proto::Publisher::MESSAGE_OVERHEAD_BYTES;
+        if len > MAX_MESSAGE_BYTES || self.tray.cost() + cost > self.room.window {
+            return None;
+        }
+        self.tray.entries.push(Entry { published_at: now, topic, len: len as u32 });
+        write(&mut self.tray.payloads);
         // The other thread read this tray last. Taking its memory back on demand would be half the cost of a call.
         sys::prepare_to_write(self.tray.payloads.spare_capacity_mut(), 512);
         sys::prepare_to_write(self.tray.entries.spare_capacity_mut(), 128);
@@ -84,12 +126,13 @@ impl Intake {
 
     /// Takes note of a message that went straight into the window, with no others waiting.
     pub(super) fn bypassed(&mut self, topic: TopicId, seq: Seq) {
-        self.newest_of_stream[self.stream_of_topic[topic.0 as usize]] = seq.0;
+        self.newest_of_stream[self.topics[topic.0 as usize].0] = seq.0;
     }
 
-    /// Exchanges the tray for an empty one. `window_room` does not yet allow for the messages handed over.
-    pub(super) fn hand_over(&mut self, empty: &mut Tray, window_room: usize) {
-        self.room = window_room.saturating_sub(self.tray.cost()).min(MAX_WAITING_BYTES);
+    /// Exchanges the tray for an empty one. `room` does not yet allow for the messages handed over.
+    pub(super) fn hand_over(&mut self, empty: &mut Tray, room: Room) {
+        let window = room.window.saturating_sub(self.tray.cost()).min(MAX_WAITING_BYTES);
+        self.room = Room { window, state: room.state.saturating_sub(self.tray.state_cost) };
         std::mem::swap(&mut self.tray, empty);
     }
 

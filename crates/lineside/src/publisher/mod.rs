@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use lineside_proto::{self as proto, Epoch, Group, PublisherCounters, Seq, TopicId};
+use lineside_state::{Change, Keeper};
 
 use self::engine::Engine;
 use crate::counter_page::CounterPage;
@@ -45,7 +46,7 @@ impl Publisher {
         let protocol = proto::Publisher::new(settings, name, clock::seed()?, now)?;
         let counters = protocol.counters().entries().chain(link.counters().entries());
         let page = CounterPage::new(&config.bus, Some(name), link.transport.local_address(), counters);
-        let engine = Arc::new(Engine::new(link, protocol, now)?);
+        let engine = Arc::new(Engine::new(link, protocol, Keeper::new(config.state_bytes, config.window), now)?);
         let (theirs, name) = (Arc::clone(&engine), name.to_owned());
         let thread = crate::sys::spawn_without_signals("lineside-pub", move || theirs.serve(&name, &arrivals, page))
             .doing("start a thread")?;
@@ -66,6 +67,32 @@ impl Publisher {
     /// the network. A refused message uses up no number.
     pub fn publish(&self, topic: TopicId, payload: &[u8]) -> Result<Seq> {
         self.engine.publish(topic, payload)
+    }
+
+    /// Declares a topic that keeps state: the last value of each key, for desks that start later. It is a stream of its
+    /// own. No watcher is given any of this publisher's state until [`mark_complete`](Self::mark_complete).
+    pub fn declare_state(&self, topic: &str) -> Result<TopicId> {
+        self.engine.change_state(|keeper, protocol, _, now| keeper.declare(now, protocol, topic))
+    }
+
+    /// Gives a key of 1 to 255 bytes a value, and returns the change's number. Like [`publish`](Self::publish) it never
+    /// waits for a subscriber. It fails, and changes nothing, if the state would outgrow [`Config::state_bytes`].
+    pub fn put(&self, topic: TopicId, key: &str, value: &[u8]) -> Result<Seq> {
+        self.engine.put(topic, Change { key, value: Some(value) })
+    }
+
+    /// Deletes a key, whether or not it has a value, and returns the change's number.
+    pub fn delete(&self, topic: TopicId, key: &str) -> Result<Seq> {
+        self.engine.put(topic, Change { key, value: None })
+    }
+
+    /// Says that the state is loaded: what has been put so far is the whole of it. Watchers then drop whatever else they
+    /// hold from an earlier life of this publisher. Call it once, at once if there is nothing to load.
+    pub fn mark_complete(&self) {
+        let _ = self.engine.change(|protocol, _, _| {
+            protocol.mark_complete();
+            Ok(())
+        });
     }
 
     /// Gets memory ready for a window of this size, up to [`Config::window_bytes`]. It is never needed, but until a

@@ -50,12 +50,15 @@ struct Entry {
     route: Route,
     next_route: Option<Route>,
     rate: Rate,
+    /// It is never sent live, and takes the route of the next stream, so that the two share a shadow.
+    is_of_snapshots: bool,
 }
 
 #[derive(Debug)]
 pub(super) struct Map {
     pub group_range: GroupRange,
     streams: Vec<Entry>,
+    live_streams: usize,
     groups: Vec<Group>,
     max_lanes: usize,
     review_at: Instant,
@@ -68,6 +71,7 @@ impl Map {
         Self {
             group_range: GroupRange::new(name, settings.groups),
             streams: Vec::new(),
+            live_streams: 0,
             groups: Vec::new(),
             // A subscriber must be able to list them all in one report.
             max_lanes: (settings.max_datagram / 8).min(MAX_LANES / 2),
@@ -92,11 +96,12 @@ impl Map {
     }
 
     /// Until there is something to know about it, a new stream goes on the next branch in turn.
-    pub fn add_stream(&mut self, lanes: &mut Lanes) {
-        let branch = self.groups.get(self.streams.len() % self.groups.len().max(1));
+    pub fn add_stream(&mut self, is_of_snapshots: bool, lanes: &mut Lanes) {
+        let branch = self.groups.get(self.live_streams % self.groups.len().max(1));
+        self.live_streams += usize::from(!is_of_snapshots);
         let route = branch.map_or(Route::UNDECIDED, |&branch| Route { branch, trunk: None });
         lanes.set_route(StreamId(self.streams.len() as u32), route);
-        self.streams.push(Entry { route, next_route: None, rate: Rate::default() });
+        self.streams.push(Entry { route, next_route: None, rate: Rate::default(), is_of_snapshots });
     }
 
     /// Whether the first map has been made.
@@ -140,7 +145,7 @@ impl Map {
         let ours = self.group_range.groups(now, topics);
         self.groups = ours.into_iter().take(self.max_lanes).collect();
 
-        let sample_size = (REVIEW_EFFORT / self.streams.len().max(1)).clamp(8, Followers::SAMPLE);
+        let sample_size = (REVIEW_EFFORT / self.live_streams.max(1)).clamp(8, Followers::SAMPLE);
         let sample: Vec<_> = audience.listeners().step_by(audience.size().div_ceil(sample_size).max(1)).collect();
         let profiles: Vec<_> = (0..)
             .map(StreamId)
@@ -155,7 +160,7 @@ impl Map {
         let priced = |routes: Vec<Route>| (cost(&routes, &profiles, &judges, audience.size()), routes);
         let (current_cost, current) = priced(self.streams.iter().map(|entry| entry.route).collect());
         // A trunk is a second copy of its streams, which a few listeners may not gain enough from.
-        let [with, without] = [true, false].map(|trunks| priced(layout::lay_out(&profiles, &self.groups, trunks)));
+        let [with, without] = [true, false].map(|trunks| priced(self.lay_out(&profiles, trunks)));
         let (proposed_cost, proposed) = if without.0 < with.0 { without } else { with };
 
         let is_trespassing = current.iter().flat_map(|route| route.lanes()).any(|group| !self.groups.contains(&group));
@@ -167,6 +172,17 @@ impl Map {
             }
         }
         moves
+    }
+
+    fn lay_out(&self, profiles: &[Profile], has_trunks: bool) -> Vec<Route> {
+        let live = profiles.iter().zip(&self.streams).filter(|(_, entry)| !entry.is_of_snapshots);
+        let routes = layout::lay_out(&Vec::from_iter(live.map(|(profile, _)| *profile)), &self.groups, has_trunks);
+        let mut next = 0;
+        Vec::from_iter(self.streams.iter().map(|entry| {
+            let route = routes[next];
+            next += usize::from(!entry.is_of_snapshots);
+            route
+        }))
     }
 }
 

@@ -3,11 +3,12 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::wire::{self, Body, CatalogEntry, List};
-use crate::{Epoch, Error, Instant, MAX_TOPICS, StreamId, TopicId, topic};
+use crate::{Epoch, Error, Instant, MAX_TOPICS, StreamId, TopicId, TopicKind, topic};
 
 #[derive(Debug)]
 struct Topic {
     name: String,
+    kind: TopicKind,
     stream: StreamId,
     declared_at: Instant,
 }
@@ -39,6 +40,10 @@ impl Catalog {
         self.topics.get(topic.0 as usize).map(|topic| topic.stream)
     }
 
+    pub fn kind_of(&self, topic: TopicId) -> Option<TopicKind> {
+        self.topics.get(topic.0 as usize).map(|topic| topic.kind)
+    }
+
     /// Whether the stream exists, and the first `known` topics include all that it had before `time`.
     pub fn was_known_before(&self, stream: StreamId, known: u32, time: Instant) -> bool {
         let are_others_younger = self.topics.get(known as usize).is_none_or(|next| next.declared_at >= time);
@@ -49,6 +54,9 @@ impl Catalog {
     pub fn declare(&mut self, now: Instant, stream: &str, topics: &[&str]) -> Result<Vec<TopicId>, Error> {
         topic::check_topic(stream)?;
         let id = self.stream_ids.get(stream).copied().unwrap_or(StreamId(self.streams.len() as u32));
+        if self.last_topics.get(id.index()).is_some_and(|&last| self.kind_of(last) != Some(TopicKind::Plain)) {
+            return Err(Error::TopicTaken { name: stream.to_owned() });
+        }
         let mut new = HashSet::new();
         for &name in topics {
             topic::check_topic(name)?;
@@ -69,20 +77,40 @@ impl Catalog {
         let mut add = |name: &str| {
             *self.topic_ids.entry(name.to_owned()).or_insert_with(|| {
                 self.last_topics[id.index()] = TopicId(self.topics.len() as u32);
-                self.topics.push(Topic { name: name.to_owned(), stream: id, declared_at: now });
+                self.topics.push(Topic { name: name.to_owned(), kind: TopicKind::Plain, stream: id, declared_at: now });
                 self.last_topics[id.index()]
             })
         };
         Ok(topics.iter().map(|name| add(name)).collect())
     }
 
+    /// Adds a topic of snapshots and then one of changes, each a new stream, and returns the second.
+    pub fn declare_state(&mut self, now: Instant, name: &str) -> Result<TopicId, Error> {
+        topic::check_topic(name)?;
+        if self.topic_ids.contains_key(name) || self.stream_ids.contains_key(name) {
+            return Err(Error::TopicTaken { name: name.to_owned() });
+        }
+        if self.topics.len() + 2 > MAX_TOPICS {
+            return Err(Error::TooManyTopics { limit: MAX_TOPICS });
+        }
+        for kind in [TopicKind::Snapshots, TopicKind::State] {
+            let (topic, stream) = (TopicId(self.topic_count()), StreamId(self.streams.len() as u32));
+            self.topics.push(Topic { name: name.to_owned(), kind, stream, declared_at: now });
+            self.streams.push(name.to_owned());
+            self.last_topics.push(topic);
+            self.topic_ids.insert(name.to_owned(), topic);
+            self.stream_ids.insert(name.to_owned(), stream);
+        }
+        Ok(self.topic_ids[name])
+    }
+
     /// Writes as many names as fit, moving `next` past them. Returns the packet's length.
     pub fn write_page(&self, epoch: Epoch, next: &mut u32, more: bool, buffer: &mut [u8]) -> usize {
         let page = wire::Catalog { first_topic: *next, more, entries: List::default() };
         let mut writer = Body::Catalog(page).start(epoch, buffer);
-        for Topic { name: topic, stream, .. } in self.topics.iter().skip(*next as usize) {
+        for Topic { name: topic, kind, stream, .. } in self.topics.iter().skip(*next as usize) {
             let stream_name = Some(self.streams[stream.index()].as_str()).filter(|name| name != topic);
-            if !writer.try_put(&CatalogEntry { topic, stream: *stream, stream_name }) {
+            if !writer.try_put(&CatalogEntry { topic, kind: *kind, stream: *stream, stream_name }) {
                 break;
             }
             *next += 1;

@@ -7,7 +7,8 @@ use super::Catalog;
 use crate::budget::Budget;
 use crate::publisher::window::Window;
 use crate::wire::{
-    self, Body, Figures, Filler, List, ListenerState, Locate, Located, Rest, Start, Status, Tag, Welcome,
+    self, Body, Figures, Filler, List, ListenerState, Locate, Located, Rest, Snapshot, SnapshotOffer, Start, Status,
+    Tag, Welcome,
 };
 use crate::{Epoch, Instant, Purpose, Transmit};
 
@@ -37,6 +38,7 @@ pub enum Reply {
         figures: Box<Figures>,
         listeners: Vec<ListenerState>,
     },
+    Snapshots(Vec<Snapshot>),
 }
 
 impl Reply {
@@ -99,6 +101,11 @@ impl Replies {
             Reply::Located { nonce, starts } => {
                 let mut writer = Body::Located(Located { nonce, streams: List::default() }).start(epoch, buffer);
                 _ = starts.iter().all(|start| writer.try_put(start));
+                writer.finish()
+            }
+            Reply::Snapshots(snapshots) => {
+                let mut writer = Body::SnapshotOffer(SnapshotOffer { snapshots: List::default() }).start(epoch, buffer);
+                _ = snapshots.iter().all(|snapshot| writer.try_put(snapshot));
                 writer.finish()
             }
             Reply::Status { nonce, figures, listeners } => {

@@ -24,6 +24,9 @@ const MAX_MILESTONES: usize = 64;
 pub(super) struct Window {
     born_at: Instant,
     log: Log,
+    /// Apart from the rest and outside the cap, so that no subscriber's request can make `publish` fail.
+    snapshot_log: Log,
+    snapshot_messages: usize,
     streams: Vec<StreamIndex>,
     messages: usize,
     length: Duration,
@@ -37,6 +40,7 @@ pub(super) struct Window {
 struct StreamIndex {
     /// The number of the message at `addresses[0]`.
     first: u64,
+    is_of_snapshots: bool,
     addresses: VecDeque<Address>,
     /// Of all that it has ever had.
     payload_bytes: u64,
@@ -49,6 +53,8 @@ impl Window {
         Self {
             born_at,
             log: Log::default(),
+            snapshot_log: Log::default(),
+            snapshot_messages: 0,
             streams: Vec::new(),
             messages: 0,
             length: settings.window,
@@ -61,10 +67,20 @@ impl Window {
     pub fn add_stream(&mut self) {
         self.streams.push(StreamIndex {
             first: 1,
+            is_of_snapshots: false,
             addresses: VecDeque::new(),
             payload_bytes: 0,
             milestones: Vec::new(),
         });
+    }
+
+    pub fn add_snapshot_stream(&mut self) {
+        self.add_stream();
+        self.streams.last_mut().expect("it was just added").is_of_snapshots = true;
+    }
+
+    pub fn snapshot_bytes(&self) -> usize {
+        self.snapshot_log.bytes() + self.snapshot_messages * size_of::<Address>()
     }
 
     pub fn stream_count(&self) -> usize {
@@ -105,6 +121,14 @@ impl Window {
         Ok(self.newest(stream))
     }
 
+    /// Stores a message of a snapshot. Its writer bounds those.
+    pub fn append_snapshot(&mut self, now: Instant, stream: StreamId, topic: TopicId, payload: &[u8]) {
+        let index = &mut self.streams[stream.index()];
+        index.addresses.push_back(self.snapshot_log.append(Entry { published_at: now, topic, payload }));
+        index.payload_bytes += payload.len() as u64;
+        self.snapshot_messages += 1;
+    }
+
     /// The number of the stream's last message, or 0.
     pub fn newest(&self, stream: StreamId) -> u64 {
         let index = &self.streams[stream.index()];
@@ -126,10 +150,15 @@ impl Window {
         index.addresses.get(usize::try_from(seq.checked_sub(index.first)?).ok()?).copied()
     }
 
+    #[inline]
+    fn entry(&self, stream: StreamId, address: Address) -> Entry<'_> {
+        if self.streams[stream.index()].is_of_snapshots { &self.snapshot_log } else { &self.log }.get(address)
+    }
+
     /// When a message was published, if it is stored.
     #[inline]
     pub fn published_at(&self, stream: StreamId, seq: u64) -> Option<Instant> {
-        Some(self.log.get(self.address(stream, seq)?).published_at)
+        Some(self.entry(stream, self.address(stream, seq)?).published_at)
     }
 
     /// About how many bytes of a stream are stored, and never none. Streams' rates are in the same proportion.
@@ -139,7 +168,7 @@ impl Window {
 
     /// No less than the streams' weights together, give or take.
     pub fn total_weight(&self) -> f64 {
-        self.bytes().max(1) as f64
+        (self.bytes() + self.snapshot_bytes()).max(1) as f64
     }
 
     /// About how many bytes of a hole have been published.
@@ -185,14 +214,14 @@ impl Window {
 
     /// The bytes from a position to the end of its message.
     fn rest_of(&self, stream: StreamId, from: Position) -> f64 {
-        let stored = self.address(stream, from.seq).map(|address| self.log.get(address).payload.len() as f64);
+        let stored = self.address(stream, from.seq).map(|address| self.entry(stream, address).payload.len() as f64);
         let whole = stored.map_or_else(|| self.mean_bytes(stream), |bytes| bytes + RECORD_OVERHEAD_BYTES);
         (whole - (usize::from(from.piece) * self.piece_bytes) as f64).max(0.0)
     }
 
     /// The piece at a position, if it is stored.
     pub fn record(&self, stream: StreamId, position: Position) -> Option<Record<'_>> {
-        let entry = self.log.get(self.address(stream, position.seq)?);
+        let entry = self.entry(stream, self.address(stream, position.seq)?);
         let pieces = entry.payload.len().div_ceil(self.piece_bytes).max(1) as u16;
         let rest = entry.payload.get(usize::from(position.piece) * self.piece_bytes..)?;
         let bytes = &rest[..rest.len().min(self.piece_bytes)];
@@ -212,32 +241,44 @@ impl Window {
     }
 
     pub fn expire(&mut self, now: Instant) {
-        self.free_before(now - (self.length + GRACE));
+        let edge = now - (self.length + GRACE);
+        self.free_before(edge);
+        if self.snapshot_log.free_before(edge).is_some() {
+            let (start, streams) = (self.snapshot_log.start(), self.streams.iter_mut());
+            self.snapshot_messages -=
+                streams.filter(|it| it.is_of_snapshots).map(|it| it.free_before(start)).sum::<usize>();
+        }
     }
 
     fn first_stored_since(&self, stream: StreamId, time: Instant) -> u64 {
         let index = &self.streams[stream.index()];
-        index.first + index.addresses.partition_point(|&address| self.log.get(address).published_at < time) as u64
+        index.first + index.addresses.partition_point(|&address| self.entry(stream, address).published_at < time) as u64
     }
 
     fn free_before(&mut self, edge: Instant) {
         let Some(freed_through) = self.log.free_before(edge) else { return };
         self.freed_through = Some(freed_through);
         let start = self.log.start();
-        for index in self.streams.iter_mut().filter(|index| index.addresses.front().is_some_and(|&at| at < start)) {
-            let freed = index.addresses.partition_point(|&address| address < start);
-            index.addresses.drain(..freed);
-            if index.addresses.len() < index.addresses.capacity() / 4 {
-                index.addresses.shrink_to(2 * index.addresses.len());
-            }
-            index.first += freed as u64;
-            self.messages -= freed;
+        let has_any = |it: &&mut StreamIndex| !it.is_of_snapshots && it.addresses.front().is_some_and(|&at| at < start);
+        for index in self.streams.iter_mut().filter(has_any) {
+            self.messages -= index.free_before(start);
             index.add_milestone(freed_through);
         }
     }
 }
 
 impl StreamIndex {
+    /// Says how many messages that was.
+    fn free_before(&mut self, start: Address) -> usize {
+        let freed = self.addresses.partition_point(|&address| address < start);
+        self.addresses.drain(..freed);
+        if self.addresses.len() < self.addresses.capacity() / 4 {
+            self.addresses.shrink_to(2 * self.addresses.len());
+        }
+        self.first += freed as u64;
+        freed
+    }
+
     /// When full, forgets the milestone that matters least for its age, so precision fades with time.
     fn add_milestone(&mut self, at: Instant) {
         self.milestones.push((at, self.first));

@@ -3,7 +3,7 @@
 use compact_str::CompactString;
 
 use crate::wire::CatalogEntry;
-use crate::{MAX_TOPICS, StreamId, TopicId, topic};
+use crate::{MAX_TOPICS, StreamId, TopicId, TopicKind, topic};
 
 /// All that the path of a message needs to know about its topic, in half a cache line. A short name is inline.
 #[derive(Debug)]
@@ -12,12 +12,14 @@ struct TopicEntry {
     name: CompactString,
     stream: StreamId,
     is_wanted: bool,
+    kind: TopicKind,
 }
 
 #[derive(Debug)]
 struct StreamEntry {
     name: Box<str>,
     wanted_topics: u32,
+    kind: TopicKind,
 }
 
 #[derive(Debug, Default)]
@@ -40,11 +42,23 @@ impl Directory {
         if self.topics.len() == MAX_TOPICS || entry.stream.index() > self.streams.len() {
             return None;
         }
+        let follows_snapshots = self.topics.last().is_some_and(|last| last.kind == TopicKind::Snapshots);
+        let may_join = |stream: &StreamEntry| (stream.kind, entry.kind) == (TopicKind::Plain, TopicKind::Plain);
+        if follows_snapshots != (entry.kind == TopicKind::State)
+            || !self.streams.get(entry.stream.index()).is_none_or(may_join)
+        {
+            return None;
+        }
         if entry.stream.index() == self.streams.len() {
-            self.streams.push(StreamEntry { name: stream_name.into(), wanted_topics: 0 });
+            self.streams.push(StreamEntry { name: stream_name.into(), wanted_topics: 0, kind: entry.kind });
         }
         self.has_named_streams |= entry.stream.0 != self.topic_count() || stream_name != entry.topic;
-        self.topics.push(TopicEntry { name: entry.topic.into(), stream: entry.stream, is_wanted: false });
+        self.topics.push(TopicEntry {
+            name: entry.topic.into(),
+            stream: entry.stream,
+            is_wanted: false,
+            kind: entry.kind,
+        });
         Some(TopicId(self.topic_count() - 1))
     }
 
@@ -58,6 +72,11 @@ impl Directory {
     #[inline]
     pub fn is_wanted(&self, topic: TopicId) -> bool {
         self.topics.get(topic.0 as usize).is_some_and(|entry| entry.is_wanted)
+    }
+
+    #[inline]
+    pub fn kind(&self, topic: TopicId) -> TopicKind {
+        self.topics.get(topic.0 as usize).map_or(TopicKind::Plain, |entry| entry.kind)
     }
 
     pub fn is_stream_wanted(&self, stream: StreamId) -> bool {
@@ -80,7 +99,8 @@ impl Directory {
     pub fn topics_matching(&self, pattern: &str) -> Vec<TopicId> {
         let is_wild = topic::has_wildcard(pattern);
         let selects = |name: &str| if is_wild { topic::matches(pattern, name) } else { pattern == name };
-        (0..).map(TopicId).zip(&self.topics).filter(|(_, entry)| selects(&entry.name)).map(|(id, _)| id).collect()
+        let selectable = (0..).map(TopicId).zip(&self.topics).filter(|(_, entry)| entry.kind != TopicKind::Snapshots);
+        selectable.filter(|(_, entry)| selects(&entry.name)).map(|(id, _)| id).collect()
     }
 
     /// The names of a topic and of its stream.

@@ -1,7 +1,8 @@
 //! Order and notices, which are the first two promises.
 //!
 //! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
-//! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin and end.
+//! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin and end,
+//! and `snapshots` which messages make up a topic's state.
 
 mod epoch_notices;
 mod hold;
@@ -11,6 +12,7 @@ mod parting;
 mod reorder_buffer;
 mod set;
 mod sink;
+mod snapshots;
 mod stream;
 mod subscriptions;
 mod survey;
@@ -21,6 +23,7 @@ pub(super) use self::inbox::{Inbox, QueuedEvent};
 pub(super) use self::locator::Locator;
 pub(super) use self::set::Streams;
 pub(super) use self::sink::Sink;
+pub(super) use self::snapshots::SnapshotRequests;
 pub(super) use self::stream::{Interest, Stream};
 pub(super) use self::subscriptions::{GRACE, JoinPoint, Subscriptions};
 pub(super) use self::survey::Survey;

@@ -1,5 +1,6 @@
 //! All the streams of one epoch, taken together.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::parting::Partings;
@@ -9,7 +10,7 @@ use crate::subscriber::freshness::PublisherClock;
 use crate::subscriber::mapping::RouteTable;
 use crate::subscriber::presence::{Contact, Directory, NameScan};
 use crate::wire::{Catalog, Heartbeat, List, Record, Start};
-use crate::{Cause, Group, Instant, StreamId, TopicId};
+use crate::{Cause, Group, Instant, StreamId, TopicId, TopicKind};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -126,6 +127,9 @@ impl Streams {
                 self.streams.push(Stream::new(entry.stream, self.had_all_names_at));
                 self.routes.add_stream();
             }
+            if entry.kind == TopicKind::Snapshots {
+                continue;
+            }
             // A subscription can have ended before a name comes, and still be owed something.
             let live = subscriptions.join_point(entry.topic);
             let ended = subscriptions.ended(entry.topic, |at| contact.uptime_at(at - GRACE) > declared_after);
@@ -169,6 +173,24 @@ impl Streams {
                 self.needs_tuning = true;
             }
         }
+    }
+
+    /// Follows a topic of snapshots for just these messages, as if it had been dropped after the last of them.
+    pub fn fetch_snapshot(&mut self, now: Instant, topic: TopicId, messages: Range<u64>, sink: &mut Sink<'_>) {
+        self.drop_snapshot(topic, sink);
+        let id = self.directory.set_wanted(topic, true);
+        let stream = &mut self.streams[id.index()];
+        *stream = Stream::lacking(id, messages.clone());
+        stream.change_partings(|partings| {
+            partings.begin(topic, now, messages.end);
+            partings.answer(messages.end);
+        });
+    }
+
+    pub fn drop_snapshot(&mut self, topic: TopicId, sink: &mut Sink<'_>) {
+        let stream = &mut self.streams[self.directory.set_wanted(topic, false).index()];
+        stream.change_partings(|partings| partings.cancel(topic));
+        stream.ignore(sink.hold);
     }
 
     /// Lets go of the dropped topics that have had all that they were owed.

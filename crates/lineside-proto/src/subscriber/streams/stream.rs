@@ -77,6 +77,12 @@ impl Stream {
         }
     }
 
+    /// One that is owed these messages, which no lane will bring.
+    pub fn lacking(id: StreamId, messages: Range<u64>) -> Self {
+        let (next, known) = (Position::start_of(messages.start), Position::start_of(messages.end));
+        Self { next, known, dropped_until: known, interest: Interest::Following, ..Self::new(id, None) }
+    }
+
     pub fn interest(&self) -> Interest {
         self.interest
     }

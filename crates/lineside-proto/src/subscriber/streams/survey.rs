@@ -104,7 +104,7 @@ impl Survey {
     }
 
     /// Absent if the topic is not wanted, or nothing more can come of it.
-    fn lag_of(&self, now: Instant, topic: TopicId, directory: &Directory, streams: &[Stream]) -> Option<Duration> {
+    pub fn lag_of(&self, now: Instant, topic: TopicId, directory: &Directory, streams: &[Stream]) -> Option<Duration> {
         let stream = directory.stream_of(topic).filter(|_| !self.is_spent && directory.is_wanted(topic))?;
         let stream = &streams[stream.index()];
         (!stream.partings().has(topic)).then(|| stream.progress.lag(now, &self.clock))

@@ -131,7 +131,7 @@ proptest! {
         let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
         let mut sink = Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default() };
         let mut directory = Directory::default();
-        let topic = directory.add(&CatalogEntry { topic: "a", stream: StreamId(0), stream_name: None }).unwrap();
+        let topic = directory.add(&CatalogEntry { topic: "a", kind: Default::default(), stream: StreamId(0), stream_name: None }).unwrap();
         let mut stream = Stream::new(directory.set_wanted(topic, true), Some(Duration::ZERO));
         stream.want(JoinPoint { since: Instant::default(), rewind: Duration::ZERO });
         let outlet = &mut sink.outlet(&directory, 0);

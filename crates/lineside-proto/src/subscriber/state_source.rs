@@ -1,0 +1,68 @@
+//! What a watcher of state needs to know about an epoch, beyond its events.
+
+use super::feed::Feed;
+use super::presence::Standing;
+use super::streams::Interest;
+use crate::{Instant, Source, TopicId, TopicKind};
+
+/// An epoch that keeps state. All this is as of the last event, so ask only when none is waiting.
+#[derive(Debug, Clone, Copy)]
+pub struct StateSource<'a>(pub(super) &'a Feed);
+
+impl<'a> StateSource<'a> {
+    /// Whose it is.
+    pub fn source(self) -> Source<'a> {
+        self.0.source()
+    }
+
+    /// Whether its messages are being delivered: it has been admitted, and has not ended.
+    pub fn is_current(self) -> bool {
+        self.0.standing == Standing::Current
+    }
+
+    /// Whether it is heard, but has yet to be admitted or to name all the topics that may be wanted.
+    pub fn is_unexplored(self) -> bool {
+        !self.0.is_over() && !self.0.liveness.is_silent() && (!self.is_current() || self.lacks_names())
+    }
+
+    /// Whether a topic whose name has not come may be wanted.
+    pub fn lacks_names(self) -> bool {
+        self.0.may_lack_wanted_names()
+    }
+
+    /// Whether it cannot be heard, or does not answer.
+    pub fn is_silent(self) -> bool {
+        self.0.is_stale()
+    }
+
+    /// A time by which it had certainly begun.
+    pub fn born_by(self) -> Instant {
+        self.0.contact.born_by()
+    }
+
+    /// Once it has said that its state is complete, how many topics it had by then. Later ones began empty.
+    pub fn complete_topics(self) -> Option<u32> {
+        self.0.state?.complete_topics
+    }
+
+    /// How many of its topics' names are known.
+    pub fn topic_count(self) -> u32 {
+        self.0.directory().topic_count()
+    }
+
+    /// The name of a known topic, if that keeps state.
+    pub fn state_topic(self, topic: TopicId) -> Option<&'a str> {
+        (self.0.directory().kind(topic) == TopicKind::State).then(|| self.0.directory().names(topic).0)
+    }
+
+    /// If a topic is followed, the last of its messages that has been delivered, reported lost or was never owed.
+    pub fn position(self, topic: TopicId) -> Option<u64> {
+        let stream = &self.0.streams().all()[self.0.directory().stream_of(topic)?.index()];
+        (stream.interest() == Interest::Following).then(|| stream.next().seq - 1)
+    }
+
+    /// Once the snapshot that was asked for has all been delivered, the latest change that it may show.
+    pub fn snapshot_through(self, topic: TopicId) -> Option<u64> {
+        self.0.snapshots.delivered_through(topic.snapshots(), self.0.streams())
+    }
+}

@@ -1,0 +1,133 @@
+//! Asks one publisher for snapshots, and turns each that it offers into a hole, which is fetched like any other.
+
+use std::collections::BTreeMap;
+
+use super::{Sink, Streams};
+use crate::subscriber::presence::{Contact, Retry};
+use crate::wire::{Body, List, Snapshot, SnapshotNeed, SnapshotOffer, SnapshotRequest, Tag};
+use crate::{Epoch, Instant, TopicId};
+
+#[derive(Debug)]
+struct Need {
+    since: u64,
+    offered: Option<Snapshot>,
+    /// The latest change that any message fetched for it may show.
+    through: u64,
+}
+
+#[derive(Debug)]
+pub struct SnapshotRequests {
+    /// By the topic of the snapshots.
+    needs: BTreeMap<TopicId, Need>,
+    request: Retry,
+}
+
+impl SnapshotRequests {
+    pub fn new() -> Self {
+        Self { needs: BTreeMap::new(), request: Retry::IDLE }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.needs.is_empty()
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.request.due_at()
+    }
+
+    /// Gives up any snapshot that is being fetched on the topic. With `since`, asks for one that is no older.
+    pub fn set(
+        &mut self,
+        now: Instant,
+        topic: TopicId,
+        since: Option<u64>,
+        streams: &mut Streams,
+        sink: &mut Sink<'_>,
+    ) {
+        streams.drop_snapshot(topic, sink);
+        self.needs.remove(&topic);
+        if let Some(since) = since {
+            self.needs.insert(topic, Need { since, offered: None, through: since });
+            self.request.request_by(now);
+        }
+    }
+
+    /// Once all of a snapshot has been delivered, the latest change that it may show.
+    pub fn delivered_through(&self, topic: TopicId, streams: &Streams) -> Option<u64> {
+        let need = self.needs.get(&topic)?;
+        need.offered.filter(|snapshot| is_delivered(snapshot, streams)).map(|_| need.through)
+    }
+
+    /// An offer is true whenever it comes and whoever asked, so it needs no nonce.
+    pub fn handle_offer(
+        &mut self,
+        now: Instant,
+        offer: &SnapshotOffer<'_>,
+        streams: &mut Streams,
+        sink: &mut Sink<'_>,
+    ) {
+        let topic_of = |it: &TopicId| Some((streams.directory.stream_of(*it)?, *it));
+        let asked: BTreeMap<_, _> = self.unoffered().filter_map(|(topic, _)| topic_of(topic)).collect();
+        for snapshot in offer.snapshots.clone() {
+            if let Some(&topic) = asked.get(&snapshot.stream)
+                && let Some(need) = self.needs.get_mut(&topic).filter(|need| snapshot.since >= need.since)
+            {
+                (need.offered, need.through) = (Some(snapshot), need.through.max(snapshot.through));
+                streams.fetch_snapshot(now, topic, snapshot.first..snapshot.until, sink);
+                self.request = Retry::at(now);
+            }
+        }
+    }
+
+    /// Asks again for those that have left the window unfetched.
+    pub fn review(&mut self, now: Instant, contact: &Contact, streams: &mut Streams, sink: &mut Sink<'_>) {
+        for (&topic, need) in &mut self.needs {
+            if need
+                .offered
+                .take_if(|it| contact.uptime_at(now) >= it.expires_at && !is_delivered(it, streams))
+                .is_some()
+            {
+                streams.drop_snapshot(topic, sink);
+                self.request.request_by(now);
+            }
+        }
+    }
+
+    /// The epoch is over. No notice is due for a snapshot, since nobody was promised that one.
+    pub fn end(&mut self, streams: &mut Streams, sink: &mut Sink<'_>) {
+        std::mem::take(&mut self.needs).into_keys().for_each(|topic| streams.drop_snapshot(topic, sink));
+    }
+
+    /// Writes a request if one is due, and returns its length.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        (epoch, token): (Epoch, Tag),
+        contact: &Contact,
+        streams: &Streams,
+        buffer: &mut [u8],
+    ) -> Option<usize> {
+        if now < self.deadline() {
+            return None;
+        }
+        if self.unoffered().next().is_none() {
+            self.request = Retry::IDLE;
+            return None;
+        }
+        self.request.sent(now, contact.answer_time());
+        let mut writer = Body::SnapshotRequest(SnapshotRequest { token, needs: List::default() }).start(epoch, buffer);
+        let mut needs = (self.unoffered()).filter_map(|(topic, need)| {
+            Some(SnapshotNeed { stream: streams.directory.stream_of(*topic)?, since: need.since })
+        });
+        _ = needs.all(|need| writer.try_put(&need));
+        Some(writer.finish())
+    }
+
+    fn unoffered(&self) -> impl Iterator<Item = (&TopicId, &Need)> {
+        self.needs.iter().filter(|(_, need)| need.offered.is_none())
+    }
+}
+
+fn is_delivered(snapshot: &Snapshot, streams: &Streams) -> bool {
+    streams.all()[snapshot.stream.index()].next().seq >= snapshot.until
+}

@@ -1,0 +1,66 @@
+//! Packets by which a subscriber learns which messages in the window make up a topic's state. It then fetches them.
+
+use std::time::Duration;
+
+use super::codec::layout;
+use super::{List, Tag};
+use crate::StreamId;
+
+layout! {
+    /// What a heartbeat says of a publisher that keeps state.
+    #[derive(Copy, Default)]
+    pub struct StateSummary {
+        /// How many of its topics are of snapshots.
+        pub snapshot_topics: u32,
+        /// Present once it has said that its state is complete: how many topics it had declared by then.
+        pub complete_topics: Option<u32>,
+    }
+}
+
+layout! {
+    /// Asks for snapshots. It is repeated until they are offered, since they may have to be written first.
+    pub struct SnapshotRequest<'a> {
+        /// From the publisher's welcome.
+        pub token: Tag,
+        /// The snapshots.
+        pub needs: List<'a, SnapshotNeed>,
+    }
+}
+
+layout! {
+    /// How new a snapshot must be.
+    #[derive(Copy)]
+    pub struct SnapshotNeed {
+        /// A stream of snapshots.
+        pub stream: StreamId,
+        /// The sender has the changes after this one, so the snapshot must have been begun no earlier.
+        pub since: u64,
+    }
+}
+
+layout! {
+    /// Answers a request, as far as it can be.
+    pub struct SnapshotOffer<'a> {
+        /// Snapshots that are wholly in the window.
+        pub snapshots: List<'a, Snapshot>,
+    }
+}
+
+layout! {
+    /// Where a snapshot is, and what it shows. Changes go on while one is written, so it spans some.
+    #[derive(Copy)]
+    pub struct Snapshot {
+        /// A stream of snapshots.
+        pub stream: StreamId,
+        /// The number of its first message.
+        pub first: u64,
+        /// The number after that of its last, which is `first` if it is empty.
+        pub until: u64,
+        /// The last change before it was begun.
+        pub since: u64,
+        /// The last change before it was finished.
+        pub through: u64,
+        /// The uptime at which its first message leaves the window.
+        pub expires_at: Duration,
+    }
+}

@@ -1,0 +1,87 @@
+//! The payload of a message on a topic that keeps state: a byte that is 1 for a put and 0 for a delete, a byte for the
+//! key's length, the key, and any value.
+
+use lineside_proto::{Error, MAX_MESSAGE_BYTES, Message, TopicKind};
+
+/// The longest key.
+pub const MAX_KEY_BYTES: usize = 255;
+
+/// A put or a delete.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Change<'a> {
+    /// Text of 1 to 255 bytes.
+    pub key: &'a str,
+    /// `None` deletes the key.
+    pub value: Option<&'a [u8]>,
+}
+
+impl<'a> Change<'a> {
+    /// What a message says, if its topic keeps state.
+    #[inline]
+    pub fn of(message: &Message<'a>) -> Option<Self> {
+        Self::parse(message.payload).filter(|_| message.kind != TopicKind::Plain)
+    }
+
+    /// Reads a payload.
+    #[inline]
+    pub fn parse(payload: &'a [u8]) -> Option<Self> {
+        let [is_put @ (0 | 1), key_bytes @ 1..=255, rest @ ..] = payload else { return None };
+        let (key, value) = rest.split_at_checked(usize::from(*key_bytes))?;
+        Some(Self { key: str::from_utf8(key).ok()?, value: (*is_put == 1).then_some(value) })
+    }
+
+    /// The length of its payload, unless it cannot have one.
+    #[inline]
+    pub fn check(&self) -> Result<usize, Error> {
+        if !(1..=MAX_KEY_BYTES).contains(&self.key.len()) {
+            return Err(Error::BadKey { bytes: self.key.len() });
+        }
+        let bytes = 2 + self.key.len() + self.value.map_or(0, <[u8]>::len);
+        if bytes > MAX_MESSAGE_BYTES {
+            Err(Error::MessageTooLarge { bytes, limit: MAX_MESSAGE_BYTES })
+        } else {
+            Ok(bytes)
+        }
+    }
+
+    /// Appends the payload of a change that has been [checked](Self::check).
+    #[inline]
+    pub fn write(&self, payload: &mut Vec<u8>) {
+        payload.extend_from_slice(&[self.value.is_some().into(), self.key.len() as u8]);
+        payload.extend_from_slice(self.key.as_bytes());
+        payload.extend_from_slice(self.value.unwrap_or_default());
+    }
+}
+
+/// Reuses the memory of a key's last value, unless most of it would be wasted.
+#[inline]
+pub(crate) fn overwrite(stored: &mut Vec<u8>, bytes: &[u8]) {
+    if (bytes.len()..=2 * bytes.len() + 32).contains(&stored.capacity()) {
+        stored.clear();
+        stored.extend_from_slice(bytes);
+    } else {
+        *stored = bytes.to_vec();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_value_is_not_a_delete() {
+        for (value, bytes) in [(None, &b"\0\x02ab"[..]), (Some(&b""[..]), b"\x01\x02ab"), (Some(b"c"), b"\x01\x02abc")]
+        {
+            let (change, mut payload) = (Change { key: "ab", value }, Vec::new());
+            change.write(&mut payload);
+            assert_eq!((&payload[..], change.check(), Change::parse(bytes)), (bytes, Ok(bytes.len()), Some(change)));
+        }
+    }
+
+    #[test]
+    fn what_no_publisher_writes_is_refused() {
+        for payload in [&b""[..], b"\x01", b"\x01\0", b"\x02\x01a", b"\x01\x02a", b"\x01\x01\xff"] {
+            assert_eq!(Change::parse(payload), None, "{payload:?}");
+        }
+    }
+}

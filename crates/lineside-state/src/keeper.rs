@@ -1,0 +1,182 @@
+//! The publisher's side: the last value of each key, and the writing of snapshots.
+//!
+//! A snapshot is written a slice at a time while changes go on, so it shows no one moment. It need not: it has every key
+//! that did not change meanwhile, and a desk gets the others from the changes themselves.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use compact_str::CompactString;
+use indexmap::IndexMap;
+use lineside_proto::{Error, Instant, Publisher, Seq, TopicId};
+
+use crate::change::{Change, overwrite};
+
+/// The cap on a publisher's state, unless another is set.
+pub const DEFAULT_STATE_BYTES: usize = 256 << 20;
+
+/// Desks that ask within this time of one snapshot all share the next.
+const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A large state is written less often, so that a window's worth of snapshots takes about this many times the cap.
+/// At twice that, writing waits.
+const SNAPSHOTS_KEPT: usize = 4;
+
+/// A slice holds up the live packets for some microseconds, and writing takes a small part of a core.
+const SLICE_BYTES: usize = 32 << 10;
+const SLICE_INTERVAL: Duration = Duration::from_micros(200);
+
+/// How often to look through the topics whose snapshots are wanted, but not yet due.
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
+
+#[derive(Debug, Default)]
+struct Table {
+    /// The payload of each key's last put.
+    puts: IndexMap<CompactString, Vec<u8>>,
+    /// The next snapshot is not begun before this.
+    rests_until: Instant,
+    /// While a snapshot is being written, the entries from here on are in it. It goes from the last entry to the first,
+    /// because a delete moves only the last, and only towards the first: none can slip past.
+    written_from: Option<usize>,
+}
+
+/// Keeps the state of one [`Publisher`], which every call must be given.
+#[derive(Debug)]
+pub struct Keeper {
+    /// By topic number.
+    tables: Vec<Option<Table>>,
+    bytes: usize,
+    cap_bytes: usize,
+    window: Duration,
+    writing: VecDeque<TopicId>,
+    admit_at: Instant,
+    write_at: Instant,
+}
+
+impl Keeper {
+    /// What each key counts against the cap, besides the payload of its put.
+    pub const KEY_OVERHEAD_BYTES: usize = 96;
+
+    /// `window` is the publisher's.
+    pub fn new(cap_bytes: usize, window: Duration) -> Self {
+        let (admit_at, write_at) = Default::default();
+        Self { tables: Vec::new(), bytes: 0, cap_bytes, window, writing: VecDeque::new(), admit_at, write_at }
+    }
+
+    /// Declares a topic that keeps state, or finds one that is already declared.
+    pub fn declare(&mut self, now: Instant, publisher: &mut Publisher, topic: &str) -> Result<TopicId, Error> {
+        let id = publisher.declare_state(now, topic)?;
+        self.tables.resize_with(self.tables.len().max(id.0 as usize + 1), || None);
+        self.tables[id.0 as usize].get_or_insert_default();
+        Ok(id)
+    }
+
+    /// Whether the topic was declared here.
+    #[inline]
+    pub fn keeps(&self, topic: TopicId) -> bool {
+        self.tables.get(topic.0 as usize).is_some_and(Option::is_some)
+    }
+
+    /// Publishes the payload of a [`Change`], as [`Publisher::publish_queued`] would. On an error nothing has changed.
+    ///
+    /// # Panics
+    /// If the payload is not that of a change.
+    pub fn change(
+        &mut self,
+        (now, published_at): (Instant, Instant),
+        publisher: &mut Publisher,
+        topic: TopicId,
+        payload: &[u8],
+    ) -> Result<Seq, Error> {
+        let Some(Some(table)) = self.tables.get_mut(topic.0 as usize) else {
+            return Err(publisher
+                .kind_of(topic)
+                .map_or(Error::UnknownTopic { id: topic.0 }, |_| Error::KeepsNoState { id: topic.0 }));
+        };
+        let Change { key, value } = Change::parse(payload).expect("the caller wrote it");
+        let (index, cost) = (table.puts.get_index_of(key), |put: &[u8]| put.len() + Self::KEY_OVERHEAD_BYTES);
+        let bytes = self.bytes - index.map_or(0, |index| cost(&table.puts[index])) + value.map_or(0, |_| cost(payload));
+        if bytes > self.cap_bytes {
+            return Err(Error::StateFull { limit_bytes: self.cap_bytes });
+        }
+        let seq = publisher.publish_queued(now, published_at, topic, payload)?;
+        self.bytes = bytes;
+        match (index, value) {
+            (Some(index), Some(_)) => overwrite(&mut table.puts[index], payload),
+            (None, Some(_)) => _ = table.puts.insert(key.into(), payload.to_vec()),
+            (Some(index), None) => _ = table.puts.swap_remove_index(index),
+            (None, None) => {}
+        }
+        Ok(seq)
+    }
+
+    /// What the state counts against the cap.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Puts that add up to no more than this are sure to be accepted.
+    pub fn sure_room(&self) -> usize {
+        self.cap_bytes - self.bytes
+    }
+
+    /// When to call [`tend`](Self::tend) again. A datagram may bring it forward.
+    pub fn next_deadline(&self, publisher: &Publisher) -> Instant {
+        let admit_at = publisher.wanted_snapshots().next().map_or(Instant::NEVER, |_| self.admit_at);
+        if self.writing.is_empty() { admit_at } else { admit_at.min(self.write_at) }
+    }
+
+    /// Writes the next slice of the snapshots that are wanted, if one is due. Says how many messages that was.
+    pub fn tend(&mut self, now: Instant, publisher: &mut Publisher) -> usize {
+        if now < self.next_deadline(publisher) {
+            return 0;
+        }
+        if now >= self.admit_at {
+            self.admit(now, publisher);
+        }
+        if now < self.write_at {
+            return 0;
+        }
+        self.write_at = now + SLICE_INTERVAL;
+        let is_full = publisher.snapshot_bytes() > self.cap_bytes.saturating_mul(2 * SNAPSHOTS_KEPT).max(1 << 20);
+        if is_full { 0 } else { self.write_slice(now, publisher) }
+    }
+
+    fn admit(&mut self, now: Instant, publisher: &mut Publisher) {
+        self.admit_at = now + ADMISSION_INTERVAL;
+        let fullness = self.bytes as f64 / self.cap_bytes.max(1) as f64;
+        let rest = SNAPSHOT_INTERVAL.max(self.window.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
+        for topic in Vec::from_iter(publisher.wanted_snapshots()) {
+            let table = self.tables[topic.0 as usize].as_mut().expect("only declared topics are wanted");
+            if table.written_from.is_none() && now >= table.rests_until {
+                (table.written_from, table.rests_until) = (Some(table.puts.len()), now + rest);
+                publisher.begin_snapshot(now, topic);
+                self.writing.push_back(topic);
+            }
+        }
+    }
+
+    /// Topics take turns, so that a large one does not keep the small waiting.
+    fn write_slice(&mut self, now: Instant, publisher: &mut Publisher) -> usize {
+        let (mut bytes, mut messages) = (0, 0);
+        while bytes < SLICE_BYTES
+            && let Some(topic) = self.writing.pop_front()
+        {
+            let table = self.tables[topic.0 as usize].as_mut().expect("only declared topics are written");
+            let mut left = table.written_from.unwrap_or_default().min(table.puts.len());
+            while left > 0 && bytes < SLICE_BYTES {
+                left -= 1;
+                publisher.add_to_snapshot(now, topic, &table.puts[left]);
+                (bytes, messages) = (bytes + table.puts[left].len() + Self::KEY_OVERHEAD_BYTES, messages + 1);
+            }
+            table.written_from = Some(left).filter(|&left| left > 0);
+            if left > 0 {
+                self.writing.push_back(topic);
+            } else {
+                publisher.finish_snapshot(now, topic);
+                bytes += Self::KEY_OVERHEAD_BYTES;
+            }
+        }
+        messages
+    }
+}

@@ -1,0 +1,458 @@
+//! The desk's side, which only connects its parts.
+//!
+//! The `roster` says which life of each publisher to follow. Each watched `stream` in the `table` has a `replica` of the
+//! publisher's keys, and a `view` for each watch, which puts what that has not been told in the `outbox`.
+
+mod outbox;
+mod patterns;
+mod replica;
+mod roster;
+mod stream;
+mod table;
+mod update;
+mod view;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lineside_proto::{Epoch, Error, Event, Instant, Message, Subscriber, TopicId, TopicKind};
+use rustc_hash::FxHashMap;
+
+pub use self::outbox::Changes;
+use self::outbox::{Outbox, Queued};
+use self::patterns::Patterns;
+use self::roster::Roster;
+use self::stream::Stream;
+use self::table::Table;
+pub use self::update::{Entry, Lapse, Origin, Pace, Status, Update, WatchId};
+use self::view::{Standing, View};
+use crate::change::Change;
+
+/// Before this a publisher may simply not have been heard yet. It is three heartbeats, and time to join their group.
+const DISCOVERY: Duration = Duration::from_millis(160);
+
+/// How often to look at what no event tells of: while some stream is on its way to being in step, and otherwise.
+const EAGER_REVIEWS: Duration = Duration::from_millis(2);
+const IDLE_REVIEWS: Duration = Duration::from_millis(20);
+
+#[derive(Debug)]
+struct Watch {
+    pattern: String,
+    expected: Vec<String>,
+    /// While it is complete, whom it covers.
+    covers: Option<Vec<String>>,
+    /// The same, as the application has been told.
+    told: Option<Vec<String>>,
+}
+
+/// Keeps the state that one [`Subscriber`] watches.
+///
+/// Give it each of the subscriber's events, and call [`tend`](Self::tend) whenever those have all been consumed. At
+/// [`Pace::Every`], do so only while no updates are waiting: that is what bounds them.
+#[derive(Debug)]
+pub struct Watches {
+    pace: Pace,
+    watches: BTreeMap<WatchId, Watch>,
+    patterns: Patterns,
+    roster: Roster,
+    table: Table,
+    outbox: Outbox,
+    /// For each epoch that is followed, how many of its topics have been held against the patterns.
+    topics_seen: FxHashMap<Epoch, u32>,
+    /// The publishers whose keys are to be deleted at the next review.
+    forgetting: Vec<String>,
+    is_discovering: bool,
+    /// Something has happened that may make a watch complete, or end that.
+    has_news: bool,
+    is_joining: bool,
+    reviewed_at: Instant,
+    check_freshness_at: Instant,
+    /// The slot at which the next gathering begins.
+    next_to_gather: usize,
+}
+
+/// The updates that are waiting, oldest first.
+#[derive(Debug, Clone)]
+pub struct Updates<'a> {
+    queue: std::collections::vec_deque::Iter<'a, Queued>,
+    watches: &'a Watches,
+}
+
+impl Watches {
+    /// With no watches yet.
+    pub fn new(pace: Pace) -> Self {
+        Self {
+            pace,
+            watches: BTreeMap::new(),
+            patterns: Patterns::default(),
+            roster: Roster::default(),
+            table: Table::default(),
+            outbox: Outbox::default(),
+            topics_seen: FxHashMap::default(),
+            forgetting: Vec::new(),
+            is_discovering: true,
+            has_news: false,
+            is_joining: false,
+            reviewed_at: Instant::default(),
+            check_freshness_at: Instant::default(),
+            next_to_gather: 0,
+        }
+    }
+
+    /// Watches the topics that match and keep state. The watch is not complete without the `expected` publishers.
+    pub fn watch(
+        &mut self,
+        now: Instant,
+        subscriber: &mut Subscriber,
+        pattern: &str,
+        expected: &[&str],
+    ) -> Result<WatchId, Error> {
+        expected.iter().try_for_each(|name| lineside_proto::topic::check_name(name))?;
+        let id = WatchId(subscriber.subscribe(now, pattern, Duration::ZERO)?.0);
+        let expected = expected.iter().map(|&name| name.to_owned()).collect();
+        self.watches.insert(id, Watch { pattern: pattern.to_owned(), expected, covers: None, told: None });
+        self.patterns.add(id, pattern);
+        for slot in self.table.matching(pattern) {
+            self.table.streams[slot].views.push(View::new(id));
+            self.note_standing(slot);
+        }
+        self.topics_seen.clear();
+        self.has_news = true;
+        self.check_freshness(now, subscriber);
+        Ok(id)
+    }
+
+    /// Ends a watch, and says whether it existed. Nothing more is told of it, and keys that no other selects are dropped.
+    pub fn unwatch(&mut self, now: Instant, subscriber: &mut Subscriber, id: WatchId) -> bool {
+        if self.watches.remove(&id).is_none() {
+            return false;
+        }
+        subscriber.unsubscribe(now, id.subscription());
+        self.patterns.remove(id);
+        self.outbox.withdraw(id);
+        self.table.streams.iter_mut().for_each(|(_, stream)| stream.views.retain(|view| view.watch != id));
+        for slot in self.slots(|stream| stream.views.is_empty()) {
+            self.table
+                .disconnect(slot)
+                .into_iter()
+                .for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
+            self.table.unlist(slot);
+            self.table.streams.remove(slot);
+        }
+        true
+    }
+
+    /// Deletes the keys of a publisher that has closed or is silent, so that watches can be complete without it, unless
+    /// they expect it. If it is heard after all, it is followed anew.
+    pub fn forget(&mut self, publisher: &str) {
+        self.forgetting.push(publisher.to_owned());
+        self.has_news = true;
+    }
+
+    /// Takes in one of the subscriber's events.
+    #[inline]
+    pub fn handle_event(&mut self, now: Instant, event: Event<'_>) {
+        match event {
+            Event::Message(message) if message.kind == TopicKind::Plain => {}
+            Event::Message(message) => self.handle_message(now, &message),
+            Event::Loss(loss) => {
+                let is_fed =
+                    |&slot: &usize| self.table.streams[slot].source.is_some_and(|it| it.0 == loss.source.epoch);
+                if let Some(slot) = self.table.named(loss.source.publisher, loss.stream).filter(is_fed) {
+                    let is_end = loss.cause == lineside_proto::Cause::PublisherGone;
+                    self.table.streams[slot].lapse(now, if is_end { Lapse::EpochEnded } else { Lapse::Loss });
+                    self.note_standing(slot);
+                }
+            }
+            Event::Behind(_) | Event::Current(_) => self.check_freshness_at = now,
+            _ => self.has_news = true,
+        }
+    }
+
+    /// Does what is due. The subscriber may then have requests to send.
+    pub fn tend(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        if now >= self.next_deadline() && subscriber.events(now).len() == 0 {
+            self.review(now, subscriber);
+        }
+        self.check_freshness(now, subscriber);
+    }
+
+    /// When to call [`tend`](Self::tend) again. Any other call may bring it forward.
+    pub fn next_deadline(&self) -> Instant {
+        let is_eager = self.has_news || self.is_joining || self.is_discovering;
+        if self.watches.is_empty() {
+            Instant::NEVER
+        } else {
+            self.reviewed_at + if is_eager { EAGER_REVIEWS } else { IDLE_REVIEWS }
+        }
+    }
+
+    /// Puts any `Stale` or `Fresh` that is due before the updates that are waiting. Call it after giving it events, and
+    /// every few milliseconds while the application works through updates, after consuming those that it has seen.
+    pub fn check_freshness(&mut self, now: Instant, subscriber: &Subscriber) {
+        if now >= self.check_freshness_at && self.pace == Pace::Every {
+            self.tell_freshness(now, subscriber);
+        }
+    }
+
+    /// At [`Pace::Latest`], makes updates of what has changed. It stops at the first whole stream after `enough` of them.
+    pub fn gather(&mut self, now: Instant, subscriber: &Subscriber, enough: usize) {
+        // Removals go first, since a new stream may have taken the name.
+        for (slot, stream) in self.table.streams.iter_mut().filter(|(_, it)| it.standing == Standing::Removed) {
+            stream.tell(slot, &mut self.outbox);
+        }
+        self.outbox.bar_overtaking();
+        self.tell_freshness(now, subscriber);
+        let mut slots = self.slots(|it| it.standing != Standing::Removed);
+        let first = slots.partition_point(|&slot| slot < self.next_to_gather);
+        slots.rotate_left(first);
+        for slot in slots {
+            let stream = &mut self.table.streams[slot];
+            if self.outbox.waiting().len() < enough.max(1) {
+                self.next_to_gather = slot + 1;
+            } else if stream.is_in_step() {
+                continue;
+            }
+            stream.tell(slot, &mut self.outbox);
+        }
+        self.tell_completeness();
+    }
+
+    /// The updates that are waiting. They stay until they are [consumed](Self::consume_updates), which must come before
+    /// any other call that takes `&mut self`.
+    pub fn updates(&self) -> Updates<'_> {
+        Updates { queue: self.outbox.waiting().iter(), watches: self }
+    }
+
+    /// Discards the oldest updates.
+    pub fn consume_updates(&mut self, count: usize) {
+        self.outbox.consume(count);
+    }
+
+    /// Takes the updates that are waiting, for an application that must let go of this while it reads them.
+    pub fn take_updates(&mut self) -> Changes {
+        let streams = &self.table.streams;
+        Changes::new(std::mem::take(&mut self.outbox), |slot| {
+            (streams[slot].publisher.clone(), streams[slot].topic.clone())
+        })
+    }
+
+    /// How far a watch can be trusted, or `None` if there is no such watch.
+    pub fn status(&self, now: Instant, subscriber: &Subscriber, id: WatchId) -> Option<Status> {
+        let watch = self.watches.get(&id)?;
+        let streams = Vec::from_iter(self.table.matching(&watch.pattern).into_iter().map(|it| &self.table.streams[it]));
+        let (publishers, waiting_for) = self.roll_call(watch, &streams);
+        let lags =
+            streams.iter().filter_map(|it| it.source.and_then(|(epoch, id)| subscriber.freshness_of(now, epoch, id)));
+        Some(Status {
+            is_complete: watch.covers.is_some(),
+            is_fresh: streams.iter().all(|stream| is_fresh(now, subscriber, stream)),
+            lag: lags.map(|it| it.lag).max().unwrap_or_default(),
+            publishers,
+            waiting_for,
+        })
+    }
+
+    /// A key's value. Of several publishers' it is that of the first, by name, whose value is live, or else the first's.
+    pub fn get(&self, now: Instant, subscriber: &Subscriber, topic: &str, key: &str) -> Option<Entry<'_>> {
+        let entries = self.table.matching(topic).into_iter().filter_map(|slot| {
+            let stream = &self.table.streams[slot];
+            let (key, value) = stream.replica.values().get_key_value(key)?;
+            let is_live = stream.is_in_step() && is_fresh(now, subscriber, stream);
+            Some(Entry { publisher: &stream.publisher, topic: &stream.topic, key, value, is_live })
+        });
+        entries.min_by_key(|entry| !entry.is_live)
+    }
+
+    /// Every value on the watched topics that match, in order of topic and then of publisher.
+    pub fn entries<'a>(
+        &'a self,
+        now: Instant,
+        subscriber: &'a Subscriber,
+        pattern: &str,
+    ) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+        self.table.matching(pattern).into_iter().flat_map(move |slot| {
+            let stream @ Stream { publisher, topic, .. } = &self.table.streams[slot];
+            let is_live = stream.is_in_step() && is_fresh(now, subscriber, stream);
+            stream.replica.values().iter().map(move |(key, value)| Entry { publisher, topic, key, value, is_live })
+        })
+    }
+
+    #[inline]
+    fn handle_message(&mut self, now: Instant, message: &Message<'_>) {
+        let Some(change) = Change::of(message) else { return };
+        let epoch = message.source.epoch;
+        if message.kind == TopicKind::Snapshots {
+            let slot = self.table.fed_by(epoch, message.topic_id.changes());
+            return slot.into_iter().for_each(|slot| self.table.streams[slot].fill(change));
+        }
+        let Some(slot) = self.table.fed_by(epoch, message.topic_id).or_else(|| self.begin_new_topic(message)) else {
+            return;
+        };
+        let stream = &mut self.table.streams[slot];
+        let standing = stream.standing;
+        stream.change(now, (epoch, message.seq.0), change, (slot, self.pace), &mut self.outbox);
+        if stream.standing != standing {
+            self.note_standing(slot);
+        }
+    }
+
+    /// A topic that is declared after its publisher is complete begins empty, so it is followed from its first change.
+    fn begin_new_topic(&mut self, message: &Message<'_>) -> Option<usize> {
+        let life = self.roster.lives.get(message.source.publisher).filter(|it| it.epoch == message.source.epoch)?;
+        life.complete_topics.filter(|&topics| message.topic_id.0 >= topics && message.seq.0 == 1)?;
+        let slot = self.table.connect(message.source, (message.topic_id, message.topic), &self.patterns)?;
+        self.table.streams[slot].begin_empty(life.epoch);
+        self.note_standing(slot);
+        Some(slot)
+    }
+
+    /// A stream has fallen out of step or into it.
+    fn note_standing(&mut self, slot: usize) {
+        let stream = &mut self.table.streams[slot];
+        (self.has_news, self.check_freshness_at) = (true, Instant::default());
+        if self.pace == Pace::Every {
+            stream.tell(slot, &mut self.outbox);
+        }
+        for view in stream.views.iter().filter(|_| matches!(stream.standing, Standing::OutOfDate(_))) {
+            let watch = self.watches.get_mut(&view.watch).expect("a view goes with its watch");
+            watch.covers = None;
+            if self.pace == Pace::Every && watch.told.take().is_some() {
+                self.outbox.push(Queued::Unsynced(view.watch));
+            }
+        }
+    }
+
+    fn review(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        self.reviewed_at = now;
+        let roster = self.roster.after(subscriber.state_sources(), &self.forgetting);
+        let is_discovering = subscriber.listened() < DISCOVERY;
+        self.has_news |= roster != self.roster || is_discovering != self.is_discovering;
+        (self.roster, self.is_discovering) = (roster, is_discovering);
+        if self.has_news {
+            self.follow_roster(now, subscriber);
+        }
+        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
+        let (mut wishes, mut moved) = (Vec::new(), Vec::new());
+        for (slot, stream) in &mut self.table.streams {
+            let standing = stream.standing;
+            wishes.extend(stream.source.and_then(|(epoch, _)| stream.review(now, sources[&epoch])));
+            moved.extend((stream.standing != standing).then_some(slot));
+        }
+        moved.into_iter().for_each(|slot| self.note_standing(slot));
+        wishes.into_iter().for_each(|(epoch, topic, since)| subscriber.want_snapshot(now, epoch, topic, since));
+        self.is_joining = self.table.streams.iter().any(|(_, it)| it.source.is_some() && !it.is_in_step());
+        if self.outbox.waiting().is_empty() {
+            self.table.streams.retain(|_, it| it.standing != Standing::Removed || !it.views.iter().all(View::is_blank));
+        }
+        if std::mem::take(&mut self.has_news) {
+            self.judge_completeness();
+        }
+    }
+
+    /// Feeds each stream from the life of its publisher that is followed, and removes those that this does not have.
+    fn follow_roster(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        let epoch_of = |roster: &Roster, publisher: &str| roster.lives.get(publisher).map(|life| life.epoch);
+        for slot in
+            self.slots(|it| it.source.is_some_and(|(epoch, _)| Some(epoch) != epoch_of(&self.roster, &it.publisher)))
+        {
+            self.table
+                .disconnect(slot)
+                .into_iter()
+                .for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
+            self.table.streams[slot].lapse(now, Lapse::EpochEnded);
+            self.note_standing(slot);
+        }
+        let seen_before = std::mem::take(&mut self.topics_seen);
+        for from in subscriber.state_sources() {
+            let source = from.source();
+            if epoch_of(&self.roster, source.publisher) == Some(source.epoch) {
+                self.topics_seen.insert(source.epoch, from.topic_count());
+                for id in (seen_before.get(&source.epoch).copied().unwrap_or(0)..from.topic_count()).map(TopicId) {
+                    from.state_topic(id).and_then(|name| self.table.connect(source, (id, name), &self.patterns));
+                }
+            }
+        }
+        let forgetting = std::mem::take(&mut self.forgetting);
+        let is_gone = |publisher: &str| match self.roster.lives.get(publisher) {
+            Some(life) => life.is_known,
+            None => forgetting.iter().any(|it| it == publisher),
+        };
+        for slot in self.slots(|it| it.source.is_none() && it.standing != Standing::Removed && is_gone(&it.publisher)) {
+            self.table.unlist(slot);
+            self.table.streams[slot].remove();
+            self.note_standing(slot);
+        }
+    }
+
+    /// A publisher that is only just heard delays a watch, but does not undo one that is complete without it.
+    fn judge_completeness(&mut self) {
+        let mut streams: BTreeMap<WatchId, Vec<&Stream>> = BTreeMap::new();
+        for (_, stream) in self.table.streams.iter().filter(|(_, it)| it.standing != Standing::Removed) {
+            stream.views.iter().for_each(|view| streams.entry(view.watch).or_default().push(stream));
+        }
+        let is_early = self.is_discovering || self.roster.has_strangers;
+        let verdicts = Vec::from_iter(self.watches.iter().map(|(id, watch)| {
+            let (publishers, waiting_for) = self.roll_call(watch, streams.get(id).map_or(&[], Vec::as_slice));
+            (waiting_for.is_empty() && (watch.covers.is_some() || !is_early)).then_some(publishers)
+        }));
+        self.watches.values_mut().zip(verdicts).for_each(|(watch, covers)| watch.covers = covers);
+        if self.pace == Pace::Every {
+            self.tell_completeness();
+        }
+    }
+
+    /// The publishers of a watch that are accounted for, and those that are not.
+    fn roll_call(&self, watch: &Watch, streams: &[&Stream]) -> (Vec<String>, Vec<String>) {
+        let lagging = BTreeSet::from_iter(streams.iter().filter(|it| !it.is_in_step()).map(|it| it.publisher.as_str()));
+        let all = streams.iter().map(|it| it.publisher.as_str()).chain(watch.expected.iter().map(String::as_str));
+        let all = BTreeSet::from_iter(all).into_iter().map(str::to_owned);
+        all.partition(|name| self.roster.vouches_for(name) && !lagging.contains(name.as_str()))
+    }
+
+    fn tell_completeness(&mut self) {
+        let streams = self.table.streams.iter().filter(|(_, it)| it.standing != Standing::Removed);
+        let untold =
+            BTreeSet::from_iter(streams.flat_map(|(_, it)| &it.views).filter(|it| !it.is_in_step()).map(|it| it.watch));
+        for (&id, watch) in &mut self.watches {
+            let covers = watch.covers.as_ref().filter(|_| !untold.contains(&id));
+            // Until the news has been reviewed, the list may lack a publisher.
+            if covers != watch.told.as_ref() && (covers.is_none() || !self.has_news) {
+                watch.told = covers.cloned();
+                self.outbox.push(covers.map_or(Queued::Unsynced(id), |covers| Queued::Synced(id, covers.clone())));
+            }
+        }
+    }
+
+    fn tell_freshness(&mut self, now: Instant, subscriber: &Subscriber) {
+        self.check_freshness_at = now + IDLE_REVIEWS;
+        for (slot, stream) in &mut self.table.streams {
+            let is_stale = !is_fresh(now, subscriber, stream);
+            stream.tell_freshness(slot, is_stale, &mut self.outbox);
+        }
+    }
+
+    fn slots(&self, test: impl Fn(&Stream) -> bool) -> Vec<usize> {
+        self.table.streams.iter().filter(|(_, stream)| test(stream)).map(|(slot, _)| slot).collect()
+    }
+}
+
+fn is_fresh(now: Instant, subscriber: &Subscriber, stream: &Stream) -> bool {
+    stream.source.and_then(|(epoch, topic)| subscriber.freshness_of(now, epoch, topic)).is_some_and(|it| !it.is_behind)
+}
+
+impl<'a> Iterator for Updates<'a> {
+    type Item = Update<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Update<'a>> {
+        let Watches { outbox, table, .. } = self.watches;
+        Some(outbox.read(self.queue.next()?, |slot| (&table.streams[slot].publisher, &table.streams[slot].topic)))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.queue.size_hint()
+    }
+}
+
+impl ExactSizeIterator for Updates<'_> {}

@@ -1,0 +1,104 @@
+//! A desk's copy of one stream's keys. This is where the promise about state is kept.
+//!
+//! `values` is always exactly what the publisher had at `version`. It moves only by the next change, or all at once to
+//! a later state that was put together on the side.
+
+use compact_str::CompactString;
+use indexmap::IndexMap;
+use lineside_proto::Epoch;
+
+use crate::change::{Change, overwrite};
+
+/// A join that has had to remember this many deletes is begun again.
+const MOST_DELETES: usize = 1 << 20;
+
+/// An epoch, and the number of a change in it.
+pub(super) type Version = (Epoch, u64);
+
+/// Puts a snapshot together with the changes that come meanwhile.
+///
+/// It has every change after some number, and the snapshot was begun no earlier. So a key that has changed is right by
+/// its last change, and any other had one value all the while that the snapshot was written.
+#[derive(Debug)]
+pub(super) struct Join {
+    /// Of the last change laid over it.
+    pub version: Version,
+    /// Known once the snapshot has all come. It may show changes up to this one, so those must come too.
+    pub through: Option<u64>,
+    /// `None` keeps the snapshot from bringing back a deleted key.
+    values: IndexMap<CompactString, Option<Vec<u8>>>,
+    deletes: usize,
+}
+
+impl Join {
+    pub fn new(version: Version) -> Self {
+        Self { version, through: None, values: IndexMap::new(), deletes: 0 }
+    }
+
+    /// For a stream that is known to have been empty at this version.
+    pub fn empty(version: Version) -> Self {
+        Self { through: Some(version.1), ..Self::new(version) }
+    }
+
+    /// Takes in the next change, and says whether there was room.
+    pub fn change(&mut self, Change { key, value }: Change<'_>) -> bool {
+        self.version.1 += 1;
+        self.deletes += usize::from(value.is_none());
+        match (self.values.get_mut(key), value) {
+            (Some(Some(stored)), Some(value)) => overwrite(stored, value),
+            _ => _ = self.values.insert(key.into(), value.map(<[u8]>::to_vec)),
+        }
+        self.deletes < MOST_DELETES
+    }
+
+    pub fn fill(&mut self, Change { key, value }: Change<'_>) {
+        self.values.entry(key.into()).or_insert_with(|| value.map(<[u8]>::to_vec));
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Replica {
+    values: IndexMap<CompactString, Vec<u8>>,
+    version: Option<Version>,
+}
+
+impl Replica {
+    pub fn values(&self) -> &IndexMap<CompactString, Vec<u8>> {
+        &self.values
+    }
+
+    pub fn version(&self) -> Option<Version> {
+        self.version
+    }
+
+    /// Applies the next change, and says whether the key had a value.
+    #[inline]
+    pub fn change(&mut self, Change { key, value }: Change<'_>) -> bool {
+        self.version = self.version.map(|(epoch, seq)| (epoch, seq + 1));
+        let Some(value) = value else { return self.values.swap_remove(key).is_some() };
+        match self.values.get_mut(key) {
+            Some(stored) => {
+                overwrite(stored, value);
+                true
+            }
+            None => self.values.insert(key.into(), value.to_vec()).is_some(),
+        }
+    }
+
+    /// Whether the join is a whole state, and no step backwards.
+    pub fn can_adopt(&self, join: &Join) -> bool {
+        let (epoch, seq) = join.version;
+        join.through.is_some_and(|through| through <= seq) && self.version.is_none_or(|it| it.0 != epoch || it.1 <= seq)
+    }
+
+    /// Takes the join's state. `differs` is given each key that this changes, whether it had a value, and whether it has one.
+    pub fn adopt(&mut self, join: Join, mut differs: impl FnMut(&str, bool, bool)) {
+        let values = join.values.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
+        let before = std::mem::replace(&mut self.values, values);
+        self.version = Some(join.version);
+        for (key, _) in before.iter().filter(|&(key, value)| self.values.get(key) != Some(value)) {
+            differs(key, true, self.values.contains_key(key));
+        }
+        self.values.keys().filter(|&key| !before.contains_key(key)).for_each(|key| differs(key, false, true));
+    }
+}

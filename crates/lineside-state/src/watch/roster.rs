@@ -1,0 +1,65 @@
+//! Which life of each publisher's name to follow, and whether its word can be had.
+
+use std::collections::BTreeMap;
+
+use compact_str::CompactString;
+use lineside_proto::{Epoch, Source, StateSource};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Life {
+    pub epoch: Epoch,
+    pub complete_topics: Option<u32>,
+    pub topics: u32,
+    /// It is complete, and every topic that could be watched has been named.
+    pub is_known: bool,
+    /// It is heard, and no other life of its name is.
+    pub is_heard: bool,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Roster {
+    pub lives: BTreeMap<CompactString, Life>,
+    /// Some publisher of state is heard whose topics are not known yet.
+    pub has_strangers: bool,
+    /// Lives that are passed over for as long as they stay silent.
+    forgotten: Vec<Epoch>,
+}
+
+impl Roster {
+    /// Of two lives with one name it follows the younger, as every desk will, or the only one that is heard.
+    pub fn after<'a>(&self, sources: impl Iterator<Item = StateSource<'a>>, forgetting: &[String]) -> Self {
+        let (mut current, mut forgotten, mut has_strangers) = (Vec::new(), Vec::new(), false);
+        for source in sources {
+            has_strangers |= source.is_unexplored();
+            let Source { publisher, epoch } = source.source();
+            if source.is_silent() && (self.forgotten.contains(&epoch) || forgetting.iter().any(|it| it == publisher)) {
+                forgotten.push(epoch);
+            } else if source.is_current() {
+                current.push(source);
+            }
+        }
+        current.sort_unstable_by_key(|it| it.source().publisher);
+        let namesakes = current.chunk_by(|a, b| a.source().publisher == b.source().publisher);
+        let lives = namesakes.filter_map(|namesakes| {
+            let name = namesakes[0].source().publisher;
+            let is_followed =
+                |it: &StateSource<'_>| self.lives.get(name).is_some_and(|life| life.epoch == it.source().epoch);
+            let chosen =
+                namesakes.iter().max_by_key(|it| (!it.is_silent(), it.is_silent() && is_followed(it), it.born_by()))?;
+            let life = Life {
+                epoch: chosen.source().epoch,
+                complete_topics: chosen.complete_topics(),
+                topics: chosen.topic_count(),
+                is_known: chosen.complete_topics().is_some() && !chosen.lacks_names(),
+                is_heard: namesakes.iter().filter(|it| !it.is_silent()).count() == 1,
+            };
+            Some((name.into(), life))
+        });
+        Self { lives: lives.collect(), has_strangers, forgotten }
+    }
+
+    /// Whether the streams that are known of a publisher are all that it has, and can be kept up.
+    pub fn vouches_for(&self, publisher: &str) -> bool {
+        self.lives.get(publisher).is_some_and(|life| life.is_known && life.is_heard)
+    }
+}

@@ -1,0 +1,146 @@
+//! One topic of one publisher's name, through all its lives: when its replica is in step, and how it gets there.
+
+use std::time::Duration;
+
+use compact_str::CompactString;
+use lineside_proto::{Epoch, Instant, StateSource, TopicId};
+
+use super::outbox::Outbox;
+use super::replica::{Join, Replica, Version};
+use super::update::{Lapse, Pace};
+use super::view::{Standing, View};
+use crate::change::Change;
+
+/// A desk that is losing messages has no room for snapshots, and the next loss would spoil them. Losses that go on are
+/// told at every heartbeat, so this is four of those.
+const CALM_AFTER_LOSS: Duration = Duration::from_millis(200);
+
+/// For the subscriber: give up any snapshot of this topic, and ask for one since this change, if there is one.
+pub(super) type SnapshotWish = (Epoch, TopicId, Option<u64>);
+
+#[derive(Debug)]
+pub(super) struct Stream {
+    pub publisher: CompactString,
+    pub topic: CompactString,
+    /// Where its changes come from, while its publisher has a life that has declared it.
+    pub source: Option<(Epoch, TopicId)>,
+    pub replica: Replica,
+    pub standing: Standing,
+    pub views: Vec<View>,
+    join: Option<Box<Join>>,
+    joins_at: Instant,
+}
+
+impl Stream {
+    pub fn new(publisher: &str, topic: &str, views: Vec<View>) -> Self {
+        Self {
+            publisher: publisher.into(),
+            topic: topic.into(),
+            source: None,
+            replica: Replica::default(),
+            standing: Standing::OutOfDate(Lapse::EpochEnded),
+            views,
+            join: None,
+            joins_at: Instant::default(),
+        }
+    }
+
+    pub fn is_in_step(&self) -> bool {
+        self.standing == Standing::InStep
+    }
+
+    /// Takes in a live change. One that is not the next shows that some were missed.
+    #[inline]
+    pub fn change(
+        &mut self,
+        now: Instant,
+        version: Version,
+        change: Change<'_>,
+        (slot, pace): (usize, Pace),
+        outbox: &mut Outbox,
+    ) {
+        let follows = |before: Version| (before.0, before.1 + 1) == version;
+        if self.is_in_step() && self.replica.version().is_some_and(follows) {
+            let had_value = self.replica.change(change);
+            for view in &mut self.views {
+                match pace {
+                    Pace::Every => view.tell_change(slot, version, change, outbox),
+                    Pace::Latest => view.note_change(change.key, had_value, change.value.is_some()),
+                }
+            }
+        } else if self.join.as_mut().is_some_and(|join| follows(join.version) && join.change(change)) {
+            self.finish_join();
+        } else if self.is_in_step() || self.join.is_some() {
+            self.lapse(now, Lapse::Loss);
+        }
+    }
+
+    /// Takes in a message of a snapshot. Outside a join it is left over from one that was given up.
+    pub fn fill(&mut self, put: Change<'_>) {
+        self.join.iter_mut().for_each(|join| join.fill(put));
+    }
+
+    pub fn lapse(&mut self, now: Instant, cause: Lapse) {
+        (self.standing, self.join) = (Standing::OutOfDate(cause), None);
+        self.joins_at = if cause == Lapse::Loss { now + CALM_AFTER_LOSS } else { now };
+    }
+
+    /// For a topic that was declared after its publisher was complete, and has had no change yet.
+    pub fn begin_empty(&mut self, epoch: Epoch) {
+        self.join = Some(Box::new(Join::empty((epoch, 0))));
+        self.finish_join();
+    }
+
+    /// Deletes every key, for good.
+    pub fn remove(&mut self) {
+        self.replica.version().into_iter().for_each(|version| self.adopt(Join::empty(version)));
+        self.standing = Standing::Removed;
+    }
+
+    /// Begins or ends a join. The subscriber has no events waiting, so the stream has seen all that it has delivered.
+    pub fn review(&mut self, now: Instant, from: StateSource<'_>) -> Option<SnapshotWish> {
+        let (epoch, topic) = self.source?;
+        let position = from.position(topic);
+        let followed =
+            self.join.as_ref().map(|join| join.version).or(self.replica.version().filter(|_| self.is_in_step()));
+        if followed.is_some_and(|(_, seq)| Some(seq) != position) {
+            self.lapse(now, Lapse::Loss);
+        } else if let Some(join) = self.join.as_mut().filter(|join| join.through.is_none()) {
+            join.through = Some(from.snapshot_through(topic)?);
+            self.finish_join();
+            return Some((epoch, topic, None));
+        } else if followed.is_none() && now >= self.joins_at {
+            let (since, complete_topics) = (position?, from.complete_topics()?);
+            if since == 0 && topic.0 >= complete_topics {
+                self.begin_empty(epoch);
+            } else {
+                self.join = Some(Box::new(Join::new((epoch, since))));
+                return Some((epoch, topic, Some(since)));
+            }
+        }
+        None
+    }
+
+    pub fn tell(&mut self, slot: usize, outbox: &mut Outbox) {
+        self.views.iter_mut().for_each(|view| view.tell(slot, &self.replica, self.standing, outbox));
+    }
+
+    pub fn tell_freshness(&mut self, slot: usize, is_stale: bool, outbox: &mut Outbox) {
+        if self.standing != Standing::Removed {
+            self.views.iter_mut().for_each(|view| view.tell_freshness(slot, &self.replica, is_stale, outbox));
+        }
+    }
+
+    fn finish_join(&mut self) {
+        if let Some(join) = self.join.take_if(|join| self.replica.can_adopt(join)) {
+            self.adopt(*join);
+            self.standing = Standing::InStep;
+        }
+    }
+
+    fn adopt(&mut self, join: Join) {
+        self.replica.adopt(join, |key, had_value, has_value| {
+            self.views.iter_mut().for_each(|view| view.note_change(key, had_value, has_value));
+        });
+    }
+}

@@ -1,0 +1,69 @@
+//! All the streams that are watched, found by their names or by where their changes come from.
+
+use std::collections::BTreeMap;
+
+use compact_str::CompactString;
+use lineside_proto::{Epoch, Source, TopicId, topic};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::patterns::Patterns;
+use super::stream::Stream;
+use super::view::View;
+
+#[derive(Debug, Default)]
+pub(super) struct Table {
+    pub streams: Slab<Stream>,
+    /// By topic, and then by publisher.
+    by_name: BTreeMap<CompactString, BTreeMap<CompactString, usize>>,
+    by_source: FxHashMap<(Epoch, TopicId), usize>,
+}
+
+impl Table {
+    #[inline]
+    pub fn fed_by(&self, epoch: Epoch, topic: TopicId) -> Option<usize> {
+        self.by_source.get(&(epoch, topic)).copied()
+    }
+
+    pub fn named(&self, publisher: &str, topic: &str) -> Option<usize> {
+        self.by_name.get(topic)?.get(publisher).copied()
+    }
+
+    /// In order of topic, and then of publisher.
+    pub fn matching(&self, pattern: &str) -> Vec<usize> {
+        if topic::has_wildcard(pattern) {
+            let topics = self.by_name.iter().filter(|(name, _)| topic::matches(pattern, name));
+            topics.flat_map(|(_, slots)| slots.values().copied()).collect()
+        } else {
+            self.by_name.get(pattern).into_iter().flat_map(|slots| slots.values().copied()).collect()
+        }
+    }
+
+    /// Feeds a stream from this topic, if any watch selects it.
+    pub fn connect(&mut self, source: Source<'_>, (id, name): (TopicId, &str), patterns: &Patterns) -> Option<usize> {
+        let slot = self.named(source.publisher, name).or_else(|| {
+            let views = Some(Vec::from_iter(patterns.selecting(name).map(View::new))).filter(|it| !it.is_empty())?;
+            let slot = self.streams.insert(Stream::new(source.publisher, name, views));
+            self.by_name.entry(name.into()).or_default().insert(source.publisher.into(), slot);
+            Some(slot)
+        })?;
+        self.streams[slot].source = Some((source.epoch, id));
+        self.by_source.insert((source.epoch, id), slot);
+        Some(slot)
+    }
+
+    pub fn disconnect(&mut self, slot: usize) -> Option<(Epoch, TopicId)> {
+        self.streams[slot].source.take().inspect(|source| _ = self.by_source.remove(source))
+    }
+
+    /// The stream can no longer be found, so another may take its name. It keeps its slot while updates mention that.
+    pub fn unlist(&mut self, slot: usize) {
+        let Stream { publisher, topic, .. } = &self.streams[slot];
+        if let Some(slots) = self.by_name.get_mut(topic).filter(|slots| slots.get(publisher) == Some(&slot)) {
+            slots.remove(publisher);
+            if slots.is_empty() {
+                self.by_name.remove(topic);
+            }
+        }
+    }
+}

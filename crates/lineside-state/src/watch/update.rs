@@ -1,0 +1,105 @@
+//! What a watching application sees.
+
+use std::time::Duration;
+
+use lineside_proto::{Epoch, Seq, SubscriptionId};
+
+/// Names a watch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WatchId(pub u64);
+
+impl WatchId {
+    pub(super) fn subscription(self) -> SubscriptionId {
+        SubscriptionId(self.0)
+    }
+}
+
+/// Which watch an update is for, and which stream it is about. A stream's keys outlive its publisher's restarts, so an
+/// application files them under `publisher` and `topic`, and not under `epoch`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Origin<'a> {
+    /// Watches that overlap are each told everything.
+    pub watch: WatchId,
+    /// The publisher's name.
+    pub publisher: &'a str,
+    /// The life of it that the values are from.
+    pub epoch: Epoch,
+    /// The topic's name.
+    pub topic: &'a str,
+}
+
+/// The next thing to do to a picture of the state. Later versions may add kinds, which an application can skip.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Update<'a> {
+    /// A key has this value. `seq` is the change's number. It has none if it is one step of several to a whole state.
+    Put { origin: Origin<'a>, key: &'a str, value: &'a [u8], seq: Option<Seq> },
+    /// A key is gone. `seq` is as for a put.
+    Delete { origin: Origin<'a>, key: &'a str, seq: Option<Seq> },
+    /// The updates so far add up to exactly what the publisher had after change `seq`, and each numbered one keeps it so.
+    InStep { origin: Origin<'a>, seq: Seq },
+    /// Changes have been missed. The keys keep their last values, until the differences are told and then `InStep`.
+    OutOfDate { origin: Origin<'a>, cause: Lapse },
+    /// The stream is no more, and its keys have been deleted: its publisher came back without it, or was forgotten.
+    Removed { origin: Origin<'a> },
+    /// The stream cannot be shown to be within `behind_after` of the present. This and `Fresh` overtake the rest.
+    Stale { origin: Origin<'a> },
+    /// It can again. Every stream begins so.
+    Fresh { origin: Origin<'a> },
+    /// Every stream of the watch is in step, and these are all its publishers, by name. It is told again if they change.
+    Synced { watch: WatchId, publishers: &'a [String] },
+    /// That no longer holds.
+    Unsynced { watch: WatchId },
+}
+
+/// Why a stream is out of date.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Lapse {
+    /// Some changes left the publisher's window before they could be fetched.
+    Loss,
+    /// The publisher has closed, or another life has taken its name.
+    EpochEnded,
+}
+
+/// Which changes an application is told of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// All, in order.
+    Every,
+    /// When it asks, the latest value of each key that has changed since it last did.
+    Latest,
+}
+
+/// How far a watch can be trusted at this moment.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Status {
+    /// As between `Synced` and `Unsynced`.
+    pub is_complete: bool,
+    /// No stream of it lags by `behind_after` or more.
+    pub is_fresh: bool,
+    /// The greatest lag of those whose publishers have not ended.
+    pub lag: Duration,
+    /// Those whose streams are all in step, and who are heard.
+    pub publishers: Vec<String>,
+    /// Those that are expected or have a stream here, and are not among the others.
+    pub waiting_for: Vec<String>,
+}
+
+/// One publisher's value for a key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Entry<'a> {
+    /// Whose it is.
+    pub publisher: &'a str,
+    /// Its topic.
+    pub topic: &'a str,
+    /// Its key.
+    pub key: &'a str,
+    /// The last value known.
+    pub value: &'a [u8],
+    /// Its stream is in step and fresh.
+    pub is_live: bool,
+}

@@ -1,0 +1,290 @@
+//! Keyed state under a fake clock, one named case at a time, and then at random.
+
+mod bus;
+mod chaos;
+mod screen;
+
+use lineside_proto::Error;
+use lineside_state::{Pace, WatchId};
+
+use self::bus::Bus;
+
+/// A publisher whose 200 signals last changed long before its window, and a desk that has only just asked for them.
+fn mid_shift(pace: Pace) -> (Bus, usize, usize, WatchId) {
+    let mut bus = Bus::new(1);
+    let feed = bus.start_feed("box");
+    (0..200).for_each(|n| bus.put(feed, "signal.north", &format!("N{n}"), "danger"));
+    bus.complete(feed);
+    bus.run(3000);
+    let desk = bus.start_desk(pace);
+    let watch = bus.watch(desk, "signal.>", &[]);
+    (bus, feed, desk, watch)
+}
+
+#[test]
+fn a_desk_that_starts_in_mid_shift_gets_the_state_then_synced_then_every_change() {
+    let (mut bus, feed, desk, watch) = mid_shift(Pace::Every);
+    bus.run(250);
+    assert_eq!(bus.synced(desk, watch).as_deref(), Some("box"));
+    bus.put(feed, "signal.north", "N1", "caution");
+    bus.put(feed, "signal.north", "N1", "clear");
+    bus.delete(feed, "signal.north", "N2");
+    bus.run(10);
+    bus.assert_shows(desk, watch, feed, "signal.north");
+    let pane = bus.pane(desk, watch, "box", "signal.north");
+    assert_eq!((pane.other_changes, pane.numbered_changes), (200, 3));
+}
+
+#[test]
+fn a_watch_of_nothing_is_synced_but_not_while_an_expected_publisher_is_unheard() {
+    let mut bus = Bus::new(1);
+    let desk = bus.start_desk(Pace::Every);
+    let (any, expecting) = (bus.watch(desk, "a", &[]), bus.watch(desk, "a", &["box"]));
+    bus.run(100);
+    assert_eq!(bus.synced(desk, any), None);
+    bus.run(900);
+    assert_eq!((bus.synced(desk, any).as_deref(), bus.synced(desk, expecting)), (Some(""), None));
+    assert_eq!(bus.status(desk, expecting).waiting_for, ["box"]);
+    let feed = bus.start_feed("box");
+    bus.complete(feed);
+    bus.run(200);
+    assert_eq!(bus.synced(desk, expecting).as_deref(), Some("box"));
+    bus.nodes[feed].is_cut = true;
+    bus.run(500);
+    assert_eq!((bus.synced(desk, any).as_deref(), bus.synced(desk, expecting)), (Some(""), None));
+}
+
+#[test]
+fn a_large_state_is_exact_though_its_keys_come_and_go_while_the_snapshot_is_written() {
+    let mut bus = Bus::new(2);
+    let feed = bus.start_feed("box");
+    (0..20_000).for_each(|n| bus.put(feed, "track", &n.to_string(), "free"));
+    bus.complete(feed);
+    bus.run(3000);
+    bus.loss = 0.02;
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, "track", &[]);
+    for round in 0..1500 {
+        let [gone, set] = [(); 2].map(|()| bus.dice.u32(..25_000).to_string());
+        bus.delete(feed, "track", &gone);
+        bus.put(feed, "track", &set, &round.to_string());
+        bus.run(1);
+    }
+    bus.run(200);
+    bus.assert_shows(desk, watch, feed, "track");
+    assert!(bus.pane(desk, watch, "box", "track").numbered_changes > 0);
+}
+
+#[test]
+fn after_a_loss_beyond_the_window_the_desk_is_told_and_gets_just_the_differences() {
+    let (mut bus, feed, desk, watch) = mid_shift(Pace::Every);
+    bus.run(250);
+    bus.nodes[desk].is_cut = true;
+    bus.delete(feed, "signal.north", "N7");
+    bus.put(feed, "signal.north", "N8", "clear");
+    bus.run(260);
+    assert!(bus.pane(desk, watch, "box", "signal.north").is_stale && !bus.status(desk, watch).is_fresh);
+    bus.run(3000);
+    assert_eq!(bus.synced(desk, watch), None);
+    bus.nodes[desk].is_cut = false;
+    bus.run(500);
+    bus.assert_shows(desk, watch, feed, "signal.north");
+    let pane = bus.pane(desk, watch, "box", "signal.north");
+    assert_eq!((pane.lapses, pane.other_changes), (1, 202));
+    assert!(bus.synced(desk, watch).is_some());
+}
+
+#[test]
+fn a_restart_changes_nothing_until_it_is_complete_and_then_removes_what_it_lacks() {
+    let (mut bus, old, desk, watch) = mid_shift(Pace::Every);
+    bus.put(old, "signal.south", "S1", "clear");
+    bus.run(250);
+    bus.kill(old);
+    let new = bus.start_feed("box");
+    bus.put(new, "signal.north", "N1", "danger");
+    bus.run(1000);
+    let pane = bus.pane(desk, watch, "box", "signal.north");
+    assert_eq!((pane.keys.len(), pane.is_in_step), (200, false));
+    assert_eq!(bus.synced(desk, watch), None);
+    bus.put(new, "signal.north", "N2", "clear");
+    bus.complete(new);
+    bus.run(200);
+    bus.assert_shows(desk, watch, new, "signal.north");
+    assert_eq!((bus.desk(desk).screen.panes.len(), bus.synced(desk, watch).as_deref()), (1, Some("box")));
+}
+
+#[test]
+fn a_topic_that_is_declared_later_needs_no_snapshot_and_skips_no_change() {
+    let (mut bus, feed, desk, watch) = mid_shift(Pace::Every);
+    bus.run(250);
+    (0..3).for_each(|n| bus.put(feed, "signal.new", "X", &n.to_string()));
+    bus.run(100);
+    assert_eq!(bus.pane(desk, watch, "box", "signal.new").numbered_changes, 3);
+    assert_eq!(bus.feed(feed).publisher.counters().snapshot_messages, 200);
+}
+
+#[test]
+fn a_second_watch_gets_the_state_too_and_so_does_one_that_is_begun_again() {
+    let (mut bus, feed, desk, first) = mid_shift(Pace::Every);
+    bus.run(250);
+    let second = bus.watch(desk, "*.north", &[]);
+    bus.run(5);
+    bus.assert_shows(desk, second, feed, "signal.north");
+    bus.unwatch(desk, first);
+    bus.unwatch(desk, second);
+    let third = bus.watch(desk, "signal.north", &[]);
+    bus.run(100);
+    bus.assert_shows(desk, third, feed, "signal.north");
+    assert!(bus.synced(desk, third).is_some());
+}
+
+#[test]
+fn two_publishers_of_a_topic_have_their_own_keys_and_a_lookup_prefers_the_living() {
+    let (mut bus, first, desk, watch) = mid_shift(Pace::Every);
+    let second = bus.start_feed("spare");
+    bus.put(second, "signal.north", "N1", "clear");
+    bus.complete(second);
+    let look = |bus: &mut Bus| {
+        let (now, desk) = (bus.now(), bus.desk(desk));
+        desk.watches.get(now, &desk.subscriber, "signal.north", "N1").map(|it| (it.value.to_vec(), it.is_live))
+    };
+    bus.run(300);
+    assert_eq!(
+        (bus.synced(desk, watch).as_deref(), look(&mut bus)),
+        (Some("box spare"), Some((b"danger".into(), true)))
+    );
+    bus.kill(first);
+    bus.run(600);
+    assert_eq!((bus.synced(desk, watch), look(&mut bus)), (None, Some((b"clear".into(), true))));
+    bus.desk(desk).watches.forget("box");
+    bus.run(50);
+    assert_eq!((bus.synced(desk, watch).as_deref(), bus.desk(desk).screen.panes.len()), (Some("spare"), 1));
+}
+
+#[test]
+fn of_twins_the_younger_is_followed_and_the_watch_is_not_complete() {
+    let (mut bus, elder, desk, watch) = mid_shift(Pace::Every);
+    bus.run(250);
+    let younger = bus.start_feed("box");
+    bus.put(younger, "signal.north", "N1", "clear");
+    bus.complete(younger);
+    bus.run(500);
+    bus.assert_shows(desk, watch, younger, "signal.north");
+    assert_eq!(bus.synced(desk, watch), None);
+    bus.kill(younger);
+    bus.run(700);
+    bus.assert_shows(desk, watch, elder, "signal.north");
+    assert!(bus.synced(desk, watch).is_some());
+}
+
+#[test]
+fn a_publisher_that_closes_at_once_still_leaves_its_state_marked_out_of_date() {
+    let mut bus = Bus::new(1);
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, "a", &[]);
+    bus.run(300);
+    let feed = bus.start_feed("brief");
+    bus.put(feed, "a", "key", "value");
+    bus.complete(feed);
+    bus.feed(feed).publisher.close();
+    bus.run(1000);
+    let pane = bus.pane(desk, watch, "brief", "a");
+    assert_eq!((pane.keys.len(), pane.is_in_step, pane.is_stale), (1, false, true));
+}
+
+#[test]
+fn a_slow_screen_that_asks_gets_only_the_latest_value_and_never_a_key_that_came_and_went() {
+    let (mut bus, feed, desk, watch) = mid_shift(Pace::Latest);
+    bus.desk(desk).looks_every_ms = 5000;
+    bus.run(2000);
+    for n in 0..4900 {
+        bus.put(feed, "signal.north", "N1", &n.to_string());
+        bus.put(feed, "signal.north", &format!("brief{n}"), "");
+        bus.delete(feed, "signal.north", &format!("brief{n}"));
+        bus.run(1);
+    }
+    bus.run(100);
+    bus.assert_shows(desk, watch, feed, "signal.north");
+    assert_eq!(bus.pane(desk, watch, "box", "signal.north").other_changes, 201);
+}
+
+#[test]
+fn desks_that_start_together_share_a_snapshot_and_one_that_is_in_step_is_sent_none_of_it() {
+    let (mut bus, feed, settled, _) = mid_shift(Pace::Every);
+    (0..5000).for_each(|n| bus.put(feed, "signal.north", &n.to_string(), &"x".repeat(200)));
+    bus.run(3000);
+    let (before, records) =
+        (bus.feed(feed).publisher.counters().clone(), bus.desk(settled).subscriber.counters().records_received);
+    let crowd = Vec::from_iter((0..20).map(|_| {
+        let desk = bus.start_desk(Pace::Every);
+        (desk, bus.watch(desk, "signal.north", &[]))
+    }));
+    bus.run(2000);
+    crowd.into_iter().for_each(|(desk, watch)| bus.assert_shows(desk, watch, feed, "signal.north"));
+    let after = bus.feed(feed).publisher.counters().clone();
+    assert_eq!(after.snapshot_messages - before.snapshot_messages, 5200);
+    let (packets, one_copy) = (after.catch_up_sent - before.catch_up_sent, 5000 / 6);
+    assert!(packets < 5 * one_copy, "{packets} packets for 20 copies of {one_copy}");
+    assert_eq!(bus.desk(settled).subscriber.counters().records_received, records);
+}
+
+#[test]
+fn a_put_beyond_the_cap_fails_and_changes_nothing() {
+    let mut bus = Bus::new(1);
+    bus.state_bytes = 1000;
+    let feed = bus.start_feed("box");
+    bus.complete(feed);
+    bus.put(feed, "a", "one", &"x".repeat(800));
+    let full = Err(Error::StateFull { limit_bytes: 1000 });
+    assert_eq!(bus.try_change(feed, "a", "two", Some(b"")), full);
+    assert_eq!(bus.try_change(feed, "a", "one", Some(&[0; 900])), full);
+    bus.put(feed, "a", "one", &"y".repeat(899));
+    bus.delete(feed, "a", "one");
+    bus.put(feed, "a", "two", "fits now");
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, "a", &[]);
+    bus.run(300);
+    bus.assert_shows(desk, watch, feed, "a");
+}
+
+#[test]
+fn snapshots_take_no_room_from_puts_and_their_own_is_bounded_and_given_back() {
+    let mut bus = Bus::new(1);
+    (bus.settings.window_bytes, bus.state_bytes) = (1 << 20, 700_000);
+    let feed = bus.start_feed("box");
+    (0..600).for_each(|n| bus.put(feed, "a", &n.to_string(), &"x".repeat(1000)));
+    bus.complete(feed);
+    let mut most = 0;
+    for round in 0..100 {
+        let desk = bus.start_desk(Pace::Every);
+        bus.watch(desk, "a", &[]);
+        bus.put(feed, "a", "0", &round.to_string());
+        bus.run(60);
+        most = most.max(bus.feed(feed).publisher.snapshot_bytes());
+        bus.kill(desk);
+    }
+    assert!((2 << 20..8 * 700_000).contains(&most), "{most}");
+    bus.run(3000);
+    assert_eq!(bus.feed(feed).publisher.snapshot_bytes(), 0);
+}
+
+#[test]
+fn a_snapshot_that_leaves_the_window_half_fetched_is_asked_for_again() {
+    let mut bus = Bus::new(1);
+    let feed = bus.start_feed("box");
+    (0..5000).for_each(|n| bus.put(feed, "a", &n.to_string(), &"x".repeat(200)));
+    bus.complete(feed);
+    bus.run(3000);
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, "a", &[]);
+    while bus.desk(desk).subscriber.counters().messages_delivered == 0 {
+        bus.run(1);
+    }
+    bus.nodes[desk].is_cut = true;
+    bus.run(3000);
+    assert!(bus.desk(desk).screen.panes.is_empty());
+    bus.nodes[desk].is_cut = false;
+    bus.run(1500);
+    bus.assert_shows(desk, watch, feed, "a");
+    assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 0);
+}

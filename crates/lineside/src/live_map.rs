@@ -1,0 +1,177 @@
+//! Keyed state that a thread keeps up, for an application that looks things up or is slower than its feed.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use lineside_proto::SubscriberCounters;
+use lineside_state::{Changes, Entry, Pace, Status, WatchId};
+use parking_lot::Mutex;
+
+use crate::error::Doing;
+use crate::transport::Transport;
+use crate::{Config, Result, Subscriber, Watcher, clock, sys};
+
+/// How often a call that waits looks again, and the thread looks whether it should end.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A call to `changes` stops at the first whole stream after so many updates.
+const ENOUGH_CHANGES: usize = 256;
+
+/// The present state of the topics that it watches. Threads may share it.
+///
+/// ```no_run
+/// let map = lineside::LiveMap::open(&lineside::Config::load()?)?;
+/// let signals = map.watch_expecting("signal.>", &["interlocking"])?;
+/// if map.wait_until_complete(signals, std::time::Duration::from_secs(5)) {
+///     println!("{:?}", map.get("signal.north", "N17"));
+/// }
+/// # Ok::<(), lineside::Error>(())
+/// ```
+pub struct LiveMap {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    watcher: Mutex<Watcher>,
+    is_closing: AtomicBool,
+}
+
+/// One publisher's value for a key, as it was when it was looked up.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Record {
+    /// Whose it is.
+    pub publisher: String,
+    /// Its topic.
+    pub topic: String,
+    /// Its key.
+    pub key: String,
+    /// The last value known.
+    pub value: Vec<u8>,
+    /// Its stream was in step and fresh.
+    pub is_live: bool,
+}
+
+impl LiveMap {
+    /// Joins the bus, and starts the thread.
+    pub fn open(config: &Config) -> Result<Self> {
+        Self::new(Subscriber::open(config)?)
+    }
+
+    /// Like [`open`](Self::open), on a bus that runs over something other than the kernel's multicast.
+    pub fn with_transport(config: &Config, transport: impl Transport + 'static) -> Result<Self> {
+        Self::new(Subscriber::with_transport(config, transport)?)
+    }
+
+    fn new(subscriber: Subscriber) -> Result<Self> {
+        let readable = subscriber.as_fd().try_clone_to_owned().doing("watch the sockets")?;
+        let shared =
+            Arc::new(Shared { watcher: Watcher::new(subscriber, Pace::Latest).into(), is_closing: false.into() });
+        let theirs = Arc::clone(&shared);
+        let thread =
+            sys::spawn_without_signals("lineside-map", move || theirs.serve(&readable)).doing("start a thread")?;
+        Ok(Self { shared, thread: Some(thread) })
+    }
+
+    /// As [`Watcher::watch`].
+    pub fn watch(&self, pattern: &str) -> Result<WatchId> {
+        self.watch_expecting(pattern, &[])
+    }
+
+    /// As [`Watcher::watch_expecting`].
+    pub fn watch_expecting(&self, pattern: &str, publishers: &[&str]) -> Result<WatchId> {
+        self.shared.watcher.lock().watch_expecting(pattern, publishers)
+    }
+
+    /// As [`Watcher::unwatch`].
+    pub fn unwatch(&self, watch: WatchId) -> bool {
+        self.shared.watcher.lock().unwatch(watch)
+    }
+
+    /// As [`Watcher::forget`].
+    pub fn forget(&self, publisher: &str) {
+        self.shared.watcher.lock().forget(publisher);
+    }
+
+    /// Whether a watch is complete and fresh, or `None` if there is no such watch.
+    pub fn status(&self, watch: WatchId) -> Option<Status> {
+        self.shared.watcher.lock().status(watch)
+    }
+
+    /// Says false if the time ran out first. [`status`](Self::status) then says whom it is waiting for.
+    pub fn wait_until_complete(&self, watch: WatchId, timeout: Duration) -> bool {
+        wait_for(timeout, || self.status(watch).filter(|status| status.is_complete)).is_some()
+    }
+
+    /// As [`Watcher::get`].
+    pub fn get(&self, topic: &str, key: &str) -> Option<Record> {
+        self.shared.watcher.lock().get(topic, key).map(Record::from)
+    }
+
+    /// As [`Watcher::entries`], and all from one moment.
+    pub fn entries(&self, pattern: &str) -> Vec<Record> {
+        self.shared.watcher.lock().entries(pattern).map(Record::from).collect()
+    }
+
+    /// What has changed since the last call, with only the latest value of each key, waiting up to `timeout` for any.
+    ///
+    /// Streams take turns. Each one's keys come together and end in `InStep`, and only there is the picture exact.
+    pub fn changes(&self, timeout: Duration) -> Changes {
+        let gather = || {
+            let mut watcher = self.shared.watcher.lock();
+            watcher.gather(ENOUGH_CHANGES);
+            (watcher.watches.updates().len() > 0).then(|| watcher.watches.take_updates())
+        };
+        wait_for(timeout, gather).unwrap_or_default()
+    }
+
+    /// What the protocol has done so far.
+    pub fn counters(&self) -> SubscriberCounters {
+        self.shared.watcher.lock().counters().clone()
+    }
+}
+
+impl Drop for LiveMap {
+    fn drop(&mut self) {
+        self.shared.is_closing.store(true, Relaxed);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Shared {
+    /// If the sockets fail, the map goes stale and says so, as it would if they were cut off.
+    fn serve(&self, readable: &OwnedFd) {
+        let mut has_warned = false;
+        while !self.is_closing.load(Relaxed) {
+            let _ = sys::wait_readable([readable.as_fd()], LOOK_INTERVAL * 5);
+            let outcome = self.watcher.lock().work(Duration::ZERO);
+            if let Err(error) = outcome {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("the live map is not being kept up: {error}");
+                }
+                thread::sleep(LOOK_INTERVAL);
+            }
+        }
+    }
+}
+
+impl From<Entry<'_>> for Record {
+    fn from(Entry { publisher, topic, key, value, is_live, .. }: Entry<'_>) -> Self {
+        Self { publisher: publisher.into(), topic: topic.into(), key: key.into(), value: value.into(), is_live }
+    }
+}
+
+fn wait_for<T>(timeout: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
+    let start = clock::now();
+    loop {
+        let (found, left) = (look(), timeout.saturating_sub(clock::now() - start));
+        if found.is_some() || left.is_zero() {
+            return found;
+        }
+        thread::sleep(left.min(LOOK_INTERVAL));
+    }
+}

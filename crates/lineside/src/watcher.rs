@@ -1,0 +1,142 @@
+//! Keyed state for an application that wants every change, and polls for them as a subscriber does for messages.
+
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use lineside_proto::{Instant, SubscriberCounters};
+use lineside_state::{Entry, Pace, Status, Update, WatchId, Watches};
+
+use crate::portion::Portion;
+use crate::transport::Transport;
+use crate::{Config, Result, Subscriber, clock};
+
+/// Gives the present state of the topics that it watches, then `Synced`, then every change.
+///
+/// Nothing happens between calls to [`poll`](Self::poll), and [`AsFd`] serves a foreign event loop, both as for a
+/// [`Subscriber`]. For a map that keeps itself up, or to skip what is already overwritten, see [`LiveMap`](crate::LiveMap).
+pub struct Watcher {
+    subscriber: Subscriber,
+    pub(crate) watches: Watches,
+    /// Updates that the last batch lent to the application.
+    lent: usize,
+    portion: Portion,
+}
+
+impl Watcher {
+    /// Joins the bus.
+    pub fn open(config: &Config) -> Result<Self> {
+        Ok(Self::new(Subscriber::open(config)?, Pace::Every))
+    }
+
+    /// Joins a bus that runs over something other than the kernel's multicast.
+    pub fn with_transport(config: &Config, transport: impl Transport + 'static) -> Result<Self> {
+        Ok(Self::new(Subscriber::with_transport(config, transport)?, Pace::Every))
+    }
+
+    pub(crate) fn new(subscriber: Subscriber, pace: Pace) -> Self {
+        Self { subscriber, watches: Watches::new(pace), lent: 0, portion: Portion::new() }
+    }
+
+    /// Watches the topics that match `pattern` and keep state. Others that match are received, and passed over.
+    pub fn watch(&mut self, pattern: &str) -> Result<WatchId> {
+        self.watch_expecting(pattern, &[])
+    }
+
+    /// Like [`watch`](Self::watch), but it is not complete while any of these publishers is unheard. Nothing else can
+    /// tell a desk of one that died before it started.
+    pub fn watch_expecting(&mut self, pattern: &str, publishers: &[&str]) -> Result<WatchId> {
+        let now = self.take_back_updates();
+        Ok(self.subscriber.change(now, |protocol| self.watches.watch(now, protocol, pattern, publishers))?)
+    }
+
+    /// Ends a watch, and says whether it existed. Nothing more is told of it.
+    pub fn unwatch(&mut self, watch: WatchId) -> bool {
+        let now = self.take_back_updates();
+        self.subscriber.change(now, |protocol| self.watches.unwatch(now, protocol, watch))
+    }
+
+    /// Deletes the keys of a publisher that has closed or is silent, so that watches can be complete without it, unless
+    /// they expect it. If it is heard after all, it is followed anew.
+    pub fn forget(&mut self, publisher: &str) {
+        self.watches.forget(publisher);
+    }
+
+    /// Returns the next updates, waiting up to `timeout` for the first. They are borrowed until the next call, which
+    /// discards them, read or not. There are none if the time ran out, or if a signal arrived.
+    pub fn poll(&mut self, timeout: Duration) -> Result<impl ExactSizeIterator<Item = Update<'_>>> {
+        let start = self.take_back_updates();
+        // Reading only when the application has taken everything is what bounds the queue of updates.
+        let mut now = start;
+        while self.watches.updates().len() == 0 {
+            let goes_on = self.work(timeout.saturating_sub(now - start))?;
+            now = clock::now();
+            if !goes_on || now - start >= timeout {
+                break;
+            }
+        }
+        self.watches.check_freshness(now, self.subscriber.protocol());
+        self.lent = self.watches.updates().len().min(self.portion.lend(now));
+        if self.lent > 0 {
+            self.subscriber.wake_by(now);
+        }
+        Ok(self.updates())
+    }
+
+    /// The updates of the last poll again. Unlike that, it lets the application look things up while it reads them.
+    pub fn updates(&self) -> impl ExactSizeIterator<Item = Update<'_>> {
+        self.watches.updates().take(self.lent)
+    }
+
+    /// Whether a watch is complete and fresh, or `None` if there is no such watch. The lag grows while nobody polls.
+    /// This and the two calls below are about the watcher's own map, which may be ahead of the updates that were polled.
+    pub fn status(&self, watch: WatchId) -> Option<Status> {
+        self.watches.status(clock::now(), self.subscriber.protocol(), watch)
+    }
+
+    /// A key's value. Of several publishers' it is that of the first, by name, whose value is live, or else the first's.
+    pub fn get(&self, topic: &str, key: &str) -> Option<Entry<'_>> {
+        self.watches.get(clock::now(), self.subscriber.protocol(), topic, key)
+    }
+
+    /// Every value on the watched topics that match, in order of topic and then of publisher.
+    pub fn entries<'a>(&'a self, pattern: &str) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+        self.watches.entries(clock::now(), self.subscriber.protocol(), pattern)
+    }
+
+    /// What the protocol has done so far.
+    pub fn counters(&self) -> &SubscriberCounters {
+        self.subscriber.counters()
+    }
+
+    /// Reviews what the last batch of events left, and takes in the next. Says false if a signal ended the wait.
+    pub(crate) fn work(&mut self, timeout: Duration) -> Result<bool> {
+        let now = clock::now();
+        self.watches.tend(now, self.subscriber.protocol_mut(now));
+        let has_updates = self.watches.updates().len() > 0;
+        let patience = if has_updates { Duration::ZERO } else { timeout.min(self.watches.next_deadline() - now) };
+        let events = self.subscriber.poll(patience)?.all_at_once();
+        let (has_events, read_at) = (events.len() > 0, clock::now());
+        events.for_each(|event| self.watches.handle_event(read_at, event));
+        self.subscriber.wake_by(self.watches.next_deadline());
+        Ok(has_events || read_at - now >= patience)
+    }
+
+    pub(crate) fn gather(&mut self, enough: usize) {
+        self.watches.gather(clock::now(), self.subscriber.protocol(), enough);
+    }
+
+    fn take_back_updates(&mut self) -> Instant {
+        let (now, is_change) =
+            (clock::now(), |it: &Update<'_>| matches!(it, Update::Put { .. } | Update::Delete { .. }));
+        let changes = self.updates().filter(is_change).count();
+        self.portion.note_return(now, changes);
+        self.watches.consume_updates(std::mem::take(&mut self.lent));
+        now
+    }
+}
+
+impl AsFd for Watcher {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.subscriber.as_fd()
+    }
+}
