@@ -174,6 +174,7 @@ The same reader checked what follows, up to 090ce7e. Two changes were weaker, an
 
 | Change | Why | As strict? |
 |---|---|---|
-| `catch-up` replaces `rerun` | Its harms struck 1.2 to 2 s after a cut, which suited a mechanism that is gone. Three kinds of six never met a catch-up, so it proved nothing | The same cast, draws, cuts, rules and limits, and the same demand for evidence. Only the moment of each harm changes. `crowd` still strikes by the clock. **Not yet checked by anybody else** |
+| `catch-up` replaces `rerun` | Its harms struck 1.2 to 2 s after a cut, which suited a mechanism that is gone. Three kinds of six never met a catch-up, so it proved nothing | The same cast, draws, cuts, rules and limits. Only the moment of each harm changes. `crowd` still strikes by the clock. **Not yet checked by anybody else** |
+| Its evidence of a catch-up is that half the desks lack old messages while the feed sends on shadows. It was that the feed sent more packets on shadows than live | One run whose feeds sent on shadows for 2 to 6 s after each cut had no such sample | Weaker in what it asks of the counters: two packets a sample. Stricter in asking the desks' records at all, and that a struck desk was itself behind. **Not yet checked by anybody else** |
 | Each run of a whole audit has a process of its own | Later runs started their clients seconds late, and a feed could begin after its fault. By inference, forking was slow once judging had made the process large | A run is now the same alone and among others |
 | A run whose stage starts a node over a second late is not proven | The judge had passed such a run | Stricter |

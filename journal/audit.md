@@ -114,8 +114,8 @@ three times for 3 s. Between 1.2 and 2 s after each cut, feeds are killed, close
 of the link, and four of them have no fault at all, so must stay within 250 ms throughout. The counters must show packets on shadows.
 
 **`catch-up`** (once `rerun`). The same on seven groups, but the harms do not go by the clock. The stage reads the feeds' records as they are written. Desks are struck as soon as
-any feed's counters show it sending a crowd the past faster than the present, and a feed 50 ms after its own do. It passes only if the records show that a
-kill, a close and a pause each struck a feed, and a desk, within 250 ms of such a sample.
+any feed's counters show it sending on shadows, and a feed 50 ms after its own do. It passes only if the records show that a
+kill, a close and a pause each struck a feed, and a desk, within 250 ms of such a sample, while half of all desks lacked a message of that feed's that was over a second old. The desk must have been one of them.
 
 **`tight-crowd`** (once `jam`). The crowd at 300 messages a second, on a link with about 1.7 times the room. It was the first draft of `crowd`, whose link we had
 meant to be wider. Until c830ec3 `make audit` left it out. Its limits, timing and workload have not changed.

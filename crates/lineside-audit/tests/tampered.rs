@@ -467,18 +467,20 @@ fn every_rule_is_tampered_with() {
 
 #[test]
 fn a_run_proves_nothing_about_a_crash_that_missed_the_catch_up() {
-    let is_proven = |catch_up_at, shared: &[u64]| {
+    let is_proven = |catch_up_at, shared: &[u64], lacks_from| {
         let mut records = Records::honest();
         records.run.scene = Scene::CatchUp;
+        (lacks_from..=450).for_each(|seq| records.remove(message(OLD, seq)));
         for (at, &value) in (catch_up_at..).zip(shared) {
             records.old.push(line(at, Fact::Counter { name: "catch_up_shared", value }));
-            records.old.push(line(at, Fact::Counter { name: "data_sent", value: 10 }));
         }
         !records.verdict().untested().contains(&"feeds killed in a catch-up".into())
     };
-    assert_eq!([SECOND / 5, SECOND, 9 * SECOND].map(|before| is_proven(CRASH - before, &[11])), [true, false, false]);
-    assert!(!is_proven(CRASH - SECOND / 5, &[1]), "one shared packet is no catch-up");
-    assert!(!is_proven(CRASH - SECOND / 5, &[11, 11]), "it was over");
+    let seen_before = [SECOND / 5, SECOND, 9 * SECOND];
+    assert_eq!(seen_before.map(|before| is_proven(CRASH - before, &[11], 420)), [true, false, false]);
+    assert!(!is_proven(CRASH - SECOND / 5, &[1], 420), "one shared packet is no catch-up");
+    assert!(!is_proven(CRASH - SECOND / 5, &[11, 11], 420), "it was over");
+    assert!(!is_proven(CRASH - SECOND / 5, &[1000], 448), "nobody was far behind");
 }
 
 #[test]

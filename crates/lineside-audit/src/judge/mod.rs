@@ -1,5 +1,6 @@
 //! Holds the records of a run against the promises. It looks at nothing else, so a run can be judged again later.
 
+mod catch_up;
 mod epoch;
 mod exercise;
 mod freshness;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 use lineside::MAX_MESSAGE_BYTES;
 
 use crate::record::{Life, Line, Run, Scene};
+use catch_up::CatchUps;
 use epoch::Epoch;
 use freshness::Freshness;
 use hardship::Hardship;
@@ -49,11 +51,11 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     }
 
     let mut epochs = BTreeMap::new();
-    let mut catch_ups = Vec::new();
+    let mut catch_ups = (run.scene == Scene::CatchUp).then(CatchUps::default);
     for life in run.lives.iter().filter(|life| life.is_feed) {
         let lines = record_of(life)?;
         exercise::count(run, life, &lines, &mut verdict);
-        catch_ups.extend(exercise::catch_ups(&lines).into_iter().map(|began| (life, began)));
+        catch_ups.iter_mut().for_each(|catch_ups| catch_ups.read_feed(life, &lines));
         if let Some(epoch) = Epoch::read(run, life, &lines, &mut verdict) {
             let is_new = epochs.insert(epoch.source.epoch, epoch).is_none();
             verdict.check(Rule::Announced, is_new, || format!("{} reused an epoch", life.record));
@@ -61,13 +63,13 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     }
     introduce_twins(&mut epochs);
     epochs.values().for_each(|epoch| epoch.check_has_twin(epochs.values(), &mut verdict));
-    exercise::count_harm_in_catch_ups(run, &catch_ups, &mut verdict);
 
     for life in run.lives.iter().filter(|life| !life.is_feed) {
         let lines = record_of(life)?;
         exercise::count(run, life, &lines, &mut verdict);
-        judge_desk(run, life, &lines, &epochs, &mut verdict);
+        judge_desk(run, life, &lines, &epochs, &mut catch_ups, &mut verdict);
     }
+    catch_ups.iter().for_each(|catch_ups| catch_ups.count_harms(run, &mut verdict));
     Ok(verdict)
 }
 
@@ -84,6 +86,7 @@ fn judge_desk<'a>(
     desk: &'a Life,
     lines: &[Line<'a>],
     epochs: &BTreeMap<u64, Epoch<'a>>,
+    catch_ups: &mut Option<CatchUps<'a>>,
     verdict: &mut Verdict,
 ) {
     let mut interest = Interest::read(lines);
@@ -125,6 +128,7 @@ fn judge_desk<'a>(
     Freshness { lines, pairs: &pairs, screen: &screen }.check(&mut interest, verdict);
     for pair in &pairs {
         pair.check_messages(&mut interest, verdict);
+        catch_ups.iter_mut().for_each(|catch_ups| catch_ups.read_pair(desk, pair, &mut interest));
         pair.check_tidings(&mut interest, verdict);
         for twin in pairs.iter().filter(|other| other.epoch.is_twin_of(pair.epoch)) {
             pair.check_conflict_is_told(twin, verdict);

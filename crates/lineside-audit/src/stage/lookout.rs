@@ -15,32 +15,26 @@ pub(super) struct Lookout {
     record: File,
     /// The start of a line that is still being written.
     unread: Vec<u8>,
-    /// The feed's counts of packets on shadows and of live ones, at its last sample.
+    /// The feed's count of packets on shadows, at its last sample.
     shared: u64,
-    live: u64,
-    /// How far the second rose there. It is noted first.
-    live_rise: u64,
 }
 
 impl Lookout {
     /// None until the feed has begun its record.
     pub fn open(record: &Path) -> Option<Self> {
-        Some(Self { record: File::open(record).ok()?, unread: Vec::new(), shared: 0, live: 0, live_rise: 0 })
+        Some(Self { record: File::open(record).ok()?, unread: Vec::new(), shared: 0 })
     }
 
-    /// The time of the latest new sample in which the feed sent a crowd the past faster than the present.
+    /// The time of the latest new sample in which the feed sent several packets on shadows.
     pub fn look(&mut self) -> Result<Option<Micros>> {
         self.record.read_to_end(&mut self.unread)?;
         let (lines, rest) = record::parse_whole_lines(&self.unread)?;
         let mut sighting = None;
         for line in lines {
-            match line.fact {
-                Fact::Counter { name: "data_sent", value } => (self.live_rise, self.live) = (value - self.live, value),
-                Fact::Counter { name: "catch_up_shared", value } => {
-                    let rise = value - std::mem::replace(&mut self.shared, value);
-                    sighting = (rise > self.live_rise).then_some(line.at).or(sighting);
-                }
-                _ => {}
+            if let Fact::Counter { name: "catch_up_shared", value } = line.fact
+                && value > std::mem::replace(&mut self.shared, value) + 1
+            {
+                sighting = Some(line.at);
             }
         }
         self.unread = rest.to_vec();
