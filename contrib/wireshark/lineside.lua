@@ -27,12 +27,16 @@ local layouts = {
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
-        "is_giving_way flag", "is_hurried flag", "first_stream number", "stream_state *StreamState",
+        "is_giving_way flag", "is_hurried flag", "groups number", "ttl number", "neighbour ?address",
+        "first_stream number", "stream_state *StreamState",
     },
     StateSummary = { "snapshot_topics number", "complete_topics ?number" },
     Move = { "still number", "newest number" },
     Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
-    Report = { "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "behind_by ?time" },
+    Report = {
+        "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "behind_by ?time",
+        "silent_lanes number", "unheard_hosts number", "has_other_groups flag",
+    },
     Needs = { "lacks_multicast flag", "has_small_mtu flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number" },

@@ -226,6 +226,8 @@ impl Desk {
             match change {
                 Membership::Join(group) => self.groups.insert(group),
                 Membership::Leave(group) => self.groups.remove(&group),
+                Membership::Remind(..) => false,
+                Membership::JoinSource(..) | Membership::LeaveSource(..) => unreachable!("the bus is for any source"),
             };
         }
         assert!(self.groups.last().is_some_and(|group| group.0 < 2 * GROUPS), "{:?} is outside the bus", self.groups);

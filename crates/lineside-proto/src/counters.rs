@@ -95,6 +95,7 @@ counters! {
             over_budget: "Subscribers without multicast that get nothing, because unicast_budget is spent.",
             small_mtu: "Subscribers that the longest datagrams do not reach.",
             splits_multicast: "1 while those are so many that long multicast packets are split for everybody.",
+            other_groups: "1 while a publisher is heard whose setting of `groups` is not ours.",
         }
     }
 }
@@ -133,6 +134,9 @@ counters! {
             unicast_feeds: "Publishers that send it copies by unicast.",
             over_budget: "Publishers that send it nothing, because their unicast_budget is spent.",
             groups: "Multicast groups joined.",
+            silent_lanes: "Groups that carry messages and bring none, although they were joined again.",
+            unheard_hosts: "Publishers' hosts whose multicast reaches other publishers, and not this subscriber.",
+            other_groups: "Live publishers whose setting of `groups` is not ours.",
         }
     }
 }

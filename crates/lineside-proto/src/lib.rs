@@ -22,6 +22,7 @@ pub mod observer;
 mod peers;
 mod publisher;
 mod rate;
+mod roll_call;
 mod settings;
 mod spill;
 mod subscriber;

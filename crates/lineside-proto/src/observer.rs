@@ -4,19 +4,20 @@
 //! An observer joins only the control group, never speaks to a subscriber, and is not counted as a listener.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use crate::peers::Peers;
+use crate::roll_call::RollCall;
 use crate::time::ms;
 use crate::wire::{
     Body, Catalog, Figures, Heartbeat, Hello, Inquiry, List, ListenerState, Lookup, Malformed, Needs, Packet, Report,
     StreamState, Tag,
 };
-use crate::{Epoch, Error, Instant, MAX_TOPICS, Purpose, Settings, StreamId, TopicKind, Transmit, topic};
+use crate::{Epoch, Error, Group, Membership, Instant, MAX_TOPICS, Purpose, Settings, StreamId, TopicKind, Transmit, topic};
 
 const ASK_INTERVAL: Duration = ms(500);
 /// Until a publisher has told us everything once.
@@ -35,6 +36,7 @@ pub struct Observer {
     watched: BTreeMap<Epoch, Watch>,
     strangers: Strangers,
     peers: Peers,
+    roll_call: RollCall,
 }
 
 /// Datagrams on the bus's addresses that are not the bus's.
@@ -63,6 +65,10 @@ pub struct Sighting {
     pub is_closed: bool,
     /// How long it keeps messages repairable.
     pub window: Duration,
+    /// Its setting of `groups`.
+    pub groups: u16,
+    /// Its setting of `ttl`.
+    pub ttl: u16,
     /// The median of the loss that its subscribers report.
     pub typical_loss_ppm: u32,
     /// How many topics it has declared.
@@ -117,7 +123,7 @@ impl Observer {
     pub fn new(settings: &Settings, seed: [u8; 32]) -> Result<Self, Error> {
         settings.validate()?;
         let (bus, rng) = (Tag(settings.bus_tag()), ChaCha12Rng::from_seed(seed));
-        Ok(Self { bus, rng, watched: BTreeMap::new(), strangers: Strangers::default(), peers: Peers::new(bus) })
+        Ok(Self { bus, rng, watched: BTreeMap::new(), strangers: Strangers::default(), peers: Peers::new(bus), roll_call: RollCall::default() })
     }
 
     /// Looks at these addresses too. A publisher that is heard only there shows no streams.
@@ -128,6 +134,11 @@ impl Observer {
     /// Every publisher heard lately.
     pub fn publishers(&self) -> impl Iterator<Item = &Sighting> {
         self.watched.values().map(|watch| &watch.sighting)
+    }
+
+    /// The hosts whose multicast reaches some publisher, and not this observer.
+    pub fn unheard_hosts(&self, now: Instant) -> impl Iterator<Item = Ipv4Addr> {
+        self.roll_call.unheard(now)
     }
 
     /// What else has been heard.
@@ -147,6 +158,10 @@ impl Observer {
                 if let Body::Heartbeat(beat) | Body::Greeting(beat) = &body {
                     self.notice(now, epoch, from, beat.name);
                 }
+                if let Body::Heartbeat(beat) = &body {
+                    self.roll_call.hear(now, *from.ip(), beat);
+                    self.roll_call.hear_of(now, beat);
+                }
                 if let Some(watch) = self.watched.get_mut(&epoch).filter(|watch| watch.sighting.address == from) {
                     watch.take(now, body);
                 }
@@ -162,6 +177,11 @@ impl Observer {
             self.peers.review(now, heard.map(|watch| watch.sighting.address));
         }
         self.watched.values_mut().find_map(|watch| watch.ask(now, buffer)).or_else(|| self.peers.poll_transmit(buffer))
+    }
+
+    /// Reminders for switches that may have forgotten the control group.
+    pub fn reminders(&mut self, now: Instant) -> Vec<Membership> {
+        self.roll_call.reminders(now, Group::CONTROL)
     }
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again.
@@ -185,6 +205,8 @@ impl Observer {
                 is_silent: false,
                 is_closed: false,
                 window: Duration::ZERO,
+                groups: 0,
+                ttl: 0,
                 typical_loss_ppm: 0,
                 topic_count: 0,
                 snapshot_topics: 0,
@@ -233,6 +255,7 @@ impl Watch {
         sighting.is_silent = false;
         sighting.is_closed = beat.leaving_in.is_some();
         sighting.window = beat.window;
+        (sighting.groups, sighting.ttl) = (beat.groups, beat.ttl);
         sighting.typical_loss_ppm = beat.typical_loss_ppm;
         (sighting.topic_count, sighting.snapshot_topics) = (beat.topics, beat.topics - beat.live_topics());
         // Only a publisher that has shown itself to be real may take more than a little memory.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::time::ms;
-use crate::{Error, topic};
+use crate::{Error, Group, topic};
 
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -28,6 +28,10 @@ pub struct Settings {
     /// How many multicast groups the whole bus may use, the control group included. The same on every process.
     /// As many addresses again, after those, are used while subscribers catch up.
     pub groups: u16,
+    /// The time to live of a publisher's multicast. Above 1 it is sparing with routers' tables.
+    pub ttl: u8,
+    /// Whether a subscriber joins each lane for its publisher's host alone.
+    pub is_source_specific: bool,
     /// The largest UDP payload to send.
     pub max_datagram: usize,
     /// How long a publisher keeps each message repairable.
@@ -52,6 +56,8 @@ impl Default for Settings {
         Self {
             bus: "lineside".to_owned(),
             groups: 1024,
+            ttl: 1,
+            is_source_specific: false,
             max_datagram: 1472,
             window: Duration::from_secs(10),
             window_bytes: usize::try_from(4u64 << 30).unwrap_or(usize::MAX),
@@ -81,6 +87,17 @@ impl Settings {
         require(self.held_bytes >= 1 << 16, "held_bytes", "at least 64 KiB")?;
         require((ms(100)..=day).contains(&self.behind_after), "behind_after", "from 100 ms to a day")?;
         require(self.close_linger <= day, "close_linger", "at most a day")
+    }
+
+    /// Whether a publisher's multicast can cross a router.
+    pub fn is_routed(&self) -> bool {
+        self.ttl > 1
+    }
+
+    /// Where a publisher hears the others. A Linux router takes only one new sender every 3 s on a group that has members
+    /// on the sender's own network, so routed publishers keep out of the control group, and repeat it on its shadow.
+    pub fn publishers_group(&self) -> Group {
+        if self.is_routed() { Group::CONTROL.shadow(self.groups) } else { Group::CONTROL }
     }
 
     /// What heartbeats carry in place of the bus's name.

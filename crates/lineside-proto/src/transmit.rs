@@ -1,6 +1,6 @@
 //! What the state machines ask of their driver.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use crate::Group;
 
@@ -11,7 +11,7 @@ pub struct Transmit {
     pub to: Destination,
     /// Its length.
     pub len: usize,
-    /// Why it is sent, for accounting only.
+    /// Why it is sent, for accounting and for its [class](Purpose::is_catch_up).
     pub purpose: Purpose,
 }
 
@@ -57,6 +57,15 @@ pub enum Purpose {
     Copy,
 }
 
+impl Purpose {
+    /// Whether a datagram belongs to catch-up, which may travel in a lower class, on a bus of so many groups.
+    ///
+    /// What times a class must wait in the same queues, so a shadow's probes, parity and repairs go with its data.
+    pub fn is_catch_up(self, to: Destination, groups: u16) -> bool {
+        self == Self::CatchUp || matches!(to, Destination::Group(group) if group > Group::CONTROL.shadow(groups))
+    }
+}
+
 /// A change to the groups that a subscriber listens to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Membership {
@@ -64,4 +73,17 @@ pub enum Membership {
     Join(Group),
     /// Stop listening.
     Leave(Group),
+    /// Start listening to one host. Only a [source-specific](crate::Settings::is_source_specific) bus does.
+    JoinSource(Group, Ipv4Addr),
+    /// Stop listening to one host.
+    LeaveSource(Group, Ipv4Addr),
+    /// Report a group that is joined to the switches again. The report may name this host as a source, if one is given.
+    Remind(Group, Option<Ipv4Addr>),
+}
+
+impl Membership {
+    /// Some routers take a report that names one source for the end of all the others.
+    pub(crate) fn remind(group: Group, source: Ipv4Addr, is_routed: bool) -> Self {
+        Self::Remind(group, (!is_routed).then_some(source))
+    }
 }

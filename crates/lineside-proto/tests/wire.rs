@@ -112,6 +112,9 @@ fn heartbeat() {
         block_time: us(1000),
         is_giving_way: true,
         is_hurried: false,
+        groups: 1024,
+        ttl: 3,
+        neighbour: Some([192, 0, 2, 7].into()),
         first_stream: StreamId(2),
         streams: list(&[
             StreamState { newest: 300, repairable: 20, route: alone, next_route: Some(on_trunk) },
@@ -119,7 +122,7 @@ fn heartbeat() {
         ]),
     };
     let fields = "STAMP  04 66 65 65 64  c0 84 3d  c8 01  80 ad e2 04  01 f4 03  04  64  90 4e  32  e8 07
-                  01  00  02
+                  01  00  80 08  03  01 c0 00 02 07  02
                   ac 02  14  05 00  01 06 01 07
                   00  00  06 01 07  00";
     is_written_as(Body::Heartbeat(heartbeat.clone()), 16, fields);
@@ -145,6 +148,9 @@ fn hello_and_welcome() {
         pressure: Pressure::Strained,
         is_off_lanes: true,
         behind_by: Some(us(500)),
+        silent_lanes: 2,
+        unheard_hosts: 3,
+        has_other_groups: true,
     };
     let (nonce, stamp, token, lanes) = (NONCE, STAMP, TOKEN, list(&[Group(5), Group(300)]));
     let needs = Needs { lacks_multicast: true, has_small_mtu: false };
@@ -152,7 +158,7 @@ fn hello_and_welcome() {
     is_written_as(
         Body::Hello(hello),
         17,
-        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  01 f4 03  01 00  01 05  05  ac 02",
+        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  01 f4 03  02 03 01  01 00  01 05  05  ac 02",
     );
     let welcome = Welcome { nonce, stamp, token, uptime: us(500), service: Service::OverBudget };
     is_written_as(Body::Welcome(welcome), 18, "NONCE STAMP TOKEN  f4 03  02");
@@ -249,7 +255,8 @@ fn inquiry_and_status() {
     };
     let (address, report) = ("192.0.2.1:300".parse().unwrap(), Report { backlog: 3, ..Report::default() });
     let listeners = list(&[ListenerState { address, quiet_for: us(200), report, naks_per_second: 6 }]);
-    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c   c0 00 02 01 ac 02  c8 01  00 00 03 00 00 00  06";
+    let fields =
+        "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c   c0 00 02 01 ac 02  c8 01  00 00 03 00 00 00 00 00 00  06";
     is_written_as(Body::Status(Status { nonce: NONCE, figures, listeners }), 49, fields);
 }
 

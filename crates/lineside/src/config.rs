@@ -37,7 +37,12 @@ pub struct Config {
     /// As many addresses again follow them, and are joined only while subscribers catch up together.
     pub groups: u16,
     /// The time to live of multicast packets: 1 keeps them on the local network, and each more crosses a router.
+    /// Above 1, live messages take only half of `groups`, so that routers have room for catch-up within it.
     pub ttl: u8,
+    /// The DSCP of live messages and of everything else that is not catch-up.
+    pub dscp: u8,
+    /// The DSCP of catch-up, for switches that can make it wait for live messages. By default it is `dscp`.
+    pub catch_up_dscp: Option<u8>,
     /// The addresses of all publishers' hosts, for source-specific multicast, which wants a `first_group` in 232.0.0.0/8.
     /// Groups are then joined for these senders only. By default they are joined for any.
     pub sources: Vec<Ipv4Addr>,
@@ -79,7 +84,9 @@ impl Default for Config {
             first_group: None,
             port: None,
             groups: protocol.groups,
-            ttl: 1,
+            ttl: protocol.ttl,
+            dscp: 0,
+            catch_up_dscp: None,
             sources: Vec::new(),
             peers: Vec::new(),
             unicast_ports: None,
@@ -106,6 +113,8 @@ impl Config {
         "port",
         "groups",
         "ttl",
+        "dscp",
+        "catch_up_dscp",
         "sources",
         "peers",
         "unicast_ports",
@@ -153,6 +162,8 @@ impl Config {
             "port" => self.port = Some(parse(key, value)?),
             "groups" => self.groups = parse(key, value)?,
             "ttl" => self.ttl = parse(key, value)?,
+            "dscp" => self.dscp = parse(key, value)?,
+            "catch_up_dscp" => self.catch_up_dscp = Some(parse(key, value)?),
             "sources" => self.sources = parse_list(key, value)?,
             "peers" => self.peers = parse_list(key, value)?,
             "unicast_ports" => self.unicast_ports = Some(parse(key, value)?),
@@ -192,6 +203,11 @@ impl Config {
         if let Some(source) = self.sources.iter().find(|it| it.is_multicast() || it.is_unspecified()) {
             return Err(Error::bad_setting("sources", source, "each must be the address of a publisher's host"));
         }
+        for (key, dscp) in [("dscp", self.dscp), ("catch_up_dscp", self.catch_up_dscp.unwrap_or(0))] {
+            if dscp > 63 {
+                return Err(Error::bad_setting(key, dscp, "a DSCP is from 0 to 63, and a quarter of the TOS byte"));
+            }
+        }
         if addresses.port == 0 {
             return Err(Error::bad_setting("port", 0, "every process on the bus must use the same, fixed port"));
         }
@@ -222,6 +238,8 @@ impl Config {
         Settings {
             bus: self.bus.clone(),
             groups: self.groups,
+            ttl: self.ttl,
+            is_source_specific: !self.sources.is_empty(),
             max_datagram: self.max_datagram.saturating_sub(envelope_bytes),
             window: self.window,
             window_bytes: self.window_bytes,
@@ -300,6 +318,8 @@ mod tests {
             port: Some(4000),
             groups: 64,
             ttl: 3,
+            dscp: 34,
+            catch_up_dscp: Some(8),
             sources: vec![Ipv4Addr::new(192, 0, 2, 1), Ipv4Addr::new(192, 0, 2, 2)],
             peers: vec!["feed1".parse().unwrap(), "192.0.2.7:5000".parse().unwrap()],
             unicast_ports: Some("6000-6003".parse().unwrap()),
@@ -355,6 +375,7 @@ mod tests {
             ("windw = '10s'", "unknown setting `windw` (did you mean `window`?)"),
             ("window = 10", "bad value `10` for the setting `window`"),
             ("ttl = 300", "`ttl`"),
+            ("catch_up_dscp = 184", "`catch_up_dscp`"),
             ("port = 0", "`port`"),
             ("first_group = '232.1.0.0'", "`sources`"),
             ("sources = ['feed1']", "`sources`"),

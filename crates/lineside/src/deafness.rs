@@ -19,7 +19,7 @@ const BACKOFF: u32 = 20;
 
 /// A subscriber wakes every 25 ms.
 const AWAY_FOR: Duration = Duration::from_millis(80);
-const AWAY_EVERY: Duration = Duration::from_secs(2);
+const AWAY_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Deafness {
     heard_at: Instant,

@@ -1,6 +1,7 @@
 //! Looking at a bus from any host on it, as `lineside ls` and `lineside top` do.
 
 use std::io::ErrorKind;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 pub use lineside_proto::observer::{Sighting, Strangers, Topic};
@@ -59,6 +60,9 @@ impl Observer {
             now = clock::now();
             while !self.link.is_full() && self.link.queue(|slot| self.protocol.poll_transmit(now, slot)).is_some() {}
             self.link.send();
+            for reminder in self.protocol.reminders(now) {
+                _ = self.link.transport.change_soon(reminder);
+            }
             self.link.tend(now);
         }
         Ok(())
@@ -67,6 +71,11 @@ impl Observer {
     /// Every publisher heard in the last minute.
     pub fn publishers(&self) -> impl Iterator<Item = &Sighting> {
         self.protocol.publishers()
+    }
+
+    /// The hosts whose multicast reaches some publisher, and not this one.
+    pub fn unheard_hosts(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.protocol.unheard_hosts(clock::now())
     }
 
     /// What else has been heard on the bus's addresses.

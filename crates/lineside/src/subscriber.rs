@@ -275,7 +275,7 @@ impl Subscriber {
     fn update_memberships(&mut self) {
         let (mut changed, mut failure) = (false, None);
         while let Some(change) = self.protocol.poll_membership() {
-            changed = true;
+            changed |= !matches!(change, Membership::Remind(..));
             failure = failure.or(self.link.transport.change_soon(change).err());
         }
         if changed {

@@ -49,8 +49,9 @@ fn with_sources_named_the_switch_sends_a_desk_nothing_from_any_other_host() {
     let (offered, passed) = (traffic[&Link::Host(1)].up.bytes, traffic[&Link::Host(2)].down.bytes);
     assert!(passed < offered / 4, "the desk's port carried {passed} bytes while the intruder sent {offered}");
     // A desk fetches while it joins, so what it has been sent does not show that it has finished.
-    let joins = || desks.shell("cat /proc/net/mcfilter").unwrap().lines().count();
-    eventually("each group is joined for each source", || (joins() > 2 * sources.len()).then_some(()));
+    let joins = || desks.shell("tail -n +2 /proc/net/mcfilter").unwrap().lines().count();
+    let is_joined = || joins() == sources.len() + 1;
+    eventually("the control group is joined for each source, and the lane for one", || is_joined().then_some(()));
     let is_live = || counter(&desk, "messages_delivered") > 100 + 4 * counter(&desk, "fetches_sent");
     eventually("messages come by multicast", || is_live().then_some(()));
 }

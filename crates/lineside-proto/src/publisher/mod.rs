@@ -30,10 +30,11 @@ use self::scheduler::{Answer, Scheduler};
 use self::snapshots::Snapshots;
 use self::unicast::{Copies, Roster, Splitter};
 use self::window::Window;
+use crate::roll_call::RollCall;
 use crate::time::ms;
 use crate::wire::{self, Body, Heartbeat, Knock, List, Packet, Pressure, Rare, Route, StreamState, Tag, Welcome};
 use crate::{
-    Destination, Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, PublisherCounters, Purpose, Seq, Settings, StreamId,
+    Destination, Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, Membership, PublisherCounters, Purpose, Seq, Settings, StreamId,
     TopicId, TopicKind, Transmit, topic,
 };
 
@@ -42,6 +43,9 @@ const NEWCOMER: Duration = ms(20);
 
 /// A heartbeat this late means that the process was not running.
 const STOPPED: Duration = ms(100);
+
+/// A neighbour that disagrees about `groups` is counted until this long after its last heartbeat.
+const DISAGREEMENT_LASTS: Duration = ms(1000);
 
 /// The sending side of the protocol, for one epoch of one publisher.
 #[derive(Debug)]
@@ -71,6 +75,9 @@ pub struct Publisher {
     copies: Copies,
     splitter: Splitter,
     scheduler: Scheduler,
+    roll_call: RollCall,
+    reminders: Vec<Membership>,
+    disagrees_until: Instant,
     has_twin: bool,
     counters: PublisherCounters,
 }
@@ -117,6 +124,9 @@ impl Publisher {
             copies: Copies::new(settings.unicast_budget),
             splitter: Splitter::default(),
             scheduler: Scheduler::default(),
+            roll_call: RollCall::default(),
+            reminders: Vec::new(),
+            disagrees_until: now,
             has_twin: false,
             counters: PublisherCounters::default(),
             settings,
@@ -263,7 +273,7 @@ impl Publisher {
         self.counters.packets_received += 1;
         match Packet::parse(bytes) {
             Err(reason) => self.counters.count_malformed(reason),
-            Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, epoch, &beat),
+            Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, from, epoch, &beat),
             Ok(Packet { body: Body::Catalog(_) | Body::Resend(_) | Body::Digest(_) | Body::Fragment(_), .. }) => {}
             Ok(Packet { body: knock @ Body::Knock(_), .. }) => self.handle_request(now, from, knock),
             Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, from, body),
@@ -300,6 +310,11 @@ impl Publisher {
         let unicast_at = if self.splitter.is_busy() { self.born_at } else { self.copies.deadline() };
         let reviews_at = self.block_time.deadline().min(self.roster.deadline());
         announce_at.min(self.lanes.deadline()).min(reviews_at).min(answers_at).min(unicast_at)
+    }
+
+    /// The next reminder for the switches of [the publishers' group](Settings::publishers_group), which the driver has joined.
+    pub fn poll_membership(&mut self) -> Option<Membership> {
+        self.reminders.pop()
     }
 
     /// This life's epoch.
@@ -467,11 +482,16 @@ impl Publisher {
         self.counters.dropped_table_full += u64::from(!had_room);
     }
 
-    fn overhear(&mut self, now: Instant, epoch: Epoch, beat: &Heartbeat<'_>) {
+    fn overhear(&mut self, now: Instant, from: SocketAddrV4, epoch: Epoch, beat: &Heartbeat<'_>) {
         if beat.bus.0 != self.settings.bus_tag() {
             self.counters.dropped_foreign += 1;
         } else if beat.name != self.name {
-            self.map.group_range.overhear(now, beat.name, beat.live_topics());
+            let routes = beat.streams.clone().map(|state| state.next_route.unwrap_or(state.route));
+            self.map.group_range.overhear(now, (beat.name, beat.live_topics()), beat.first_stream.0 == 0, routes);
+            self.roll_call.hear(now, *from.ip(), beat);
+            if beat.groups != self.settings.groups {
+                self.disagrees_until = now + DISAGREEMENT_LASTS;
+            }
             if beat.uptime < NEWCOMER {
                 self.heartbeat_timer.hurry();
             }
@@ -525,6 +545,10 @@ impl Publisher {
         self.review_block_time(now);
         self.lanes.adapt_to(now, &self.audience, self.block_time.get());
         self.catch_up.tend(now, self.map.branches(), &self.window);
+        if self.reminders.is_empty() {
+            self.reminders = self.roll_call.reminders(now, self.settings.publishers_group());
+        }
+        self.counters.other_groups = u64::from(now < self.disagrees_until);
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
         self.counters.block_time_us = self.block_time.get().as_micros() as u64;
@@ -571,13 +595,17 @@ impl Publisher {
             block_time: self.block_time.get(),
             is_giving_way: self.block_time.deadline() < Instant::NEVER,
             is_hurried: self.lanes.is_hurried(),
+            groups: self.settings.groups,
+            ttl: self.settings.ttl.into(),
+            neighbour: None,
             first_stream: StreamId(self.heartbeat_timer.next_stream as u32),
             streams: List::default(),
         }
     }
 
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
-        let mut writer = Body::Heartbeat(self.heartbeat(now)).start(self.epoch, buffer);
+        let heartbeat = Heartbeat { neighbour: self.roll_call.name_next(now), ..self.heartbeat(now) };
+        let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
         while self.heartbeat_timer.next_stream < self.window.stream_count() {
             let stream = StreamId(self.heartbeat_timer.next_stream as u32);
             let newest = self.lanes.playhead.newest(stream);

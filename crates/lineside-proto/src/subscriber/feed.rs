@@ -10,6 +10,7 @@ use super::catch_up::{self, CatchUp, Debt, Room, Socket};
 use super::desk::Desk;
 use super::freshness::Monitor;
 use super::live::{Backoff, Lanes, LossMeter, Workbench};
+use super::mapping::{Listening, SilentLanes};
 use super::path::Path;
 use super::presence::{Contact, Directory, EarlyNames, Listened, Liveness, NameLookup, RequestTimeout, Standing};
 use super::streams::{EpochNotices, GRACE, Locator, QueuedEvent, SnapshotRequests, Stream, Streams, Survey};
@@ -50,6 +51,9 @@ pub(super) struct Feed {
     early_names: EarlyNames,
     streams: Streams,
     lanes: Lanes,
+    pub silent_lanes: SilentLanes,
+    is_routed: bool,
+    pub has_other_groups: bool,
     tuned_at: Instant,
     shadows: Lanes,
     backoff: Backoff,
@@ -93,9 +97,12 @@ impl Feed {
             notices: EpochNotices::new(slot),
             early_names: EarlyNames::default(),
             streams: Streams::new(slot),
-            lanes: Lanes::default(),
+            lanes: Lanes::new(*address.ip()),
+            silent_lanes: SilentLanes::default(),
+            is_routed: beat.is_routed(),
+            has_other_groups: beat.groups != desk.groups.limit(),
             tuned_at: now,
-            shadows: Lanes::default(),
+            shadows: Lanes::new(*address.ip()),
             backoff: Backoff::default(),
             has_resumed: false,
             loss: LossMeter::default(),
@@ -304,6 +311,9 @@ impl Feed {
         if self.request_timeout.has_expired() && desk.hold.is_crowded() {
             self.streams.abandon_stuck_assemblies(&mut desk.hold);
         }
+        if self.silent_lanes.is_due(now) {
+            self.cure_silent_lanes(now, desk);
+        }
         let has_resumed = self.streams.resume_parked(&desk.hold);
         let has_moved = self.review_catch_up(now, room, desk);
         if has_moved || has_resumed || self.liveness.is_silent() != was_silent || self.is_stale() != was_stale {
@@ -328,6 +338,18 @@ impl Feed {
         }
         if !self.is_over() && (self.path.reception.is_knock_due() || self.path.mtu.is_probe_due()) {
             self.wake_at = now;
+        }
+    }
+
+    fn cure_silent_lanes(&mut self, now: Instant, desk: &mut Desk) {
+        let used_after = self.streams.routes().used_after(self.lanes.groups());
+        let lanes = Vec::from_iter(self.lanes.iter().zip(used_after).map(|(lane, uptime)| Listening {
+            group: lane.group,
+            heard_at: lane.heard_at(),
+            used_after: self.contact.time_of(uptime),
+        }));
+        if let Some(cure) = self.silent_lanes.review(now, &lanes) {
+            desk.groups.cure(&cure, self.lanes.source, self.is_routed);
         }
     }
 
@@ -405,7 +427,7 @@ impl Feed {
             // A desk that needs copies will hear nothing more until it has asked for them.
             let is_due =
                 now >= self.contact.hello_due_at() || (self.path.needs().lacks_multicast && self.contact.has_news());
-            let hello = (has_stirred && is_due).then(|| self.write_hello(now, buffer));
+            let hello = (has_stirred && is_due).then(|| self.write_hello(now, desk, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer);
@@ -612,7 +634,7 @@ impl Feed {
             }
         }
         if now >= self.contact.hello_due_at() {
-            return Some((self.write_hello(now, buffer), Purpose::Control));
+            return Some((self.write_hello(now, desk, buffer), Purpose::Control));
         }
         let token = self.contact.token().filter(|_| !self.is_over())?;
         let (epoch, Desk { ring, rng, counters, .. }) = (self.epoch, &mut *desk);
@@ -685,7 +707,7 @@ impl Feed {
         Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
     }
 
-    fn write_hello(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+    fn write_hello(&mut self, now: Instant, desk: &Desk, buffer: &mut [u8]) -> usize {
         let report = Report {
             loss_ppm: self.loss.report(),
             round_trip: self.contact.round_trip(),
@@ -693,6 +715,9 @@ impl Feed {
             pressure: self.catch_up.pressure(),
             is_off_lanes: !self.catch_up.is_on_lanes(),
             behind_by: self.survey.behind_by,
+            silent_lanes: self.silent_lanes.count() as u16,
+            unheard_hosts: desk.counters.unheard_hosts as u16,
+            has_other_groups: self.has_other_groups,
         };
         let interests = self.streams.interests(buffer.len() / 4);
         let mut writer =

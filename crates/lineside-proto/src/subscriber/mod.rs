@@ -37,12 +37,13 @@ use self::presence::{RESERVED_NAMES, Reading, Standing};
 pub use self::state_source::StateSource;
 use self::streams::{Hold, Inbox, JoinPoint, Subscriptions};
 use crate::peers::Peers;
+use crate::roll_call::RollCall;
 use crate::time::ms;
 use crate::timers::Timers;
 use crate::tuning::STEP;
 use crate::wire::{self, Body, Heartbeat, Packet, Service, Tag};
 use crate::{
-    Deafness, Epoch, Error, Freshness, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
+    Deafness, Epoch, Error, Freshness, Group, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
     TopicId, Transmit, topic,
 };
 
@@ -77,6 +78,7 @@ pub struct Subscriber {
     listened: Duration,
     monitor: Monitor,
     hearing: Hearing,
+    roll_call: RollCall,
     is_hurried: bool,
     desk: Desk,
 }
@@ -98,13 +100,14 @@ impl Subscriber {
             listened: Duration::ZERO,
             monitor: Monitor::new(now, settings.behind_after),
             hearing: Hearing::default(),
+            roll_call: RollCall::default(),
             is_hurried: false,
             desk: Desk {
                 subscriptions: Subscriptions::new(settings.window),
                 inbox: Inbox::default(),
                 hold: Hold::new(settings.held_bytes),
                 ring: Ring::default(),
-                groups: Groups::new(settings.groups),
+                groups: Groups::new(&settings),
                 load: LoadMeter::default(),
                 topic_room: MAX_KNOWN_TOPICS,
                 rng: ChaCha12Rng::from_seed(seed),
@@ -197,6 +200,10 @@ impl Subscriber {
             self.monitor.note_news();
         }
         feed.path.note_arrival(&body, wire::is_copy(bytes));
+        if let (Body::Heartbeat(beat), Some(_), false) = (&body, feed.contact.token(), wire::is_copy(bytes)) {
+            self.roll_call.hear(now, *from.ip(), beat);
+            self.roll_call.hear_of(now, beat);
+        }
         feed.handle(now, from, body, &mut self.desk);
         self.timers.set(slot, feed.deadline());
         if may_be_admitted && feed.contact.token().is_some() {
@@ -369,6 +376,9 @@ impl Subscriber {
         self.each_feed(|feed, desk| feed.review(now, listened, read, room, desk));
         self.settle_names(now);
         self.review_paths(now);
+        self.desk.groups.review(now);
+        // Only what has been read counts as silence.
+        self.desk.groups.remind_of_control(self.roll_call.reminders(read.until, Group::CONTROL));
 
         let live = || {
             self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.liveness.is_silent())
@@ -379,6 +389,9 @@ impl Subscriber {
         counters.publishers = live().count() as u64;
         counters.off_lanes = live().filter(|feed| !feed.is_on_lanes()).count() as u64;
         counters.groups = self.desk.groups.count() as u64;
+        counters.silent_lanes = live().map(|feed| feed.silent_lanes.count() as u64).sum();
+        counters.unheard_hosts = self.roll_call.unheard(now).count() as u64;
+        counters.other_groups = live().filter(|feed| feed.has_other_groups).count() as u64;
         counters.held_bytes = self.desk.hold.bytes() as u64;
         self.desk.inbox.notices.extend(self.hearing.review(live().map(|it| it.liveness.unheard).min(), read.length));
         counters.deaf = self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });

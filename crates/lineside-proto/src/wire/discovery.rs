@@ -2,6 +2,7 @@
 //!
 //! Times are *uptimes*: time since the epoch began, on the publisher's monotonic clock.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::codec::{as_number, layout};
@@ -39,6 +40,12 @@ layout! {
         pub is_giving_way: bool,
         /// The application flushes what it publishes, so subscribers should not let it wait either.
         pub is_hurried: bool,
+        /// Its setting of `groups`, which all should share.
+        pub groups: u16,
+        /// Its setting of `ttl`.
+        pub ttl: u16,
+        /// The host of another publisher that it has just heard. Each heartbeat names the next.
+        pub neighbour: Option<Ipv4Addr>,
         /// The stream that the list begins with. A long list is spread over several heartbeats.
         pub first_stream: StreamId,
         /// Consecutive streams.
@@ -50,6 +57,21 @@ impl Heartbeat<'_> {
     /// How many of its topics are not of snapshots.
     pub fn live_topics(&self) -> u32 {
         self.topics.saturating_sub(self.state.0.map_or(0, |state| state.snapshot_topics))
+    }
+
+    /// Whether its publisher's multicast can cross a router.
+    pub fn is_routed(&self) -> bool {
+        self.ttl > 1
+    }
+}
+
+impl Field<'_> for Ipv4Addr {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        <[u8; 4]>::try_from(reader.take(4)?).map(Self::from).map_err(|_| Malformed::Truncated)
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put_bytes(&self.octets());
     }
 }
 
@@ -124,6 +146,12 @@ layout! {
         pub is_off_lanes: bool,
         /// How far its application is behind this publisher, if it has been told `Behind`.
         pub behind_by: Option<Duration>,
+        /// How many of the lanes that it has joined bring nothing, although they carry messages.
+        pub silent_lanes: u16,
+        /// How many hosts it does not hear by multicast, although publishers do.
+        pub unheard_hosts: u16,
+        /// Its setting of `groups` is not the publisher's.
+        pub has_other_groups: bool,
     }
 }
 

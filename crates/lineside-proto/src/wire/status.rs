@@ -1,6 +1,6 @@
 //! Packets by which an operator asks a publisher how things are. Delivery does not depend on them.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::codec::layout;
@@ -79,12 +79,11 @@ layout! {
 /// The address's four bytes, then the port as a number.
 impl Field<'_> for SocketAddrV4 {
     fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let octets: [u8; 4] = reader.take(4)?.try_into().map_err(|_| Malformed::Truncated)?;
-        Ok(Self::new(Ipv4Addr::from(octets), reader.get()?))
+        Ok(Self::new(reader.get()?, reader.get()?))
     }
 
     fn write(&self, writer: &mut Writer<'_>) {
-        writer.put_bytes(&self.ip().octets());
+        writer.put(self.ip());
         writer.put(&self.port());
     }
 }

@@ -67,7 +67,7 @@ impl GroupTable {
     }
 
     fn apply(&mut self, GroupChange { port, membership }: GroupChange) {
-        let (Membership::Join(group) | Membership::Leave(group)) = membership;
+        let (Membership::Join(group) | Membership::Leave(group)) = membership else { return };
         let group = usize::from(group.0);
         if self.groups.len() <= group {
             self.groups.resize_with(group + 1, Entry::default);
@@ -91,7 +91,7 @@ impl GroupTable {
                     entry.is_flooded = false;
                 }
             }
-            (Membership::Leave(_), None) => unreachable!("a socket only leaves what it joined"),
+            _ => unreachable!("a socket only leaves what it joined"),
         }
     }
 }

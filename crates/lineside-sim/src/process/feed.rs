@@ -68,6 +68,9 @@ impl Feed {
                 break;
             }
         }
+        while let Some(reminder) = self.publisher.poll_membership() {
+            io.change_membership(reminder);
+        }
         io.cpu.wake_for(self.publisher.next_deadline()).min(self.next_publish())
     }
 

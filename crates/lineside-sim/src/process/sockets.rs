@@ -71,6 +71,8 @@ impl Sockets {
         let (group, joins) = match membership {
             Membership::Join(group) => (usize::from(group.0), true),
             Membership::Leave(group) => (usize::from(group.0), false),
+            Membership::Remind(..) => return,
+            Membership::JoinSource(..) | Membership::LeaveSource(..) => unreachable!("the bus is for any source"),
         };
         if self.joined.len() <= group {
             self.joined.resize(group + 1, false);

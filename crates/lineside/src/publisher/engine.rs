@@ -74,10 +74,10 @@ impl Core {
 }
 
 impl Engine {
-    pub(super) fn new(link: Link, protocol: proto::Publisher, keeper: Keeper, now: Instant) -> Result<Self> {
+    pub(super) fn new(link: Link, protocol: proto::Publisher, keeper: Keeper, repeater: Repeater, now: Instant) -> Result<Self> {
         Ok(Self {
             link: link.into(),
-            core: Mutex::new(Core { protocol, keeper, repeater: Repeater::new(now), tray: Tray::default(), now }),
+            core: Mutex::new(Core { protocol, keeper, repeater, tray: Tray::default(), now }),
             intake: OwnCacheLines(Mutex::new(Intake::new(now))),
             alarm: Alarm::new()?,
         })
@@ -214,6 +214,9 @@ impl Engine {
         let Core { keeper, protocol, now: told_at, .. } = &mut *core;
         *told_at = now.max(*told_at);
         keeper.tend(*told_at, protocol);
+        while let Some(reminder) = core.protocol.poll_membership() {
+            _ = link.transport.change_soon(reminder);
+        }
         let was_full = send_batch(core, &mut link).is_some();
         link.tend(now);
         was_full || received >= BATCH

@@ -8,10 +8,11 @@ mod rhythm;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use lineside_proto::{self as proto, Epoch, Group, PublisherCounters, Seq, TopicId};
+use lineside_proto::{self as proto, Epoch, PublisherCounters, Seq, TopicId};
 use lineside_state::{Change, Keeper};
 
 use self::engine::Engine;
+use self::repeater::Repeater;
 use crate::counter_page::CounterPage;
 use crate::error::Doing;
 use crate::link::Link;
@@ -40,13 +41,14 @@ impl Publisher {
     pub fn with_transport(config: &Config, name: &str, transport: impl Transport + 'static) -> Result<Self> {
         let arrivals = transport.as_fd().try_clone_to_owned().doing("watch the sockets")?;
         let (mut link, settings) = Link::for_publisher(config, Box::new(transport))?;
-        link.transport.join(Group::CONTROL).doing("join the bus's control group")?;
+        link.transport.join(settings.publishers_group()).doing("join the bus's control group")?;
         link.transport.settle();
         let now = clock::now();
+        let repeater = Repeater::new(now, &settings);
         let protocol = proto::Publisher::new(settings, name, clock::seed()?, now)?;
         let counters = protocol.counters().entries().chain(link.counters().entries());
         let page = CounterPage::new(&config.bus, Some(name), link.transport.local_address(), counters);
-        let engine = Arc::new(Engine::new(link, protocol, Keeper::new(config.state_bytes, config.window), now)?);
+        let engine = Arc::new(Engine::new(link, protocol, Keeper::new(config.state_bytes, config.window), repeater, now)?);
         let (theirs, name) = (Arc::clone(&engine), name.to_owned());
         let thread = crate::sys::spawn_without_signals("lineside-pub", move || theirs.serve(&name, &arrivals, page))
             .doing("start a thread")?;

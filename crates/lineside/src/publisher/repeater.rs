@@ -1,23 +1,27 @@
-//! A new publisher says everything for the control group on the spare group too.
+//! Says everything for the control group on other groups too: a routed publisher where
+//! [the others listen](Settings::publishers_group), and a new one on the spare group.
 //!
 //! A subscriber that hears nobody [leaves the control group now and then](crate::deafness), and waits on the spare one.
 //! Its kernel may keep it out for longer than a publisher lives, and it would never know that there had been one.
 
 use std::time::Duration;
 
-use lineside_proto::{Destination, Group, Instant, Publisher, Purpose, Transmit};
+use lineside_proto::{Destination, Group, Instant, Publisher, Purpose, Settings, Transmit};
 
 /// Once a subscriber has met an epoch, it tells of whatever it misses of it.
 const NEW_FOR: Duration = Duration::from_secs(3);
 
 pub(super) struct Repeater {
     until: Instant,
-    copy: Option<Vec<u8>>,
+    publishers_group: Group,
+    copy: Vec<u8>,
+    /// Where the copy has yet to go.
+    due: Vec<Group>,
 }
 
 impl Repeater {
-    pub(super) fn new(now: Instant) -> Self {
-        Self { until: now + NEW_FOR, copy: None }
+    pub(super) fn new(now: Instant, settings: &Settings) -> Self {
+        Self { until: now + NEW_FOR, publishers_group: settings.publishers_group(), copy: Vec::new(), due: Vec::new() }
     }
 
     #[inline]
@@ -27,13 +31,15 @@ impl Repeater {
         protocol: &mut Publisher,
         slot: &mut [u8],
     ) -> Option<Transmit> {
-        if let Some(copy) = self.copy.take() {
-            slot[..copy.len()].copy_from_slice(&copy);
-            return Some(Transmit { to: Destination::Group(Group::SPARE), len: copy.len(), purpose: Purpose::Control });
+        if let Some(group) = self.due.pop() {
+            slot[..self.copy.len()].copy_from_slice(&self.copy);
+            return Some(Transmit { to: Destination::Group(group), len: self.copy.len(), purpose: Purpose::Control });
         }
         let transmit = protocol.poll_transmit(now, slot)?;
-        if now < self.until && transmit.to == Destination::Group(Group::CONTROL) {
-            self.copy = Some(slot[..transmit.len].to_vec());
+        if transmit.to == Destination::Group(Group::CONTROL) {
+            self.due.extend((now < self.until).then_some(Group::SPARE));
+            self.due.extend((self.publishers_group != Group::CONTROL).then_some(self.publishers_group));
+            slot[..transmit.len].clone_into(&mut self.copy);
         }
         Some(transmit)
     }

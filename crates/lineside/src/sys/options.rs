@@ -1,6 +1,7 @@
 //! The socket options and interface queries that neither `socket2` nor `nix` offers.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 
 use nix::errno::Errno;
@@ -21,6 +22,21 @@ pub(crate) fn send_multicast_through(socket: &Socket, interface: &Interface) -> 
         imr_ifindex: interface.index as i32,
     };
     set_ip_option(socket, libc::IP_MULTICAST_IF, &request)
+}
+
+/// Replaces the list of sources, ten at most, that a socket does not want on a group that it has joined.
+pub(crate) fn exclude_sources(
+    socket: &Socket,
+    group: Ipv4Addr,
+    on: &Interface,
+    sources: &[Ipv4Addr],
+) -> io::Result<()> {
+    // An `ip_msfilter` and its list.
+    let word = |address: &Ipv4Addr| address.to_bits().to_be();
+    let mut filter = [0; 14];
+    filter[..4].copy_from_slice(&[word(&group), word(&on.address), libc::MCAST_EXCLUDE as u32, sources.len() as u32]);
+    filter[4..].iter_mut().zip(sources).for_each(|(slot, source)| *slot = word(source));
+    set_ip_option(socket, libc::IP_MSFILTER, &filter)
 }
 
 /// The state of a socket's receive buffer, in the kernel's own accounting.

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use super::memberships::Memberships;
+use super::memberships::{Channel, Memberships};
 use crate::sys;
 
 /// With this many changes waiting, the caller waits too.
@@ -19,8 +19,10 @@ const MAX_WAITING: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub(super) enum Change {
-    Join(Ipv4Addr),
-    Leave(Ipv4Addr),
+    Join(Channel),
+    Leave(Channel),
+    /// Report a group again, naming this source if that is the only way.
+    Remind(Ipv4Addr, Option<Ipv4Addr>),
     /// Ask again for the groups that were refused.
     Retry,
     /// The interface has been replaced by the one with this index.
@@ -28,7 +30,7 @@ pub(super) enum Change {
 }
 
 pub(super) struct Joiner {
-    wanted: BTreeSet<Ipv4Addr>,
+    wanted: BTreeSet<Channel>,
     shared: Arc<Shared>,
     /// The thread is started by the first change that may not wait, and ends when this is dropped.
     queue: Option<SyncSender<Change>>,
@@ -50,7 +52,7 @@ impl Joiner {
     }
 
     pub(super) fn wanted(&self) -> impl Iterator<Item = Ipv4Addr> {
-        self.wanted.iter().copied()
+        self.wanted.iter().map(|channel| channel.group)
     }
 
     pub(super) fn held(&self) -> u64 {
@@ -81,7 +83,9 @@ impl Joiner {
             Change::Join(group) => _ = self.wanted.insert(group),
             Change::Leave(group) => _ = self.wanted.remove(&group),
             Change::Retry if self.held() >= self.wanted.len() as u64 => return Ok(()),
-            Change::Retry | Change::MoveTo(_) => {}
+            // A reminder is repeated for as long as it is needed, and must not be what fills the queue.
+            Change::Remind(..) if self.shared.waiting.load(Relaxed) > MAX_WAITING as u64 / 4 => return Ok(()),
+            Change::Retry | Change::MoveTo(_) | Change::Remind(..) => {}
         }
         self.shared.waiting.fetch_add(1, Relaxed);
         match &self.queue {
@@ -116,6 +120,7 @@ impl Shared {
         let outcome = match change {
             Change::Join(group) => memberships.join(group),
             Change::Leave(group) => memberships.leave(group),
+            Change::Remind(group, source) => memberships.remind(group, source),
             Change::Retry => memberships.retry(),
             Change::MoveTo(index) => memberships.move_to(index),
         };

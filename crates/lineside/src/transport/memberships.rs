@@ -9,136 +9,151 @@ use std::net::Ipv4Addr;
 
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
-use super::Interface;
+use super::{Interface, reminder};
 use crate::sys;
 
 /// How many sources a socket may name for one group: the default of `net.ipv4.igmp_max_msf`.
 const SOURCES_PER_SOCKET: usize = 10;
 
+/// A group, and the one host that it is wanted from. With none, it is wanted from all the bus's `sources`, or from any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Channel {
+    pub group: Ipv4Addr,
+    pub source: Option<Ipv4Addr>,
+}
+
 /// The groups that this process wants on one interface.
 pub(super) struct Memberships {
-    /// One pool for any source, or one for each ten that are named.
-    pools: Vec<Pool>,
+    holders: Holders,
+    sources: Vec<Ipv4Addr>,
+    /// The places of the sockets that hold each channel, of which there are none while the kernel refuses it.
+    channels: BTreeMap<Channel, Vec<usize>>,
 }
 
 impl Memberships {
     pub(super) fn new(receiver: &Socket, interface: &Interface, sources: &[Ipv4Addr]) -> Self {
-        let pool = |sources: &[Ipv4Addr]| Pool {
-            interface: interface.clone(),
-            sources: sources.to_vec(),
-            namespace: sys::namespace_of(receiver),
-            holders: Vec::new(),
-            groups: BTreeMap::new(),
-        };
         let mut sources = sources.to_vec();
         sources.sort_unstable();
         sources.dedup();
-        Self {
-            pools: if sources.is_empty() {
-                vec![pool(&[])]
-            } else {
-                sources.chunks(SOURCES_PER_SOCKET).map(pool).collect()
-            },
-        }
+        let holders = Holders { interface: interface.clone(), namespace: sys::namespace_of(receiver), all: Vec::new() };
+        Self { holders, sources, channels: BTreeMap::new() }
     }
 
     pub(super) fn held(&self) -> usize {
-        self.pools.iter().map(|pool| pool.groups.values().flatten().count()).min().unwrap_or(0)
+        self.channels.values().filter(|places| !places.is_empty()).count()
     }
 
-    /// After a failure the group stays wanted, and [`retry`](Self::retry) asks again.
-    pub(super) fn join(&mut self, group: Ipv4Addr) -> io::Result<()> {
-        self.in_every_pool(|pool| pool.join(group))
-    }
-
-    pub(super) fn leave(&mut self, group: Ipv4Addr) -> io::Result<()> {
-        self.in_every_pool(|pool| pool.leave(group))
-    }
-
-    /// Joins the groups that are wanted but not held.
-    pub(super) fn retry(&mut self) -> io::Result<()> {
-        self.in_every_pool(|pool| {
-            let refused: Vec<_> = pool.groups.iter().filter(|(_, holder)| holder.is_none()).map(|it| *it.0).collect();
-            refused.into_iter().try_for_each(|group| pool.join(group))
-        })
-    }
-
-    /// Lets go of every group, and joins them on another interface.
-    pub(super) fn move_to(&mut self, interface_index: u32) -> io::Result<()> {
-        for pool in &mut self.pools {
-            pool.interface.index = interface_index;
-            pool.holders.clear();
-            pool.groups.values_mut().for_each(|holder| *holder = None);
+    /// After a failure the channel stays wanted, and [`retry`](Self::retry) asks again.
+    pub(super) fn join(&mut self, channel: Channel) -> io::Result<()> {
+        let places = self.channels.entry(channel).or_default();
+        if !places.is_empty() {
+            return Ok(());
         }
-        self.retry()
-    }
-
-    fn in_every_pool(&mut self, change: impl FnMut(&mut Pool) -> io::Result<()>) -> io::Result<()> {
-        self.pools.iter_mut().map(change).filter_map(Result::err).reduce(|first, _| first).map_or(Ok(()), Err)
-    }
-}
-
-/// The sockets that hold groups for one set of sources.
-struct Pool {
-    interface: Interface,
-    /// Empty for any source.
-    sources: Vec<Ipv4Addr>,
-    namespace: Option<[u32; 2]>,
-    holders: Vec<Holder>,
-    /// Each group's place in `holders`, or `None` while the kernel refuses it.
-    groups: BTreeMap<Ipv4Addr, Option<usize>>,
-}
-
-struct Holder {
-    socket: Socket,
-    /// The limit is a sysctl, so it is learnt by running into it.
-    is_full: bool,
-}
-
-impl Pool {
-    fn join(&mut self, group: Ipv4Addr) -> io::Result<()> {
-        if self.groups.entry(group).or_default().is_none() {
-            let holder = self.hold(group)?;
-            self.groups.insert(group, Some(holder));
+        let sources = if channel.source.is_some() { channel.source.as_slice() } else { &self.sources };
+        for some in sources.chunks(SOURCES_PER_SOCKET).chain(sources.is_empty().then_some(sources)) {
+            match self.holders.hold(channel.group, some) {
+                Ok(place) => places.push(place),
+                Err(error) => {
+                    places.drain(..).for_each(|place| _ = self.holders.let_go(place, channel.group));
+                    return Err(error);
+                }
+            }
         }
         Ok(())
     }
 
-    fn leave(&mut self, group: Ipv4Addr) -> io::Result<()> {
-        let Some(Some(holder)) = self.groups.remove(&group) else { return Ok(()) };
-        self.holders[holder].is_full = false;
-        self.holders[holder].socket.leave_multicast_v4_n(&group, &self.by_index())
+    pub(super) fn leave(&mut self, channel: Channel) -> io::Result<()> {
+        let places = self.channels.remove(&channel).unwrap_or_default();
+        places.into_iter().map(|place| self.holders.let_go(place, channel.group)).fold(Ok(()), Result::and)
     }
 
-    fn hold(&mut self, group: Ipv4Addr) -> io::Result<usize> {
-        for place in 0..self.holders.len() {
-            if !self.holders[place].is_full {
-                match self.join_on(&self.holders[place].socket, group) {
-                    Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => self.holders[place].is_full = true,
+    /// Makes the kernel report a group to the switches again.
+    pub(super) fn remind(&mut self, group: Ipv4Addr, source: Option<Ipv4Addr>) -> io::Result<()> {
+        if !self.sources.is_empty() {
+            return reminder::restate_sources(self.holders.new_socket()?, group, &self.holders.interface);
+        }
+        let channel = Channel { group, source: None };
+        if !self.channels.contains_key(&channel) {
+            return Ok(());
+        }
+        // This is all it takes if no other socket on the host holds the group.
+        self.leave(channel).and(self.join(channel))?;
+        let socket = &self.holders.all[self.channels[&channel][0]].socket;
+        source.map_or(Ok(()), |source| reminder::allow_source(socket, group, source, &self.holders.interface))
+    }
+
+    /// Joins the channels that are wanted but not held.
+    pub(super) fn retry(&mut self) -> io::Result<()> {
+        let refused: Vec<_> = self.channels.iter().filter(|(_, places)| places.is_empty()).map(|it| *it.0).collect();
+        refused.into_iter().try_for_each(|channel| self.join(channel))
+    }
+
+    /// Lets go of every group, and joins them on another interface.
+    pub(super) fn move_to(&mut self, interface_index: u32) -> io::Result<()> {
+        self.holders.interface.index = interface_index;
+        self.holders.all.clear();
+        self.channels.values_mut().for_each(Vec::clear);
+        self.retry()
+    }
+}
+
+struct Holders {
+    interface: Interface,
+    namespace: Option<[u32; 2]>,
+    all: Vec<Holder>,
+}
+
+struct Holder {
+    socket: Socket,
+    groups: Vec<Ipv4Addr>,
+    /// The limit is a sysctl, so it is learnt by running into it.
+    is_full: bool,
+}
+
+impl Holders {
+    /// Joins on a socket that does not hold the group yet, and returns its place.
+    fn hold(&mut self, group: Ipv4Addr, sources: &[Ipv4Addr]) -> io::Result<usize> {
+        for (place, holder) in self.all.iter_mut().enumerate() {
+            if !holder.is_full && !holder.groups.contains(&group) {
+                match holder.join(group, sources, &self.interface) {
+                    Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => holder.is_full = true,
                     outcome => return outcome.map(|()| place),
                 }
             }
         }
+        let mut holder = Holder { socket: self.new_socket()?, groups: Vec::new(), is_full: false };
+        holder.join(group, sources, &self.interface)?;
+        self.all.push(holder);
+        Ok(self.all.len() - 1)
+    }
+
+    fn let_go(&mut self, place: usize, group: Ipv4Addr) -> io::Result<()> {
+        let holder = &mut self.all[place];
+        holder.is_full = false;
+        holder.groups.retain(|&held| held != group);
+        holder.socket.leave_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(self.interface.index))
+    }
+
+    fn new_socket(&self) -> io::Result<Socket> {
         let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
         if sys::namespace_of(&socket) != self.namespace {
             // Here the interface's index means some other interface.
             return Err(io::Error::other("this thread is not in the network namespace where the bus was opened"));
         }
-        self.join_on(&socket, group)?;
-        self.holders.push(Holder { socket, is_full: false });
-        Ok(self.holders.len() - 1)
+        Ok(socket)
     }
+}
 
+impl Holder {
     /// Joins for all the sources, or for none.
-    fn join_on(&self, socket: &Socket, group: Ipv4Addr) -> io::Result<()> {
-        if self.sources.is_empty() {
-            return socket.join_multicast_v4_n(&group, &self.by_index());
+    fn join(&mut self, group: Ipv4Addr, sources: &[Ipv4Addr], interface: &Interface) -> io::Result<()> {
+        let by_index = InterfaceIndexOrAddress::Index(interface.index);
+        if sources.is_empty() {
+            self.socket.join_multicast_v4_n(&group, &by_index)?;
         }
-        let joined = self.sources.iter().try_for_each(|it| socket.join_ssm_v4(it, &group, &self.interface.address));
-        joined.inspect_err(|_| _ = socket.leave_multicast_v4_n(&group, &self.by_index()))
-    }
-
-    fn by_index(&self) -> InterfaceIndexOrAddress {
-        InterfaceIndexOrAddress::Index(self.interface.index)
+        let joined = sources.iter().try_for_each(|it| self.socket.join_ssm_v4(it, &group, &interface.address));
+        joined.inspect_err(|_| _ = self.socket.leave_multicast_v4_n(&group, &by_index))?;
+        self.groups.push(group);
+        Ok(())
     }
 }

@@ -4,9 +4,11 @@ mod counters;
 mod filter;
 mod interface;
 mod joiner;
+mod marking;
 mod memberships;
 mod multicast;
 mod overflow;
+mod reminder;
 
 use std::io;
 use std::net::SocketAddrV4;
@@ -57,6 +59,8 @@ pub trait Transport: Send + AsFd {
         match change {
             Membership::Join(group) => self.join(group),
             Membership::Leave(group) => self.leave(group),
+            Membership::JoinSource(..) | Membership::LeaveSource(..) => Err(io::ErrorKind::Unsupported.into()),
+            Membership::Remind(..) => Ok(()),
         }
     }
 

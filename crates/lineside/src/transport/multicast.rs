@@ -13,7 +13,8 @@ use socket2::{Domain, Socket, Type};
 
 use super::Membership;
 use super::joiner::{Change, Joiner};
-use super::memberships::Memberships;
+use super::marking::Marking;
+use super::memberships::{Channel, Memberships};
 use super::overflow::Overflow;
 use super::{BATCH, Datagram, Destination, Group, Interface, SocketCounters, Transport, filter};
 use crate::error::Doing;
@@ -46,6 +47,7 @@ pub struct Multicast {
     may_be_away: bool,
     inbox: Inbox,
     outbox: Outbox,
+    marking: Marking,
     counters: SocketCounters,
     multicast_is_failing: bool,
 }
@@ -94,6 +96,7 @@ impl Multicast {
             may_be_away: false,
             inbox: Inbox::new(config.max_datagram),
             outbox: Outbox::new(&to_groups),
+            marking: Marking::new(config),
             multicast_is_failing: false,
             addresses,
             interface,
@@ -109,10 +112,15 @@ impl Multicast {
         &self.interface
     }
 
-    /// Sends datagrams that are all for groups, or all for peers.
+    fn channel(&self, group: Group, source: Option<Ipv4Addr>) -> Channel {
+        Channel { group: self.addresses.address(group), source }
+    }
+
+    /// Sends datagrams of one class that are all for groups, or all for peers.
     fn send_alike(&mut self, mut rest: &[Datagram<'_>]) {
         let multicast = is_multicast(&rest[0]);
         let socket = if multicast { &self.to_groups } else { &self.peers };
+        self.marking.apply(socket, multicast, &rest[0]);
         let mut may_wait = multicast;
         while !rest.is_empty() {
             let addressed = rest.iter().map(|datagram| match datagram.to {
@@ -151,7 +159,8 @@ impl Transport for Multicast {
     }
 
     fn send(&mut self, batch: &[Datagram<'_>]) {
-        for alike in batch.chunk_by(|a, b| is_multicast(a) == is_multicast(b)) {
+        let classes = self.marking.classes;
+        for alike in batch.chunk_by(|a, b| is_multicast(a) == is_multicast(b) && classes.dscp(a) == classes.dscp(b)) {
             self.send_alike(alike);
         }
     }
@@ -179,18 +188,21 @@ impl Transport for Multicast {
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {
-        self.joiner.change(Change::Join(self.addresses.address(group)))
+        self.joiner.change(Change::Join(self.channel(group, None)))
     }
 
     fn leave(&mut self, group: Group) -> io::Result<()> {
-        self.joiner.change(Change::Leave(self.addresses.address(group)))
+        self.joiner.change(Change::Leave(self.channel(group, None)))
     }
 
     fn change_soon(&mut self, change: Membership) -> io::Result<()> {
         self.may_be_away |= change == Membership::Leave(Group::CONTROL);
         self.joiner.change_soon(match change {
-            Membership::Join(group) => Change::Join(self.addresses.address(group)),
-            Membership::Leave(group) => Change::Leave(self.addresses.address(group)),
+            Membership::Join(group) => Change::Join(self.channel(group, None)),
+            Membership::Leave(group) => Change::Leave(self.channel(group, None)),
+            Membership::JoinSource(group, source) => Change::Join(self.channel(group, Some(source))),
+            Membership::LeaveSource(group, source) => Change::Leave(self.channel(group, Some(source))),
+            Membership::Remind(group, source) => Change::Remind(self.addresses.address(group), source),
         })
     }
 

@@ -1,18 +1,21 @@
 //! Which of the bus's groups this publisher may use, agreed with the others without a word.
 //!
-//! The publishers stand in the order of their names' hashes, and each takes the next run of groups, as long as its
-//! share of all their topics. All who hear the same heartbeats reach the same answer, and a restart changes nothing.
+//! Heartbeats show which groups each publisher uses, and how many topics it has, which gives it a share. Each keeps what
+//! it uses, as far as its share goes. The rest is dealt out to those who are short, in the order of their names' hashes.
+//! A group beyond a share is given up only when somebody else takes it, so nobody moves while there are idle ones.
 //! If two disagree they share a group for a while, which costs their listeners unwanted packets and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Group, Instant};
+use crate::wire::Route;
+use crate::{Group, Instant, Settings};
 
-/// Publishers beyond this many are not made room for.
+/// Publishers beyond this many are not made room for, nor for more than this many groups each.
 const MAX_NEIGHBOURS: usize = 1024;
+const MAX_USED: usize = 512;
 
 /// Long enough for a crashed publisher to come back to the groups it had.
 const REMEMBER_FOR: Duration = Duration::from_secs(30);
@@ -20,78 +23,277 @@ const REMEMBER_FOR: Duration = Duration::from_secs(30);
 /// Topics beyond this many earn no more groups.
 const MAX_WEIGHT: u32 = 1024;
 
-#[derive(Debug, Clone, Copy)]
+/// A router remembers for 210 s each group that a host has sent to, so one that changes hands takes two entries. On a
+/// routed bus a publisher therefore begins as if there were this many, and may have twice the groups every so often.
+const EXPECTED_PUBLISHERS: usize = 40;
+const DOUBLES_EVERY: Duration = Duration::from_secs(120);
+
+#[derive(Debug, Default)]
 struct Neighbour {
-    weight: u64,
+    weight: usize,
     heard_at: Instant,
+    /// Ascending: the groups in its last list of streams, and in the one that it is going through.
+    listed: [Vec<Group>; 2],
+}
+
+#[derive(Debug)]
+struct Claim {
+    is_ours: bool,
+    /// Where its share would begin if every publisher had a run of groups.
+    first: usize,
+    share: usize,
+    used: BTreeSet<Group>,
+    kept: Vec<Group>,
 }
 
 #[derive(Debug)]
 pub struct GroupRange {
     name_hash: u64,
-    budget: u16,
+    born_at: Instant,
+    is_routed: bool,
+    /// Lanes are on the groups from 1 to this.
+    last: u16,
     neighbours: BTreeMap<u64, Neighbour>,
 }
 
 impl GroupRange {
-    pub fn new(name: &str, budget: u16) -> Self {
-        Self { name_hash: xxh3_64(name.as_bytes()), budget, neighbours: BTreeMap::new() }
+    pub fn new(now: Instant, name: &str, settings: &Settings) -> Self {
+        // A router's table must hold a shadow for each lane too.
+        let last = if settings.is_routed() { settings.groups / 2 } else { settings.groups - 1 };
+        let name_hash = xxh3_64(name.as_bytes());
+        Self { name_hash, born_at: now, is_routed: settings.is_routed(), last, neighbours: BTreeMap::new() }
     }
 
-    pub fn overhear(&mut self, now: Instant, name: &str, topics: u32) {
+    /// Takes in one page of a neighbour's list of streams.
+    pub fn overhear(
+        &mut self,
+        now: Instant,
+        (name, topics): (&str, u32),
+        is_first_page: bool,
+        routes: impl Iterator<Item = Route>,
+    ) {
         let hash = xxh3_64(name.as_bytes());
-        if hash != self.name_hash && (self.neighbours.len() < MAX_NEIGHBOURS || self.neighbours.contains_key(&hash)) {
-            self.neighbours.insert(hash, Neighbour { weight: weight(topics), heard_at: now });
+        if hash == self.name_hash || (self.neighbours.len() == MAX_NEIGHBOURS && !self.neighbours.contains_key(&hash)) {
+            return;
         }
+        let neighbour = self.neighbours.entry(hash).or_default();
+        (neighbour.weight, neighbour.heard_at) = (weight(topics), now);
+        let [last_list, list] = &mut neighbour.listed;
+        if is_first_page {
+            std::mem::swap(last_list, list);
+            list.clear();
+        }
+        list.extend(routes.flat_map(Route::lanes).filter(|group| (1..=self.last).contains(&group.0)));
+        list.sort_unstable();
+        list.dedup();
+        list.truncate(MAX_USED);
     }
 
-    /// Our groups. There is always one, even if there are more publishers than groups.
-    pub fn groups(&mut self, now: Instant, topics: u32) -> Vec<Group> {
+    /// Our groups, beginning with those that we use. There is always one, even if there are more publishers than groups.
+    pub fn groups(&mut self, now: Instant, topics: u32, routes: impl Iterator<Item = Route>) -> Vec<Group> {
         self.neighbours.retain(|_, neighbour| now - neighbour.heard_at < REMEMBER_FOR);
-        let before: u64 = self.neighbours.range(..self.name_hash).map(|(_, neighbour)| neighbour.weight).sum();
-        let total = self.neighbours.values().map(|neighbour| neighbour.weight).sum::<u64>() + weight(topics);
+        let used = routes.flat_map(Route::lanes).filter(|&group| group != Group::CONTROL).collect();
+        let mut claims = self.claims(topics, used);
+
+        // Of two that use one group, it goes to the one with less to spare.
+        let mut is_kept = vec![false; usize::from(self.last) + 1];
+        let mut users = vec![0; is_kept.len()];
+        let mut by_need = Vec::from_iter(&mut claims);
+        by_need.sort_by_key(|claim| claim.used.len() as isize - claim.share as isize);
+        for Claim { used, kept, share, .. } in by_need {
+            kept.extend(used.iter().filter(|group| !is_kept[usize::from(group.0)]).take(*share));
+            kept.iter().for_each(|group| is_kept[usize::from(group.0)] = true);
+            used.iter().for_each(|group| users[usize::from(group.0)] += 1);
+        }
+        let rest = (1..=self.last).map(Group).filter(|group| !is_kept[usize::from(group.0)]);
+        let (idle, surplus): (Vec<_>, Vec<_>) = rest.partition(|group| users[usize::from(group.0)] == 0);
+
+        let place = claims.iter().position(|claim| claim.is_ours).expect("we are among the claims");
+        let (ours, short_of) = (&claims[place], |claim: &Claim| claim.share - claim.kept.len());
+        let from: usize = claims[..place].iter().map(short_of).sum();
+        let until = from + short_of(ours);
+        let idle_before = |dealt: usize| dealt * idle.len() / (idle.len() + surplus.len()).max(1);
+        let mut groups = ours.kept.clone();
+        groups.extend(surplus.iter().filter(|&group| ours.used.contains(group) && users[usize::from(group.0)] == 1));
+        groups.extend(&idle[idle_before(from)..idle_before(until)]);
+        groups.extend(&surplus[from - idle_before(from)..until - idle_before(until)]);
+        if groups.is_empty() {
+            groups.push(ours.used.first().copied().unwrap_or(Group(self.last.min(ours.first as u16))));
+        }
+        groups.truncate(self.most_groups(now));
+        groups
+    }
+
+    /// Everybody's, in the order of their names' hashes.
+    fn claims(&self, topics: u32, used: BTreeSet<Group>) -> Vec<Claim> {
+        let theirs = |it: &Neighbour| (it.weight, it.listed.iter().flatten().copied().collect());
+        let mut all = BTreeMap::from_iter(self.neighbours.iter().map(|(&hash, neighbour)| (hash, theirs(neighbour))));
+        all.insert(self.name_hash, (weight(topics), used));
+        let (total, mut before) = (all.values().map(|it| it.0).sum::<usize>(), 0);
         // To the nearest. Rounding down would give three near equals one, two and three groups of six.
-        let boundary = |weight: u64| 1 + ((weight * u64::from(self.budget - 1) + total / 2) / total) as u16;
-        let first = boundary(before).min(self.budget - 1);
-        (first..boundary(before + weight(topics)).max(first + 1)).map(Group).collect()
+        let boundary = |weight: usize| 1 + (weight * usize::from(self.last) + total / 2) / total;
+        let claim = |(hash, (weight, used))| {
+            let first = boundary(before);
+            before += weight;
+            Claim { is_ours: hash == self.name_hash, first, share: boundary(before) - first, used, kept: Vec::new() }
+        };
+        all.into_iter().map(claim).collect()
+    }
+
+    fn most_groups(&self, now: Instant) -> usize {
+        let doublings = (now - self.born_at).as_secs() / DOUBLES_EVERY.as_secs();
+        if self.is_routed {
+            usize::from(self.last).div_ceil(EXPECTED_PUBLISHERS) << doublings.min(8)
+        } else {
+            usize::MAX
+        }
     }
 }
 
-fn weight(topics: u32) -> u64 {
-    topics.clamp(1, MAX_WEIGHT).into()
+fn weight(topics: u32) -> usize {
+    topics.clamp(1, MAX_WEIGHT) as usize
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::time::ms;
 
-    fn groups_of(publisher: u32, budget: u16) -> Vec<Group> {
-        let topics = |publisher| if publisher == 0 { 100 } else { 50 };
-        let mut group_range = GroupRange::new(&format!("p{publisher}"), budget);
-        (0..40).for_each(|other| group_range.overhear(Instant::default(), &format!("p{other}"), topics(other)));
-        group_range.groups(Instant::default(), topics(publisher))
+    /// Publishers that hear each other, and put each topic on a group of its own if they can.
+    struct Bus {
+        settings: Settings,
+        now: Instant,
+        publishers: Vec<Member>,
+        /// When each publisher last sent to each group.
+        sent_at: BTreeMap<(String, Group), Instant>,
+    }
+
+    struct Member {
+        name: String,
+        topics: u32,
+        range: GroupRange,
+        used: Vec<Group>,
+    }
+
+    fn routes(groups: &[Group]) -> impl Iterator<Item = Route> {
+        groups.iter().map(|&branch| Route { branch, trunk: None })
+    }
+
+    impl Bus {
+        fn new(groups: u16, ttl: u8) -> Self {
+            let settings = Settings { groups, ttl, ..Settings::default() };
+            Self { settings, now: Instant::default(), publishers: Vec::new(), sent_at: BTreeMap::new() }
+        }
+
+        fn start(&mut self, number: usize, topics: u32) {
+            let name = format!("p{number}");
+            let range = GroupRange::new(self.now, &name, &self.settings);
+            self.publishers.retain(|it| it.name != name);
+            self.publishers.push(Member { name, topics, range, used: Vec::new() });
+        }
+
+        /// All hear two heartbeats of each, and then all decide at once.
+        fn review(&mut self, after: Duration) {
+            self.now += after;
+            let beats = Vec::from_iter(self.publishers.iter().map(|it| (it.name.clone(), it.topics, it.used.clone())));
+            for it in &mut self.publishers {
+                for (name, topics, used) in beats.iter().chain(&beats) {
+                    it.range.overhear(self.now, (name, *topics), true, routes(used));
+                }
+                it.used = it.range.groups(self.now, it.topics, routes(&it.used));
+                it.used.truncate(it.topics as usize);
+                it.used.sort();
+                self.sent_at.extend(it.used.iter().map(|&group| ((it.name.clone(), group), self.now)));
+            }
+        }
+
+        fn used(&self) -> Vec<Vec<Group>> {
+            self.publishers.iter().map(|it| it.used.clone()).collect()
+        }
+
+        fn all_used(&self) -> Vec<u16> {
+            let mut all = Vec::from_iter(self.used().concat().into_iter().map(|group| group.0));
+            all.sort();
+            all
+        }
     }
 
     #[test]
-    fn publishers_divide_the_budget_by_their_topics() {
-        let mut all: Vec<_> = (0..40).flat_map(|publisher| groups_of(publisher, 1026)).collect();
-        all.sort();
-        assert_eq!(all, (1..1026).map(Group).collect::<Vec<_>>());
-        assert_eq!((groups_of(0, 1026).len(), groups_of(1, 1026).len()), (50, 25));
+    fn publishers_that_start_together_divide_the_budget_by_their_topics() {
+        let mut bus = Bus::new(1026, 1);
+        (0..40).for_each(|number| bus.start(number, if number == 0 { 100 } else { 50 }));
+        bus.review(ms(20));
+        assert_eq!(bus.all_used(), Vec::from_iter(1..1026));
+        assert_eq!((bus.used()[0].len(), bus.used()[1].len()), (50, 25));
     }
 
     #[test]
     fn one_topic_more_or_less_does_not_move_a_group() {
         for larger in 0..3 {
-            let topics = |publisher| 36 + u32::from(publisher == larger);
-            let mut group_range = GroupRange::new("p0", 7);
-            (1..3).for_each(|other| group_range.overhear(Instant::default(), &format!("p{other}"), topics(other)));
-            assert_eq!(group_range.groups(Instant::default(), topics(0)).len(), 2);
+            let mut bus = Bus::new(7, 1);
+            (0..3).for_each(|number| bus.start(number, 36 + u32::from(number == larger)));
+            bus.review(ms(20));
+            assert_eq!(bus.used()[0].len(), 2);
         }
     }
 
     #[test]
     fn with_too_few_groups_they_share_and_stay_within_the_budget() {
-        assert!((0..40).all(|publisher| matches!(groups_of(publisher, 4)[..], [Group(1..4)])));
+        let mut bus = Bus::new(4, 1);
+        (0..40).for_each(|number| bus.start(number, 50));
+        bus.review(ms(20));
+        let first = bus.used();
+        assert!(first.iter().all(|used| matches!(used[..], [Group(1..4)])));
+        bus.review(ms(250));
+        assert_eq!(bus.used(), first);
+    }
+
+    #[test]
+    fn while_groups_are_idle_nobody_moves_for_one_that_comes_or_goes() {
+        let mut bus = Bus::new(1024, 1);
+        for number in 0..20 {
+            let before = bus.used();
+            bus.start(number, 50);
+            (0..2).for_each(|_| bus.review(ms(250)));
+            assert_eq!(bus.used()[..number], before);
+        }
+        assert!(bus.all_used().len() == 1000 && bus.all_used().windows(2).all(|pair| pair[0] < pair[1]));
+        bus.publishers.remove(7);
+        let before = bus.used();
+        bus.review(REMEMBER_FOR * 2);
+        assert_eq!(bus.used(), before);
+    }
+
+    #[test]
+    fn on_a_full_bus_a_newcomer_gets_its_share_at_once_and_the_others_keep_the_rest() {
+        let mut bus = Bus::new(101, 1);
+        (0..4).for_each(|number| bus.start(number, 50));
+        bus.review(ms(20));
+        let before = bus.used();
+        bus.start(4, 50);
+        bus.review(ms(20));
+        assert_eq!((&bus.used()[..4], bus.used()[4].len()), (&before[..], 20));
+        bus.review(ms(250));
+        assert_eq!(bus.all_used(), Vec::from_iter(1..101));
+        assert!(bus.used().iter().zip(&before).all(|(now, before)| now[..] == before[..20]));
+
+        let before = bus.used();
+        bus.start(4, 50);
+        bus.review(ms(20));
+        assert_eq!(bus.used(), before, "a restart finds the groups of its last life");
+    }
+
+    #[test]
+    fn routers_remember_little_more_than_half_the_budget_however_forty_publishers_are_spaced() {
+        for spacing_ms in [0, 500, 3000, 5000, 10_000, 30_000] {
+            let mut bus = Bus::new(1024, 3);
+            for number in 0..40 {
+                bus.start(number, 50);
+                (0..2).for_each(|_| bus.review(ms(spacing_ms / 2)));
+                let entries = bus.sent_at.values().filter(|&&at| bus.now - at < Duration::from_secs(210)).count();
+                assert!(entries <= 720, "{entries} with {number} publishers {spacing_ms} ms apart");
+            }
+            assert!(bus.used().iter().all(|used| used.len() >= 12));
+        }
     }
 }

@@ -69,7 +69,7 @@ pub(super) struct Map {
 impl Map {
     pub fn new(now: Instant, name: &str, settings: &Settings) -> Self {
         Self {
-            group_range: GroupRange::new(name, settings.groups),
+            group_range: GroupRange::new(now, name, settings),
             streams: Vec::new(),
             live_streams: 0,
             groups: Vec::new(),
@@ -142,7 +142,7 @@ impl Map {
     /// Says whether any stream is to move.
     fn review(&mut self, now: Instant, topics: u32, audience: &Audience) -> bool {
         self.review_at = now + REVIEW_INTERVAL;
-        let ours = self.group_range.groups(now, topics);
+        let ours = self.group_range.groups(now, topics, self.streams.iter().map(|entry| entry.route));
         self.groups = ours.into_iter().take(self.max_lanes).collect();
 
         let sample_size = (REVIEW_EFFORT / self.live_streams.max(1)).clamp(8, Followers::SAMPLE);

@@ -66,6 +66,11 @@ fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
         ranking(&listeners, |it| it.report.loss_ppm),
         ranking(&listeners, |it| it.naks_per_second),
         ranking(&listeners, |it| it.quiet_for.as_millis() as u32),
+        ranking(&listeners, |it| {
+            u32::from(it.report.silent_lanes)
+                + u32::from(it.report.unheard_hosts)
+                + u32::from(it.report.has_other_groups)
+        }),
     ];
     let mut is_taken = vec![false; listeners.len()];
     let in_turn = (0..rankings[0].len()).flat_map(|rank| rankings.iter().map(move |ranking| ranking[rank]));
@@ -101,10 +106,11 @@ mod tests {
                 backlog: if n < 200 { 1000 + u64::from(n) } else { 0 },
                 loss_ppm: if n == 901 { 300_000 } else { 1000 },
                 behind_by: (n == 900).then_some(ms(6500)),
+                silent_lanes: u16::from(n == 904),
                 ..Report::default()
             },
         });
         let ports: Vec<_> = worst_of(listeners.collect()).iter().map(|it| it.address.port()).collect();
-        assert_eq!((&ports[..6], ports.len()), (&[199, 900, 901, 902, 903, 198][..], MAX_LISTED));
+        assert_eq!((&ports[..7], ports.len()), (&[199, 900, 901, 902, 903, 904, 198][..], MAX_LISTED));
     }
 }

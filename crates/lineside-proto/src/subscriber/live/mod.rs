@@ -6,6 +6,7 @@ mod lane;
 mod loss_meter;
 mod recent;
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -26,6 +27,8 @@ const OVERLAP: Duration = ms(30);
 
 #[derive(Debug)]
 pub(super) struct Lanes {
+    /// The publisher's host.
+    pub source: Ipv4Addr,
     /// Ascending, and apart from the lanes so that searching them touches little memory.
     groups: SmallVec<[Group; 16]>,
     lanes: Vec<Lane>,
@@ -36,14 +39,12 @@ pub(super) struct Lanes {
     is_copied: bool,
 }
 
-impl Default for Lanes {
-    fn default() -> Self {
-        let naks = Budget::new(NAKS_PER_SECOND, NAKS_PER_SECOND / 8);
-        Self { groups: SmallVec::new(), lanes: Vec::new(), allowance: Allowance::default(), naks, is_copied: false }
-    }
-}
-
 impl Lanes {
+    pub fn new(source: Ipv4Addr) -> Self {
+        let naks = Budget::new(NAKS_PER_SECOND, NAKS_PER_SECOND / 8);
+        Self { source, groups: SmallVec::new(), lanes: Vec::new(), allowance: Allowance::default(), naks, is_copied: false }
+    }
+
     pub fn groups(&self) -> &[Group] {
         &self.groups
     }
@@ -61,7 +62,7 @@ impl Lanes {
                 self.groups.insert(index, group);
                 self.lanes.insert(index, Lane::new(now, group));
                 if !self.is_copied {
-                    groups.acquire(group);
+                    groups.acquire(group, self.source);
                 }
             }
         }
@@ -75,7 +76,7 @@ impl Lanes {
     /// Leaves the lanes that are due to be left by then, and says whether there were any.
     pub fn leave_by(&mut self, time: Instant, groups: &mut Groups) -> bool {
         let left = self.lanes.extract_if(.., |lane| lane.leaves_at <= time);
-        let any = left.map(|lane| (!self.is_copied).then(|| groups.release(lane.group))).count() > 0;
+        let any = left.map(|lane| (!self.is_copied).then(|| groups.release(lane.group, self.source))).count() > 0;
         if any {
             self.groups = self.lanes.iter().map(|lane| lane.group).collect();
         }
@@ -89,7 +90,7 @@ impl Lanes {
     pub fn set_copied(&mut self, is_copied: bool, groups: &mut Groups) {
         if std::mem::replace(&mut self.is_copied, is_copied) != is_copied {
             let change = if is_copied { Groups::release } else { Groups::acquire };
-            self.groups.iter().for_each(|&group| change(groups, group));
+            self.groups.iter().for_each(|&group| change(groups, group, self.source));
         }
     }
 

@@ -1,26 +1,46 @@
 //! Which multicast groups to be in. Several lanes may need the same one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::Ipv4Addr;
 
-use crate::{Group, Membership};
+use super::silent_lanes::Cure;
+use crate::{Group, Instant, Membership, Settings};
+
+/// A group, and the one host that it is wanted from, if the network needs to know.
+type Channel = (Group, Option<Ipv4Addr>);
 
 #[derive(Debug)]
 pub struct Groups {
     limit: u16,
-    users: BTreeMap<Group, u32>,
+    is_source_specific: bool,
+    users: BTreeMap<Channel, u32>,
+    /// Those that are wanted but have been left for a moment, and when to join them again.
+    stepped_out: BTreeMap<Channel, Instant>,
     changes: VecDeque<Membership>,
     is_away: bool,
 }
 
 impl Groups {
-    pub fn new(limit: u16) -> Self {
-        let mut groups = Self { limit, users: BTreeMap::new(), changes: VecDeque::new(), is_away: false };
-        groups.acquire(Group::CONTROL);
+    pub fn new(settings: &Settings) -> Self {
+        let mut groups = Self {
+            limit: settings.groups,
+            is_source_specific: settings.is_source_specific,
+            users: BTreeMap::new(),
+            stepped_out: BTreeMap::new(),
+            changes: VecDeque::new(),
+            is_away: false,
+        };
+        groups.add_user((Group::CONTROL, None));
         groups
     }
 
     pub fn count(&self) -> usize {
         self.users.len()
+    }
+
+    /// The bus's `groups`.
+    pub fn limit(&self) -> u16 {
+        self.limit
     }
 
     /// Whether the group can be a lane, within the bus's budget. Streams on any other are only ever fetched.
@@ -37,32 +57,83 @@ impl Groups {
         group.0 >= self.limit
     }
 
-    pub fn acquire(&mut self, group: Group) {
-        let users = self.users.entry(group).or_insert_with(|| {
-            self.changes.push_back(Membership::Join(group));
-            0
-        });
-        *users += 1;
+    pub fn acquire(&mut self, group: Group, source: Ipv4Addr) {
+        self.add_user(self.channel(group, source));
     }
 
-    pub fn release(&mut self, group: Group) {
-        let users = self.users.get_mut(&group).expect("only an acquired group is released");
-        *users -= 1;
-        if *users == 0 {
-            self.users.remove(&group);
-            self.changes.push_back(Membership::Leave(group));
-        }
+    pub fn release(&mut self, group: Group, source: Ipv4Addr) {
+        self.remove_user(self.channel(group, source));
     }
 
     pub fn set_away(&mut self, is_away: bool) {
         if std::mem::replace(&mut self.is_away, is_away) != is_away {
             let (from, to) = if is_away { (Group::CONTROL, Group::SPARE) } else { (Group::SPARE, Group::CONTROL) };
-            self.acquire(to);
-            self.release(from);
+            self.add_user((to, None));
+            self.remove_user((from, None));
         }
+    }
+
+    /// Passes on reminders of the control group, unless it is about to be joined afresh anyway.
+    pub fn remind_of_control(&mut self, reminders: Vec<Membership>) {
+        if !self.is_away {
+            self.changes.extend(reminders);
+        }
+    }
+
+    /// Makes the switches hear of one publisher's lanes again.
+    pub fn cure(&mut self, cure: &Cure, source: Ipv4Addr, is_routed: bool) {
+        for &group in cure.silent.iter().chain(&cure.quiet) {
+            let channel = self.channel(group, source);
+            if !self.users.contains_key(&channel) || self.stepped_out.contains_key(&channel) {
+                continue;
+            }
+            self.changes.push_back(Membership::remind(group, source, is_routed));
+            // A reminder can do without the neighbours, unless routers carry the group for any source or IGMP is old.
+            // But a group that serves two publishers may be silent for only one.
+            if cure.silent.contains(&group) && self.users[&channel] == 1 && !self.is_source_specific {
+                self.stepped_out.insert(channel, cure.back_at);
+                self.changes.push_back(leave(channel));
+            }
+        }
+    }
+
+    pub fn review(&mut self, now: Instant) {
+        let back = self.stepped_out.extract_if(.., |_, back_at| now >= *back_at);
+        self.changes.extend(back.map(|(channel, _)| join(channel)));
     }
 
     pub fn poll(&mut self) -> Option<Membership> {
         self.changes.pop_front()
     }
+
+    fn channel(&self, group: Group, source: Ipv4Addr) -> Channel {
+        (group, self.is_source_specific.then_some(source))
+    }
+
+    fn add_user(&mut self, channel: Channel) {
+        let users = self.users.entry(channel).or_default();
+        if *users == 0 || self.stepped_out.remove(&channel).is_some() {
+            self.changes.push_back(join(channel));
+        }
+        *users += 1;
+    }
+
+    fn remove_user(&mut self, channel: Channel) {
+        let users = self.users.get_mut(&channel).expect("only an acquired group is released");
+        *users -= 1;
+        if *users == 0 {
+            self.users.remove(&channel);
+            if self.stepped_out.remove(&channel).is_none() {
+                self.changes.push_back(leave(channel));
+            }
+        }
+    }
+}
+
+fn join((group, source): Channel) -> Membership {
+    source.map_or(Membership::Join(group), |source| Membership::JoinSource(group, source))
+}
+
+fn leave((group, source): Channel) -> Membership {
+    source.map_or(Membership::Leave(group), |source| Membership::LeaveSource(group, source))
 }

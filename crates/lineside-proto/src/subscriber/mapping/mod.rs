@@ -2,6 +2,8 @@
 
 mod groups;
 mod route_table;
+mod silent_lanes;
 
 pub(super) use self::groups::Groups;
 pub(super) use self::route_table::RouteTable;
+pub(super) use self::silent_lanes::{Listening, SilentLanes};

@@ -19,6 +19,10 @@ struct Entry {
     rate: Rate,
     /// The publisher had closed when it last listed the stream.
     is_final: bool,
+    /// By the publisher's uptime: when it was last listed, and a time after which a message took its present route.
+    listed_at: Duration,
+    used_after: Duration,
+    newest: u64,
 }
 
 #[derive(Debug, Default)]
@@ -32,7 +36,16 @@ pub struct RouteTable {
 impl RouteTable {
     pub fn add_stream(&mut self) {
         let route = self.foreseen.pop_front().unwrap_or(Route::UNDECIDED);
-        self.entries.push(Entry { route, next_route: route, rate: Rate::default(), is_final: false });
+        let (listed_at, used_after) = (Duration::ZERO, Duration::ZERO);
+        self.entries.push(Entry {
+            route,
+            next_route: route,
+            rate: Rate::default(),
+            is_final: false,
+            listed_at,
+            used_after,
+            newest: u64::MAX,
+        });
     }
 
     pub fn foresee(&mut self, beat: &Heartbeat<'_>) {
@@ -49,7 +62,24 @@ impl RouteTable {
         (entry.route, entry.next_route) = (state.route, state.next_route.unwrap_or(state.route));
         entry.rate.observe(uptime, state.newest);
         entry.is_final |= is_final;
+        if before.0 != entry.route {
+            entry.used_after = Duration::ZERO;
+        } else if state.newest > entry.newest {
+            entry.used_after = entry.listed_at;
+        }
+        (entry.listed_at, entry.newest) = (uptime, state.newest);
         before != (entry.route, entry.next_route)
+    }
+
+    /// For each of these lanes, which ascend, an uptime after which a message was put on it.
+    pub fn used_after(&self, lanes: &[Group]) -> Vec<Duration> {
+        let mut times = vec![Duration::ZERO; lanes.len()];
+        for entry in &self.entries {
+            for place in entry.route.lanes().filter_map(|group| lanes.binary_search(&group).ok()) {
+                times[place] = times[place].max(entry.used_after);
+            }
+        }
+        times
     }
 
     pub fn is_final(&self, stream: StreamId) -> bool {

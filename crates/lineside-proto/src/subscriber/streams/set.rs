@@ -80,6 +80,10 @@ impl Streams {
         self.routes.rate_of_branches(self.wanted().map(|(id, _)| self.branch_of(id)).collect())
     }
 
+    pub fn routes(&self) -> &RouteTable {
+        &self.routes
+    }
+
     pub fn branch_of(&self, stream: StreamId) -> Group {
         self.routes.branch_of(stream)
     }

@@ -124,6 +124,8 @@ impl Network {
         let changed = match change {
             Membership::Join(group) => self.groups[node.0].insert(group),
             Membership::Leave(group) => self.groups[node.0].remove(&group),
+            Membership::Remind(group, _) => self.groups[node.0].contains(&group),
+            Membership::JoinSource(..) | Membership::LeaveSource(..) => false,
         };
         assert!(changed, "{change:?} would be an error on a real socket");
     }
