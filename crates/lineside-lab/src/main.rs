@@ -8,6 +8,7 @@ extern crate anstream;
 mod commands;
 mod fabric;
 mod multicast;
+mod networks;
 mod options;
 mod real;
 
@@ -33,6 +34,8 @@ enum Command {
     Swarm(commands::swarm::Arguments),
     /// Run a workload on real processes
     Run(commands::run::Arguments),
+    /// Run the bus through the faults of Open vSwitch and of PIM routers
+    Networks(commands::networks::Arguments),
     /// Merge what the machines of a run recorded, and check every promise
     Report(commands::report::Arguments),
     /// Watch a small control centre come through loss, a pause and a crash
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Command::Sim(arguments) => commands::sim::main(arguments),
         Command::Swarm(arguments) => commands::swarm::main(arguments),
         Command::Run(arguments) => commands::run::main(arguments),
+        Command::Networks(arguments) => commands::networks::main(arguments),
         Command::Report(arguments) => commands::report::main(arguments),
         Command::Demo(arguments) => commands::demo::main(arguments),
         Command::Soak(arguments) => commands::soak::main(arguments),

@@ -17,7 +17,10 @@ const MAX_HOSTS: usize = 256;
 
 /// A host is named to others only this soon after its last heartbeat.
 const FRESH_FOR: Duration = ms(100);
-const SILENT_AFTER: Duration = ms(300);
+const SILENT_AFTER: Duration = ms(500);
+
+/// After an outage, a host may be named just before its own heartbeat comes.
+const UNHEARD_AFTER: Duration = ms(300);
 
 /// Long enough for one publisher to name all the others.
 const NAMED_FOR: Duration = Duration::from_secs(15);
@@ -60,7 +63,7 @@ impl RollCall {
     pub fn hear_of(&mut self, now: Instant, beat: &Heartbeat<'_>) {
         if let Some(host) = beat.neighbour.and_then(|address| self.host(now, address, beat)) {
             host.named_at = now;
-            host.missed_at = host.missed_at.or((now - host.heard_at > SILENT_AFTER + FRESH_FOR).then_some(now));
+            host.missed_at = host.missed_at.or((now - host.heard_at > SILENT_AFTER).then_some(now));
         }
     }
 
@@ -119,6 +122,6 @@ impl RollCall {
 
 impl Host {
     fn is_unheard(&self, now: Instant) -> bool {
-        self.missed_at.is_some_and(|at| now - at > SILENT_AFTER) && now - self.named_at < NAMED_FOR
+        self.missed_at.is_some_and(|at| now - at > UNHEARD_AFTER) && now - self.named_at < NAMED_FOR
     }
 }

@@ -86,7 +86,7 @@ impl Host {
 
     fn receive(&mut self, offered: &[(Nanos, PacketCopy)]) {
         for &(at, copy) in offered {
-            self.down.carry(at, copy.wire_bytes, copy.purpose, |at| {
+            self.down.carry(at, copy.wire_bytes, copy.purpose, copy.to, |at| {
                 assert!(at >= self.ran_until, "a round ran further than the links' delay allows");
                 self.processes.iter_mut().for_each(|process| process.expect(at, copy));
             });
@@ -100,7 +100,9 @@ impl Host {
             output.packets_handled += 1;
             let (mut copies, mut arrival) = (0, at);
             if datagram.wire_bytes() <= self.largest_wire_bytes {
-                self.up.carry(at, datagram.wire_bytes(), datagram.purpose, |at| (copies, arrival) = (copies + 1, at));
+                self.up.carry(at, datagram.wire_bytes(), datagram.purpose, datagram.to, |at| {
+                    (copies, arrival) = (copies + 1, at)
+                });
             }
             if copies == 0 {
                 self.processes.iter_mut().for_each(|process| process.note_lost_on_own_link(at, &datagram));

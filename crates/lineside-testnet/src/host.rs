@@ -30,7 +30,20 @@ impl Host {
 
     pub(crate) fn new(index: usize, rack: usize, neighbours: impl Iterator<Item = usize>) -> io::Result<Self> {
         let neighbours = neighbours.filter(|&other| other != index).map(address_of).collect();
-        Ok(Self { namespace: Namespace::empty()?, address: address_of(index), rack, neighbours })
+        Ok(Self { neighbours, ..Self::at(address_of(index), rack)? })
+    }
+
+    pub(crate) fn at(address: Ipv4Addr, rack: usize) -> io::Result<Self> {
+        Ok(Self { namespace: Namespace::empty()?, address, rack, neighbours: Vec::new() })
+    }
+
+    /// Makes `eth0`, whose other end is `port`.
+    pub(crate) fn plug_into(&self, switch: &Namespace, port: &str) -> io::Result<()> {
+        let (wire, mac, host) = ("gso_max_segs 1", mac_of(self.address), self.path());
+        switch.batch(
+            "ip",
+            &format!("link add {port} up {wire} type veth peer name eth0 address {mac} {wire} netns {host}\n"),
+        )
     }
 
     pub(crate) fn configure(&self) -> io::Result<()> {

@@ -24,7 +24,7 @@ pub struct Fault {
 pub enum Target {
     /// A host's link or clock.
     Host(usize),
-    /// A rack's uplink.
+    /// A rack's uplink or switch.
     Rack(usize),
     /// One process.
     Process(Process),
@@ -35,6 +35,8 @@ pub enum Target {
 pub enum Effect {
     /// Packets are lost, repeated, held or slowed.
     Link(Link),
+    /// A rack's switch forgets who has joined which group, and learns nothing until the end.
+    Forget,
     /// The process stops, as under SIGSTOP.
     Pause,
     /// The subscribing application is slow.
@@ -81,6 +83,7 @@ impl Effect {
     pub fn kind(&self) -> &'static str {
         match self {
             Effect::Link(_) => "link",
+            Effect::Forget => "forget",
             Effect::Pause => "pause",
             Effect::Slow { .. } => "slow",
             Effect::Crash => "crash",
@@ -100,6 +103,7 @@ impl Effect {
                 ])?;
                 Effect::Link(Link::read(table)?)
             }
+            "forget" => allow(&[]).map(|()| Effect::Forget)?,
             "pause" => allow(&["subscriber"]).map(|()| Effect::Pause)?,
             "crash" => allow(&["subscriber"]).map(|()| Effect::Crash)?,
             "slow" => {
@@ -115,7 +119,7 @@ impl Effect {
                 let regions = table.or("move", 0, table::integer)? as i64;
                 Effect::Resubscribe { topics: table.required("topics", count(0..=MOST))?, regions }
             }
-            _ => return Err(table.error("kind", "must be link, pause, slow, crash, clock or resubscribe")),
+            _ => return Err(table.error("kind", "must be link, forget, pause, slow, crash, clock or resubscribe")),
         })
     }
 

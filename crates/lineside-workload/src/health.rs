@@ -48,7 +48,9 @@ impl Plan {
         let recovery = match fault.effect {
             Effect::Crash => MARGIN,
             Effect::Link(link) if link.gbit.is_none() && link.loss <= 0.05 => return None,
-            Effect::Link(_) | Effect::Pause | Effect::Slow { .. } => (until - from).min(self.window) + 2 * SECOND,
+            Effect::Link(_) | Effect::Forget | Effect::Pause | Effect::Slow { .. } => {
+                (until - from).min(self.window) + 2 * SECOND
+            }
             Effect::Clock { .. } | Effect::Resubscribe { .. } => return None,
         };
         Some(Span { from: from - MARGIN, until: (until + recovery).min(FOREVER) })

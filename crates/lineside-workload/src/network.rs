@@ -17,6 +17,7 @@ pub struct Network {
     pub max_groups: usize,
     pub join_ms: f64,
     pub socket_kib: f64,
+    pub classes: usize,
 }
 
 impl Default for Network {
@@ -31,6 +32,7 @@ impl Default for Network {
             max_groups: 1024,
             join_ms: 10.0,
             socket_kib: 4096.0,
+            classes: 1,
         }
     }
 }
@@ -58,7 +60,7 @@ impl Network {
         #[rustfmt::skip]
         table.allow(&[
             "host_gbit", "uplink_gbit", "delay_us", "jitter_us", "buffer_kib", "mtu", "max_groups", "join_ms",
-            "socket_kib",
+            "socket_kib", "classes",
         ])?;
         let usual = Network::default();
         Ok(Network {
@@ -71,6 +73,7 @@ impl Network {
             max_groups: table.or("max_groups", usual.max_groups, count(0..=MOST))?,
             join_ms: table.or("join_ms", usual.join_ms, not_negative)?,
             socket_kib: table.or("socket_kib", usual.socket_kib, positive)?,
+            classes: table.or("classes", usual.classes, count(1..=2))?,
         })
     }
 }

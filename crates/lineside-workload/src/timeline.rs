@@ -59,6 +59,7 @@ impl FaultEntry {
 
         let suits = match effect {
             Effect::Link(_) => true,
+            Effect::Forget => matches!(targets, Targets::Racks(_)),
             Effect::Slow { .. } | Effect::Resubscribe { .. } => matches!(targets, Targets::Desks(_)),
             Effect::Pause | Effect::Crash | Effect::Clock { .. } => !matches!(targets, Targets::Racks(_)),
         };

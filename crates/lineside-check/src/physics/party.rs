@@ -82,6 +82,8 @@ impl<'a> Party<'a> {
             let level = usize::from(matches!(target, Target::Rack(_)));
             match effect {
                 Effect::Crash => absent[0].insert(span),
+                // Unicast may carry everything meanwhile, so like a cut of the way back it counts only for par.
+                Effect::Forget if is_desk => backwards[0].insert(span),
                 _ if !stops_data(effect) => {}
                 Effect::Link(link) => {
                     let cuts_data = if is_desk { link.down } else { link.up };

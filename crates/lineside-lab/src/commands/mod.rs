@@ -2,6 +2,7 @@
 
 pub mod compare;
 pub mod demo;
+pub mod networks;
 pub mod report;
 pub mod run;
 pub mod sim;

@@ -70,6 +70,7 @@ fn hire(
         directory: directory.to_owned(),
         left_to_others,
         namespace_of: Box::new(|_| None),
+        environment: Vec::new(),
     };
     Crew::hire(plan.clone(), setup)
 }
@@ -128,6 +129,9 @@ fn caveats(plan: &Plan, layout: &Layout, real_faults: &[usize]) -> Vec<String> {
     }
     if faults().any(|fault| matches!(fault.effect, Effect::Clock { .. })) {
         caveats.push("clock: the machine's wall clock is left alone");
+    }
+    if plan.network.classes > 1 || faults().any(|fault| fault.effect == Effect::Forget) {
+        caveats.push("classes, forget: the fabric's switches have one queue, and forget nothing");
     }
     caveats.into_iter().map(str::to_owned).collect()
 }

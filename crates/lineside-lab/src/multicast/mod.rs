@@ -42,6 +42,7 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
         directory: directory.path().to_owned(),
         left_to_others: Vec::new(),
         namespace_of: Box::new(move |host| Some(namespaces[host].clone())),
+        environment: Vec::new(),
     };
     let crew = Crew::hire(plan.clone(), setup)?;
     let clock = RunClock::starting_soon();
@@ -120,6 +121,8 @@ fn caveats(plan: &Plan) -> Vec<String> {
         (on_a_link(|link| link.reorder > 0.0), "reorder: no packet is held back"),
         (on_a_link(|link| link.delay_us.is_some()), "delay_us: no link is given more delay"),
         (on_a_link(|link| link.buffer_kib.is_some() && link.gbit.is_none()), "buffer_kib: applies only with gbit"),
+        (plan.network.classes > 1, "classes: every link has one queue"),
+        (plan.faults.iter().any(|fault| fault.effect == Effect::Forget), "forget: the switches forget nothing"),
         (steps_a_clock, "clock: namespaces share the machine's wall clock, which is left alone"),
     ];
     caveats.into_iter().filter(|&(applies, _)| applies).map(|(_, caveat)| caveat.to_owned()).collect()

@@ -29,6 +29,8 @@ pub struct Setup {
     /// Entries of the workload's `[[fault]]` list that someone else will inflict.
     pub left_to_others: Vec<usize>,
     pub namespace_of: Box<dyn Fn(usize) -> Option<Namespace>>,
+    /// Variables for the workers, besides our own.
+    pub environment: Vec<(String, String)>,
 }
 
 /// A run as it looks just now.
@@ -144,6 +146,7 @@ impl Crew {
         let mut command = Command::new("/proc/self/exe");
         std::os::unix::process::CommandExt::arg0(&mut command, "lineside-lab");
         command.arg("worker").stdin(Stdio::piped()).stdout(self.status_pipe.try_clone()?);
+        command.envs(self.setup.environment.iter().cloned());
         let namespace = (self.setup.namespace_of)(self.plan.host_of(process));
         let child = lineside_testnet::Process::spawn(&mut command, namespace).context("starting a worker")?;
         let mut member = Member { child, is_paused: false };

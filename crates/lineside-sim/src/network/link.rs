@@ -1,9 +1,11 @@
 //! One direction of a link: a queue that drops at the tail, then a wire, and whatever faults act on them.
 
 use fastrand::Rng;
-use lineside_proto::Purpose;
+use lineside_proto::{Destination, Purpose};
 use lineside_workload::{self as workload, Effect, Nanos, Plan, START, Span, Target};
 
+use super::Route;
+use super::lower_class::LowerClass;
 use crate::chance::chance;
 use crate::layout::LEAST_DELAY;
 use crate::time::{Phases, micros, millis};
@@ -20,6 +22,9 @@ pub(crate) struct Link {
     shape: Phases<Shape>,
     /// When the queue will be empty.
     drained_at: Nanos,
+    lower_class: Option<LowerClass>,
+    /// The bus's setting, by which it tells shadows from lanes.
+    groups: u16,
     last_offer: Nanos,
     jitter: Nanos,
     last_arrival: Nanos,
@@ -79,6 +84,8 @@ impl Link {
         Self {
             shape: Phases::new(shape_at(START), spans(), shape_at),
             drained_at: START,
+            lower_class: (network.classes > 1).then(LowerClass::new),
+            groups: network.group_budget(),
             last_offer: START,
             jitter: if direction == Direction::Down { micros(jitter_us) } else { 0 },
             last_arrival: START,
@@ -92,20 +99,27 @@ impl Link {
 
     /// Offers a packet at `now`, which never goes back. `arrive` is told when each copy, if any, reaches the far end.
     #[inline]
-    pub fn carry(&mut self, now: Nanos, wire_bytes: u32, purpose: Purpose, mut arrive: impl FnMut(Nanos)) {
+    pub fn carry(&mut self, now: Nanos, wire_bytes: u32, purpose: Purpose, to: Route, mut arrive: impl FnMut(Nanos)) {
         assert!(now >= self.last_offer, "a queue was offered packets out of order");
         self.last_offer = now;
-        let Some(sent_at) = self.enqueue(now, wire_bytes) else {
+        let is_lower = self.lower_class.is_some()
+            && match to {
+                Route::Group(group) => purpose.is_catch_up(Destination::Group(group), self.groups),
+                Route::Socket { .. } => purpose == Purpose::CatchUp,
+            };
+        let Some(sent_at) = self.enqueue(now, wire_bytes, is_lower) else {
             self.overflowed += 1;
             return;
         };
         self.carried.add(purpose, wire_bytes);
 
-        while self.active_damage.advance(sent_at).is_some() {}
+        // Faults are drawn in order of time, so the lower class meets those that the upper one has reached.
+        let drawn_at = if is_lower { self.drained_at.max(now) } else { sent_at };
+        while self.active_damage.advance(drawn_at).is_some() {}
         let (mut copies, mut held) = (1, 0);
         for &index in self.active_damage.current() {
             let damage = &mut self.damage[index];
-            if damage.loses(sent_at, &mut self.rng) {
+            if damage.loses(drawn_at, &mut self.rng) {
                 return;
             }
             if happens(damage.fault.duplicate, &mut self.rng) {
@@ -118,24 +132,37 @@ impl Link {
 
         let mut at = sent_at + self.shape.current().delay;
         if self.jitter > 0 {
-            at = (at + self.rng.i64(0..=self.jitter)).max(self.last_arrival);
-            self.last_arrival = at;
+            let lower = self.lower_class.as_mut().filter(|_| is_lower);
+            let last_arrival = lower.map_or(&mut self.last_arrival, |lower| &mut lower.last_arrival);
+            at = (at + self.rng.i64(0..=self.jitter)).max(*last_arrival);
+            *last_arrival = at;
         }
         (0..copies).for_each(|_| arrive(at + held));
     }
 
     /// When the packet's last bit leaves, unless the queue has no room for it.
     #[inline]
-    fn enqueue(&mut self, now: Nanos, wire_bytes: u32) -> Option<Nanos> {
+    fn enqueue(&mut self, now: Nanos, wire_bytes: u32, is_lower: bool) -> Option<Nanos> {
+        self.lower_class.iter_mut().for_each(|lower| lower.advance(now, self.drained_at));
         while self.shape.next_change() <= now {
             // The queue holds bytes, so a change of speed changes how long it takes to drain.
             let changed_at = self.shape.next_change();
             let Some(old) = self.shape.advance(now) else { break };
             let backlog_bytes = (self.drained_at - changed_at).max(0) as f64 / old.nanos_per_byte;
             self.drained_at = changed_at + (backlog_bytes * self.shape.current().nanos_per_byte) as Nanos;
+            let factor = self.shape.current().nanos_per_byte / old.nanos_per_byte;
+            self.lower_class.iter_mut().for_each(|lower| lower.stretch(factor));
         }
         let shape = self.shape.current();
-        let sent_at = self.drained_at.max(now) + (f64::from(wire_bytes) * shape.nanos_per_byte + 0.5) as Nanos;
+        let length = (f64::from(wire_bytes) * shape.nanos_per_byte + 0.5) as Nanos;
+        if let Some(lower) = &mut self.lower_class {
+            if is_lower {
+                return lower.enqueue(self.drained_at, length, shape.depth);
+            } else if self.drained_at < now {
+                self.drained_at = now + lower.take_wire();
+            }
+        }
+        let sent_at = self.drained_at.max(now) + length;
         (sent_at - now <= shape.depth).then(|| {
             self.drained_at = sent_at;
             sent_at
@@ -170,6 +197,8 @@ mod tests {
 
     use super::*;
 
+    const TO: Route = Route::Socket { host: 1, port: 1 };
+
     /// The link into the only desk, under one fault.
     fn link(fault: &str) -> Link {
         let text = format!(
@@ -185,7 +214,7 @@ mod tests {
     fn arrivals(link: &mut Link, packets: i64, gap: Nanos) -> Vec<(Nanos, i64)> {
         let mut arrivals = Vec::new();
         for number in 0..packets {
-            link.carry(number * gap, 1000, Purpose::Data, |at| arrivals.push((at, number)));
+            link.carry(number * gap, 1000, Purpose::Data, TO, |at| arrivals.push((at, number)));
         }
         arrivals
     }
@@ -196,6 +225,22 @@ mod tests {
         let arrivals = arrivals(&mut link, 100, 0);
         assert_eq!((arrivals.len(), link.overflowed), (20, 80));
         assert!((25_000..=45_000).contains(&(arrivals[19].0 - 20 * MILLISECOND)), "{arrivals:?}");
+    }
+
+    #[test]
+    fn with_two_classes_catch_up_gets_what_is_left_and_delays_live_packets_by_less_than_one_of_its_own() {
+        // A packet takes 1 ms. Live ones come every 4 ms, and catch-up asks for the whole link besides.
+        let mut link = link("gbit = 0.008\nbuffer_kib = 20\n[network]\nclasses = 2");
+        let (mut live_waits, mut catch_up_waits) = (Vec::new(), Vec::new());
+        for now in (0..4000).map(|n| n * MILLISECOND) {
+            link.carry(now, 1000, Purpose::CatchUp, TO, |at| catch_up_waits.push((at - now) / MILLISECOND));
+            if now % (4 * MILLISECOND) == 0 {
+                link.carry(now + 1, 1000, Purpose::Data, TO, |at| live_waits.push((at - now) / MILLISECOND));
+            }
+        }
+        assert_eq!(live_waits, [1; 1000]);
+        assert!((3000..3030).contains(&catch_up_waits.len()), "{}", catch_up_waits.len());
+        assert!(catch_up_waits[2000..].iter().all(|wait| (24..=32).contains(wait)), "{catch_up_waits:?}");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod group_table;
 mod link;
+mod lower_class;
 mod packet;
 mod rack;
 

@@ -1,6 +1,6 @@
 //! A rack's switch and its uplink to the core.
 
-use lineside_workload::{FOREVER, Nanos, Plan, Target};
+use lineside_workload::{Effect, FOREVER, Nanos, Plan, Target};
 
 use super::group_table::{Audience, GroupChange, GroupTable};
 use super::{Direction, Link, PacketCopy, Route};
@@ -31,14 +31,15 @@ pub(crate) struct Rack {
 
 impl Rack {
     pub fn new(plan: &Plan, number: usize, ports: usize) -> Self {
+        let amnesia = plan.faults.iter().filter(|it| it.effect == Effect::Forget && it.target == Target::Rack(number));
         Self {
             number,
             up: Link::new(plan, Target::Rack(number), Direction::Up),
             down: Link::new(plan, Target::Rack(number), Direction::Down),
             leaving: Agenda::default(),
             entering: Agenda::default(),
-            groups: GroupTable::new(plan.network.max_groups),
-            groups_at_core: GroupTable::new(usize::MAX),
+            groups: GroupTable::new(plan.network.max_groups, amnesia.map(|fault| fault.span)),
+            groups_at_core: GroupTable::new(usize::MAX, [].into_iter()),
             ports: vec![Vec::new(); ports],
         }
     }
@@ -69,7 +70,7 @@ impl Rack {
     pub fn send_up(&mut self, limit: Nanos, core: &mut Vec<(Nanos, CoreArrival)>) {
         while let Some((at, copy)) = self.leaving.pop_before(limit) {
             let arrival = CoreArrival { copy, from_rack: self.number };
-            self.up.carry(at, copy.wire_bytes, copy.purpose, |at| core.push((at, arrival)));
+            self.up.carry(at, copy.wire_bytes, copy.purpose, copy.to, |at| core.push((at, arrival)));
         }
     }
 
@@ -82,7 +83,7 @@ impl Rack {
                 Route::Socket { host, .. } => layout.place(host).rack == self.number,
             };
             if is_wanted {
-                self.down.carry(at, copy.wire_bytes, copy.purpose, |at| self.entering.add(at, (copy, None)));
+                self.down.carry(at, copy.wire_bytes, copy.purpose, copy.to, |at| self.entering.add(at, (copy, None)));
             }
         }
 

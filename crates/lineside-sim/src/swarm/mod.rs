@@ -7,11 +7,13 @@ mod dice;
 mod large;
 mod narrow;
 mod scenario;
+mod switches;
 mod trial;
 mod world;
 
 pub use self::large::{Class, Size, large};
 pub use self::narrow::narrow;
 pub use self::scenario::scenario;
+pub use self::switches::FIRST_SEED_WITH_SWITCHES;
 pub use self::trial::{Demands, Failure, shrink, stability_trial, trial, trial_of};
 pub use self::world::World;

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use fastrand::Rng;
 
+use super::switches::Switches;
 use crate::Conditions;
 use crate::chance::chance;
 
@@ -111,7 +112,9 @@ impl Scenario {
         put!(self, "# lineside-lab sim THIS_FILE{}", Conditions::of_small_seed(seed));
         put!(self, "duration_s = {}\nwindow_s = {}", self.duration_s, self.window_s);
         put!(self, "regions = {:?}", &["north", "east", "south", "west"][..self.regions]);
+        let mut switches = Switches::of(seed);
         self.network();
+        self.text += switches.network_keys();
         for name in &["position", "signal"][..self.pick(&[1, 1, 2])] {
             self.feed(name);
         }
@@ -126,6 +129,13 @@ impl Scenario {
         if self.rng.bool() {
             let (on, loss) = (self.pick(&["desks", "desks", "publishers", "racks"]), self.pick(&[0.01, 0.02, 0.05]));
             put!(self, "\n[[fault]]\nkind = 'link'\non = '{on}'\ndir = 'both'\nloss = {loss}");
+        }
+        if switches.forget {
+            let dice = &mut switches.dice;
+            let (at_s, first) = (dice.between(-0.3, self.duration_s), dice.whole(0, self.highest_rack));
+            let for_s = dice.spread(0.001, self.window_s / 4.0);
+            put!(self, "\n[[fault]]\nkind = 'forget'\non = 'racks'\npick = [{first}, {}]", self.highest_rack);
+            put!(self, "at_s = {at_s}\nfor_s = {for_s}");
         }
     }
 

@@ -26,7 +26,7 @@ const MAX_WEIGHT: u32 = 1024;
 /// A router remembers for 210 s each group that a host has sent to, so one that changes hands takes two entries. On a
 /// routed bus a publisher therefore begins as if there were this many, and may have twice the groups every so often.
 const EXPECTED_PUBLISHERS: usize = 40;
-const DOUBLES_EVERY: Duration = Duration::from_secs(120);
+const DOUBLES_EVERY: Duration = Duration::from_secs(210);
 
 #[derive(Debug, Default)]
 struct Neighbour {

@@ -21,7 +21,7 @@ pub(super) struct Centre {
     pub host_gbit: f64,
     pub uplink_gbit: f64,
     /// The rest of `[network]`.
-    network: String,
+    pub network: String,
 }
 
 #[derive(Clone)]

@@ -17,6 +17,7 @@ use self::centre::Centre;
 pub use self::size::Size;
 use self::troubles::{Demand, FIRST_FAULT_S, Trouble, Troublemaker};
 use super::dice::{Dice, readable};
+use super::switches::Switches;
 use super::world::World;
 use crate::Conditions;
 
@@ -89,7 +90,8 @@ struct Swell {
 
 impl Draft {
     fn draw(dice: &mut Dice, seed: u64, subscribers: usize, fullest: f64) -> Option<Self> {
-        let centre = Centre::draw(dice, subscribers, fullest);
+        let (mut centre, mut switches) = (Centre::draw(dice, subscribers, fullest), Switches::of(seed));
+        centre.network += switches.network_keys();
         let background = Troublemaker { dice, centre: &centre }.background();
         let conditions = Conditions {
             packet_cost: dice.sometimes(2, 1.0, 0.5, 3.0),
@@ -103,6 +105,10 @@ impl Draft {
         let demand = draft.fill(dice)?;
         let class = Class::of(seed);
         draft.troubles = Troublemaker { dice, centre: &draft.centre }.faults(demand, class.has_crowd);
+        if switches.forget {
+            let mut troublemaker = Troublemaker { dice: &mut switches.dice, centre: &draft.centre };
+            draft.troubles.push(troublemaker.forgetting(demand, class.has_crowd));
+        }
         let factor = if class.has_ramp { dice.between(0.7, 1.4) / fullest } else { dice.sometimes(6, 1.0, 0.02, 0.7) };
         draft.swell =
             (factor != 1.0).then(|| Swell { factor: readable(factor), step_s: dice.spread(SHORTEST_STEP_S, 1.5) });

@@ -34,6 +34,7 @@ pub(super) struct Trouble {
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Cut,
+    Forget,
     Pause,
     HeavyLoss,
     NarrowLink,
@@ -132,6 +133,12 @@ impl Troublemaker<'_> {
         troubles
     }
 
+    /// One rack's switch forgets its groups, or with `crowd` up to all of them.
+    pub fn forgetting(&mut self, demand: Demand, crowd: bool) -> Trouble {
+        let share = if crowd { self.dice.between(0.05, 1.0) } else { f64::EPSILON };
+        self.trouble(Kind::Forget, Level::DeskRacks, share, demand)
+    }
+
     fn trouble(&mut self, kind: Kind, level: Level, share: f64, demand: Demand) -> Trouble {
         let mut trouble = Trouble {
             keys: self.targets(level, share),
@@ -148,6 +155,7 @@ impl Troublemaker<'_> {
         let link = format!("kind = 'link'\ndir = '{}'\n", self.direction(level));
         trouble.keys += &match kind {
             Kind::Cut => link + "loss = 1\n",
+            Kind::Forget => "kind = 'forget'\n".to_owned(),
             Kind::HeavyLoss => {
                 let (loss, burst_ms) = (self.dice.spread(0.06, 0.9), self.dice.sometimes(2, 0.0, 0.5, 200.0));
                 format!("{link}loss = {loss}\nburst_ms = {burst_ms}\n")

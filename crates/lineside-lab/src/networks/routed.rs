@@ -1,0 +1,86 @@
+//! Cases across two PIM routers. Publishers are in rack 0, and desks one router away in rack 2 or two away in rack 1.
+
+use lineside_testnet::{Namespace, PimNetwork};
+use lineside_workload::Process;
+
+use super::Bench;
+use super::scene::Scene;
+
+const PUBLISHERS: usize = 40;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    Sparse,
+    SourceSpecific,
+}
+
+/// Its last host is the operator's, two routers from the publishers.
+fn build(bench: &Bench, scene: &Scene) -> anyhow::Result<(PimNetwork, Vec<Namespace>)> {
+    let racks = Vec::from_iter(scene.plan.hosts.iter().map(|host| host.rack as u8).chain([1]));
+    let network = PimNetwork::build(&bench.equipment.join("router"), &racks)?;
+    let hosts = network.hosts.iter().map(|host| Namespace::clone(host)).collect();
+    Ok((network, hosts))
+}
+
+/// They start `spacing_s` apart. Then a crowd is paused, so that the routers have shadows to remember too.
+pub fn forty_publishers(bench: &Bench, mode: Mode, spacing_s: f64) -> anyhow::Result<()> {
+    let start_s = |publisher: usize| 1.0 + spacing_s * publisher as f64;
+    let pause_s = start_s(PUBLISHERS) + 7.0;
+    let late = |n| format!("{{ kind = 'crash', on = 'feed', pick = [{n}, {n}], for_s = {} }},\n", start_s(n) + 1.0);
+    let workload = format!(
+        "duration_s = {}\nnetwork = {{ socket_kib = 256 }}
+         feed = [{{ name = 'feed', publishers = {PUBLISHERS}, racks = [0, 0], topics = 2000, rate = 2000 }}]
+         desks = [{{ name = 'far', count = 4, racks = [1, 1], topics = 2000 }},
+                  {{ name = 'near', count = 1, racks = [2, 2], topics = 300, interest = 'uniform' }}]
+         fault = [{}{{ kind = 'pause', on = 'far', pick = [1, 3], at_s = {pause_s}, for_s = 3 }}]",
+        pause_s + 10.0,
+        String::from_iter((0..PUBLISHERS).map(late)),
+    );
+    let sources = Vec::from_iter((0..PUBLISHERS).map(|host| PimNetwork::address(0, host).to_string())).join(",");
+    let settings = [("ttl", "3"), ("first_group", "232.17.0.0"), ("sources", &sources)];
+    let scene = Scene::new(&workload, &settings[..if mode == Mode::Sparse { 1 } else { 3 }])?;
+    let (network, hosts) = build(bench, &scene)?;
+    let (report, most_entries) = scene.play(hosts, |cue| {
+        let mut most = 0;
+        while cue.now_s() < scene.plan.workload.duration_s {
+            for router in &network.routers {
+                most = router.source_entries()?.max(most);
+            }
+            cue.wait_until(cue.now_s() + 1.0);
+        }
+        Ok(most)
+    })?;
+    bench.expect_nothing_lost(&report);
+
+    let waits = (0..PUBLISHERS).flat_map(|started| [0, 4].map(|desk| (started, desk))).map(|(started, desk)| {
+        let hears_them = |it: &lineside::counter_page::Reading| it.get("publishers") > started as u64;
+        Some(scene.first_s(Process::Subscriber(desk), hears_them)? - start_s(started))
+    });
+    bench.expect_within(
+        5.0,
+        waits.into_iter().try_fold(0.0, |most, it| Some(it?.max(most))),
+        "each publisher is heard",
+    );
+    bench.expect_within(5.0, report.freeze_ms.map(|ms| ms / 1e3), "every message came");
+    let (groups, shared) = (scene.plan.network.max_groups, scene.total("catch_up_shared"));
+    let what =
+        format!("a router held {most_entries} (S,G) entries for {groups} groups; {shared} packets went on shadows");
+    bench.expect(most_entries * 5 <= groups * 6 && most_entries > PUBLISHERS, what);
+    Ok(())
+}
+
+/// It is enough for one router.
+pub fn small_ttl(bench: &Bench) -> anyhow::Result<()> {
+    let workload = "duration_s = 10
+        feed = [{ name = 'feed', publishers = 2, racks = [0, 0], topics = 16, rate = 200 }]
+        desks = [{ name = 'near', count = 1, racks = [2, 2], topics = 16 }]";
+    let scene = Scene::new(workload, &[("ttl", "2")])?;
+    let (_network, hosts) = build(bench, &scene)?;
+    let (report, ()) = scene.play(hosts, |cue| {
+        cue.wait_until(2.0);
+        cue.expect_to_say(bench, "doctor", &["WARN  bus", "raise `ttl`"])?;
+        cue.expect_to_say(bench, "top --count 1", &["no publisher", "raise `ttl`"])
+    })?;
+    bench.expect_nothing_lost(&report);
+    Ok(())
+}
