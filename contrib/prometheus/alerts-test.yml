@@ -13,6 +13,13 @@ tests:
       - { series: 'lineside_subscriber_socket_overflow_drops_total{instance="desk7",name="panel"}', values: 0x20 50+50x20 }
       - { series: 'lineside_subscriber_dropped_unknown_key_total{instance="desk7",name="panel"}', values: 0x20 9+9x20 }
       - { series: 'lineside_subscriber_dropped_version_total{instance="desk7",name="panel"}', values: 7x41 }
+      - { series: 'lineside_subscriber_unheard_hosts{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_over_budget{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_without_multicast{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_small_mtu{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_silent_lanes{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_times_forgotten_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_other_groups{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_publisher_idle_seconds{bus="lineside",name="north"}', values: 0x20 stale }
       - { series: 'lineside_publisher_window_full_total{bus="lineside",name="north"}', values: 0x20 5+5x20 }
       - { series: 'lineside_publisher_data_sent_total{bus="lineside",name="north"}', values: 0+1000x41 }
@@ -29,6 +36,13 @@ tests:
           - { labels: '{alertname="DeskHearsNoPublisher"}', value: 1 }
           - { labels: '{alertname="DeskOverflowing"}', value: 1 }
           - { labels: '{alertname="DeskNetworkLoss"}', value: 1 }
+          - { labels: '{alertname="DeskMissesAPublisher"}', value: 1 }
+          - { labels: '{alertname="DeskOverBudget"}', value: 1 }
+          - { labels: '{alertname="DeskWithoutMulticast"}', value: 1 }
+          - { labels: '{alertname="DeskBehindSmallMtu"}', value: 1 }
+          - { labels: '{alertname="GroupTableFull"}', value: 1 }
+          - { labels: '{alertname="SwitchForgetsGroups"}', value: 1 }
+          - { labels: '{alertname="GroupsDiffer"}', value: 1 }
           - { labels: '{alertname="PublisherGone"}', value: 1 }
           - { labels: '{alertname="PublisherRefusingMessages"}', value: 1 }
           - { labels: '{alertname="PublisherRepairingHeavily"}', value: 1 }

@@ -19,7 +19,9 @@ groups:
         expr: lineside_subscriber_deaf > 0
         for: 30s
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is cut off from the bus" }
+        annotations:
+          summary: "{{ $labels.instance }} is cut off from the bus"
+          cure: "run lineside doctor there; across routers, raise ttl at the publishers"
       - alert: DeskOverflowing
         expr: rate(lineside_subscriber_socket_overflow_drops_total[2m]) > 0
         for: 5m
@@ -32,6 +34,57 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "the network loses over 2% of the packets for {{ $labels.instance }}" }
+
+  - name: lineside-network
+    rules:
+      - alert: DeskMissesAPublisher
+        expr: lineside_subscriber_unheard_hosts > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not get the multicast of a publisher that others hear"
+          cure: "run lineside doctor there to name it; raise its ttl, or check multicast routing"
+      - alert: DeskOverBudget
+        expr: lineside_subscriber_over_budget > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has no multicast, and a publisher has no unicast to spare"
+          cure: "mend multicast, or raise unicast_budget at the publisher"
+      - alert: DeskWithoutMulticast
+        expr: lineside_subscriber_without_multicast > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} lives on unicast copies"
+          cure: "unless it relies on peers, check the publishers' ttl and multicast routing with lineside doctor --probe"
+      - alert: DeskBehindSmallMtu
+        expr: lineside_subscriber_small_mtu > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "long packets do not reach {{ $labels.instance }}"
+          cure: "lower max_datagram to the path's MTU less 28, or raise that MTU"
+      - alert: GroupTableFull
+        expr: lineside_subscriber_silent_lanes > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "some groups keep falling silent at {{ $labels.instance }}"
+          cure: "lower groups on every host until it fits the switches' and routers' tables"
+      - alert: SwitchForgetsGroups
+        expr: increase(lineside_subscriber_times_forgotten_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "a switch has forgotten groups of {{ $labels.instance }}"
+          cure: "see that the VLAN has an IGMP querier, and whether a switch has restarted"
+      - alert: GroupsDiffer
+        expr: lineside_subscriber_other_groups > 0 or lineside_publisher_other_groups > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "the setting groups at {{ $labels.instance }} is not that of a publisher"
+          cure: "give groups one value on every host"
 
   - name: lineside-publishers
     rules:

@@ -35,7 +35,7 @@ local layouts = {
     Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
     Report = {
         "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "behind_by ?time",
-        "silent_lanes number", "unheard_hosts number", "has_other_groups flag",
+        "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
     },
     Needs = { "lacks_multicast flag", "has_small_mtu flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
@@ -68,9 +68,9 @@ local layouts = {
     Figures = {
         "uptime time", "messages number", "refused number", "bytes_sent number", "data number", "parity number",
         "repairs number", "catch_up number", "naks number", "naks_refused number", "window_bytes number",
-        "window_cap_bytes number", "listeners number",
+        "window_cap_bytes number", "listeners number", "over_budget number",
     },
-    ListenerState = { "address address", "port number", "quiet_for time", "report Report", "naks_per_second number" },
+    ListenerState = { "address address", "port number", "quiet_for time", "report Report", "needs Needs", "naks_per_second number" },
     Status = { "nonce tag", "figures Figures", "listener *ListenerState" },
 }
 

@@ -119,6 +119,7 @@ counters! {
             fetches_sent: "Requests for missing messages.",
             dropped_stale: "Datagrams that came after a long silence, and could have been a recording.",
             fell_behind: "Times it left a publisher's live lanes to catch up.",
+            times_forgotten: "Times that a publisher's messages stopped coming, though its heartbeats came, and its groups were joined again.",
             behind_notices: "Times the application was told that a topic is behind.",
         }
         gauges {
@@ -134,7 +135,7 @@ counters! {
             unicast_feeds: "Publishers that send it copies by unicast.",
             over_budget: "Publishers that send it nothing, because their unicast_budget is spent.",
             groups: "Multicast groups joined.",
-            silent_lanes: "Groups that carry messages and bring none, although they were joined again.",
+            silent_lanes: "Groups that keep bringing none of their messages, although they are joined again.",
             unheard_hosts: "Publishers' hosts whose multicast reaches other publishers, and not this subscriber.",
             other_groups: "Live publishers whose setting of `groups` is not ours.",
         }

@@ -15,7 +15,7 @@ use crate::roll_call::RollCall;
 use crate::time::ms;
 use crate::wire::{
     Body, Catalog, Figures, Heartbeat, Hello, Inquiry, List, ListenerState, Lookup, Malformed, Needs, Packet, Report,
-    StreamState, Tag,
+    SizeProbe, StreamState, Tag,
 };
 use crate::{Epoch, Error, Group, Membership, Instant, MAX_TOPICS, Purpose, Settings, StreamId, TopicKind, Transmit, topic};
 
@@ -25,6 +25,8 @@ const EAGER_INTERVAL: Duration = ms(100);
 const SILENT_AFTER: Duration = ms(1000);
 /// A dead publisher is shown for this long, so that someone looking sees it go.
 const FORGET_AFTER: Duration = ms(60_000);
+/// Chance seldom loses the long answer to this many, and none of the short ones.
+const SIZE_PROBES: u8 = 4;
 /// When the table is full, publishers that have never answered make room for new ones.
 const MAX_PUBLISHERS: usize = 1024;
 
@@ -69,6 +71,10 @@ pub struct Sighting {
     pub groups: u16,
     /// Its setting of `ttl`.
     pub ttl: u16,
+    /// Whether its heartbeats come by multicast, and not only in answer to knocks.
+    pub has_multicast: bool,
+    /// Whether its short datagrams arrive, and its longest do not.
+    pub has_small_mtu: bool,
     /// The median of the loss that its subscribers report.
     pub typical_loss_ppm: u32,
     /// How many topics it has declared.
@@ -104,6 +110,9 @@ pub struct Topic {
 struct Watch {
     sighting: Sighting,
     heard_at: Instant,
+    multicast_at: Option<Instant>,
+    /// How many short fillers have come, or `None` once a full one has.
+    short_fillers: Option<u8>,
     nonce: Tag,
     token: Option<Tag>,
     next_question: Question,
@@ -115,6 +124,7 @@ struct Watch {
 enum Question {
     Hello,
     Topics,
+    Size,
     Status,
 }
 
@@ -123,7 +133,14 @@ impl Observer {
     pub fn new(settings: &Settings, seed: [u8; 32]) -> Result<Self, Error> {
         settings.validate()?;
         let (bus, rng) = (Tag(settings.bus_tag()), ChaCha12Rng::from_seed(seed));
-        Ok(Self { bus, rng, watched: BTreeMap::new(), strangers: Strangers::default(), peers: Peers::new(bus), roll_call: RollCall::default() })
+        Ok(Self {
+            bus,
+            rng,
+            watched: BTreeMap::new(),
+            strangers: Strangers::default(),
+            peers: Peers::new(bus),
+            roll_call: RollCall::default(),
+        })
     }
 
     /// Looks at these addresses too. A publisher that is heard only there shows no streams.
@@ -207,6 +224,8 @@ impl Observer {
                 window: Duration::ZERO,
                 groups: 0,
                 ttl: 0,
+                has_multicast: false,
+                has_small_mtu: false,
                 typical_loss_ppm: 0,
                 topic_count: 0,
                 snapshot_topics: 0,
@@ -217,8 +236,16 @@ impl Observer {
                 worst_listeners: Vec::new(),
             };
             let nonce = Tag(self.rng.random());
-            let watch =
-                Watch { sighting, heard_at: now, nonce, token: None, next_question: Question::Hello, ask_at: now };
+            let watch = Watch {
+                sighting,
+                heard_at: now,
+                multicast_at: None,
+                short_fillers: Some(0),
+                nonce,
+                token: None,
+                next_question: Question::Hello,
+                ask_at: now,
+            };
             self.watched.insert(epoch, watch);
         }
     }
@@ -227,7 +254,15 @@ impl Observer {
 impl Watch {
     fn take(&mut self, now: Instant, body: Body<'_>) {
         let sighting = &mut self.sighting;
+        if matches!(body, Body::Heartbeat(_)) {
+            (self.multicast_at, sighting.has_multicast) = (Some(now), true);
+        }
         match body {
+            Body::Filler(filler) => {
+                self.short_fillers =
+                    self.short_fillers.filter(|_| !filler.is_full).map(|count| count.saturating_add(1));
+                sighting.has_small_mtu = self.short_fillers.is_some_and(|count| count >= SIZE_PROBES);
+            }
             Body::Heartbeat(beat) | Body::Greeting(beat) if beat.uptime >= sighting.uptime => {
                 self.take_heartbeat(now, beat)
             }
@@ -282,6 +317,7 @@ impl Watch {
 
     fn ask(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         self.sighting.is_silent = now - self.heard_at > SILENT_AFTER;
+        self.sighting.has_multicast = self.multicast_at.is_some_and(|at| self.heard_at - at < SILENT_AFTER);
         while now >= self.ask_at {
             if let Some(question) = self.next_in_round(now).filter(|_| !self.sighting.is_silent) {
                 let len = question.start(self.sighting.epoch, buffer).finish();
@@ -311,12 +347,18 @@ impl Watch {
                 }))
             }
             Question::Topics => {
-                self.next_question = Question::Status;
+                self.next_question = Question::Size;
                 Some(Body::Lookup(Lookup { token: self.token.filter(|_| lacks_topics)?, first_topic }))
+            }
+            Question::Size => {
+                self.next_question = Question::Status;
+                Some(Body::SizeProbe(SizeProbe { token: self.token.filter(|_| self.short_fillers.is_some())? }))
             }
             Question::Status => {
                 self.next_question = Question::Hello;
-                let is_eager = lacks_topics || self.sighting.figures.is_none();
+                let is_eager = lacks_topics
+                    || self.sighting.figures.is_none()
+                    || self.short_fillers.is_some_and(|it| it < SIZE_PROBES);
                 self.ask_at = now + if is_eager { EAGER_INTERVAL } else { ASK_INTERVAL };
                 Some(Body::Inquiry(Inquiry { token: self.token?, nonce }))
             }

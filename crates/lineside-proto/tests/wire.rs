@@ -151,6 +151,7 @@ fn hello_and_welcome() {
         silent_lanes: 2,
         unheard_hosts: 3,
         has_other_groups: true,
+        was_forgotten: false,
     };
     let (nonce, stamp, token, lanes) = (NONCE, STAMP, TOKEN, list(&[Group(5), Group(300)]));
     let needs = Needs { lacks_multicast: true, has_small_mtu: false };
@@ -158,7 +159,7 @@ fn hello_and_welcome() {
     is_written_as(
         Body::Hello(hello),
         17,
-        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  01 f4 03  02 03 01  01 00  01 05  05  ac 02",
+        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  01 f4 03  02 03 01 00  01 00  01 05  05  ac 02",
     );
     let welcome = Welcome { nonce, stamp, token, uptime: us(500), service: Service::OverBudget };
     is_written_as(Body::Welcome(welcome), 18, "NONCE STAMP TOKEN  f4 03  02");
@@ -252,11 +253,17 @@ fn inquiry_and_status() {
         window_bytes: 10,
         window_cap_bytes: 11,
         listeners: 12,
+        over_budget: 13,
     };
     let (address, report) = ("192.0.2.1:300".parse().unwrap(), Report { backlog: 3, ..Report::default() });
-    let listeners = list(&[ListenerState { address, quiet_for: us(200), report, naks_per_second: 6 }]);
-    let fields =
-        "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c   c0 00 02 01 ac 02  c8 01  00 00 03 00 00 00 00 00 00  06";
+    let listeners = list(&[ListenerState {
+        address,
+        quiet_for: us(200),
+        report,
+        needs: Needs { lacks_multicast: false, has_small_mtu: true },
+        naks_per_second: 6,
+    }]);
+    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c 0d   c0 00 02 01 ac 02  c8 01  00 00 03 00 00 00 00 00 00 00  00 01  06";
     is_written_as(Body::Status(Status { nonce: NONCE, figures, listeners }), 49, fields);
 }
 

@@ -257,7 +257,8 @@ impl Subscriber {
                 self.link.send();
             }
         }
-        while let Some(is_away) = self.deafness.poll(now, self.protocol.counters().publishers > 0) {
+        let hears_multicast = self.protocol.counters().publishers > self.protocol.counters().without_multicast;
+        while let Some(is_away) = self.deafness.poll(now, hears_multicast) {
             self.protocol.set_away(is_away);
         }
         // Joins go first, since a request may be answered on the group just joined.

@@ -74,6 +74,8 @@ fn state(reading: &Reading) -> String {
         (1, _) => "DEAF".to_owned(),
         (2.., _) => "OTHER KEY".to_owned(),
         (0, 1..) => "BEHIND".to_owned(),
+        (0, 0) if reading.get("unheard_hosts") > 0 => "PARTLY DEAF".to_owned(),
+        (0, 0) if reading.get("without_multicast") + reading.get("silent_lanes") > 0 => "DETOURED".to_owned(),
         (0, 0) => "running".to_owned(),
     }
 }

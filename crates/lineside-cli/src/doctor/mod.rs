@@ -2,6 +2,7 @@
 
 pub mod host;
 pub mod neighbours;
+pub mod paths;
 pub mod probe;
 pub mod querier;
 

@@ -7,10 +7,10 @@ use anyhow::Result;
 use lineside::observer::Observer;
 use lineside::{Config, Error};
 
-use super::{Check, Finding};
+use super::{Check, Finding, paths};
 
-/// Long enough for ten heartbeats.
-const GLANCE: Duration = Duration::from_millis(500);
+/// Long enough to miss a publisher that the others name.
+const GLANCE: Duration = Duration::from_millis(1200);
 
 pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
     let mut observer = match Observer::open(config) {
@@ -35,7 +35,7 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
             (0, _) if !findings.is_empty() => {}
             (0, _) => findings.push(check.warning(
                 format!("no publisher was heard on `{}`", config.bus),
-                "if one is running, compare the settings above with its host's, then try --probe between the two",
+                format!("if one is running, compare the settings above with its host's; {}", paths::NO_MULTICAST),
             )),
             (_, Some(publisher)) => findings.push(unreachable(&publisher.name, publisher.address)),
             (count, None) => {
@@ -43,6 +43,7 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
                 findings.push(check.ok(format!("{count} publisher(s) heard, and all answer, {key}")));
             }
         }
+        findings.extend(paths::findings(config, &observer));
         return Ok(findings);
     }
 }

@@ -38,6 +38,8 @@ pub enum DeskState {
     Lossy,
     /// It has stopped reporting: it hangs, is cut off, or has crashed.
     Silent,
+    /// Some of its multicast does not arrive, so it gets messages by unicast instead.
+    Detoured,
     Ok,
 }
 
@@ -58,6 +60,8 @@ impl Desk {
             DeskState::Behind
         } else if loss > 0.02 + 3.0 * typical_loss {
             DeskState::Lossy
+        } else if states().any(|it| it.needs.lacks_multicast || it.report.silent_lanes > 0) {
+            DeskState::Detoured
         } else {
             DeskState::Ok
         };
@@ -79,7 +83,9 @@ impl Desk {
             DeskState::Behind => b.behind_s.unwrap_or(0.0).total_cmp(&a.behind_s.unwrap_or(0.0)),
             DeskState::Starved | DeskState::Lossy => b.loss.total_cmp(&a.loss),
             DeskState::Silent => a.last_heard_s.total_cmp(&b.last_heard_s),
-            DeskState::Ok => b.naks_per_second.cmp(&a.naks_per_second).then(b.loss.total_cmp(&a.loss)),
+            DeskState::Detoured | DeskState::Ok => {
+                b.naks_per_second.cmp(&a.naks_per_second).then(b.loss.total_cmp(&a.loss))
+            }
         })
     }
 }
@@ -102,7 +108,7 @@ mod tests {
         let states = accounts.map(|(loss, lag)| {
             let behind_by = (lag > 0).then_some(Duration::from_millis(lag));
             let report = Report { loss_ppm: (loss * 1e6) as u32, behind_by, ..Report::default() };
-            ListenerState { address, quiet_for: Duration::ZERO, report, naks_per_second: 0 }
+            ListenerState { address, quiet_for: Duration::ZERO, report, needs: Default::default(), naks_per_second: 0 }
         });
         Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32))).state
     }

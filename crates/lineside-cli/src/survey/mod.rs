@@ -15,6 +15,7 @@ use lineside::{Addresses, Config};
 use serde::Serialize;
 
 use self::desk::Desk;
+use crate::doctor::{Finding, paths};
 
 /// Time for a heartbeat, a greeting and a first answer, with a retry or two.
 const ACQUAINTANCE: Duration = Duration::from_millis(300);
@@ -22,7 +23,7 @@ const ACQUAINTANCE: Duration = Duration::from_millis(300);
 /// Looks at the bus again and again.
 pub struct Surveyor {
     observer: Observer,
-    addresses: Addresses,
+    config: Config,
     /// The last two looks. A status may be late, and then a rate needs the older.
     earlier: [Vec<Sighting>; 2],
 }
@@ -30,7 +31,7 @@ pub struct Surveyor {
 impl Surveyor {
     pub fn open(config: &Config) -> Result<Self> {
         let mut surveyor =
-            Self { observer: Observer::open(config)?, addresses: config.addresses(), earlier: [vec![], vec![]] };
+            Self { observer: Observer::open(config)?, config: config.clone(), earlier: [vec![], vec![]] };
         surveyor.watch(ACQUAINTANCE)?;
         surveyor.survey();
         Ok(surveyor)
@@ -44,7 +45,8 @@ impl Surveyor {
     pub fn survey(&mut self) -> Survey {
         let mut sightings: Vec<_> = self.observer.publishers().cloned().collect();
         sightings.sort_by(|a, b| (&a.name, is_live(a)).cmp(&(&b.name, is_live(b))));
-        let survey = Survey::of(&sightings, &self.earlier, self.addresses);
+        let findings = paths::findings(&self.config, &self.observer);
+        let survey = Survey { findings, ..Survey::of(&sightings, &self.earlier, self.config.addresses()) };
         self.earlier.swap(0, 1);
         self.earlier[0] = sightings;
         survey
@@ -56,6 +58,8 @@ pub struct Survey {
     /// Only those that some publisher counts among its worst, and worst first.
     pub desks: Vec<Desk>,
     pub publishers: Vec<Publisher>,
+    /// What is wrong with the network, as `doctor` would put it.
+    pub findings: Vec<Finding>,
     #[serde(skip)]
     pub topics: Vec<Topic>,
 }

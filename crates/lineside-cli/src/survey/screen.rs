@@ -43,9 +43,10 @@ impl<'a> Screen<'a> {
     }
 
     pub fn draw(&mut self, frame: &mut Frame<'_>) {
-        let rows = [Constraint::Length(3), Constraint::Fill(1), Constraint::Length(1)];
+        let headline = Text::from(tables::headline(self.bus, &self.survey)).bold();
+        let rows = [Constraint::Length(headline.height() as u16 + 1), Constraint::Fill(1), Constraint::Length(1)];
         let [head, mut body, foot] = Layout::vertical(rows).areas(frame.area());
-        frame.render_widget(Text::from(tables::headline(self.bus, &self.survey)).bold(), head);
+        frame.render_widget(headline, head);
         let scrolled = match PAGES[self.page] {
             "overview" => {
                 let desks = tables::desks(&self.survey);

@@ -6,16 +6,20 @@ use bytesize::ByteSize;
 
 use super::desk::DeskState;
 use super::{Publisher, Rates, Survey, Topic};
+use crate::doctor::paths::NO_MULTICAST;
 use crate::table::{Table, short, span};
 
 pub fn headline(bus: &str, survey: &Survey) -> String {
     if survey.publishers.is_empty() {
-        return format!("{bus}: no publisher is heard; `lineside doctor` may say why");
+        return format!(
+            "{bus}: no publisher is heard; `lineside doctor` may say why\nIf one is running: {NO_MULTICAST}"
+        );
     }
     let total = |rate: fn(Rates) -> f64| short(survey.publishers.iter().filter_map(|it| it.per_second).map(rate).sum());
     let desks = |state| survey.desks.iter().filter(|desk| desk.state == state).count();
+    let findings = survey.findings.iter().map(|finding| format!("\n{}", finding.to_string().trim_end()));
     format!(
-        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s\nDesks: {} starved, {} behind, {} lossy, {} silent",
+        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s\nDesks: {} starved, {} behind, {} lossy, {} silent, {} detoured{}",
         survey.publishers.iter().filter(|it| it.state == "live").count(),
         survey.publishers.len(),
         survey.topics.len(),
@@ -25,6 +29,8 @@ pub fn headline(bus: &str, survey: &Survey) -> String {
         desks(DeskState::Behind),
         desks(DeskState::Lossy),
         desks(DeskState::Silent),
+        desks(DeskState::Detoured),
+        String::from_iter(findings),
     )
 }
 

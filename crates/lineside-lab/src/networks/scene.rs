@@ -77,7 +77,7 @@ impl Scene {
         let samples = &samples.get(&Process::Subscriber(desk))?[..];
         let is_steady = |pair: &[(f64, Reading)]| {
             let growth = |name| pair[1].1.get(name).saturating_sub(pair[0].1.get(name));
-            let is_whole = ["deaf", "unheard_hosts", "silent_lanes"].iter().all(|name| pair[1].1.get(name) == 0);
+            let is_whole = ["deaf", "unheard_hosts", "without_multicast"].iter().all(|name| pair[1].1.get(name) == 0);
             is_whole && growth("messages_delivered") > 0 && growth("fetches_sent") == 0
         };
         (0..samples.len()).filter(|&first| samples[first].0 >= from_s).find_map(|first| {

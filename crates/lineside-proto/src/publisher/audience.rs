@@ -12,7 +12,7 @@ use crate::budget::Allowance;
 use crate::rate::Rate;
 use crate::time::ms;
 use crate::tuning::{NAK_SHARE, QUIET_REPAIRS, WIDEST_GAP};
-use crate::wire::{Hello, ListenerState, Pressure, Report, Tag};
+use crate::wire::{Hello, ListenerState, Needs, Pressure, Report, Tag};
 use crate::{Group, Instant, StreamId};
 
 /// Subscribers beyond this many are served like any other, but not counted.
@@ -57,6 +57,7 @@ impl Asker {
 #[derive(Debug)]
 pub(super) struct Listener {
     pub report: Report,
+    needs: Needs,
     naks: u64,
     nak_rate: Rate,
     heard_at: Instant,
@@ -68,7 +69,13 @@ pub(super) struct Listener {
 impl Listener {
     fn state(&self, address: SocketAddrV4, now: Instant) -> ListenerState {
         let naks_per_second = self.nak_rate.per_second() as u32;
-        ListenerState { address, quiet_for: now - self.heard_at, report: self.report, naks_per_second }
+        ListenerState {
+            address,
+            quiet_for: now - self.heard_at,
+            report: self.report,
+            needs: self.needs,
+            naks_per_second,
+        }
     }
 
     pub fn wants(&self, stream: StreamId) -> bool {
@@ -143,6 +150,7 @@ impl Audience {
         }
         let listener = self.listeners.entry(peer).or_insert_with(|| Listener {
             report: hello.report,
+            needs: hello.needs,
             naks: 0,
             nak_rate: Rate::default(),
             heard_at: now,
@@ -151,7 +159,7 @@ impl Audience {
             asker: Asker::new(),
         });
         self.pressures[hello.report.pressure as usize] += 1;
-        (listener.report, listener.heard_at) = (hello.report, now);
+        (listener.report, listener.needs, listener.heard_at) = (hello.report, hello.needs, now);
         listener.nak_rate.observe(now - Instant::default(), listener.naks);
         listener.lanes.clear();
         listener.lanes.extend(hello.lanes.clone().take(MAX_LANES));

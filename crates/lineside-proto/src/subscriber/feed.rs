@@ -345,10 +345,11 @@ impl Feed {
         let used_after = self.streams.routes().used_after(self.lanes.groups());
         let lanes = Vec::from_iter(self.lanes.iter().zip(used_after).map(|(lane, uptime)| Listening {
             group: lane.group,
-            heard_at: lane.heard_at(),
+            heard_at: if self.path.reception.lacks_only_lanes() { self.found_at } else { lane.heard_at() },
             used_after: self.contact.time_of(uptime),
         }));
         if let Some(cure) = self.silent_lanes.review(now, &lanes) {
+            desk.counters.times_forgotten += u64::from(cure.is_forgotten);
             desk.groups.cure(&cure, self.lanes.source, self.is_routed);
         }
     }
@@ -718,6 +719,7 @@ impl Feed {
             silent_lanes: self.silent_lanes.count() as u16,
             unheard_hosts: desk.counters.unheard_hosts as u16,
             has_other_groups: self.has_other_groups,
+            was_forgotten: desk.groups.was_forgotten(now),
         };
         let interests = self.streams.interests(buffer.len() / 4);
         let mut writer =

@@ -152,6 +152,8 @@ layout! {
         pub unheard_hosts: u16,
         /// Its setting of `groups` is not the publisher's.
         pub has_other_groups: bool,
+        /// A switch has lately forgotten groups that it had joined.
+        pub was_forgotten: bool,
     }
 }
 

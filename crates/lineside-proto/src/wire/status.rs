@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::codec::layout;
-use super::{Field, List, Malformed, Reader, Report, Tag, Writer};
+use super::{Field, List, Malformed, Needs, Reader, Report, Tag, Writer};
 
 layout! {
     /// Asks for a status.
@@ -58,6 +58,8 @@ layout! {
         pub window_cap_bytes: u64,
         /// How many subscribers listen to it.
         pub listeners: u32,
+        /// How many of them have no multicast, and no room in its budget for unicast.
+        pub over_budget: u32,
     }
 }
 
@@ -71,6 +73,8 @@ layout! {
         pub quiet_for: Duration,
         /// What it said then.
         pub report: Report,
+        /// What its path lacked then.
+        pub needs: Needs,
         /// How often it has sent NAKs lately.
         pub naks_per_second: u32,
     }

@@ -55,6 +55,7 @@ pub fn figures(uptime: Duration, counters: &PublisherCounters, settings: &Settin
         window_bytes: counters.window_bytes,
         window_cap_bytes: settings.window_bytes as u64,
         listeners: counters.subscribers as u32,
+        over_budget: counters.over_budget as u32,
     }
 }
 
@@ -66,16 +67,19 @@ fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
         ranking(&listeners, |it| it.report.loss_ppm),
         ranking(&listeners, |it| it.naks_per_second),
         ranking(&listeners, |it| it.quiet_for.as_millis() as u32),
-        ranking(&listeners, |it| {
-            u32::from(it.report.silent_lanes)
-                + u32::from(it.report.unheard_hosts)
-                + u32::from(it.report.has_other_groups)
-        }),
+        ranking(&listeners, network_troubles),
     ];
     let mut is_taken = vec![false; listeners.len()];
     let in_turn = (0..rankings[0].len()).flat_map(|rank| rankings.iter().map(move |ranking| ranking[rank]));
     let fresh = in_turn.filter(|&index| !std::mem::replace(&mut is_taken[index], true));
     fresh.take(MAX_LISTED).map(|index| listeners[index]).collect()
+}
+
+/// A bit for each, the gravest highest.
+fn network_troubles(ListenerState { report, needs, .. }: &ListenerState) -> u32 {
+    let grave = [report.unheard_hosts > 0, report.silent_lanes > 0, report.has_other_groups];
+    let troubles = grave.into_iter().chain([report.was_forgotten, needs.has_small_mtu, needs.lacks_multicast]);
+    troubles.fold(0, |bits, has_it| bits << 1 | u32::from(has_it))
 }
 
 /// The indices of the worst by one measure. Live data waits while this runs, so it sorts plain words.
@@ -101,6 +105,7 @@ mod tests {
         let listeners = (0..1000).map(|n| ListenerState {
             address: SocketAddrV4::new(Ipv4Addr::LOCALHOST, n),
             quiet_for: ms(if n == 903 { 9000 } else { 500 }),
+            needs: Default::default(),
             naks_per_second: if n == 902 { 4000 } else { 10 },
             report: Report {
                 backlog: if n < 200 { 1000 + u64::from(n) } else { 0 },

@@ -42,7 +42,14 @@ pub(super) struct Lanes {
 impl Lanes {
     pub fn new(source: Ipv4Addr) -> Self {
         let naks = Budget::new(NAKS_PER_SECOND, NAKS_PER_SECOND / 8);
-        Self { source, groups: SmallVec::new(), lanes: Vec::new(), allowance: Allowance::default(), naks, is_copied: false }
+        Self {
+            source,
+            groups: SmallVec::new(),
+            lanes: Vec::new(),
+            allowance: Allowance::default(),
+            naks,
+            is_copied: false,
+        }
     }
 
     pub fn groups(&self) -> &[Group] {

@@ -2,9 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use super::silent_lanes::Cure;
 use crate::{Group, Instant, Membership, Settings};
+
+/// Without a querier a switch forgets every 260 s or so, and operators should be told without a break.
+const FORGETTING_SHOWS_FOR: Duration = Duration::from_secs(300);
 
 /// A group, and the one host that it is wanted from, if the network needs to know.
 type Channel = (Group, Option<Ipv4Addr>);
@@ -18,6 +22,7 @@ pub struct Groups {
     stepped_out: BTreeMap<Channel, Instant>,
     changes: VecDeque<Membership>,
     is_away: bool,
+    forgotten_at: Option<Instant>,
 }
 
 impl Groups {
@@ -29,6 +34,7 @@ impl Groups {
             stepped_out: BTreeMap::new(),
             changes: VecDeque::new(),
             is_away: false,
+            forgotten_at: None,
         };
         groups.add_user((Group::CONTROL, None));
         groups
@@ -80,8 +86,13 @@ impl Groups {
         }
     }
 
+    pub fn was_forgotten(&self, now: Instant) -> bool {
+        self.forgotten_at.is_some_and(|at| now - at < FORGETTING_SHOWS_FOR)
+    }
+
     /// Makes the switches hear of one publisher's lanes again.
     pub fn cure(&mut self, cure: &Cure, source: Ipv4Addr, is_routed: bool) {
+        self.forgotten_at = cure.is_forgotten.then_some(cure.back_at).or(self.forgotten_at);
         for &group in cure.silent.iter().chain(&cure.quiet) {
             let channel = self.channel(group, source);
             if !self.users.contains_key(&channel) || self.stepped_out.contains_key(&channel) {

@@ -11,6 +11,10 @@ use crate::{Group, StreamId};
 /// Anyone can send a heartbeat, so little is kept of what one says about streams that have no name yet.
 const MAX_FORESEEN: usize = 256;
 
+/// What was sent while heartbeats were being lost too says nothing about its lane. A long list takes several beats.
+const LONGEST_BREAK: Duration = Duration::from_millis(120);
+const STREAMS_PER_BREAK: usize = 2000;
+
 #[derive(Debug, Clone, Copy)]
 struct Entry {
     route: Route,
@@ -57,6 +61,7 @@ impl RouteTable {
 
     /// Says whether the stream's routes have changed.
     pub fn update(&mut self, stream: StreamId, state: &StreamState, uptime: Duration, is_final: bool) -> bool {
+        let longest_break = LONGEST_BREAK * (1 + self.entries.len() / STREAMS_PER_BREAK) as u32;
         let entry = &mut self.entries[stream.index()];
         let before = (entry.route, entry.next_route);
         (entry.route, entry.next_route) = (state.route, state.next_route.unwrap_or(state.route));
@@ -64,7 +69,7 @@ impl RouteTable {
         entry.is_final |= is_final;
         if before.0 != entry.route {
             entry.used_after = Duration::ZERO;
-        } else if state.newest > entry.newest {
+        } else if state.newest > entry.newest && uptime < entry.listed_at + longest_break {
             entry.used_after = entry.listed_at;
         }
         (entry.listed_at, entry.newest) = (uptime, state.newest);

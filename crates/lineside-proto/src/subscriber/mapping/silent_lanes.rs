@@ -33,13 +33,15 @@ pub struct Listening {
     pub used_after: Instant,
 }
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Cure {
     /// To be left until then.
     pub silent: Vec<Group>,
     pub back_at: Instant,
     /// Lanes with nothing to carry, which were probably forgotten along with the others.
     pub quiet: Vec<Group>,
+    /// Messages went on being sent in vain, which no burst of loss would explain.
+    pub is_forgotten: bool,
 }
 
 #[derive(Debug, Default)]
@@ -86,8 +88,9 @@ impl SilentLanes {
         }
         let quiet =
             lanes.iter().filter(|it| is_news && it.heard_at <= self.suspected_at && !silent.contains(&it.group));
+        let is_forgotten = lanes.iter().any(|it| it.used_after >= self.suspected_at && silent.contains(&it.group));
         self.cured_at = tick + AWAY_FOR;
-        Some(Cure { quiet: quiet.map(|it| it.group).collect(), silent, back_at: self.cured_at })
+        Some(Cure { quiet: quiet.map(|it| it.group).collect(), silent, back_at: self.cured_at, is_forgotten })
     }
 }
 
@@ -116,7 +119,7 @@ mod tests {
     #[test]
     fn a_forgotten_lane_is_left_at_the_next_tick_and_the_quiet_ones_are_reported_with_it() {
         let (cures, count) = cures(|now| if (1100..1600).contains(&now) { 1100 } else { now }, |now| now - 50);
-        let cure = Cure { silent: vec![Group(2)], back_at: at(1580), quiet: vec![Group(3)] };
+        let cure = Cure { silent: vec![Group(2)], back_at: at(1580), quiet: vec![Group(3)], is_forgotten: true };
         assert_eq!((cures, count), (vec![(1500, cure)], 0));
     }
 
@@ -134,6 +137,6 @@ mod tests {
             (vec![], 0)
         );
         let (cures, count) = cures(|_| 0, |now| if now >= 1350 { 1300 } else { 0 });
-        assert_eq!((cures.len(), count), (1, 0));
+        assert_eq!((cures.len(), cures[0].1.is_forgotten, count), (1, false, 0));
     }
 }

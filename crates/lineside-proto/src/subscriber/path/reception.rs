@@ -56,6 +56,11 @@ impl Reception {
         self.lacks_multicast
     }
 
+    /// Whether multicast has come back for heartbeats, while lanes still come only as copies.
+    pub fn lacks_only_lanes(&self) -> bool {
+        self.lacks_multicast && self.with_multicast > Duration::ZERO && self.on_lanes.copy && !self.on_lanes.multicast
+    }
+
     /// Whether this epoch still seems to be at its address.
     pub fn is_answering(&self) -> bool {
         self.unanswered_knocks == 0

@@ -1,0 +1,81 @@
+//! What the network does to the bus, as this host and the desks find it. `top` shows these too.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::time::Duration;
+
+use lineside::Config;
+use lineside::observer::{ListenerState, Observer, Sighting};
+
+use super::{Check, Finding, largest_packet};
+
+/// A desk that has stopped reporting says nothing about the present.
+const REPORTS_LAST: Duration = Duration::from_millis(2500);
+
+pub const NO_MULTICAST: &str = "across routers, raise `ttl` at the publishers above their number, and check multicast \
+                                routing; `lineside doctor --probe` tests one path";
+
+/// Only what is wrong.
+pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
+    let live = || observer.publishers().filter(|it| !it.is_silent && !it.is_closed);
+    let publishers = |is_so: &dyn Fn(&Sighting) -> bool, describe: fn(&Sighting) -> String| {
+        some_of(live().filter(|it| is_so(it)).map(describe))
+    };
+    let desks = |is_so: fn(&ListenerState) -> bool| {
+        let states = live().flat_map(|it| &it.worst_listeners).filter(|it| it.quiet_for < REPORTS_LAST);
+        some_of(states.filter(|it| is_so(it)).map(|it| it.address))
+    };
+    let name = |it: &Sighting| it.name.clone();
+    let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);
+    let one_value = "give `groups` one value on every host";
+    let too_long = "nothing is lost, but each long packet goes twice; lower `max_datagram` to the path's MTU less 28";
+    let starved = format!("raise `unicast_budget` there, or mend the desks' multicast: {NO_MULTICAST}");
+    let unheard = format!("{NO_MULTICAST}. Behind a Linux router, use `sources`");
+    let findings = [
+        publishers(&|it| it.groups != config.groups, |it| format!("{} has {}", it.name, it.groups))
+            .map(|who| groups.failure(format!("`groups` is {} here, but {who}", config.groups), one_value)),
+        desks(|it| it.report.has_other_groups)
+            .map(|who| groups.failure(format!("`groups` differs from the publishers' at {who}"), one_value)),
+        some_of(observer.unheard_hosts()).map(|who| {
+            multicast.failure(format!("multicast from {who} reaches other publishers, but not this host"), &unheard)
+        }),
+        desks(|it| it.report.unheard_hosts > 0)
+            .map(|who| multicast.failure(format!("some publishers' multicast does not reach {who}"), &unheard)),
+        publishers(&|it| it.figures.is_some_and(|it| it.over_budget > 0), name)
+            .map(|who| multicast.failure(format!("desks without multicast get nothing from {who}"), starved)),
+        publishers(&|it| !it.has_multicast, |it| format!("{} (ttl {})", it.name, it.ttl))
+            .map(|who| multicast.warning(format!("this host hears {who} only by unicast"), NO_MULTICAST)),
+        desks(|it| it.needs.lacks_multicast).map(|who| {
+            multicast
+                .warning(format!("no multicast reaches {who}"), format!("unless they rely on `peers`: {NO_MULTICAST}"))
+        }),
+        desks(|it| it.report.silent_lanes > 0).map(|who| {
+            let cure = "a switch's or router's table is probably full: lower `groups` on every host until it fits";
+            table.failure(format!("heartbeats reach {who}, but some groups keep falling silent"), cure)
+        }),
+        desks(|it| it.report.was_forgotten).map(|who| {
+            let cure = "see that the VLAN has an IGMP querier (`doctor --querier`), and whether a switch has restarted";
+            querier.warning(format!("a switch has lately forgotten groups of {who}"), cure)
+        }),
+        publishers(&|it| it.has_small_mtu, name).map(|who| {
+            mtu.warning(
+                format!("packets of {} bytes from {who} do not reach this host", largest_packet(config)),
+                too_long,
+            )
+        }),
+        desks(|it| it.needs.has_small_mtu).map(|who| mtu.warning(format!("long packets do not reach {who}"), too_long)),
+    ];
+    findings.into_iter().flatten().collect()
+}
+
+/// The first few, if there are any.
+fn some_of<T: Display + Ord>(items: impl Iterator<Item = T>) -> Option<String> {
+    const NAMED: usize = 3;
+    let all = BTreeSet::from_iter(items);
+    let named = Vec::from_iter(all.iter().take(NAMED).map(T::to_string)).join(", ");
+    match all.len() {
+        0 => None,
+        1..=NAMED => Some(named),
+        count => Some(format!("{named} and {} more", count - NAMED)),
+    }
+}

@@ -1,0 +1,107 @@
+//! What `doctor`, `top` and the metrics say of a network that the bus has to work around.
+
+use lineside_testnet::{Direction, Link, Network, Process, Routed};
+
+use crate::shell::{counter, eventually, listening, run, start};
+
+/// A publisher, a desk, and the operator's host.
+fn bus(network: &Network, desk_arguments: &str) -> [Process; 2] {
+    let publisher =
+        start(network.host(0), &format!("pub news {} --name box --rate 200 --count 60000", "x".repeat(3000)));
+    [publisher, listening(network.host(1), &format!("news {desk_arguments}"))]
+}
+
+#[track_caller]
+fn is_noticed(network: &Network, desk: &Process, metric: &str, words: [&str; 2]) {
+    eventually(metric, || (counter(desk, metric) > 0).then_some(()));
+    for command in ["doctor", "top --count 1"] {
+        eventually(command, || {
+            let (_, said) = run(network.host(2), command);
+            words.iter().all(|word| said.contains(word)).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_desk_with_another_setting_of_groups() {
+    let network = Network::with_hosts(3).unwrap();
+    let [_publisher, desk] = bus(&network, "--set groups=64");
+    is_noticed(&network, &desk, "other_groups", ["differs from the publishers' at 10.201.0.2", "one value"]);
+    let (code, said) = run(network.host(2), "doctor --set groups=64");
+    assert!(code == 1 && said.contains("`groups` is 64 here, but box has 1024"), "{said}");
+}
+
+#[test]
+fn a_switch_with_room_for_only_the_control_group() {
+    let network = Network::with_hosts(3).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 239.192.136.1-239.192.143.255").unwrap();
+    let [_publisher, desk] = bus(&network, "");
+    is_noticed(&network, &desk, "silent_lanes", ["heartbeats reach 10.201.0.2", "lower `groups`"]);
+    is_noticed(&network, &desk, "times_forgotten", ["forgotten groups of 10.201.0.2", "IGMP querier"]);
+}
+
+#[test]
+fn a_desk_whose_multicast_has_failed() {
+    let network = Network::with_hosts(3).unwrap();
+    let [_publisher, desk] = bus(&network, "");
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    is_noticed(&network, &desk, "without_multicast", ["no multicast reaches 10.201.0.2", "--probe"]);
+}
+
+#[test]
+fn a_path_with_a_small_mtu() {
+    let network = Network::with_hosts(3).unwrap();
+    network.drop_matching(Link::Host(0), Direction::Up, "ip length > 1280").unwrap();
+    let publisher =
+        start(network.host(0), &format!("pub news {} --name box --rate 200 --count 60000", "x".repeat(1400)));
+    eventually("doctor finds it alone", || {
+        run(network.host(2), "doctor").1.contains("1500 bytes from box do not reach this host").then_some(())
+    });
+    let desk = listening(network.host(1), "news");
+    is_noticed(&network, &desk, "small_mtu", ["long packets do not reach 10.201.0.2", "lower `max_datagram`"]);
+    drop(publisher);
+}
+
+#[test]
+fn one_publisher_of_two_that_does_not_arrive() {
+    let network = Network::with_hosts(4).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip saddr 10.201.0.4").unwrap();
+    let ([_publisher, desk], _unheard) = (bus(&network, ""), start(network.host(3), "pub other"));
+    is_noticed(&network, &desk, "unheard_hosts", ["multicast does not reach 10.201.0.2", "raise `ttl`"]);
+    let (code, said) = eventually("doctor names it", || Some(run(network.host(1), "doctor")).filter(|it| it.0 == 1));
+    assert!(code == 1 && said.contains("multicast from 10.201.0.4 reaches other publishers"), "{said}");
+}
+
+#[test]
+fn a_ttl_that_crosses_no_router() {
+    let routed = Routed::new().unwrap();
+    let [near, far] = &routed.hosts;
+    let _publisher = start(near, "pub news --name box");
+    assert!(run(far, "doctor --wait 10ms").1.contains("raise `ttl`"));
+    let asking = format!("doctor --peers {}", Routed::ADDRESSES[0]);
+    eventually("doctor asks", || run(far, &asking).1.contains("hears box (ttl 1) only by unicast").then_some(()));
+}
+
+#[test]
+fn live_messages_and_catch_up_are_marked_each_with_its_own_class() {
+    let network = Network::with_hosts(2).unwrap();
+    // A packet's kind is the third byte after the UDP header: 1 is Data, 16 Heartbeat and 33 Replay.
+    let count = |name, matching| {
+        format!("add counter ip t {name}; add rule ip t c ip protocol udp {matching} counter name {name};")
+    };
+    let rules = [
+        count("live", "ip dscp 34 @th,80,8 1"),
+        count("replays", "ip dscp 8 @th,80,8 33"),
+        count("wrong", "ip dscp != 8 @th,80,8 33"),
+        count("wrong", "ip dscp != 34 @th,80,8 != 33"),
+    ];
+    let chain = "add table ip t; add chain ip t c { type filter hook input priority 0; };";
+    network.host(1).shell(&format!("nft '{chain} {}'", rules.concat())).unwrap();
+    let publisher =
+        start(network.host(0), "pub news tick --rate 200 --count 60000 --set dscp=34 --set catch_up_dscp=8");
+    eventually("there is something to rewind", || (counter(&publisher, "messages_published") > 100).then_some(()));
+    let _desk = listening(network.host(1), "news");
+    let has = |name| !network.host(1).shell(&format!("nft list counter ip t {name}")).unwrap().contains("packets 0 ");
+    eventually("both classes come", || (has("live") && has("replays")).then_some(()));
+    assert!(!has("wrong"));
+}
