@@ -82,7 +82,9 @@ impl Router {
     }
 
     fn boot(image: &Path, wiring: &Namespace, number: usize) -> io::Result<Self> {
-        let mut qemu = Command::new("qemu-system-x86_64");
+        // It stands for hardware, so it should not wait for a core. Only root is granted that.
+        let mut qemu = Command::new("nice");
+        qemu.args(["-n", "-10", "qemu-system-x86_64"]);
         qemu.args(["-accel", "tcg", "-m", "512", "-nodefaults", "-no-reboot", "-display", "none", "-serial", "stdio"]);
         qemu.arg("-kernel").arg(image.join("kernel")).arg("-initrd").arg(image.join("initramfs"));
         qemu.args(["-append", "console=ttyS0 loglevel=0 panic=-1 mitigations=off ipv6.disable=1"]);

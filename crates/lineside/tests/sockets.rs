@@ -179,7 +179,8 @@ fn a_network_that_cannot_carry_the_bus_is_refused_with_the_cure() {
 #[test]
 fn a_subscriber_that_its_switch_has_forgotten_joins_again() {
     let network = Network::with_hosts(2).unwrap();
-    let config = Config::default();
+    // Copies by unicast would hide the silence.
+    let config = Config { unicast_budget: 0, ..Config::default() };
     let mut subscriber = network.host(1).run(|| Subscriber::open(&config)).unwrap();
     subscriber.subscribe("signal").unwrap();
     let publisher = network.host(0).run(|| Publisher::open(&config, "box")).unwrap();

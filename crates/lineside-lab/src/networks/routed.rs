@@ -23,13 +23,15 @@ fn build(bench: &Bench, scene: &Scene) -> anyhow::Result<(PimNetwork, Vec<Namesp
 }
 
 /// They start `spacing_s` apart. Then a crowd is paused, so that the routers have shadows to remember too.
+///
+/// An emulated router forwards about 5,000 packets a second, of which heartbeats and reports take 2,000.
 pub fn forty_publishers(bench: &Bench, mode: Mode, spacing_s: f64) -> anyhow::Result<()> {
     let start_s = |publisher: usize| 1.0 + spacing_s * publisher as f64;
     let pause_s = start_s(PUBLISHERS) + 7.0;
     let late = |n| format!("{{ kind = 'crash', on = 'feed', pick = [{n}, {n}], for_s = {} }},\n", start_s(n) + 1.0);
     let workload = format!(
         "duration_s = {}\nnetwork = {{ socket_kib = 256 }}
-         feed = [{{ name = 'feed', publishers = {PUBLISHERS}, racks = [0, 0], topics = 2000, rate = 2000 }}]
+         feed = [{{ name = 'feed', publishers = {PUBLISHERS}, racks = [0, 0], topics = 2000, rate = 400 }}]
          desks = [{{ name = 'far', count = 4, racks = [1, 1], topics = 2000 }},
                   {{ name = 'near', count = 1, racks = [2, 2], topics = 300, interest = 'uniform' }}]
          fault = [{}{{ kind = 'pause', on = 'far', pick = [1, 3], at_s = {pause_s}, for_s = 3 }}]",

@@ -100,8 +100,10 @@ impl Desk<'_> {
     /// Returns how many there were.
     fn take_events(&mut self, limit: usize, give_up_at: Nanos) -> anyhow::Result<usize> {
         let began = self.clock.now();
-        let events = self.bus.poll_at_most(limit, self.clock.until(give_up_at))?.all_at_once();
-        let (now, count) = (self.clock.now(), events.len());
+        let batch = self.bus.poll_at_most(limit, self.clock.until(give_up_at))?;
+        // Ages are as of a moment between these two readings, and the process may be stopped between them.
+        let (before, events, now) = (self.clock.now(), batch.all_at_once(), self.clock.now());
+        let count = events.len();
         if count == 0 {
             self.checker.polled(began);
         }
@@ -115,7 +117,7 @@ impl Desk<'_> {
                 Event::Message(message) => {
                     let (publisher, epoch) = (message.source.publisher, message.source.epoch.0);
                     let (topic, seq, payload) = (message.topic, message.seq.0, message.payload);
-                    let age = message.age.as_nanos() as Nanos;
+                    let age = message.age.as_nanos() as Nanos + (now - before);
                     self.checker.message(now, Delivery { publisher, epoch, topic, seq, payload, age });
                 }
                 // It names no stream, so it excuses nothing.
