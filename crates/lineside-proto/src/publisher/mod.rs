@@ -34,8 +34,8 @@ use crate::roll_call::RollCall;
 use crate::time::ms;
 use crate::wire::{self, Body, Heartbeat, Knock, List, Packet, Pressure, Rare, Route, StreamState, Tag, Welcome};
 use crate::{
-    Destination, Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, Membership, PublisherCounters, Purpose, Seq, Settings, StreamId,
-    TopicId, TopicKind, Transmit, topic,
+    Destination, Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, Membership, PublisherCounters, Purpose, Seq,
+    Settings, StreamId, TopicId, TopicKind, Transmit, topic,
 };
 
 /// A publisher younger than this has yet to hear who else is on the bus.

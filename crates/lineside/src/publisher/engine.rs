@@ -74,7 +74,13 @@ impl Core {
 }
 
 impl Engine {
-    pub(super) fn new(link: Link, protocol: proto::Publisher, keeper: Keeper, repeater: Repeater, now: Instant) -> Result<Self> {
+    pub(super) fn new(
+        link: Link,
+        protocol: proto::Publisher,
+        keeper: Keeper,
+        repeater: Repeater,
+        now: Instant,
+    ) -> Result<Self> {
         Ok(Self {
             link: link.into(),
             core: Mutex::new(Core { protocol, keeper, repeater, tray: Tray::default(), now }),

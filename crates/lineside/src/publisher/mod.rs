@@ -48,7 +48,8 @@ impl Publisher {
         let protocol = proto::Publisher::new(settings, name, clock::seed()?, now)?;
         let counters = protocol.counters().entries().chain(link.counters().entries());
         let page = CounterPage::new(&config.bus, Some(name), link.transport.local_address(), counters);
-        let engine = Arc::new(Engine::new(link, protocol, Keeper::new(config.state_bytes, config.window), repeater, now)?);
+        let engine =
+            Arc::new(Engine::new(link, protocol, Keeper::new(config.state_bytes, config.window), repeater, now)?);
         let (theirs, name) = (Arc::clone(&engine), name.to_owned());
         let thread = crate::sys::spawn_without_signals("lineside-pub", move || theirs.serve(&name, &arrivals, page))
             .doing("start a thread")?;

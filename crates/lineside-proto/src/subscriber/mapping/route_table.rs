@@ -23,6 +23,7 @@ struct Entry {
     rate: Rate,
     /// The publisher had closed when it last listed the stream.
     is_final: bool,
+    is_sent_live: bool,
     /// By the publisher's uptime: when it was last listed, and a time after which a message took its present route.
     listed_at: Duration,
     used_after: Duration,
@@ -38,7 +39,7 @@ pub struct RouteTable {
 }
 
 impl RouteTable {
-    pub fn add_stream(&mut self) {
+    pub fn add_stream(&mut self, is_sent_live: bool) {
         let route = self.foreseen.pop_front().unwrap_or(Route::UNDECIDED);
         let (listed_at, used_after) = (Duration::ZERO, Duration::ZERO);
         self.entries.push(Entry {
@@ -46,6 +47,7 @@ impl RouteTable {
             next_route: route,
             rate: Rate::default(),
             is_final: false,
+            is_sent_live,
             listed_at,
             used_after,
             newest: u64::MAX,
@@ -79,7 +81,7 @@ impl RouteTable {
     /// For each of these lanes, which ascend, an uptime after which a message was put on it.
     pub fn used_after(&self, lanes: &[Group]) -> Vec<Duration> {
         let mut times = vec![Duration::ZERO; lanes.len()];
-        for entry in &self.entries {
+        for entry in self.entries.iter().filter(|entry| entry.is_sent_live) {
             for place in entry.route.lanes().filter_map(|group| lanes.binary_search(&group).ok()) {
                 times[place] = times[place].max(entry.used_after);
             }

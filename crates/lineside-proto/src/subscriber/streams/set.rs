@@ -129,7 +129,7 @@ impl Streams {
             *topic_room -= 1;
             if entry.stream.index() == self.streams.len() {
                 self.streams.push(Stream::new(entry.stream, self.had_all_names_at));
-                self.routes.add_stream();
+                self.routes.add_stream(entry.kind != TopicKind::Snapshots);
             }
             if entry.kind == TopicKind::Snapshots {
                 continue;
