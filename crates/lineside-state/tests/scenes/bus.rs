@@ -214,6 +214,7 @@ impl Bus {
             match change {
                 Membership::Join(group) => node.groups.insert(group),
                 Membership::Leave(group) => node.groups.remove(&group),
+                _ => false,
             };
         }
         let events = subscriber.events(now).map(|event| watches.handle_event(now, event)).count();
