@@ -51,7 +51,8 @@ fn payload(publisher: usize, seq: usize) -> String {
 
 /// On a busy machine any publisher may fall silent for a moment, and any desk fall behind.
 fn is_certain(line: &str) -> bool {
-    !line.ends_with(" Silent") && !line.ends_with(" Back") && !line.starts_with("- ")
+    ![" Silent", " Back", " Unicast", " Multicast"].iter().any(|passing| line.ends_with(passing))
+        && !line.starts_with("- ")
 }
 
 fn last_number(line: &str) -> u128 {
@@ -143,6 +144,27 @@ fn every_language_is_told_of_silence_loss_and_a_restart() {
     all_get_next(format!("{source} loss yard 4 open publisher_gone"));
     all_get_next(format!("{successor} NewEpoch"));
     all_get_next(format!("{successor} message yard 1 yard.up 04"));
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_language_finds_its_peers_and_is_told_how_they_serve_it() {
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let pass_multicast = |host, passes| network.set_filter(Link::Host(host), Direction::Up, None, passes).unwrap();
+    (0..2).for_each(|host| pass_multicast(host, false));
+    let subscribers = start_subscribers(&network, &[("LINESIDE_PEERS", "10.201.0.1,10.201.0.2")]);
+    let all_await = |expected: String| subscribers.iter().for_each(|it| drop(it.first_line(|line| line == expected)));
+
+    let (mut publisher, source) = start_publisher(&network, 0, "c", "5m");
+    all_await(format!("{source} Unicast"));
+    publisher.tell("01");
+    all_await(format!("{source} message yard 1 yard.up 01"));
+    pass_multicast(0, true);
+    all_await(format!("{source} Multicast"));
+
+    let mut command = peer("python");
+    let mean = Program::start(network.host(1), command.args(["publish", "mean"]).env("LINESIDE_UNICAST_BUDGET", "0"));
+    all_await(format!("mean {} OverBudget", mean.next_line()));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use lineside_workload::{self as workload, Effect, Nanos, Plan, Span, Target, nan
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
-use crate::packet::Packet;
+use crate::packet::{Packet, Recipient};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -72,7 +72,8 @@ impl Link {
         for fault in self.faults.iter_mut().filter(|fault| fault.span.contains(left_queue)) {
             let (effect, seed) = (fault.effect, fault.seed);
             let happens = |what, probability| probability > 0.0 && chance(seed, [name, what]) < probability;
-            if if effect.burst_ms > 0.0 { fault.is_out(left_queue) } else { happens(0, effect.loss) } {
+            let is_stopped = effect.stops(packet.payload.len(), matches!(packet.label.to, Recipient::Group(_)));
+            if is_stopped || if effect.burst_ms > 0.0 { fault.is_out(left_queue) } else { happens(0, effect.loss) } {
                 return Fate::Lost;
             }
             twice |= happens(1, effect.duplicate);
@@ -121,7 +122,7 @@ mod tests {
     use lineside_workload::{MILLISECOND, Scale, Workload};
 
     use super::*;
-    use crate::packet::{Endpoint, Label, Reach, Recipient, host_address};
+    use crate::packet::{Endpoint, Label, Reach, host_address};
 
     const PACKETS: usize = 100_000;
     const APART: Nanos = 100_000;

@@ -36,7 +36,7 @@ impl Network {
                     1_000_000.. => Some(String::new()),
                     millionths => Some(format!("numgen random mod 1000000 < {millionths}")),
                 };
-                drop_rule(link, direction, condition.as_deref())
+                drop_rule(link, direction, chain(link, direction), condition.as_deref())
             });
             self.nft(&rules.collect::<String>())
         })
@@ -55,7 +55,25 @@ impl Network {
     /// Loses the UDP packets that match an nftables expression, such as `udp length > 200`, in place of whatever that
     /// direction lost before.
     pub fn drop_matching(&self, link: Link, direction: Direction, expression: &str) -> io::Result<()> {
-        self.nft(&drop_rule(link, direction, Some(expression)))
+        self.nft(&drop_rule(link, direction, chain(link, direction), Some(expression)))
+    }
+
+    /// Besides any loss, stops IP packets longer than `mtu`, and multicast unless it `passes_multicast`.
+    pub fn set_filter(
+        &self,
+        link: Link,
+        direction: Direction,
+        mtu: Option<usize>,
+        passes_multicast: bool,
+    ) -> io::Result<()> {
+        let conditions = [
+            ("long", mtu.map(|mtu| format!("ip length > {mtu}"))),
+            ("multicast", (!passes_multicast).then(|| "ip daddr 224.0.0.0/4".to_owned())),
+        ];
+        let name = |what| format!("{}-{what}", chain(link, direction));
+        self.nft(
+            &conditions.map(|(what, condition)| drop_rule(link, direction, name(what), condition.as_deref())).concat(),
+        )
     }
 
     /// How many packets have been lost on purpose here so far.
@@ -106,8 +124,8 @@ pub(crate) fn chain(link: Link, direction: Direction) -> String {
 }
 
 /// Both directions are filtered at the link's upper end, so one namespace holds every rule and no sender sees an error.
-fn drop_rule(link: Link, direction: Direction, condition: Option<&str>) -> String {
-    let (name, port) = (chain(link, direction), link.port());
+fn drop_rule(link: Link, direction: Direction, name: String, condition: Option<&str>) -> String {
+    let port = link.port();
     let hook = match direction {
         Direction::Down => "egress",
         Direction::Up => "ingress",

@@ -67,7 +67,8 @@ impl Deref for Host {
     }
 }
 
-fn address_of(index: usize) -> Ipv4Addr {
+/// Of the host with this index in a network's plan.
+pub fn address_of(index: usize) -> Ipv4Addr {
     Ipv4Addr::new(10, 201, (index / 250) as u8, (index % 250 + 1) as u8)
 }
 

@@ -36,7 +36,7 @@ mod tap;
 mod traffic;
 
 pub use faults::Rate;
-pub use host::Host;
+pub use host::{Host, address_of};
 pub use namespace::{Namespace, become_root_in_user_namespace};
 pub use network::{Direction, HostPlan, Link, Network, Plan};
 pub use open_vswitch::OpenVswitch;

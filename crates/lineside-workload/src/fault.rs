@@ -4,14 +4,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::process::Process;
 use crate::table::{self, Error, MOST, Table, count, not_negative, one_of, positive, real, within};
-use crate::time::Span;
+use crate::time::{FOREVER, START, Span};
+
+const IP_AND_UDP_BYTES: usize = 28;
 
 /// One thing that happens to one target.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     /// Which `[[fault]]` of the file this comes from. Where settings of a link overlap, the later entry wins.
     pub entry: usize,
-    /// When. It may last [`FOREVER`](crate::FOREVER), and is empty for a resubscription.
+    /// When. It may last [`FOREVER`], and is empty for a resubscription.
     pub span: Span,
     /// To what.
     pub target: Target,
@@ -76,6 +78,25 @@ pub struct Link {
     pub gbit: Option<f64>,
     pub buffer_kib: Option<f64>,
     pub delay_us: Option<f64>,
+    #[serde(default)]
+    pub mtu: Option<usize>,
+    #[serde(default)]
+    pub drops_multicast: bool,
+}
+
+impl Fault {
+    /// Whether it takes multicast away for the whole run. That is no trouble but a kind of network, which has `peers`.
+    pub fn rules_out_multicast(&self) -> bool {
+        matches!(self.effect, Effect::Link(link) if link.drops_multicast && link.mtu.is_none())
+            && self.span.from <= START
+            && self.span.until >= FOREVER
+    }
+
+    /// Whether it is a trouble that stops some kinds of packet altogether, and passes the rest.
+    pub fn filters(&self) -> bool {
+        matches!(self.effect, Effect::Link(link) if link.drops_multicast || link.mtu.is_some())
+            && !self.rules_out_multicast()
+    }
 }
 
 impl Effect {
@@ -100,6 +121,7 @@ impl Effect {
                 #[rustfmt::skip]
                 allow(&[
                     "dir", "loss", "burst_ms", "duplicate", "reorder", "reorder_ms", "gbit", "buffer_kib", "delay_us",
+                    "mtu", "drops",
                 ])?;
                 Effect::Link(Link::read(table)?)
             }
@@ -137,6 +159,12 @@ impl Effect {
 }
 
 impl Link {
+    /// Whether it never passes a datagram with so many bytes of UDP payload.
+    #[inline]
+    pub fn stops(&self, payload_bytes: usize, is_multicast: bool) -> bool {
+        (is_multicast && self.drops_multicast) || self.mtu.is_some_and(|mtu| payload_bytes + IP_AND_UDP_BYTES > mtu)
+    }
+
     fn read(table: &Table) -> Result<Link, Error> {
         let directions = [("down", (true, false)), ("up", (false, true)), ("both", (true, true))];
         let (down, up) = table.or("dir", (true, false), one_of(&directions))?;
@@ -151,6 +179,8 @@ impl Link {
             gbit: table.optional("gbit", positive)?,
             buffer_kib: table.optional("buffer_kib", positive)?,
             delay_us: table.optional("delay_us", not_negative)?,
+            mtu: table.optional("mtu", count(68..=65_535))?,
+            drops_multicast: table.or("drops", false, one_of(&[("multicast", true)]))?,
         })
     }
 }

@@ -47,13 +47,20 @@ impl Plan {
         let Span { from, until } = fault.span;
         let recovery = match fault.effect {
             Effect::Crash => MARGIN,
-            Effect::Link(link) if link.gbit.is_none() && link.loss <= 0.05 => return None,
+            Effect::Link(link) if link.gbit.is_none() && link.loss <= 0.05 && !fault.filters() => return None,
             Effect::Link(_) | Effect::Forget | Effect::Pause | Effect::Slow { .. } => {
                 (until - from).min(self.window) + 2 * SECOND
             }
             Effect::Clock { .. } | Effect::Resubscribe { .. } => return None,
         };
         Some(Span { from: from - MARGIN, until: (until + recovery).min(FOREVER) })
+    }
+
+    /// Whether a subscriber must be given `peers`, because some publisher's multicast will never reach it.
+    pub fn needs_peers(&self, subscriber: usize) -> bool {
+        let mut ends = (0..self.publishers.len()).map(Process::Publisher).chain([Process::Subscriber(subscriber)]);
+        let faults = Vec::from_iter(self.faults.iter().filter(|fault| fault.rules_out_multicast()));
+        ends.any(|process| faults.iter().any(|fault| self.strikes(fault, process)))
     }
 
     /// The faults that strike a process, its host or its rack.

@@ -120,6 +120,8 @@ fn describe(stated: &FaultEntry, effect: Effect) -> String {
         Effect::Link(link) => match link.gbit {
             Some(gbit) => format!("{gbit} Gbit/s link"),
             None if link.loss == 1.0 => "cut".to_owned(),
+            None if link.drops_multicast => "no multicast".to_owned(),
+            None if link.mtu.is_some() => "small MTU".to_owned(),
             None => format!("{:.0}% loss", link.loss * 100.0),
         },
         other => other.kind().to_owned(),

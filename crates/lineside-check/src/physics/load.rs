@@ -67,7 +67,7 @@ impl<'a> Scene<'a> {
     pub(super) fn stoppages(&self, resource: &Resource) -> Vec<(Side, &'a Fault)> {
         let of = |side| {
             let faults = self.parties(resource, side).flat_map(|(_, party)| party.faults.iter().copied());
-            faults.filter(|fault| stops_data(fault.effect)).map(move |fault| (side, fault))
+            faults.filter(|fault| stops_data(fault)).map(move |fault| (side, fault))
         };
         of(Side::Desks).chain(of(Side::Publishers)).collect()
     }

@@ -78,13 +78,13 @@ impl<'a> Party<'a> {
         // Each pair is for the process itself or its host's link, and for its rack's uplink.
         let [mut absent, mut forwards, mut backwards]: [[Spans; 2]; 3] = Default::default();
         let (mut paused, mut socket_full) = (Spans::default(), Spans::default());
-        for &&Fault { span, target, effect, .. } in &faults {
+        for &fault @ &Fault { span, target, effect, .. } in &faults {
             let level = usize::from(matches!(target, Target::Rack(_)));
             match effect {
                 Effect::Crash => absent[0].insert(span),
                 // Unicast may carry everything meanwhile, so like a cut of the way back it counts only for par.
                 Effect::Forget if is_desk => backwards[0].insert(span),
-                _ if !stops_data(effect) => {}
+                _ if !stops_data(fault) => {}
                 Effect::Link(link) => {
                     let cuts_data = if is_desk { link.down } else { link.up };
                     match (cuts_data, span.until < FOREVER) {
@@ -132,9 +132,12 @@ impl<'a> Party<'a> {
     }
 }
 
-/// Whether this is a pause or a cut, which leaves a debt on every resource of a path.
-pub(super) fn stops_data(effect: Effect) -> bool {
-    matches!(effect, Effect::Pause) || matches!(effect, Effect::Link(link) if link.loss == 1.0)
+/// Whether this is a pause or a cut, which leaves a debt on every resource of a path. A filter is reckoned as a cut,
+/// since a publisher need not send every desk a copy.
+pub(super) fn stops_data(fault: &Fault) -> bool {
+    fault.filters()
+        || matches!(fault.effect, Effect::Pause)
+        || matches!(fault.effect, Effect::Link(link) if link.loss == 1.0)
 }
 
 /// A desk's streams, from each time at which they change.

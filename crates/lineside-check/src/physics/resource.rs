@@ -73,7 +73,7 @@ impl<'a> Resource<'a> {
                 (Effect::Slow { .. }, _, Kind::Core) => true,
                 (Effect::Link(link), Target::Host(_), Kind::Port)
                 | (Effect::Link(link), Target::Rack(_), Kind::Uplink) => {
-                    !stops_data(fault.effect) && if side == Side::Desks { link.down } else { link.up }
+                    !stops_data(fault) && if side == Side::Desks { link.down } else { link.up }
                 }
                 _ => false,
             };

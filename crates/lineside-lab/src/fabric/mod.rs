@@ -124,6 +124,9 @@ fn caveats(plan: &Plan, layout: &Layout, real_faults: &[usize]) -> Vec<String> {
     if (0..plan.racks).any(is_split) {
         caveats.push("max_groups: a rack on several machines has a whole table on each");
     }
+    if faults().any(|fault| fault.rules_out_multicast()) {
+        caveats.push("drops: publishers have no known ports here, so a desk that never hears them never finds them");
+    }
     if slows_a_split_rack {
         caveats.push("gbit: a rack on several machines has an uplink of that speed on each");
     }

@@ -23,6 +23,8 @@ struct Condition {
     loss: f64,
     gbit: Option<f64>,
     buffer_kib: Option<f64>,
+    mtu: Option<usize>,
+    drops_multicast: bool,
 }
 
 impl<'a> LinkFaults<'a> {
@@ -54,6 +56,9 @@ impl<'a> LinkFaults<'a> {
                 [&self.in_force, &wanted].map(|conditions| conditions.get(key).copied().unwrap_or_default());
             if new.loss != old.loss {
                 losses.push((link, direction, new.loss));
+            }
+            if (new.mtu, new.drops_multicast) != (old.mtu, old.drops_multicast) {
+                self.network.set_filter(link, direction, new.mtu, !new.drops_multicast)?;
             }
             if self.rate(link, new) != self.rate(link, old) {
                 rates.push((link, direction, self.rate(link, new)));
@@ -88,6 +93,8 @@ fn conditions_at(plan: &Plan, time: Nanos) -> Conditions {
         {
             let condition = conditions.entry((link, direction)).or_default();
             condition.loss = 1.0 - (1.0 - condition.loss) * (1.0 - effect.loss);
+            condition.mtu = condition.mtu.into_iter().chain(effect.mtu).min();
+            condition.drops_multicast |= effect.drops_multicast;
             condition.gbit = effect.gbit.or(condition.gbit);
             condition.buffer_kib = effect.buffer_kib.or(condition.buffer_kib);
         }
@@ -113,9 +120,15 @@ mod tests {
             ]"#;
         let plan = Plan::new(&Workload::parse(text).unwrap(), Scale::default());
         let at = |second, direction| conditions_at(&plan, second * SECOND).get(&(Link::Host(1), direction)).copied();
-        assert_eq!(at(2, Direction::Down), Some(Condition { loss: 0.75, gbit: Some(2.0), buffer_kib: Some(64.0) }));
-        assert_eq!(at(2, Direction::Up), Some(Condition { loss: 0.5, gbit: Some(2.0), buffer_kib: None }));
-        assert_eq!(at(3, Direction::Down), Some(Condition { loss: 0.5, gbit: Some(1.0), buffer_kib: Some(64.0) }));
+        assert_eq!(
+            at(2, Direction::Down),
+            Some(Condition { loss: 0.75, gbit: Some(2.0), buffer_kib: Some(64.0), ..Default::default() })
+        );
+        assert_eq!(at(2, Direction::Up), Some(Condition { loss: 0.5, gbit: Some(2.0), ..Default::default() }));
+        assert_eq!(
+            at(3, Direction::Down),
+            Some(Condition { loss: 0.5, gbit: Some(1.0), buffer_kib: Some(64.0), ..Default::default() })
+        );
         assert_eq!(at(4, Direction::Down), None);
     }
 }

@@ -331,7 +331,7 @@ impl Feed {
     fn review_path(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
         let with_holes = self.streams.all().iter().filter(|stream| stream.has_hole() && !self.is_over());
         let backlog = with_holes.map(|it| it.unheard_of().saturating_sub(it.next().seq)).reduce(u64::saturating_add);
-        if self.path.review(listened, backlog) {
+        if self.path.review(listened, self.contact.round_trip(), backlog) {
             self.contact.report_soon(now);
             self.has_stirred = true;
             self.follow_up(now, desk);

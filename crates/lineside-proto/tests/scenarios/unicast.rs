@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use lineside_proto::wire::{Body, Hello, Knock, List, Needs, Report, Rest, SizeProbe, Tag};
 use lineside_proto::{Group, Purpose};
+use rand::Rng;
 
 use crate::harness::Told::*;
 use crate::harness::siege::Siege;
-use crate::harness::{Bus, Datagram, Node, Told, ms};
+use crate::harness::{Bus, Datagram, Fate, Node, Told, ms};
 
 const TUNNEL_BYTES: usize = 1400 - 28;
 
@@ -209,6 +210,22 @@ fn forged_requests_draw_no_more_than_they_carry_and_no_copies() {
     }
 }
 
+#[test]
+fn an_old_publisher_with_the_longest_name_can_still_greet() {
+    let mut bus = Bus::new();
+    bus.net.lose(|it| it.is_multicast);
+    let feed = bus.start_publisher(&"x".repeat(64));
+    bus.set_drift(feed, 1_000_000_000_000_000);
+    bus.pause(feed);
+    bus.run(ms(1000));
+    bus.set_drift(feed, 0);
+    bus.resume(feed);
+    let desk = start_peer(&mut bus, &[feed]);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "a");
+}
+
 fn is_fragment(datagram: &Datagram) -> bool {
     matches!(datagram.body(), Body::Fragment(_))
 }
@@ -270,6 +287,20 @@ fn the_names_and_heartbeats_of_thousands_of_topics_reach_a_peer_through_the_smal
     bus.run(ms(3000));
     busy().for_each(|topic| bus.assert_got_all(desk, feed, topic));
     assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0);
+}
+
+/// In a queue that is kept full, a long packet seldom finds room, and a longer one more seldom still.
+#[test]
+fn a_full_queue_is_not_taken_for_a_small_mtu() {
+    let mut bus = Bus::new();
+    let (feed, _) = crowd(&mut bus, 20);
+    bus.net.lose(|it| matches!(it.purpose, Purpose::Repair | Purpose::CatchUp));
+    bus.net.filter(|it, rng| {
+        let room = -250.0 * (1.0 - rng.random::<f64>()).ln();
+        if it.bytes.len() as f64 > 1000.0 + room { Fate::Lost } else { Fate::Arrives }
+    });
+    bus.run(ms(8000));
+    assert_eq!(bus.publisher(feed).0.counters().packets_split, 0);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use lineside_proto::{Destination, Purpose};
-use lineside_workload::{self as workload, Effect, Nanos, Plan, START, Span, Target};
+use lineside_workload::{self as workload, Effect, Nanos, Network, Plan, START, Span, Target};
 
 use super::Route;
 use super::lower_class::LowerClass;
@@ -120,6 +120,9 @@ impl Link {
         for &index in self.active_damage.current() {
             let damage = &mut self.damage[index];
             if damage.loses(drawn_at, &mut self.rng) {
+                return;
+            }
+            if damage.fault.stops(wire_bytes as usize - Network::WIRE_OVERHEAD_BYTES, matches!(to, Route::Group(_))) {
                 return;
             }
             if happens(damage.fault.duplicate, &mut self.rng) {
@@ -256,6 +259,14 @@ mod tests {
         assert!((109_500..110_500).contains(&count("duplicate = 0.1")));
         assert_eq!(count("loss = 1\ndir = 'up'"), 100_000);
         assert_eq!(count("loss = 1\nat_s = 0.25\nfor_s = 0.5"), 50_000);
+    }
+
+    #[test]
+    fn a_filter_stops_just_what_it_names() {
+        // A thousand bytes on the wire are 962 of IP.
+        let count = |fault| arrivals(&mut link(fault), 10, 10_000).len();
+        assert_eq!(["mtu = 961", "mtu = 962", "drops = 'multicast'"].map(count), [0, 10, 10]);
+        link("drops = 'multicast'").carry(0, 100, Purpose::Data, Route::Group(lineside_proto::Group(1)), |_| panic!());
     }
 
     #[test]

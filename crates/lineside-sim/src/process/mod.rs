@@ -194,7 +194,8 @@ impl Process {
     fn start_life(&mut self, life: u16, now: Nanos) {
         let History { ref plan, ref settings, who, host, slot, .. } = *self.history;
         let serial = usize::from(life) * plan.hosts[usize::from(host)].processes.len() + slot;
-        self.address.set_port((FIRST_PORT + serial % PORTS) as u16);
+        // Like a real one, a publisher gets its old port back.
+        self.address.set_port(port(if matches!(who, workload::Process::Publisher(_)) { slot } else { serial }));
         self.sockets.open(self.address.port());
         let mut seed = [0; 32];
         chance(plan.seed, "process", [host.into(), serial]).fill(&mut seed);
@@ -205,6 +206,9 @@ impl Process {
             workload::Process::Subscriber(index) => {
                 let mut desk = Desk::start(plan, index, settings.clone(), seed, &self.cpu);
                 self.history.shared_spill.serve(&mut desk.subscriber);
+                if plan.needs_peers(index) {
+                    desk.subscriber.set_peers(&publishers_addresses(plan));
+                }
                 Application::Desk(Box::new(desk))
             }
         });
@@ -304,6 +308,16 @@ impl Process {
         run.publishers.append(&mut self.history.publishers);
         run.subscribers.append(&mut self.history.subscribers);
     }
+}
+
+fn port(serial: usize) -> u16 {
+    (FIRST_PORT + serial % PORTS) as u16
+}
+
+fn publishers_addresses(plan: &Plan) -> Vec<SocketAddrV4> {
+    let at_host =
+        |host: usize| (0..plan.hosts[host].processes.len()).map(move |slot| socket_address(host as u16, port(slot)));
+    plan.publishers.iter().flat_map(|publisher| at_host(publisher.host)).collect()
 }
 
 fn conditions(plan: &Plan, who: workload::Process) -> Phases<Condition> {

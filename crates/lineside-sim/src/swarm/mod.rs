@@ -6,6 +6,7 @@
 mod dice;
 mod large;
 mod narrow;
+mod paths;
 mod scenario;
 mod switches;
 mod trial;
@@ -13,6 +14,7 @@ mod world;
 
 pub use self::large::{Class, Size, large};
 pub use self::narrow::narrow;
+pub use self::paths::FIRST_SEED_WITH_PATHS;
 pub use self::scenario::scenario;
 pub use self::switches::FIRST_SEED_WITH_SWITCHES;
 pub use self::trial::{Demands, Failure, shrink, stability_trial, trial, trial_of};

@@ -7,7 +7,10 @@
 use std::ops::RangeInclusive;
 
 use fastrand::Rng;
+use lineside_proto::Settings;
+use lineside_workload::{Feed, Plan, Process, SECOND, Scale, Workload};
 
+use super::paths::Paths;
 use super::switches::Switches;
 use crate::Conditions;
 use crate::chance::chance;
@@ -39,6 +42,7 @@ pub fn scenario(seed: u64) -> String {
         rng,
     };
     scenario.write(seed);
+    scenario.paths(Paths::of(seed));
     scenario.text
 }
 
@@ -137,6 +141,38 @@ impl Scenario {
             put!(self, "\n[[fault]]\nkind = 'forget'\non = 'racks'\npick = [{first}, {}]", self.highest_rack);
             put!(self, "at_s = {at_s}\nfor_s = {for_s}");
         }
+    }
+
+    /// Some desks never have multicast. They come last, so that the rest is drawn as without them.
+    fn paths(&mut self, Paths { keys, mut dice }: Paths) {
+        for key in keys {
+            let is_for_good = key.starts_with("drops") && dice.one_in(3) && self.suits_peers();
+            let (on, count) = dice.pick(&[
+                ("desks", self.desks),
+                ("desks", self.desks),
+                ("publishers", self.publishers),
+                ("racks", self.highest_rack + 1),
+            ]);
+            let first = dice.whole(0, count - 1);
+            put!(self, "\n[[fault]]\nkind = 'link'\non = '{on}'\npick = [{first}, {}]", dice.whole(first, count - 1));
+            put!(self, "dir = 'both'\n{}", key.trim_end());
+            if !is_for_good {
+                self.timing(true);
+            }
+        }
+    }
+
+    /// Desks that never have multicast count as healthy, so the world must be one that `peers` is promised to serve: copies
+    /// for all fit the budget, and every publisher lives long enough to be found.
+    fn suits_peers(&self) -> bool {
+        const PEAK_OVER_MEAN: f64 = 3.0;
+        let plan = Plan::new(&Workload::parse(&self.text).expect("it is whole by now"), Scale::default());
+        // With its parity and a probe, each of which counts as 500 bytes at least.
+        let cost = |feed: &Feed| feed.rate * (feed.size.start() + feed.size.end() + 1500) as f64 * PEAK_OVER_MEAN;
+        let dearest = plan.workload.feeds.iter().map(cost).fold(0.0, f64::max);
+        let mut lives = (0..plan.publishers.len()).flat_map(|index| plan.lives(Process::Publisher(index)));
+        dearest * plan.subscribers.len() as f64 <= Settings::default().unicast_budget as f64
+            && lives.all(|life| life.until >= life.from + SECOND / 2)
     }
 
     fn network(&mut self) {

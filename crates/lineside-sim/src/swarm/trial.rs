@@ -5,7 +5,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 
 use lineside_check::Report;
-use lineside_workload::{Effect, FOREVER, Fault, Feed, Nanos, Plan, SECOND, Scale, Workload, seconds};
+use lineside_workload::{Effect, FOREVER, Fault, Feed, Nanos, Plan, SECOND, START, Scale, Workload, seconds};
 
 use super::world::World;
 use crate::layout::link_delays_us;
@@ -106,7 +106,17 @@ fn catching_panics<T>(run: impl FnOnce() -> Result<T, Box<dyn std::error::Error>
 fn may_lose(plan: &Plan) -> bool {
     let impairing = || plan.faults.iter().filter(|fault| plan.impairment_by(fault).is_some());
     let from = impairing().map(|fault| fault.span.from.max(0)).min().unwrap_or(0);
-    let until = impairing().map(|fault| fault.span.until).max().unwrap_or(0);
+    // A small MTU is got over while it lasts. So is a lack of multicast, but only within a budget, and by desks that
+    // already know their publishers.
+    let has_few_desks = plan.subscribers.len() <= 4;
+    let is_got_over = |fault: &Fault| match fault.effect {
+        Effect::Link(link) => link.mtu.is_some() || (fault.filters() && has_few_desks && fault.span.from > START),
+        _ => false,
+    };
+    let ends = |fault: &Fault| {
+        fault.span.until.min(if is_got_over(fault) { fault.span.from.max(0) + SECOND } else { FOREVER })
+    };
+    let until = impairing().map(ends).max().unwrap_or(0);
     let is_final = |fault: &Fault| matches!(fault.effect, Effect::Crash | Effect::Resubscribe { .. });
     until - from + RECOVERY > plan.window || plan.faults.iter().any(is_final)
 }

@@ -109,16 +109,20 @@ struct Worker {
 }
 
 impl Worker {
-    /// The bus is told the window and the network's limits, and nothing else about the workload.
+    /// The bus is told the window, the network's limits and any peers that it needs, and nothing else about the workload.
     fn connect(&self) -> anyhow::Result<(Config, Metered)> {
         let network = &self.plan.network;
-        let config = Config {
+        let mut config = Config {
             window: Duration::from_nanos(self.plan.window as u64),
             groups: network.group_budget(),
             max_datagram: network.max_datagram(),
             socket_buffer_bytes: (network.socket_kib * 1024.0) as usize,
             ..Config::load()?
         };
+        if matches!(self.orders.process, Process::Subscriber(index) if self.plan.needs_peers(index)) {
+            let hosts = self.plan.publishers.iter().map(|it| lineside_testnet::address_of(it.host).to_string());
+            config.set("peers", &Vec::from_iter(hosts).join(","))?;
+        }
         let transport =
             self.orders.attachment.open(&config, self.plan.host_of(self.orders.process), self.orders.process)?;
         Ok((config, self.meter.wrap(transport)))

@@ -61,9 +61,9 @@ impl Path {
 
     /// We have read all that came in a further `listened`. `backlog` counts messages from each first hole on, if any.
     /// Says whether the needs have changed.
-    pub fn review(&mut self, listened: Duration, backlog: Option<u64>) -> bool {
+    pub fn review(&mut self, listened: Duration, round_trip: Duration, backlog: Option<u64>) -> bool {
         self.reception.review(listened, self.shuns_groups());
-        self.mtu.review(listened, backlog);
+        self.mtu.review(listened, round_trip, backlog);
         let needs = Needs { lacks_multicast: self.reception.lacks_multicast(), has_small_mtu: self.mtu.is_small() };
         if needs == Needs::default() {
             self.service = Service::Multicast;

@@ -1,28 +1,32 @@
 //! Whether a publisher's longest datagrams reach us, found without ICMP (RFC 8899).
 //!
-//! A path that drops them leaves holes that no fetch fills, so a backlog that does not shrink is the cue to probe. A full
-//! queue also prefers short datagrams, so the long filler is compared with one nearly as long, many times over.
+//! A path that drops them leaves holes that no fetch fills, so a backlog that does not shrink is the cue to probe.
+//! Congestion gives the same cue, and a full queue also prefers short datagrams. But it drops short fillers too, which an
+//! MTU never does.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::time::ms;
 
 const STUCK_AFTER: Duration = ms(200);
 
-/// So many short fillers without a long one are no chance.
-const MISSES: u8 = 8;
+/// A short filler without the long one counts for one. A probe that brings neither takes back two.
+const ENOUGH_EVIDENCE: u8 = 8;
+const FOR_NO_ANSWER: u8 = 2;
 
-/// Once the answer is known, a probe this often costs a fraction of the smallest lease.
-const PROBE_INTERVAL: Duration = ms(1000);
-
-/// Until then the next follows each answer, or this long a wait for one.
+/// While there is some evidence, the next probe follows each answer, or this long a wait for one.
 const ANSWER_WITHIN: Duration = ms(200);
+
+/// Probes are under no lease, so those that show nothing wrong grow rarer for as long as the backlog lasts.
+const INTERVALS: RangeInclusive<Duration> = ms(1000)..=ms(8000);
 
 #[derive(Debug, Default)]
 pub struct PathMtu {
     least_backlog: Option<u64>,
     stuck_for: Duration,
-    misses: u8,
+    evidence: u8,
+    interval: Duration,
     next_probe_in: Duration,
     is_probe_due: bool,
     /// A probe is out, and neither of its fillers has come.
@@ -31,16 +35,15 @@ pub struct PathMtu {
 
 impl PathMtu {
     pub fn is_small(&self) -> bool {
-        self.misses == MISSES
+        self.evidence == ENOUGH_EVIDENCE
     }
 
     pub fn note_filler(&mut self, is_full: bool) {
         let is_first = std::mem::take(&mut self.is_waiting);
         if is_full {
-            (self.misses, self.next_probe_in) = (0, PROBE_INTERVAL);
-        } else if is_first {
-            self.misses = (self.misses + 1).min(MISSES);
-            self.next_probe_in = if self.is_small() { PROBE_INTERVAL } else { Duration::ZERO };
+            (self.evidence, self.next_probe_in) = (0, self.interval.max(*INTERVALS.start()));
+        } else if is_first && !self.is_small() {
+            (self.evidence, self.next_probe_in) = (self.evidence + 1, Duration::ZERO);
         }
     }
 
@@ -54,14 +57,30 @@ impl PathMtu {
         std::mem::take(&mut self.is_probe_due)
     }
 
-    pub fn review(&mut self, listened: Duration, backlog: Option<u64>) {
+    pub fn review(&mut self, listened: Duration, round_trip: Duration, backlog: Option<u64>) {
         self.stuck_for += listened;
         if backlog.zip(self.least_backlog).is_none_or(|(backlog, least)| backlog < least) {
             (self.least_backlog, self.stuck_for) = (backlog, Duration::ZERO);
         }
-        self.next_probe_in = self.next_probe_in.saturating_sub(listened);
-        if self.next_probe_in.is_zero() && (self.stuck_for >= STUCK_AFTER || self.misses > 0) {
-            (self.is_probe_due, self.next_probe_in) = (true, ANSWER_WITHIN);
+        if backlog.is_none() {
+            (self.interval, self.next_probe_in) = (Duration::ZERO, self.next_probe_in.min(*INTERVALS.start()));
         }
+        self.next_probe_in = self.next_probe_in.saturating_sub(listened);
+        if !self.next_probe_in.is_zero() {
+            return;
+        }
+        if std::mem::take(&mut self.is_waiting) && !self.is_small() {
+            self.evidence = self.evidence.saturating_sub(FOR_NO_ANSWER);
+        }
+        self.next_probe_in = match self.evidence {
+            0 if self.stuck_for < STUCK_AFTER => return,
+            0 => {
+                self.interval = (self.interval * 2).clamp(*INTERVALS.start(), *INTERVALS.end());
+                self.interval
+            }
+            ENOUGH_EVIDENCE => *INTERVALS.start(),
+            _ => ANSWER_WITHIN + round_trip,
+        };
+        self.is_probe_due = true;
     }
 }

@@ -17,6 +17,7 @@ use self::centre::Centre;
 pub use self::size::Size;
 use self::troubles::{Demand, FIRST_FAULT_S, Trouble, Troublemaker};
 use super::dice::{Dice, readable};
+use super::paths::Paths;
 use super::switches::Switches;
 use super::world::World;
 use crate::Conditions;
@@ -109,6 +110,9 @@ impl Draft {
             let mut troublemaker = Troublemaker { dice: &mut switches.dice, centre: &draft.centre };
             draft.troubles.push(troublemaker.forgetting(demand, class.has_crowd));
         }
+        let Paths { keys, dice: mut own_dice } = Paths::of(seed);
+        let mut troublemaker = Troublemaker { dice: &mut own_dice, centre: &draft.centre };
+        draft.troubles.extend(keys.iter().map(|key| troublemaker.filter(key, demand, class.has_crowd)));
         let factor = if class.has_ramp { dice.between(0.7, 1.4) / fullest } else { dice.sometimes(6, 1.0, 0.02, 0.7) };
         draft.swell =
             (factor != 1.0).then(|| Swell { factor: readable(factor), step_s: dice.spread(SHORTEST_STEP_S, 1.5) });

@@ -139,6 +139,15 @@ impl Troublemaker<'_> {
         self.trouble(Kind::Forget, Level::DeskRacks, share, demand)
     }
 
+    /// A link that drops what `key` says. It strikes few desks unless the world has a `crowd`.
+    pub fn filter(&mut self, key: &str, demand: Demand, crowd: bool) -> Trouble {
+        let level = if crowd { self.any_level() } else { Level::Desks };
+        let share = if crowd { self.dice.spread(0.01, 2.0).min(1.0) } else { self.dice.spread(0.0005, 0.1) };
+        let mut trouble = self.trouble(Kind::Cut, level, share, demand);
+        trouble.keys = trouble.keys.replace("loss = 1\n", key);
+        trouble
+    }
+
     fn trouble(&mut self, kind: Kind, level: Level, share: f64, demand: Demand) -> Trouble {
         let mut trouble = Trouble {
             keys: self.targets(level, share),
