@@ -5,11 +5,13 @@ GROWTH_DESKS := 10 100 1000 3000
 sim: lab ## The peak at full size in the simulator: 1,000 desks, 1% loss (minutes on 32 cores)
 	$(LAB) sim workloads/peak.toml --html $(dir $(LAB))peak.html $(SIM_FLAGS)
 
-swarm: lab ## A million small random simulations (some hours of CPU)
+swarm: lab ## A million small random simulations, and 200,000 with keyed state (some hours of CPU)
 	$(LAB) swarm --seeds 1000000 $(SWARM_FLAGS)
+	$(LAB) swarm --state --seeds 200000 $(SWARM_FLAGS)
 
-large-swarm: lab ## Ten random control centres, seeded from this commit (an hour or two on 8 cores, and 28 GiB)
+large-swarm: lab ## Ten random control centres and two with keyed state, seeded from this commit (an hour or two on 8 cores, and 28 GiB)
 	$(LAB) swarm --large --commit $$(git rev-parse HEAD) $(SWARM_FLAGS)
+	$(LAB) swarm --large --state --seeds 2 --commit $$(git rev-parse HEAD) $(SWARM_FLAGS)
 
 growth: lab ## Plots of a publisher's packets, NAKs and CPU with 10 to 3,000 desks (minutes on 32 cores)
 	for desks in $(GROWTH_DESKS); do \

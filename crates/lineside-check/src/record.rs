@@ -92,6 +92,8 @@ pub struct SubscriberRecord {
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,
+    /// Present if it watches state.
+    pub(crate) state: Option<StateRecord>,
     pub(crate) violations: Violations,
 }
 
@@ -162,6 +164,35 @@ pub(crate) struct Claim {
 pub(crate) struct Alarm {
     /// None stands for all.
     pub(crate) topic: Option<usize>,
+    pub(crate) span: Span,
+}
+
+/// What a watcher of state leaves for the judge.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StateRecord {
+    pub(crate) maps_checked: u64,
+    /// When all its watches were first synced at once.
+    pub(crate) first_synced: Option<Nanos>,
+    pub(crate) landings: Vec<Landing>,
+    /// Those that lasted over a window, or are not over.
+    pub(crate) waits: Vec<Wait>,
+}
+
+/// The first map of an epoch that a stream was in step with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Landing {
+    pub(crate) at: Nanos,
+    pub(crate) stream: usize,
+    pub(crate) epoch: u64,
+    pub(crate) seq: u64,
+    /// The life that made that map's values and all later ones, if there were any.
+    pub(crate) life: Option<u16>,
+}
+
+/// A time in which a watch was not synced with all of its topic's publishers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    pub(crate) topic: usize,
     pub(crate) span: Span,
 }
 

@@ -43,10 +43,21 @@ pub enum Breach {
     TooYoung,
     /// `Behind` stood for long without a cause, or it and `Current` did not take turns.
     FalseAlarm,
+    /// A map that was said to be in step is not one that its publisher had.
+    WrongState,
+    /// A map went back to an earlier change or life.
+    Backwards,
+    /// A publisher that was loading, or a watch with a stream out of step, was taken for complete.
+    PartForWhole,
+    /// A watch was not synced for a window and a second in which nothing was wrong.
+    NeverSynced,
 }
 
+/// The one promise that only some runs put to the test.
+pub(crate) const STATE_PROMISE: &str = "A map in step is one that its publisher had";
+
 /// The promises, and what breaks each.
-pub(crate) const PROMISES: [(&str, &[Breach]); 7] = [
+pub(crate) const PROMISES: [(&str, &[Breach]); 8] = [
     ("Subscribers get what was published", &[Breach::Content, Breach::Unwanted]),
     ("In order, without duplicates", &[Breach::Duplicate, Breach::Order]),
     ("No gap is skipped silently", &[Breach::SilentGap, Breach::Unsettled, Breach::Late, Breach::WrongRange]),
@@ -54,6 +65,7 @@ pub(crate) const PROMISES: [(&str, &[Breach]); 7] = [
     ("No publisher waits", &[Breach::PublishWaited]),
     ("Epochs are announced and never mixed", &[Breach::MixedEpochs, Breach::UnannouncedEpoch]),
     ("An old screen never passes for a live one", &[Breach::Stale, Breach::TooYoung, Breach::FalseAlarm]),
+    (STATE_PROMISE, &[Breach::WrongState, Breach::Backwards, Breach::PartForWhole, Breach::NeverSynced]),
 ];
 
 /// One broken promise.

@@ -1,6 +1,6 @@
 //! A fixed set of the swarm's seeds, and the failures that it has found.
 
-use lineside_sim::swarm::{Demands, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_SWITCHES, scenario, trial, trial_of};
+use lineside_sim::swarm::{Demands, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_STATE, FIRST_SEED_WITH_SWITCHES, scenario, trial, trial_of};
 
 /// Recovery does not yet pass [`Demands::Stability`] on every seed.
 const DEMANDS: Demands = Demands::Promises;
@@ -12,6 +12,21 @@ fn the_first_seeds_keep_every_promise() {
     let later = [FIRST_SEED_WITH_SWITCHES, FIRST_SEED_WITH_PATHS].into_iter().flat_map(|first| first..first + 400);
     let failures: Vec<_> = (0..1500).chain(later).filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn so_do_the_first_with_state_and_they_reach_snapshots_restarts_and_conflation() {
+    let (mut with_snapshots, mut with_all_three) = (0, 0);
+    for seed in (FIRST_SEED_WITH_STATE..).take(400) {
+        let text = scenario(seed);
+        let report = trial_of(&text, DEMANDS).unwrap_or_else(|it| panic!("lineside-lab swarm --replay {seed}  # {it}"));
+        let has_snapshots =
+            report.publishers.counters["snapshot_messages"] > 0 && report.state.unwrap().maps_checked > 0;
+        with_snapshots += usize::from(has_snapshots);
+        with_all_three +=
+            usize::from(has_snapshots && text.contains("conflate") && text.contains("'crash'\non = 'publishers'"));
+    }
+    assert!(with_snapshots > 200 && with_all_three > 5, "{with_snapshots} and {with_all_three}");
 }
 
 /// Each file in `found/` once broke a promise, and says how. They are kept as text because seeds change their meaning.
@@ -48,6 +63,7 @@ found! {
     one_feed_does_not_keep_the_room_for_large_messages,
     a_topic_dropped_during_an_outage_is_still_owed,
     a_late_desk_that_drops_a_topic_is_still_owed,
+    a_topic_named_late_is_never_taken_for_current,
 }
 
 #[test]

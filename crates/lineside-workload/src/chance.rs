@@ -9,6 +9,7 @@ pub(crate) enum Purpose {
     Redraw = 4,
     Arrival = 5,
     Size = 6,
+    Key = 7,
 }
 
 /// A seed and the arguments so far.

@@ -50,6 +50,9 @@ pub struct Feed {
     pub burst: usize,
     pub tick_ms: f64,
     pub duty: f64,
+    pub keys: usize,
+    pub deletes: f64,
+    pub load_s: f64,
 }
 
 /// How a feed's topics are dealt to its publishers.
@@ -72,6 +75,7 @@ pub struct DeskGroup {
     pub topics: usize,
     pub always: Vec<String>,
     pub interest: Weighting,
+    pub conflate: bool,
 }
 
 /// Which topics a subscriber is likely to draw.
@@ -177,7 +181,7 @@ impl Feed {
         #[rustfmt::skip]
         table.allow(&[
             "name", "publishers", "racks", "topics", "layout", "share", "rate", "zipf", "reshuffle_s", "profile",
-            "size", "burst", "tick_ms", "duty",
+            "size", "burst", "tick_ms", "duty", "keys", "deletes", "load_s",
         ])?;
         let publishers = table.required("publishers", count(1..=MOST))?;
         let feed = Feed {
@@ -199,7 +203,15 @@ impl Feed {
             burst: table.or("burst", 1, count(1..=MOST))?,
             tick_ms: table.or("tick_ms", 0.0, not_negative)?,
             duty: table.or("duty", 1.0, within(0.0..=1.0))?,
+            keys: table.or("keys", 0, count(0..=MOST))?,
+            deletes: table.or("deletes", 0.0, within(0.0..=1.0))?,
+            load_s: table.or("load_s", 0.0, within(0.0..=LONGEST_S))?,
         };
+        table.ensure(
+            feed.keys == 0 || *feed.size.end() <= 1_000_000,
+            "size",
+            "must leave room for a key: 1,000,000 at most",
+        )?;
         let regions = workload.regions.len();
         let multiple = format!("must be a multiple of the number of regions, {regions}");
         table.ensure(feed.topics.is_multiple_of(regions), "topics", multiple)?;
@@ -227,7 +239,7 @@ impl DeskGroup {
 
     fn read(table: &Table, workload: &Workload) -> Result<DeskGroup, Error> {
         use Weighting::{Popular, Regional, Uniform};
-        table.allow(&["name", "count", "racks", "subscribers", "topics", "always", "interest"])?;
+        table.allow(&["name", "count", "racks", "subscribers", "topics", "always", "interest", "conflate"])?;
         let weightings = [("uniform", Uniform), ("regional", Regional), ("popular", Popular)];
         Ok(DeskGroup {
             name: workload.read_new_name(table)?,
@@ -237,6 +249,7 @@ impl DeskGroup {
             topics: table.or("topics", 300, count(0..=MOST))?,
             always: table.or("always", Vec::new(), list(table::text))?,
             interest: table.or("interest", Regional, one_of(&weightings))?,
+            conflate: table.or("conflate", false, table::flag)?,
         })
     }
 }

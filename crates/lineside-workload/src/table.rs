@@ -122,6 +122,10 @@ pub(crate) fn one_of<T: Copy>(choices: &[(&str, T)]) -> impl Fn(&DeValue) -> Rea
     }
 }
 
+pub(crate) fn flag(value: &DeValue) -> Reading<bool> {
+    value.as_bool().ok_or_else(|| "true or false".to_owned())
+}
+
 pub(crate) fn integer(value: &DeValue) -> Reading<i128> {
     let parsed = value.as_integer().and_then(|digits| i128::from_str_radix(digits.as_str(), digits.radix()).ok());
     parsed.ok_or_else(|| "an integer".to_owned())

@@ -6,6 +6,7 @@
 //! - `steady`: the application only publishes, and the background thread sends.
 //! - `flushing`: it also flushes after each tick.
 //! - `troubled`: as `steady`, but one desk keeps pausing for 3 s, and another loses 20%.
+//! - `putting`: as `steady`, but each message is a put on one of 100 keys of its topic. A new watcher starts twice a second.
 //! - `idle`: nothing is published.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use hdrhistogram::Histogram;
-use lineside::{Config, Event, Publisher, Subscriber};
+use lineside::{Config, Event, Publisher, Subscriber, Watcher};
 use lineside_testnet::{Direction, HostPlan, Link, Network};
 use lineside_workload::{Plan, SECOND, Scale, Workload};
 use nix::time::ClockId;
@@ -34,7 +35,7 @@ fn main() {
     let mut arguments = env::args().skip(1).filter(|argument| argument != "--bench");
     let scenario = arguments.next().unwrap_or("steady".to_owned());
     let seconds: u64 = arguments.next().map_or(20, |seconds| seconds.parse().expect("a number of seconds"));
-    assert!(["steady", "flushing", "troubled", "idle"].contains(&scenario.as_str()), "unknown scenario");
+    assert!(["steady", "flushing", "troubled", "putting", "idle"].contains(&scenario.as_str()), "unknown scenario");
 
     // Every host has a rack, and so a CPU, to copy its packets, as a switch would.
     let hosts = (0..=DESKS).map(|rack| HostPlan { rack, leaf: rack > 0 }).collect();
@@ -48,6 +49,9 @@ fn main() {
             network.set_loss(Link::Host(host), Direction::Down, loss).unwrap();
             let (network, desks) = (&network, &desks);
             scope.spawn(move || network.host(host).run(|| listen(desks, is_troubled && host == 1)));
+        }
+        if scenario == "putting" {
+            scope.spawn(|| network.host(1).run(|| watch_again_and_again(&desks)));
         }
         let figures = network.host(0).run(|| publish(&scenario, seconds));
         desks.must_stop.store(true, Ordering::Relaxed);
@@ -70,7 +74,13 @@ fn publish(scenario: &str, seconds: u64) -> serde_json::Value {
 
     let publisher = Publisher::open(&Config::default(), "busiest").unwrap();
     let names = plan.publishers[busiest].streams.iter().map(|&stream| &plan.topics[plan.streams[stream].topic].name);
-    let topics: Vec<_> = names.map(|name| publisher.declare(name).unwrap()).collect();
+    let is_putting = scenario == "putting";
+    let topics = names.map(|name| if is_putting { publisher.declare_state(name) } else { publisher.declare(name) });
+    let (topics, keys) =
+        (topics.collect::<Result<Vec<_>, _>>().unwrap(), Vec::from_iter((0..100).map(|n| format!("key-{n}"))));
+    if is_putting {
+        publisher.mark_complete();
+    }
     let mut schedule = plan.schedule(busiest, 0, 0);
     let mut call_ns = Histogram::<u64>::new_with_max(SECOND as u64, 2).unwrap();
     let (mut payload, mut bytes, mut resident_mib) = (Vec::new(), 0, Vec::new());
@@ -85,8 +95,10 @@ fn publish(scenario: &str, seconds: u64) -> serde_json::Value {
             let now = started.elapsed().as_nanos() as i64;
             while let Some(message) = schedule.pop_due(now) {
                 message.write_payload(&mut payload);
-                let began = Instant::now();
-                publisher.publish(topics[message.slot], &payload).unwrap();
+                let (topic, key, began) =
+                    (topics[message.slot], &keys[message.at as usize % keys.len()], Instant::now());
+                if is_putting { publisher.put(topic, key, &payload) } else { publisher.publish(topic, &payload) }
+                    .unwrap();
                 call_ns.saturating_record(began.elapsed().as_nanos() as u64);
                 bytes += payload.len() as u64;
             }
@@ -108,6 +120,7 @@ fn publish(scenario: &str, seconds: u64) -> serde_json::Value {
                      "p999": call_ns.value_at_quantile(0.999), "max": call_ns.max() },
         "window_payload_mib": (bytes * Config::default().window.as_secs() / seconds) >> 20,
         "resident_mib": resident_mib,
+        "snapshot_messages": publisher.counters().snapshot_messages,
         "packets_per_s": sockets.datagrams_sent / seconds,
         "send_calls_per_s": sockets.send_calls / seconds,
     })
@@ -129,6 +142,17 @@ fn listen(desks: &Desks, pauses: bool) {
     }
     desks.messages.fetch_add(messages, Ordering::Relaxed);
     desks.notices.fetch_add(notices, Ordering::Relaxed);
+    desks.cpu_us.fetch_add(cpu(ClockId::CLOCK_THREAD_CPUTIME_ID).as_micros() as u64, Ordering::Relaxed);
+}
+
+fn watch_again_and_again(desks: &Desks) {
+    while !desks.must_stop.load(Ordering::Relaxed) {
+        let (mut watcher, began) = (Watcher::open(&Config::default()).unwrap(), Instant::now());
+        watcher.watch(">").unwrap();
+        while began.elapsed() < Duration::from_millis(500) {
+            _ = watcher.poll(Duration::from_millis(100)).unwrap();
+        }
+    }
     desks.cpu_us.fetch_add(cpu(ClockId::CLOCK_THREAD_CPUTIME_ID).as_micros() as u64, Ordering::Relaxed);
 }
 

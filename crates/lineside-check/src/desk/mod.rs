@@ -4,6 +4,7 @@
 //! what is needed to see that in half a cache line. Anything else goes to the [`Ledger`], which has the rules.
 
 mod ledger;
+mod maps;
 mod screen;
 mod seen;
 mod slot;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use lineside_workload::{FOREVER, Nanos, Plan, Stamp};
 
 use self::ledger::Ledger;
+pub use self::maps::{About, MapChecker, Told};
 pub(crate) use self::screen::LONG_ALARM;
 use self::screen::{LIMIT, Screen};
 pub use self::seen::{Delivery, Notice, Progress};

@@ -79,8 +79,10 @@ impl Screen {
     /// Takes in `Behind` or `Current`, unless it makes no sense.
     pub(super) fn told(&mut self, now: Nanos, topic: Option<&str>, is_behind: bool) -> Result<(), &'static str> {
         let topic = topic.map(|name| self.topic_named.get(name).copied().ok_or("is not held")).transpose()?;
+        // While every topic is behind, a poll assures nothing, and a topic's own warning may then take over from that.
+        let assured_at = self.warnings.get(&None).map_or(self.polled_at, |all| all.assured_at);
         let was_behind = match is_behind {
-            true => self.warnings.insert(topic, Warning { since: now, assured_at: self.polled_at }).is_some(),
+            true => self.warnings.insert(topic, Warning { since: now, assured_at }).is_some(),
             false => self.end_warning(now, topic),
         };
         if was_behind == is_behind { Err("was so already") } else { Ok(()) }

@@ -7,6 +7,7 @@ mod load;
 mod recovery;
 mod score;
 mod stability;
+mod state;
 mod world;
 
 use std::collections::HashSet;
@@ -30,7 +31,7 @@ pub fn is_settled(plan: &Plan, publishers: &[PublisherRecord], record: &Subscrib
         return next_crash(plan, Process::Subscriber(record.subscriber), record.from) <= plan.duration;
     }
     let world = World::new(plan, record.until, publishers, std::slice::from_ref(record));
-    !Audit::new(&world, record).waiting
+    !state::is_waiting(record) && !Audit::new(&world, record).waiting
 }
 
 /// Checks a finished run against every promise, and scores it.
@@ -55,6 +56,7 @@ fn report(plan: &Plan, run: &Run, stability_with: Option<Hold>) -> Report {
     let mut violations = check_publishers(&world, run);
     audits.iter().for_each(|audit| violations.merge(&audit.violations));
     audits.iter().for_each(|audit| violations.merge(&freshness::check(&world, &run.publishers, audit)));
+    run.subscribers.iter().for_each(|record| violations.merge(&state::check(&world, record)));
     let scores = Scores::new(plan, &audits);
     let (overall, worst) = (scores.all.latency("all"), scores.worst());
     let worst_subscriber = worst.map(|index| scores.by_subscriber[index].latency(&plan.subscribers[index].name));
@@ -116,6 +118,7 @@ fn report(plan: &Plan, run: &Run, stability_with: Option<Hold>) -> Report {
         longest_publisher_lag_ms: longest_ms(&mut run.publishers.iter().map(|record| record.longest_lag)),
         flooded_groups: run.flooded_groups,
         faults: recovery::fault_reports(&world, &physics, &audits),
+        state: state::report(&run.subscribers),
         extra: run.extra.clone(),
         tail: scores.all.tail(),
         worst_tail: worst.map_or(Vec::new(), |index| scores.by_subscriber[index].tail()),

@@ -132,6 +132,9 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     /// The verdict by the rules of stability, if it was asked for.
     pub stability: Option<Stability>,
+    /// Present if any desk watched state.
+    #[serde(default)]
+    pub state: Option<StateReport>,
     /// Whatever the network that ran it adds.
     pub extra: serde_json::Map<String, serde_json::Value>,
     /// Pairs of n and the latency in milliseconds that one healthy pair in 10^n exceeds.
@@ -157,6 +160,21 @@ pub struct Latency {
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub freeze_ms: Option<f64>,
+}
+
+/// How the watchers of state did.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StateReport {
+    /// Whole maps held against their publishers' histories. Every change in between was checked too.
+    pub maps_checked: u64,
+    /// Lives of subscribers that began after the run had.
+    pub late_starts: usize,
+    /// Those that came to have all their watches synced at once.
+    pub late_starts_synced: usize,
+    /// How long after its start that was, at the median.
+    pub median_sync_s: Option<f64>,
+    /// At the slowest.
+    pub longest_sync_s: Option<f64>,
 }
 
 /// Mean traffic on a link.

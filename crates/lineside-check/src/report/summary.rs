@@ -3,9 +3,9 @@
 use std::fmt;
 
 use super::table::{Rows, Table, grouped, row};
-use super::{Latency, Rate, Report, Role, Stability};
+use super::{Latency, Rate, Report, Role, Stability, StateReport};
 use crate::usage::Purpose;
-use crate::violation::PROMISES;
+use crate::violation::{PROMISES, STATE_PROMISE};
 
 /// A longer list is cut off here. The JSON has all of it.
 const LISTED: usize = 12;
@@ -68,6 +68,7 @@ impl Report {
         let mut lists = vec![
             ("Workload", vec![physics]),
             ("Stability", self.stability.iter().flat_map(Stability::lines).collect()),
+            ("State", self.state.iter().flat_map(state_lines).collect()),
             ("Notes", self.notes.iter().cloned().chain(clock).collect::<Vec<_>>()),
             ("Not as the workload says", self.caveats.clone()),
             ("Missing records", self.missing.clone()),
@@ -82,7 +83,8 @@ impl Report {
     }
 
     fn promises(&self) -> Rows {
-        let verdicts = PROMISES.iter().map(|(promise, breaches)| {
+        let tested = PROMISES.iter().filter(|(promise, _)| self.state.is_some() || *promise != STATE_PROMISE);
+        let verdicts = tested.map(|(promise, breaches)| {
             match breaches.iter().filter_map(|breach| self.violations_by_kind.get(breach)).sum() {
                 0 => row![promise, "kept"],
                 times => row![promise, format!("BROKEN {} times", grouped(times))],
@@ -180,6 +182,16 @@ impl Report {
         }
         table
     }
+}
+
+fn state_lines(state: &StateReport) -> impl Iterator<Item = String> {
+    let StateReport { late_starts, late_starts_synced, .. } = state;
+    let times = state.median_sync_s.zip(state.longest_sync_s);
+    let times = times
+        .map_or(String::new(), |(median, most)| format!(", after {median:.3} s at the median and {most:.3} s at most"));
+    let starts =
+        (*late_starts > 0).then(|| format!("{late_starts_synced} of {late_starts} late starts got in step{times}"));
+    [format!("{} maps checked", grouped(state.maps_checked))].into_iter().chain(starts)
 }
 
 pub(super) fn name_of(purpose: Purpose) -> &'static str {

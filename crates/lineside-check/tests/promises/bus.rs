@@ -25,6 +25,7 @@ pub enum Event {
     Loss { stream: usize, epoch: u64, first: u64, last: Option<u64> },
     Poll,
     Told { topic: usize, is_behind: bool },
+    ToldOfAll { is_behind: bool },
 }
 
 /// A message as published, and what the bus says about it.
@@ -205,6 +206,7 @@ impl Bus {
                 }
                 Event::Poll => checker.polled(now),
                 Event::Told { topic, is_behind } => checker.freshness(now, Some(&plan.topics[topic].name), is_behind),
+                Event::ToldOfAll { is_behind } => checker.freshness(now, None, is_behind),
                 Event::Loss { stream, epoch, first, last } => {
                     let (publisher, stream) = names(stream);
                     checker.loss(now, Notice { publisher, epoch, stream, first, last });

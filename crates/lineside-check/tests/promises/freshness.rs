@@ -33,6 +33,18 @@ fn a_stall_must_be_told_in_time_and_for_as_long_as_it_lasts() {
 }
 
 #[test]
+fn a_warning_of_every_topic_may_hand_over_to_their_own_but_not_be_late_or_leave_a_gap() {
+    for (from_s, until_s, breaches) in [(4.25, 5.0, &[][..]), (4.4, 5.0, &[Stale]), (4.25, 4.9, &[Stale])] {
+        let mut bus = attentive();
+        bus.stall(4.0, 6.0);
+        bus.add(from_s, Event::ToldOfAll { is_behind: true });
+        warn(&mut bus, 5.0, 6.0);
+        bus.events.push((nanos(until_s), Event::ToldOfAll { is_behind: false }));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
 fn so_must_a_stall_that_ends_in_a_notice_or_never() {
     let mut bus = attentive();
     bus.withhold(0, 4.1, 13.0);

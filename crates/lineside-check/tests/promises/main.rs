@@ -4,6 +4,7 @@ mod bus;
 mod freshness;
 mod scoring;
 mod stability;
+mod state;
 
 use bus::{Bus, Event, Message, epoch_of};
 use lineside_check::Breach::*;

@@ -4,19 +4,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lineside_check::{Checker, Delivery, Notice};
-use lineside_proto::{Event, Loss, Settings, Subscriber, SubscriptionId};
-use lineside_workload::{Change, MILLISECOND, Nanos, Plan};
+use lineside_check::{Checker, Delivery, Notice, SubscriberRecord};
+use lineside_proto::{Event, Loss, Message, Settings, Subscriber, SubscriptionId, TopicKind};
+use lineside_workload::{Change, MILLISECOND, Nanos, Plan, Topic};
 
 use super::cpu::Cpu;
 use super::io::{BATCH, Io};
+use super::watching::Watching;
 
 /// A slow application is lent about this much work at a time, as by the real library.
 const PORTION: Nanos = 10 * MILLISECOND;
 
 pub(super) struct Desk {
     pub subscriber: Subscriber,
-    pub checker: Checker,
+    checker: Checker,
+    /// Present if any feed keeps state.
+    watching: Option<Box<Watching>>,
     plan: Arc<Plan>,
     /// By topic.
     subscriptions: BTreeMap<usize, SubscriptionId>,
@@ -32,11 +35,18 @@ impl Desk {
         Self {
             subscriber: Subscriber::new(settings, seed, cpu.instant()).expect("the settings were validated"),
             checker: Checker::new(plan.clone(), index, cpu.now),
+            watching: plan.has_state().then(|| Box::new(Watching::new(plan, index, cpu.now))),
             plan: plan.clone(),
             subscriptions: BTreeMap::new(),
             changes: std::iter::once(first).chain(later).collect(),
             has_events: false,
         }
+    }
+
+    pub fn record(&self, now: Nanos) -> SubscriberRecord {
+        let mut record = self.checker.record(now);
+        self.watching.iter().for_each(|watching| watching.checker.add_to(&mut record));
+        record
     }
 
     /// One turn of the loop. Returns when the next is due, if no packet comes first.
@@ -67,12 +77,14 @@ impl Desk {
             return io.cpu.now;
         }
         let deadline = io.cpu.wake_for(self.subscriber.next_deadline());
+        let deadline = self.watching.as_ref().map_or(deadline, |watching| watching.deadline(io.cpu).min(deadline));
         self.changes.front().map_or(deadline, |change| change.at.min(deadline))
     }
 
     #[inline]
     fn deliver(&mut self, io: &mut Io<'_>, time_per_message: Nanos) {
         let (began, mut delivered) = (io.cpu.now, 0);
+        let is_spared = self.watching.as_ref().is_some_and(|watching| watching.conflates());
         self.subscriber.check_freshness(io.cpu.instant());
         let mut events = self.subscriber.events(io.cpu.instant());
         while io.may_go_on() && io.cpu.now - began < PORTION {
@@ -83,16 +95,20 @@ impl Desk {
             }
             let Some(event) = event else { break };
             delivered += 1;
+            if let Some(watching) = &mut self.watching {
+                watching.watches.handle_event(io.cpu.instant(), event);
+            }
             match event {
                 Event::Behind(it) => self.checker.freshness(io.cpu.now, named(it.topic), true),
                 Event::Current(it) => self.checker.freshness(io.cpu.now, named(it.topic), false),
+                Event::Message(message) if message.kind == TopicKind::Snapshots => io.cpu.charge(io.cpu.message),
                 Event::Message(message) => {
                     io.cpu.charge(io.cpu.message);
                     let (publisher, epoch) = (message.source.publisher, message.source.epoch.0);
-                    let (topic, seq, payload) = (message.topic, message.seq.0, message.payload);
+                    let (topic, seq, payload) = (message.topic, message.seq.0, scheduled_payload(&message));
                     let age = message.age.as_nanos() as Nanos;
                     self.checker.message(io.cpu.now, Delivery { publisher, epoch, topic, seq, payload, age });
-                    io.cpu.now += time_per_message;
+                    io.cpu.now += if is_spared { 0 } else { time_per_message };
                 }
                 // It names no stream, so it excuses nothing.
                 Event::Loss(loss) if loss.stream == Loss::UNNAMED => {}
@@ -108,21 +124,38 @@ impl Desk {
         if delivered > 0 {
             self.subscriber.consume_events(delivered);
         }
+        if let Some(watching) = &mut self.watching {
+            watching.tend(began, &mut self.subscriber, io.cpu, time_per_message);
+        }
         self.has_events = self.subscriber.events(io.cpu.instant()).len() > 0;
     }
 
     fn resubscribe(&mut self, change: &Change, cpu: &Cpu) {
         for topic in &change.dropped {
-            let subscription = self.subscriptions.remove(topic).expect("a desk drops only topics that it holds");
-            self.subscriber.unsubscribe(cpu.instant(), subscription);
+            match (self.subscriptions.remove(topic), &mut self.watching) {
+                (Some(subscription), _) => _ = self.subscriber.unsubscribe(cpu.instant(), subscription),
+                (None, Some(watching)) => watching.unwatch(*topic, &mut self.subscriber, cpu),
+                (None, None) => panic!("a desk drops only topics that it holds"),
+            }
             self.checker.unsubscribed(cpu.now, *topic);
         }
         for &topic in &change.added {
-            let subscription = self.subscriber.subscribe(cpu.instant(), &self.plan.topics[topic].name, Duration::ZERO);
-            self.subscriptions.insert(topic, subscription.expect("a workload's topic names are valid"));
+            let Topic { name, feed, .. } = &self.plan.topics[topic];
+            if let Some(watching) = self.watching.as_mut().filter(|_| self.plan.workload.feeds[*feed].keys > 0) {
+                watching.watch(topic, &mut self.subscriber, cpu);
+            } else {
+                let subscription = self.subscriber.subscribe(cpu.instant(), name, Duration::ZERO);
+                self.subscriptions.insert(topic, subscription.expect("a workload's topic names are valid"));
+            }
             self.checker.subscribed(cpu.now, topic);
         }
     }
+}
+
+/// A change has it after its key, and so does a delete, which is how the checker knows that one.
+#[inline]
+fn scheduled_payload<'a>(message: &Message<'a>) -> &'a [u8] {
+    lineside_state::Change::of(message).map_or(message.payload, |change| &message.payload[2 + change.key.len()..])
 }
 
 fn named(topic: &str) -> Option<&str> {

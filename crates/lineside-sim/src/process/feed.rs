@@ -2,7 +2,8 @@
 
 use lineside_check::PublisherRecord;
 use lineside_proto::{Group, Membership, Publisher, Settings, TopicId};
-use lineside_workload::{FOREVER, MILLISECOND, Nanos, Plan, START, Schedule, Scheduled};
+use lineside_state::{Change, DEFAULT_STATE_BYTES, Keeper};
+use lineside_workload::{FOREVER, Keys, MILLISECOND, Nanos, Plan, START, Schedule, Scheduled};
 
 use super::cpu::Cpu;
 use super::io::{BATCH, Io};
@@ -15,11 +16,15 @@ pub(super) struct Feed {
     pub publisher: Publisher,
     pub record: PublisherRecord,
     /// By the stream's slot.
-    topics: Vec<TopicId>,
+    topics: Vec<(TopicId, Option<Keys>)>,
+    keeper: Keeper,
+    /// When to say that its state is complete, if it has any and has yet to.
+    loaded_at: Nanos,
     schedule: Schedule,
     next: Option<Scheduled>,
     retry_at: Nanos,
     payload: Vec<u8>,
+    change: Vec<u8>,
     has_joined: bool,
 }
 
@@ -34,20 +39,28 @@ impl Feed {
         cpu: &Cpu,
     ) -> Self {
         let (name, streams) = (&plan.publishers[index].name, &plan.publishers[index].streams);
+        let mut keeper = Keeper::new(DEFAULT_STATE_BYTES, settings.window);
         let mut publisher = Publisher::new(settings, name, seed, cpu.instant()).expect("a workload's names are valid");
         let topics = streams.iter().map(|&stream| {
             let topic = &plan.topics[plan.streams[stream].topic].name;
-            publisher.declare(cpu.instant(), topic).expect("a workload's topics are valid")
+            let (now, keys) = (cpu.instant(), plan.keys(stream));
+            let id =
+                if keys.is_some() { keeper.declare(now, &mut publisher, topic) } else { publisher.declare(now, topic) };
+            (id.expect("a workload's topics are valid"), keys)
         });
+        let has_state = plan.workload.feeds[plan.publishers[index].feed].keys > 0;
         let mut schedule = plan.schedule(index, life, born);
         Self {
             topics: topics.collect(),
+            keeper,
+            loaded_at: if has_state { plan.loaded_at(index, born) } else { FOREVER },
             record: PublisherRecord::new(index, life, publisher.epoch().0, born),
             publisher,
             next: schedule.next(),
             schedule,
             retry_at: START,
             payload: Vec::new(),
+            change: Vec::new(),
             has_joined: false,
         }
     }
@@ -62,8 +75,14 @@ impl Feed {
             io.change_membership(Membership::Join(Group::CONTROL));
         }
         io.receive(&mut self.publisher, |nak| shared_losses.count_nak(nak));
+        let copied = if io.may_go_on() { self.keeper.tend(io.cpu.instant(), &mut self.publisher) } else { 0 };
+        io.cpu.charge(copied as Nanos * io.cpu.message);
         for _ in 0..BATCH {
             self.publish_due(io);
+            if io.may_go_on() && io.cpu.now >= self.completes_at() {
+                self.loaded_at = FOREVER;
+                self.publisher.mark_complete();
+            }
             if !io.may_go_on() || !io.transmit(&mut self.publisher) {
                 break;
             }
@@ -71,7 +90,12 @@ impl Feed {
         while let Some(reminder) = self.publisher.poll_membership() {
             io.change_membership(reminder);
         }
-        io.cpu.wake_for(self.publisher.next_deadline()).min(self.next_publish())
+        let deadline = self.publisher.next_deadline().min(self.keeper.next_deadline(&self.publisher));
+        io.cpu.wake_for(deadline).min(self.next_publish()).min(self.completes_at())
+    }
+
+    fn completes_at(&self) -> Nanos {
+        if self.next.is_some_and(|next| next.at < self.loaded_at) { FOREVER } else { self.loaded_at }
     }
 
     fn next_publish(&self) -> Nanos {
@@ -85,7 +109,17 @@ impl Feed {
             let Some(message) = self.next.as_ref().filter(|_| is_due) else { return };
             message.write_payload(&mut self.payload);
             io.cpu.charge(io.cpu.message);
-            match self.publisher.publish(io.cpu.instant(), self.topics[message.slot], &self.payload) {
+            let (now, (topic, keys)) = (io.cpu.instant(), self.topics[message.slot]);
+            let outcome = match keys.map(|keys| keys.change(message.seq)) {
+                None => self.publisher.publish(now, topic, &self.payload),
+                Some((key, is_put)) => {
+                    self.change.clear();
+                    Change { key: &key.to_string(), value: is_put.then_some(&[]) }.write(&mut self.change);
+                    self.change.extend_from_slice(&self.payload);
+                    self.keeper.change((now, now), &mut self.publisher, topic, &self.change)
+                }
+            };
+            match outcome {
                 Ok(_) => {
                     self.record.published(message.at, io.cpu.now, io.cpu.now);
                     self.next = self.schedule.next();

@@ -7,6 +7,7 @@ mod io;
 mod shared_loss;
 mod shared_spill;
 mod sockets;
+mod watching;
 
 use std::net::SocketAddrV4;
 use std::sync::Arc;
@@ -229,7 +230,7 @@ impl Process {
             }
             Some(Application::Desk(desk)) => {
                 desk.subscriber.counters().entries().for_each(&mut add);
-                self.history.subscribers.push(desk.checker.record(now));
+                self.history.subscribers.push(desk.record(now));
             }
             None => {}
         }
@@ -268,7 +269,7 @@ impl Process {
     /// Of the current life.
     pub fn subscriber_record(&self, now: Nanos) -> Option<SubscriberRecord> {
         match &self.application {
-            Some(Application::Desk(desk)) => Some(desk.checker.record(now)),
+            Some(Application::Desk(desk)) => Some(desk.record(now)),
             _ => None,
         }
     }

@@ -5,6 +5,7 @@
 use lineside_check::{CpuCosts, Physics};
 
 use super::dice::{Dice, readable};
+use super::state::with_state;
 use super::world::World;
 use crate::Conditions;
 
@@ -18,7 +19,8 @@ pub fn narrow(seed: u64) -> World {
         scene.narrow_the_link();
         scene.fit()
     };
-    (0..).find_map(attempt).expect("the attempts never end")
+    let world = (0..).find_map(attempt).expect("the attempts never end");
+    World { text: with_state(&world.text, seed, |_| 30), ..world }
 }
 
 struct Scene {

@@ -11,6 +11,7 @@ use lineside_proto::Settings;
 use lineside_workload::{Feed, Plan, Process, SECOND, Scale, Workload};
 
 use super::paths::Paths;
+use super::state::{late_start, with_state};
 use super::switches::Switches;
 use crate::Conditions;
 use crate::chance::chance;
@@ -43,7 +44,7 @@ pub fn scenario(seed: u64) -> String {
     };
     scenario.write(seed);
     scenario.paths(Paths::of(seed));
-    scenario.text
+    with_state(&scenario.text, seed, |_| 2000) + &late_start(seed, scenario.duration_s, scenario.desks)
 }
 
 struct Scenario {

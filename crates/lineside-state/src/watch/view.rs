@@ -23,14 +23,14 @@ pub(super) struct View {
     /// What the application's keys add up to. Until it has been told any, there is nothing to keep track of.
     told: Option<Version>,
     told_standing: Option<Standing>,
-    told_stale: bool,
+    told_stale: Option<bool>,
     /// The keys that have changed since, and whether the application has a value for each.
     changed: IndexMap<CompactString, bool>,
 }
 
 impl View {
     pub fn new(watch: WatchId) -> Self {
-        Self { watch, told: None, told_standing: None, told_stale: false, changed: IndexMap::new() }
+        Self { watch, told: None, told_standing: None, told_stale: None, changed: IndexMap::new() }
     }
 
     pub fn is_in_step(&self) -> bool {
@@ -39,7 +39,7 @@ impl View {
 
     /// Whether the application knows nothing of the stream.
     pub fn is_blank(&self) -> bool {
-        self.told_standing.map_or(!self.told_stale, |it| it == Standing::Removed)
+        self.told_standing.map_or(self.told_stale.is_none(), |it| it == Standing::Removed)
     }
 
     /// A key that comes and goes unseen is forgotten, so this never has more keys than the two maps that it lies between.
@@ -61,8 +61,9 @@ impl View {
 
     pub fn tell_freshness(&mut self, slot: usize, replica: &Replica, is_stale: bool, outbox: &mut Outbox) {
         if let Some((epoch, _)) = replica.version()
-            && std::mem::replace(&mut self.told_stale, is_stale) != is_stale
+            && self.told_stale.unwrap_or(false) != is_stale
         {
+            self.told_stale = Some(is_stale);
             let news = if is_stale { News::Stale } else { News::Fresh };
             outbox.push_urgent(Queued::Stream((self.watch, slot, epoch), news));
         }

@@ -45,6 +45,8 @@ pub struct Bus {
     pub settings: Settings,
     pub state_bytes: usize,
     pub loss: f64,
+    /// The share of datagrams that have a byte changed. With any, no update is checked.
+    pub forgery: f64,
     pub jitter_ms: u64,
     pub dice: fastrand::Rng,
     pub nodes: Vec<Node>,
@@ -60,6 +62,7 @@ impl Bus {
             settings,
             state_bytes: 64 << 20,
             loss: 0.0,
+            forgery: 0.0,
             jitter_ms: 0,
             dice,
             nodes: Vec::new(),
@@ -223,13 +226,21 @@ impl Bus {
         if *pace == Pace::Latest && ms.is_multiple_of(*looks_every_ms) {
             watches.gather(now, subscriber, 50);
         }
-        let updates = watches.updates().map(|update| screen.show(update, *pace, &self.histories)).count();
+        let updates = watches.updates().len();
+        watches
+            .updates()
+            .filter(|_| self.forgery == 0.0)
+            .for_each(|update| screen.show(update, *pace, &self.histories));
         watches.consume_updates(updates);
         sent
     }
 
     fn send(&mut self, from: usize, to: Destination, bytes: &[u8]) {
-        let is_cut = self.nodes[from].is_cut;
+        let (is_cut, mut bytes) = (self.nodes[from].is_cut, bytes.to_vec());
+        if self.forgery > 0.0 && self.dice.f64() < self.forgery {
+            let at = self.dice.usize(..bytes.len());
+            bytes[at] = if self.dice.bool() { self.dice.u8(..4) } else { self.dice.u8(..) };
+        }
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let is_addressed = match to {
                 Destination::Group(group) => node.groups.contains(&group),
@@ -237,7 +248,7 @@ impl Bus {
             };
             let has_room = !node.is_paused || node.socket.len() < 200;
             if is_addressed && index != from && !is_cut && !node.is_cut && has_room && self.dice.f64() >= self.loss {
-                node.socket.push((self.ms + 1 + self.dice.u64(0..=self.jitter_ms), from, bytes.to_vec()));
+                node.socket.push((self.ms + 1 + self.dice.u64(0..=self.jitter_ms), from, bytes.clone()));
             }
         }
     }

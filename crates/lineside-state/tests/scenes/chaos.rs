@@ -25,6 +25,15 @@ fn whatever_happens_no_map_is_wrong_and_calm_brings_every_desk_into_step() {
     }
 }
 
+#[test]
+fn no_datagram_makes_either_side_panic() {
+    for seed in 0..20 {
+        let mut world = World::new(seed);
+        world.bus.forgery = 0.05;
+        world.rage();
+    }
+}
+
 struct World {
     bus: Bus,
     /// The latest life of each name, and earlier ones that were left running.
@@ -44,13 +53,17 @@ impl World {
         Self { bus, feeds, twins: Vec::new(), desks: Vec::new(), keys }
     }
 
-    fn live(mut self) {
+    fn rage(&mut self) {
         for _ in 0..600 {
             (0..self.bus.dice.u32(..30)).for_each(|_| self.change());
             self.befall();
             let millis = self.bus.dice.u64(..25);
             self.bus.run(millis);
         }
+    }
+
+    fn live(mut self) {
+        self.rage();
         let bus = &mut self.bus;
         self.twins.iter().for_each(|&twin| bus.kill(twin));
         bus.nodes.iter_mut().for_each(|node| (node.is_cut, node.is_paused) = (false, false));

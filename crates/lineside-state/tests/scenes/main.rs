@@ -209,6 +209,26 @@ fn a_slow_screen_that_asks_gets_only_the_latest_value_and_never_a_key_that_came_
 }
 
 #[test]
+fn a_slow_screen_that_heard_only_of_a_streams_freshness_still_hears_of_its_removal() {
+    let (mut bus, feed, desk, watch) = mid_shift(Pace::Latest);
+    // Each look has room for one of these. The cut and its end take a look each.
+    let topics = ["signal.a", "signal.b", "signal.c"];
+    topics.iter().for_each(|topic| (0..60).for_each(|n| bus.put(feed, topic, &n.to_string(), "")));
+    bus.desk(desk).looks_every_ms = 1000;
+    bus.run(500);
+    for is_cut in [true, false] {
+        bus.nodes[desk].is_cut = is_cut;
+        bus.run(if is_cut { 600 } else { 1000 });
+    }
+    assert_eq!(bus.pane(desk, watch, "box", "signal.c").version, None);
+    bus.kill(feed);
+    let empty = bus.start_feed("box");
+    bus.complete(empty);
+    bus.run(1000);
+    assert!(bus.desk(desk).screen.panes.is_empty());
+}
+
+#[test]
 fn desks_that_start_together_share_a_snapshot_and_one_that_is_in_step_is_sent_none_of_it() {
     let (mut bus, feed, settled, _) = mid_shift(Pace::Every);
     (0..5000).for_each(|n| bus.put(feed, "signal.north", &n.to_string(), &"x".repeat(200)));

@@ -9,6 +9,8 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use lineside_sim::swarm::FIRST_SEED_WITH_STATE;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// How many seeds to try [default: 10,000, or 10 large ones]
@@ -20,6 +22,9 @@ pub struct Arguments {
     /// Take the first seed from a commit's hash, so that nobody chooses it
     #[arg(long, value_name = "HASH", conflicts_with = "from", value_parser = first_seed)]
     commit: Option<u64>,
+    /// Draw worlds whose feeds keep state, by adding 10^15 to the seeds
+    #[arg(long, conflicts_with = "replay")]
+    state: bool,
     /// Run only this part of the seeds, counted from 0, so that several machines share them
     #[arg(long, default_value = "0/1", value_name = "INDEX/COUNT", value_parser = shard)]
     shard: (u64, u64),
@@ -42,6 +47,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { small, large, shard, .. } = &arguments;
     let threads = arguments.threads.map_or_else(super::sim::cores, NonZero::get);
     let from = arguments.commit.unwrap_or(arguments.from);
+    let from = from.saturating_add(if arguments.state { FIRST_SEED_WITH_STATE } else { 0 });
     let batch = from..from.saturating_add(arguments.seeds.unwrap_or(if large.large { 10 } else { 10_000 }));
     let passed = match arguments.replay {
         _ if !arguments.merge.is_empty() => table::merge(&arguments.merge)?,

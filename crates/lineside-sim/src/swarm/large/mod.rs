@@ -18,6 +18,7 @@ pub use self::size::Size;
 use self::troubles::{Demand, FIRST_FAULT_S, Trouble, Troublemaker};
 use super::dice::{Dice, readable};
 use super::paths::Paths;
+use super::state::with_state;
 use super::switches::Switches;
 use super::world::World;
 use crate::Conditions;
@@ -32,6 +33,8 @@ const FULL: f64 = 0.45;
 
 /// Of the 28 GiB that a world may use, this leaves some for a bus that is slower than par.
 const MOST_MEMORY: f64 = 20.0 * (1u64 << 30) as f64;
+/// What a desk may hold of keyed state. Par allows no time for snapshots, so they are kept to a moment of a feed.
+const MOST_STATE_BYTES: usize = 2 << 20;
 /// In simulated seconds of `peak.toml`, each of which takes a core about five minutes.
 const MOST_WORK: f64 = 16.0;
 /// No verdict comes sooner, and none may come later.
@@ -69,7 +72,15 @@ pub fn large(seed: u64) -> World {
         let mut dice = Dice::new(seed, "large", attempt);
         Draft::draw(&mut dice, seed, subscribers, fullest)?.fit(&mut dice)
     };
-    (1..).find_map(attempt).expect("the attempts never end")
+    let world = (1..).find_map(attempt).expect("the attempts never end");
+    World { text: with_state(&world.text, seed, |feed| most_keys(&world.plan(), feed)), ..world }
+}
+
+/// For a stream of this feed, so that no desk holds more than `MOST_STATE_BYTES`.
+fn most_keys(plan: &Plan, feed: usize) -> usize {
+    let (feed, topics) = (&plan.workload.feeds[feed], plan.workload.desks.iter().map(|group| group.topics).max());
+    let key_bytes = (feed.size.start() + feed.size.end()) / 2 + 100;
+    (MOST_STATE_BYTES / (topics.unwrap_or(0).max(1) * feed.share * key_bytes)).min(300)
 }
 
 struct Draft {
