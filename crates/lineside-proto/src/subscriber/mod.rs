@@ -127,8 +127,18 @@ impl Subscriber {
     ///
     /// No message is ever delivered twice, so a rewind stops short of whatever a stream has delivered or passed.
     pub fn subscribe(&mut self, now: Instant, pattern: &str, rewind: Duration) -> Result<SubscriptionId, Error> {
+        self.subscribe_from(now, pattern, JoinPoint { since: now, rewind })
+    }
+
+    /// Joins the topics' lanes now, but is owed only what is published from `since` on. If that leaves time to find the
+    /// publishers, it begins with nothing to catch up on.
+    pub fn subscribe_ahead(&mut self, now: Instant, pattern: &str, since: Instant) -> Result<SubscriptionId, Error> {
+        self.subscribe_from(now, pattern, JoinPoint { since: since.max(now), rewind: Duration::ZERO })
+    }
+
+    fn subscribe_from(&mut self, now: Instant, pattern: &str, join: JoinPoint) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
-        let id = self.desk.subscriptions.add(pattern, JoinPoint { since: now, rewind });
+        let id = self.desk.subscriptions.add(pattern, join);
         self.each_feed(|feed, desk| feed.reconsider(now, pattern, desk));
         self.monitor.note_news();
         Ok(id)

@@ -31,6 +31,10 @@ use crate::change::Change;
 /// Before this a publisher may simply not have been heard yet. It is three heartbeats, and time to join their group.
 const DISCOVERY: Duration = Duration::from_millis(160);
 
+/// A new desk is on its lanes after about this long: a heartbeat, two requests and a join. Its snapshots make up for the
+/// changes until then, so it does not fetch those too.
+const SETTLING: Duration = Duration::from_millis(90);
+
 /// How often to look at what no event tells of: while some stream is on its way to being in step, and otherwise.
 const EAGER_REVIEWS: Duration = Duration::from_millis(2);
 const IDLE_REVIEWS: Duration = Duration::from_millis(20);
@@ -108,7 +112,8 @@ impl Watches {
         expected: &[&str],
     ) -> Result<WatchId, Error> {
         expected.iter().try_for_each(|name| lineside_proto::topic::check_name(name))?;
-        let id = WatchId(subscriber.subscribe(now, pattern, Duration::ZERO)?.0);
+        let since = now + SETTLING.saturating_sub(subscriber.listened());
+        let id = WatchId(subscriber.subscribe_ahead(now, pattern, since)?.0);
         let expected = expected.iter().map(|&name| name.to_owned()).collect();
         self.watches.insert(id, Watch { pattern: pattern.to_owned(), expected, covers: None, told: None });
         self.patterns.add(id, pattern);

@@ -33,10 +33,10 @@ impl Locator {
         self.request.is_waiting()
     }
 
-    /// Asks soon if any stream is waiting for its start, and otherwise stops asking.
+    /// Asks as soon as any stream's start has come, and otherwise stops asking.
     pub fn reconsider(&mut self, now: Instant, streams: &Streams) {
-        if streams.locating().next().is_some() {
-            self.request.request_by(now);
+        if let Some(since) = streams.locating().map(|(_, join)| join.since).min() {
+            self.request.request_by(since.max(now));
         } else {
             self.request = Retry::IDLE;
         }
