@@ -21,7 +21,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 **The protocol.** [The baseline](baseline.md) · [the erasure code](erasure-codec.md) · [herds](herds.md) · [a saturated publisher](saturated-publisher.md) ·
 [restarts and dropped topics](restarts-and-dropped-topics.md) · [hostile networks](hostile-networks.md)
 
-**The library.** [Sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
+**The library.** [Keyed state](keyed-state.md) · [sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
 [source-specific multicast](source-specific-multicast.md) · [counters](counters-from-outside.md) ·
 [finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md)
 

@@ -1,6 +1,8 @@
 //! A fixed set of the swarm's seeds, and the failures that it has found.
 
-use lineside_sim::swarm::{Demands, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_STATE, FIRST_SEED_WITH_SWITCHES, scenario, trial, trial_of};
+use lineside_sim::swarm::{
+    Demands, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_STATE, FIRST_SEED_WITH_SWITCHES, scenario, trial, trial_of,
+};
 
 /// Recovery does not yet pass [`Demands::Stability`] on every seed.
 const DEMANDS: Demands = Demands::Promises;

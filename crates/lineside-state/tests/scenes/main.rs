@@ -274,15 +274,16 @@ fn snapshots_take_no_room_from_puts_and_their_own_is_bounded_and_given_back() {
     let feed = bus.start_feed("box");
     (0..600).for_each(|n| bus.put(feed, "a", &n.to_string(), &"x".repeat(1000)));
     bus.complete(feed);
-    let mut most = 0;
+    let (mut most, mut last) = (0, None);
     for round in 0..100 {
         let desk = bus.start_desk(Pace::Every);
         bus.watch(desk, "a", &[]);
         bus.put(feed, "a", "0", &round.to_string());
         bus.run(60);
         most = most.max(bus.feed(feed).publisher.snapshot_bytes());
-        bus.kill(desk);
+        last.replace(desk).into_iter().for_each(|desk| bus.kill(desk));
     }
+    last.into_iter().for_each(|desk| bus.kill(desk));
     assert!((2 << 20..8 * 700_000).contains(&most), "{most}");
     bus.run(3000);
     assert_eq!(bus.feed(feed).publisher.snapshot_bytes(), 0);
