@@ -71,6 +71,9 @@ pub fn reverse_path_filter(interface: &Interface) -> Finding {
 pub fn sockets(config: &Config, interface: &Interface) -> Finding {
     let (name, needed) = (&interface.name, largest_packet(config));
     match Multicast::open(config) {
+        Err(Error::BadSetting { .. }) if !config.peers.is_empty() && Multicast::open_for_subscriber(config).is_ok() => {
+            Check("mtu").ok(format!("packets of {needed} bytes do not fit {name}, so publishers will split them"))
+        }
         Ok(_) => Check("mtu").ok(format!("packets of {needed} bytes fit {name}")),
         Err(Error::BadSetting { problem, .. }) => Check("mtu").failure(
             format!("max_datagram is {}, but {problem}", config.max_datagram),

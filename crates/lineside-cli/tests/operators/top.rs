@@ -96,3 +96,17 @@ fn on_a_terminal_top_turns_pages_shows_a_publisher_die_and_quits() {
     tmux("send-keys q");
     shows("ended with 0");
 }
+
+#[test]
+fn ls_and_sub_find_a_peer_by_its_name() {
+    let host = Namespace::new().unwrap();
+    let chain = "add table ip t; add chain ip t c { type filter hook input priority 0; }";
+    host.shell(&format!("nft '{chain}; add rule ip t c ip daddr 224.0.0.0/4 drop'")).unwrap();
+    let mut publisher = start(&host, "pub signal.17 --name box --interface lo");
+    feed(&mut publisher, "clear\n");
+    let asking = "--interface lo --peers localhost";
+    eventually("it is listed", || run(&host, &format!("ls signal.> {asking}")).1.contains("signal.17").then_some(()));
+    assert_eq!(run(&host, "ls --interface lo --wait 300ms").0, 1);
+    let mut desk = start(&host, &format!("sub signal.17 --json --rewind 60s --timeout 60s {asking}"));
+    assert!(follow(&mut desk).any(|event| event["payload"] == "clear"));
+}
