@@ -105,7 +105,7 @@ fn ls_and_sub_find_a_peer_by_its_name() {
     let mut publisher = start(&host, "pub signal.17 --name box --interface lo");
     feed(&mut publisher, "clear\n");
     let asking = "--interface lo --peers localhost";
-    eventually("it is listed", || run(&host, &format!("ls signal.> {asking}")).1.contains("signal.17").then_some(()));
+    eventually("it is listed", || run(&host, &format!("ls {asking}")).1.contains("box").then_some(()));
     assert_eq!(run(&host, "ls --interface lo --wait 300ms").0, 1);
     let mut desk = start(&host, &format!("sub signal.17 --json --rewind 60s --timeout 60s {asking}"));
     assert!(follow(&mut desk).any(|event| event["payload"] == "clear"));
