@@ -19,6 +19,8 @@ use crate::{Host, Namespace, Process};
 const NETWORKS: [&[u8]; 2] = [&[BETWEEN, 0, 2], &[BETWEEN, 1]];
 const BETWEEN: u8 = 9;
 
+const BATCHED: &str = "rx_queue_size=1024,tx=timer,x-txtimer=500000";
+
 /// An emulated machine on a busy host.
 const PATIENCE: Duration = Duration::from_secs(180);
 
@@ -60,10 +62,14 @@ impl PimNetwork {
         let hosts = racks.iter().enumerate().map(host).collect::<io::Result<_>>()?;
         let routers = [Router::boot(image, &wiring, 0)?, Router::boot(image, &wiring, 1)?];
         routers.iter().enumerate().try_for_each(|(number, router)| router.configure(number))?;
-        for router in &routers {
-            router.shell("until vtysh -c 'show ip pim neighbor' | grep -q eth0; do sleep 0.2; done")?;
-        }
-        Ok(Self { hosts, routers })
+        let network = Self { hosts, routers };
+        network.wait_until_neighbours().map(|()| network)
+    }
+
+    /// Returns once each router has heard the other's PIM.
+    pub fn wait_until_neighbours(&self) -> io::Result<()> {
+        let wait = "until vtysh -c 'show ip pim neighbor' | grep -q eth0; do sleep 0.2; done";
+        self.routers.iter().try_for_each(|router| router.shell(wait).map(drop))
     }
 }
 
@@ -86,14 +92,16 @@ impl Router {
         let mut qemu = Command::new("nice");
         qemu.args(["-n", "-10", "qemu-system-x86_64"]);
         qemu.args(["-accel", "tcg", "-m", "512", "-nodefaults", "-no-reboot", "-display", "none", "-serial", "stdio"]);
+        // One processor forwards while the other speaks PIM, and packets pass in batches.
+        qemu.args(["-smp", "2"]);
         qemu.arg("-kernel").arg(image.join("kernel")).arg("-initrd").arg(image.join("initramfs"));
-        qemu.args(["-append", "console=ttyS0 loglevel=0 panic=-1 mitigations=off ipv6.disable=1"]);
+        qemu.args(["-append", "console=ttyS0 loglevel=0 panic=-1 mitigations=off ipv6.disable=1 tsc=reliable"]);
         for network in NETWORKS[number] {
             let tap = format!("router{number}-{network}");
             wiring.batch("ip", &format!("tuntap add {tap} mode tap\nlink set {tap} master network{network} up\n"))?;
             qemu.args(["-netdev", &format!("tap,id={tap},ifname={tap},script=no,downscript=no")]);
             let mac = format!("02:01:00:00:0{number}:0{network}");
-            qemu.args(["-device", &format!("virtio-net-pci,netdev={tap},mac={mac},romfile=")]);
+            qemu.args(["-device", &format!("virtio-net-pci,netdev={tap},mac={mac},romfile=,{BATCHED}")]);
         }
         let mut process = wiring.spawn(qemu.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
         let (output, (sender, lines)) = (BufReader::new(process.stdout.take().expect("piped above")), mpsc::channel());
@@ -109,6 +117,9 @@ impl Router {
             let (host, igmp) = if network == BETWEEN { (number + 1, "") } else { (1, " ip igmp\\n") };
             self.shell(&format!(
                 "ip address add 10.203.{network}.{host}/24 dev eth{place}; ip link set eth{place} up"
+            ))?;
+            self.shell(&format!(
+                "cd /sys/class/net/eth{place}; echo 50 >napi_defer_hard_irqs; echo 1000000 >gro_flush_timeout"
             ))?;
             pim += &format!("interface eth{place}\\n ip pim\\n{igmp}");
         }

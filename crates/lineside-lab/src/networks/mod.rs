@@ -20,5 +20,7 @@ pub const CASES: &[(&str, Case)] = &[
     ("sparse-staggered", |bench| routed::forty_publishers(bench, routed::Mode::Sparse, 0.5)),
     ("ssm-together", |bench| routed::forty_publishers(bench, routed::Mode::SourceSpecific, 0.0)),
     ("ssm-staggered", |bench| routed::forty_publishers(bench, routed::Mode::SourceSpecific, 0.5)),
+    ("tunnel", routed::tunnel),
+    ("pim-down", routed::pim_down),
     ("small-ttl", routed::small_ttl),
 ];

@@ -71,6 +71,55 @@ pub fn forty_publishers(bench: &Bench, mode: Mode, spacing_s: f64) -> anyhow::Re
     Ok(())
 }
 
+/// Two publishers of long messages, a desk beyond both routers, and one beyond the first.
+const TWO_SITES: &str = "
+    feed = [{ name = 'feed', publishers = 2, racks = [0, 0], topics = 16, rate = 200, size = [80, 3000] }]
+    desks = [{ name = 'far', count = 1, racks = [1, 1], topics = 16 }, { name = 'near', count = 2, racks = [2, 2], topics = 16 }]";
+
+/// The link between the routers takes only 1,400 bytes, and no ICMP says so.
+pub fn tunnel(bench: &Bench) -> anyhow::Result<()> {
+    let scene = Scene::new(&format!("duration_s = 15{TWO_SITES}"), &[("ttl", "3")])?;
+    let (network, hosts) = build(bench, &scene)?;
+    for router in &network.routers {
+        router.shell("ip link set eth0 mtu 1400; sysctl -w net.ipv4.icmp_msgs_per_sec=0 net.ipv4.icmp_msgs_burst=0")?;
+    }
+    let (report, ()) = scene.play(hosts, |cue| {
+        cue.wait_until(5.0);
+        cue.expect_to_say(bench, "doctor", &["WARN  mtu", "do not reach this host", "lower `max_datagram`"])?;
+        cue.expect_to_say(bench, "top --count 1", &["long packets do not reach", "lower `max_datagram`"])
+    })?;
+    bench.expect_nothing_lost(&report);
+    bench.expect_within(2.0, report.freeze_ms.map(|ms| ms / 1e3), "every message came");
+    bench.expect(scene.total("small_mtu") > 0, "the metric small_mtu shows it");
+    bench.expect(scene.total("splits_multicast") == 0, "the other desks' packets stay whole");
+    Ok(())
+}
+
+/// The far router stops speaking PIM for longer than the window. Unicast is untouched.
+pub fn pim_down(bench: &Bench) -> anyhow::Result<()> {
+    let scene = Scene::new(&format!("duration_s = 35{TWO_SITES}"), &[("ttl", "3")])?;
+    let (network, mut hosts) = build(bench, &scene)?;
+    // The operator sits with a publisher, where multicast still works.
+    *hosts.last_mut().expect("there are hosts") = hosts[0].clone();
+    let pim = |setting| network.routers[1].shell(&format!("vtysh -c configure -c 'interface eth0' -c '{setting}'"));
+    let (report, mended_s) = scene.play(hosts, |cue| {
+        cue.wait_until(5.0);
+        pim("no ip pim")?;
+        cue.wait_until(10.0);
+        cue.expect_to_say(bench, "doctor", &["no multicast reaches", "multicast routing"])?;
+        cue.expect_to_say(bench, "top --count 1", &["DETOURED", "multicast routing"])?;
+        cue.wait_until(20.0);
+        pim("ip pim")?;
+        network.wait_until_neighbours()?;
+        Ok(cue.now_s())
+    })?;
+    bench.expect_nothing_lost(&report);
+    bench.expect_within(1.0, report.freeze_ms.map(|ms| ms / 1e3), "every message came");
+    bench.expect(scene.total("without_multicast") > 0, "the metric without_multicast shows it");
+    bench.expect_within(2.0, scene.back_on_multicast_s(0, mended_s), "the far desk is back on multicast");
+    Ok(())
+}
+
 /// It is enough for one router.
 pub fn small_ttl(bench: &Bench) -> anyhow::Result<()> {
     let workload = "duration_s = 10
