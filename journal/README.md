@@ -22,7 +22,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 [restarts and dropped topics](restarts-and-dropped-topics.md) · [hostile networks](hostile-networks.md)
 
 **The library.** [Keyed state](keyed-state.md) · [sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
-[source-specific multicast](source-specific-multicast.md) · [counters](counters-from-outside.md) ·
+[source-specific multicast](source-specific-multicast.md) · [forgotten groups](forgotten-groups.md) · [routers](routers.md) · [classes](classes.md) · [counters](counters-from-outside.md) ·
 [finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md)
 
 **The evidence.** [The checker](checker.md) · [the simulator](simulator.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·

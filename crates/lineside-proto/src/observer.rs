@@ -18,7 +18,7 @@ use crate::wire::{
     SizeProbe, StreamState, Tag,
 };
 use crate::{
-    Epoch, Error, Group, Instant, MAX_TOPICS, Membership, Purpose, Settings, StreamId, TopicKind, Transmit, topic,
+    Epoch, Error, Instant, MAX_TOPICS, Membership, Purpose, Settings, StreamId, TopicKind, Transmit, topic,
 };
 
 const ASK_INTERVAL: Duration = ms(500);
@@ -200,7 +200,7 @@ impl Observer {
 
     /// Reminders for switches that may have forgotten the control group.
     pub fn reminders(&mut self, now: Instant) -> Vec<Membership> {
-        self.roll_call.reminders(now, Group::CONTROL)
+        self.roll_call.listeners_reminders(now)
     }
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again.

@@ -31,6 +31,10 @@ const FORGET_AFTER: Duration = Duration::from_secs(600);
 /// The kernel sends each report twice, within a second.
 const REMIND_EVERY: Duration = ms(500);
 
+/// A bus may simply have no publishers, so one that knows of none waits this fraction of its time alone, up to a limit.
+const BACKOFF: u32 = 20;
+const LONGEST_WAIT: Duration = Duration::from_secs(32);
+
 #[derive(Debug, Clone, Copy)]
 struct Host {
     /// Or when it was first named.
@@ -47,6 +51,7 @@ pub(crate) struct RollCall {
     hosts: BTreeMap<Ipv4Addr, Host>,
     last_named: Option<Ipv4Addr>,
     reminded_at: Instant,
+    alone_since: Option<Instant>,
 }
 
 impl RollCall {
@@ -102,6 +107,20 @@ impl RollCall {
             self.reminded_at = now;
         }
         reminders
+    }
+
+    /// The same for the control group, by one that is of no use unless it hears some publisher.
+    pub fn listeners_reminders(&mut self, now: Instant) -> Vec<Membership> {
+        if !self.hosts.is_empty() {
+            self.alone_since = None;
+            return self.reminders(now, Group::CONTROL);
+        }
+        let since = *self.alone_since.get_or_insert(now);
+        let is_due = now - self.reminded_at.max(since) >= ((now - since) / BACKOFF).clamp(REMIND_EVERY, LONGEST_WAIT);
+        if is_due {
+            self.reminded_at = now;
+        }
+        Vec::from_iter(is_due.then_some(Membership::Remind(Group::CONTROL, None)))
     }
 
     fn host(&mut self, now: Instant, address: Ipv4Addr, beat: &Heartbeat<'_>) -> Option<&mut Host> {

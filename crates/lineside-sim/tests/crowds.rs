@@ -275,6 +275,15 @@ fn a_light_desk_clears_nearly_a_window_in_about_a_second() {
     assert_current_within(&report, 0, 1.3);
 }
 
+#[test]
+fn where_switches_serve_catch_up_last_it_hardly_delays_a_neighbours_live_messages() {
+    let one_desk = include_str!("classes.toml").replace("pick = [0, 7]", "pick = [0, 0]");
+    let p999_ms = |text: &str| run(text).worst_p999_ms.unwrap();
+    let calm = p999_ms(one_desk.split("[[fault]]").next().unwrap());
+    assert!(p999_ms(&one_desk) <= 1.1 * calm);
+    assert!(p999_ms(&one_desk.replace("classes = 2", "classes = 1")) > 2.0 * calm);
+}
+
 /// Its outage made it look like one of those in the jam, and it shared their ration until its backlog had expired.
 #[test]
 fn a_jam_on_one_rack_does_not_starve_a_desk_on_another() {

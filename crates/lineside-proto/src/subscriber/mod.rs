@@ -43,7 +43,7 @@ use crate::timers::Timers;
 use crate::tuning::STEP;
 use crate::wire::{self, Body, Heartbeat, Packet, Service, Tag};
 use crate::{
-    Deafness, Epoch, Error, Freshness, Group, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
+    Deafness, Epoch, Error, Freshness, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
     TopicId, Transmit, topic,
 };
 
@@ -388,7 +388,7 @@ impl Subscriber {
         self.review_paths(now);
         self.desk.groups.review(now);
         // Only what has been read counts as silence.
-        self.desk.groups.remind_of_control(self.roll_call.reminders(read.until, Group::CONTROL));
+        self.desk.groups.remind_of_control(self.roll_call.listeners_reminders(read.until));
 
         let live = || {
             self.feeds.iter().flatten().filter(|feed| feed.standing == Standing::Current && !feed.liveness.is_silent())

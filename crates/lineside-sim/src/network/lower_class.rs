@@ -34,6 +34,10 @@ impl LowerClass {
         let idle = (now - drained_at.max(self.as_of)).max(0);
         self.share = (self.share * MEMORY + idle as f64) / (MEMORY + elapsed);
         (self.backlog, self.as_of) = ((self.backlog - idle).max(0), now);
+        // Packets that were promised too long a wait must not hold up those that find the queue empty.
+        if self.backlog == 0 {
+            self.last_sent_at = now;
+        }
     }
 
     /// The queue holds bytes, so a change of speed changes how long it takes to drain.

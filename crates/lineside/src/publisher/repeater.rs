@@ -1,11 +1,12 @@
-//! Says everything for the control group on other groups too: a routed publisher where
-//! [the others listen](Settings::publishers_group), and a new one on the spare group.
+//! Repeats what is for the control group: a routed publisher's heartbeats where
+//! [the others listen](Settings::publishers_group), and all of a new one's on the spare group.
 //!
 //! A subscriber that hears nobody [leaves the control group now and then](crate::deafness), and waits on the spare one.
 //! Its kernel may keep it out for longer than a publisher lives, and it would never know that there had been one.
 
 use std::time::Duration;
 
+use lineside_proto::wire::{Body, Packet};
 use lineside_proto::{Destination, Group, Instant, Publisher, Purpose, Settings, Transmit};
 
 /// Once a subscriber has met an epoch, it tells of whatever it misses of it.
@@ -38,7 +39,8 @@ impl Repeater {
         let transmit = protocol.poll_transmit(now, slot)?;
         if transmit.to == Destination::Group(Group::CONTROL) {
             self.due.extend((now < self.until).then_some(Group::SPARE));
-            self.due.extend((self.publishers_group != Group::CONTROL).then_some(self.publishers_group));
+            let is_heartbeat = || matches!(Packet::parse(&slot[..transmit.len]), Ok(Packet { body: Body::Heartbeat(_), .. }));
+            self.due.extend((self.publishers_group != Group::CONTROL && is_heartbeat()).then_some(self.publishers_group));
             slot[..transmit.len].clone_into(&mut self.copy);
         }
         Some(transmit)

@@ -1,0 +1,40 @@
+# Across PIM routers
+
+**The problems,** on two Linux routers with FRR 8.4. Of 40 publishers started half a second apart, a desk heard 11 in 52 s. The routers held 5,295 (S,G) entries for
+1,024 groups in sparse mode, and 31,092 in source-specific mode.
+
+## One new source every 3 s
+
+If a group has members on a sender's own network, Linux takes the sender's first packets for ones on the wrong interface, and tells the daemon of those once in 3 s.
+Publishers were such members, to hear each other.
+
+| Option | With 8 to 12 bare UDP senders |
+|---|---|
+| Desks ask for each missing sender by name, on the same group | FRR stopped forwarding the group altogether. |
+| The same, on a second group | FRR ignores named senders outside 232/8. |
+| **Routed publishers keep out of the control group, and repeat their heartbeats to each other on its shadow** | Each was heard within 0.2 s. |
+
+It costs a routed publisher its heartbeats twice. A desk on the publishers' network brings the delay back, on Linux routers in sparse mode. That is reported
+(`unheard_hosts`), and `sources` cures it.
+
+## Groups that stay put
+
+Each publisher had a run of groups, worked out from who was there, so a newcomer shifted everybody. A router remembers a sender's old groups for 210 s.
+
+| Option | Entries for `G` groups, by arithmetic |
+|---|---|
+| Draw lots for each group | About 1.4 G, and uneven shares ([the first version](topic-map.md)). |
+| Keep what is in use, and give up only what a newcomer takes | 1.7 G, since the first twenty of forty take everything and must hand half of it on. |
+| **The same, and a routed publisher starts with a fortieth, and may double that every 210 s** | Little more than is in use. |
+
+Shadows can double any of these, and we did not want a limit that holds only while nothing goes wrong. So on a routed bus lanes take half of `groups`. The price is
+coarser lanes, and most of all for a few publishers in their first minutes. Publishers that start together on one network get the groups that they always did.
+
+In source-specific mode, each lane is now joined for its own publisher: the second option of [the earlier decision](source-specific-multicast.md).
+
+## The routers in the test
+
+They are emulated, and forward about 10,000 packets a second. The first workload, of 2,000 messages a second, offered more than that with its probes and heartbeats: the first router dropped 113,858 packets
+in 24 s, and most messages were lost. The cases now publish 400. KVM did not boot the guest here. A second emulated processor, and passing packets in batches, about doubled what they carry.
+
+FIGURES
