@@ -17,9 +17,7 @@ use crate::wire::{
     Body, Catalog, Figures, Heartbeat, Hello, Inquiry, List, ListenerState, Lookup, Malformed, Needs, Packet, Report,
     SizeProbe, StreamState, Tag,
 };
-use crate::{
-    Epoch, Error, Instant, MAX_TOPICS, Membership, Purpose, Settings, StreamId, TopicKind, Transmit, topic,
-};
+use crate::{Epoch, Error, Instant, MAX_TOPICS, Membership, Purpose, Settings, StreamId, TopicKind, Transmit, topic};
 
 const ASK_INTERVAL: Duration = ms(500);
 /// Until a publisher has told us everything once.

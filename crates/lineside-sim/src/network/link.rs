@@ -146,7 +146,7 @@ impl Link {
     /// When the packet's last bit leaves, unless the queue has no room for it.
     #[inline]
     fn enqueue(&mut self, now: Nanos, wire_bytes: u32, is_lower: bool) -> Option<Nanos> {
-        self.lower_class.iter_mut().for_each(|lower| lower.advance(now, self.drained_at));
+        self.lower_class.iter_mut().for_each(|lower| lower.advance(now, self.drained_at, self.shape.current().depth));
         while self.shape.next_change() <= now {
             // The queue holds bytes, so a change of speed changes how long it takes to drain.
             let changed_at = self.shape.next_change();

@@ -5,8 +5,8 @@
 
 use lineside_workload::{MILLISECOND, Nanos, START};
 
-/// About how far back the upper class's rate is remembered.
-const MEMORY: f64 = 10.0 * MILLISECOND as f64;
+/// The upper class's rate is remembered for about this long, and for as long again as a full queue takes.
+const MEMORY: Nanos = 10 * MILLISECOND;
 
 /// Where the upper class fills the link, packets wait as long as if it left this much.
 const LEAST_SHARE: f64 = 0.02;
@@ -29,14 +29,14 @@ impl LowerClass {
 
     /// Must come before any packet is queued. The upper queue is busy until `drained_at`.
     #[inline]
-    pub fn advance(&mut self, now: Nanos, drained_at: Nanos) {
-        let elapsed = (now - self.as_of) as f64;
+    pub fn advance(&mut self, now: Nanos, drained_at: Nanos, depth: Nanos) {
+        let (elapsed, memory) = ((now - self.as_of) as f64, (MEMORY + depth) as f64);
         let idle = (now - drained_at.max(self.as_of)).max(0);
-        self.share = (self.share * MEMORY + idle as f64) / (MEMORY + elapsed);
+        self.share = (self.share * memory + idle as f64) / (memory + elapsed);
         (self.backlog, self.as_of) = ((self.backlog - idle).max(0), now);
         // Packets that were promised too long a wait must not hold up those that find the queue empty.
         if self.backlog == 0 {
-            self.last_sent_at = now;
+            (self.last_sent_at, self.last_arrival) = (now, now);
         }
     }
 

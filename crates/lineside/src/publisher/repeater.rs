@@ -39,8 +39,10 @@ impl Repeater {
         let transmit = protocol.poll_transmit(now, slot)?;
         if transmit.to == Destination::Group(Group::CONTROL) {
             self.due.extend((now < self.until).then_some(Group::SPARE));
-            let is_heartbeat = || matches!(Packet::parse(&slot[..transmit.len]), Ok(Packet { body: Body::Heartbeat(_), .. }));
-            self.due.extend((self.publishers_group != Group::CONTROL && is_heartbeat()).then_some(self.publishers_group));
+            let is_heartbeat =
+                || matches!(Packet::parse(&slot[..transmit.len]), Ok(Packet { body: Body::Heartbeat(_), .. }));
+            self.due
+                .extend((self.publishers_group != Group::CONTROL && is_heartbeat()).then_some(self.publishers_group));
             slot[..transmit.len].clone_into(&mut self.copy);
         }
         Some(transmit)
