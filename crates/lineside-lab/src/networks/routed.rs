@@ -116,7 +116,13 @@ pub fn pim_down(bench: &Bench) -> anyhow::Result<()> {
     bench.expect_nothing_lost(&report);
     bench.expect_within(1.0, report.freeze_ms.map(|ms| ms / 1e3), "every message came");
     bench.expect(scene.total("without_multicast") > 0, "the metric without_multicast shows it");
-    bench.expect_within(2.0, scene.back_on_multicast_s(0, mended_s), "the far desk is back on multicast");
+    let back_s = scene.back_on_multicast_s(0, mended_s);
+    bench.expect_within(2.0, back_s, "the far desk is back on multicast");
+    if back_s.is_none() {
+        for router in &network.routers {
+            println!("{}", router.shell("vtysh -c 'show ip mroute'")?);
+        }
+    }
     Ok(())
 }
 
