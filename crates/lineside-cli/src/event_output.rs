@@ -6,6 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use lineside::{Cause, Deafness, Event, Loss, Source};
 use serde::Serialize;
 
+use crate::state_output::StateLine;
 use crate::table::span;
 
 #[derive(Clone, Copy)]
@@ -20,6 +21,11 @@ pub enum Format {
 impl Format {
     /// Notices go to standard error, except in JSON.
     pub fn write(self, event: Event<'_>, out: &mut impl Write) -> io::Result<()> {
+        if let (Self::Text | Self::Json, Event::Message(message)) = (self, event)
+            && let Some(change) = StateLine::of_message(&message)
+        {
+            return change.write(matches!(self, Self::Json), out);
+        }
         match (self, event) {
             (Self::Json, _) => serde_json::to_writer(&mut *out, &Json::of(event))?,
             (Self::Raw, Event::Message(message)) => out.write_all(message.payload)?,

@@ -7,9 +7,11 @@ mod commands;
 mod doctor;
 mod event_output;
 mod interrupt;
+mod picture;
 mod prometheus;
 mod recording;
 mod restaging;
+mod state_output;
 mod survey;
 mod table;
 

@@ -1,7 +1,7 @@
 //! The file that `record` writes and `replay` reads: JSON lines, so that `jq` and `grep` can read it too.
 //!
-//! The first line is a [`Header`]. Each of the rest is an event as `sub --json` prints it, with `at_us`, the
-//! microseconds from the start to its delivery.
+//! The first line is a [`Header`]. Each of the rest is an event as `sub --json` prints it, or an update as
+//! `watch --json` does, with `at_us`, the microseconds from the start to its delivery.
 
 use std::borrow::Cow;
 use std::fs::File;
@@ -15,6 +15,7 @@ use lineside::{Behind, Cause, Current, Deafness, Epoch, Event, Loss, Message, Se
 use serde::{Deserialize, Serialize};
 
 use crate::event_output::Json;
+use crate::state_output::StateLine;
 
 pub const FORMAT: &str = "lineside-recording-1";
 
@@ -27,14 +28,32 @@ pub struct Header {
     pub started: String,
 }
 
-pub fn write_event(out: &mut impl Write, at: Duration, event: Event<'_>) -> io::Result<()> {
+/// What one line holds.
+#[derive(Clone, Copy)]
+pub enum Recorded<'a> {
+    Event(Event<'a>),
+    State(&'a StateLine),
+}
+
+/// Where a line is in its recording. Many may have one time.
+#[derive(Clone, Copy)]
+pub struct Cue {
+    pub at: Duration,
+    pub line: u64,
+}
+
+pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::Result<()> {
     #[derive(Serialize)]
-    struct Timed<'a> {
+    struct Timed<T> {
         at_us: u128,
         #[serde(flatten)]
-        event: Json<'a>,
+        what: T,
     }
-    serde_json::to_writer(&mut *out, &Timed { at_us: at.as_micros(), event: Json::of(event) })?;
+    let at_us = at.as_micros();
+    match recorded {
+        Recorded::Event(event) => serde_json::to_writer(&mut *out, &Timed { at_us, what: Json::of(event) })?,
+        Recorded::State(what) => serde_json::to_writer(&mut *out, &Timed { at_us, what })?,
+    }
     out.write_all(b"\n")
 }
 
@@ -56,15 +75,21 @@ impl Recording {
         }
     }
 
-    /// Hands over each event with its time, for as long as `visit` returns true.
-    pub fn each(mut self, mut visit: impl FnMut(Duration, Event<'_>) -> Result<bool>) -> Result<()> {
+    /// Hands over each line, for as long as `visit` returns true.
+    pub fn each(mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<()> {
         let (mut text, mut payload) = (Vec::new(), Vec::new());
         // A last line without its end is what a recorder leaves when it is killed.
         while self.file.read_until(b'\n', &mut text)? > 0 && text.ends_with(b"\n") {
             self.line_number += 1;
             let damaged = || format!("line {} of the recording is damaged", self.line_number);
             let line: Line<'_> = serde_json::from_slice(&text).with_context(damaged)?;
-            if !visit(Duration::from_micros(line.at_us), line.event(&mut payload).with_context(damaged)?)? {
+            let cue = Cue { at: Duration::from_micros(line.at_us), line: self.line_number };
+            let goes_on = if StateLine::EVENTS.contains(&line.event) {
+                visit(cue, Recorded::State(&serde_json::from_slice(&text).with_context(damaged)?))?
+            } else {
+                visit(cue, Recorded::Event(line.event(&mut payload).with_context(damaged)?))?
+            };
+            if !goes_on {
                 break;
             }
             text.clear();
@@ -89,7 +114,7 @@ struct Line<'a> {
     payload: Cow<'a, str>,
     payload_base64: Option<&'a str>,
     #[serde(default, alias = "first")]
-    seq: u64,
+    seq: Option<u64>,
     #[serde(default, alias = "lag_us")]
     age_us: u64,
     last: Option<u64>,
@@ -111,7 +136,7 @@ impl Line<'_> {
 
     fn event_of_publisher<'a>(&'a self, age: Duration, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
         let source = Source { publisher: &self.publisher, epoch: Epoch(u64::from_str_radix(self.epoch, 16)?) };
-        let (stream, seq) = (&*self.stream, Seq(self.seq));
+        let (stream, seq) = (&*self.stream, Seq(self.seq.unwrap_or(0)));
         ensure!(seq.0 > 0 || !matches!(self.event, "message" | "loss"), "it has no message number");
         let loss = |cause| Event::Loss(Loss::new(source, stream, seq, self.last.map(Seq), cause));
         Ok(match (self.event, self.cause) {

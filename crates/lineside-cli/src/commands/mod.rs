@@ -1,15 +1,18 @@
 //! One file for each subcommand.
 
 mod doctor;
+mod get;
 mod keygen;
 mod list;
 mod manual;
 mod publish;
+mod put;
 mod record;
 mod replay;
 mod stat;
 mod subscribe;
 mod top;
+mod watch;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -24,6 +27,12 @@ pub enum Command {
     Pub(publish::Arguments),
     /// Print the messages on some topics, and notices about their publishers
     Sub(subscribe::Arguments),
+    /// Keep the last value of each of a topic's keys, for desks that start later
+    Put(put::Arguments),
+    /// Print the present state of some topics, or one key's value
+    Get(get::Arguments),
+    /// Print the present state of some topics, and then every change
+    Watch(watch::Arguments),
     /// List the publishers on the bus, or their topics
     Ls(list::Arguments),
     /// Watch the bus: which desks are in trouble, and how hard each publisher works
@@ -32,7 +41,7 @@ pub enum Command {
     Doctor(doctor::Arguments),
     /// Show the counters of the publishers and subscribers on this host, even if they hang
     Stat(stat::Arguments),
-    /// Save messages and notices to a file, with their timing
+    /// Save messages, state and notices to a file, with their timing
     Record(record::Arguments),
     /// Play a recording back, to the terminal or onto another bus
     Replay(replay::Arguments),
@@ -50,6 +59,9 @@ impl Command {
         match self {
             Self::Pub(arguments) => publish::run(&bus.config()?, arguments),
             Self::Sub(arguments) => subscribe::run(&bus.config()?, arguments),
+            Self::Put(arguments) => put::run(&bus.config()?, arguments),
+            Self::Get(arguments) => get::run(&bus.config()?, arguments),
+            Self::Watch(arguments) => watch::run(&bus.config()?, arguments),
             Self::Ls(arguments) => list::run(&bus.config()?, arguments),
             Self::Top(arguments) => top::run(&bus.config()?, arguments),
             Self::Doctor(arguments) => doctor::run(&bus.config()?, arguments),

@@ -1,17 +1,13 @@
 //! `lineside pub`
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
-use std::os::fd::AsFd;
+use std::io::{BufRead, BufReader, Read};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
-use nix::errno::Errno;
-use nix::poll::{PollFd, PollFlags, ppoll};
 
-use crate::interrupt::Interrupt;
+use crate::interrupt::{Input, Interrupt};
 
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
 const NUMBER: &str = "{\x1b[0mn}";
@@ -91,8 +87,7 @@ impl Feed<'_> {
     }
 
     fn copy_input(&mut self, whole: bool, count: u64) -> Result<()> {
-        let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-        let mut input = BufReader::with_capacity(1 << 16, Input { file, interrupt: self.interrupt });
+        let mut input = BufReader::with_capacity(1 << 16, Input::standard(self.interrupt)?);
         let mut message = Vec::new();
         while self.sent < count {
             message.clear();
@@ -132,27 +127,7 @@ impl Feed<'_> {
     }
 }
 
-/// Standard input, which ends early on Ctrl-C so that the publisher can close its stream.
-struct Input<'a> {
-    file: File,
-    interrupt: &'a Interrupt,
-}
-
-impl Read for Input<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while !self.interrupt.is_requested() {
-            let mut watched = [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)];
-            match ppoll(&mut watched, Some(Interrupt::CHECK_INTERVAL.into()), None) {
-                Ok(0) | Err(Errno::EINTR) => {}
-                Ok(_) => return self.file.read(buffer),
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(0)
-    }
-}
-
-fn default_name() -> Result<String> {
+pub fn default_name() -> Result<String> {
     let host = nix::unistd::gethostname().context("cannot read the host's name; give --name")?;
     let plain = |c: &char| c.is_ascii_alphanumeric() || *c == '-';
     let host: String = host.to_string_lossy().chars().take_while(plain).take(32).collect();

@@ -2,20 +2,25 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use lineside::{Config, Event, Subscriber};
+use lineside::{Config, Event, Subscriber, TopicKind, Watcher};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::interrupt::Interrupt;
-use crate::recording::{self, Header};
+use crate::recording::{self, Header, Recorded};
+use crate::state_output::Patterns;
 
 #[derive(clap::Args)]
 #[command(
     after_help = "The recorder is a subscriber like any other, so '>' brings the whole bus's traffic to this host. \
-The file is JSON lines, as from `sub --json`. The exit code is 3 if it holds a loss notice.
+Of topics that keep state it saves the present state, and then every change. The file is JSON lines, as from \
+`sub --json` and `watch --json`. The exit code is 3 if it holds a loss notice.
 
 Examples:
   lineside record incident.jsonl 'signal.>' 'track.north.*' --timeout 10min
@@ -33,7 +38,7 @@ pub struct Arguments {
     /// Stop once the file is this large
     #[arg(long, value_name = "SIZE", default_value = "10GiB")]
     max_size: bytesize::ByteSize,
-    /// Start this far back in the publishers' windows. Those messages are timed as they arrive, all at once
+    /// Start this far back in the publishers' windows. Those messages are timed as they arrive. State is not rewound
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     rewind: Option<Duration>,
 }
@@ -41,9 +46,11 @@ pub struct Arguments {
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
     let mut subscriber = Subscriber::open(config)?;
+    let (mut watcher, mut patterns) = (Watcher::open(config)?, Patterns(Vec::new()));
     let (started, wall_clock) = (Instant::now(), SystemTime::now());
     for pattern in &arguments.patterns {
         subscriber.subscribe_from(pattern, arguments.rewind.unwrap_or_default())?;
+        patterns.0.push((watcher.watch(pattern)?, pattern.clone()));
     }
     let unwritable = || format!("cannot write {}", arguments.file.display());
     let mut file = BufWriter::with_capacity(1 << 20, File::create_new(&arguments.file).with_context(unwritable)?);
@@ -55,18 +62,30 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     };
     let header = format!("{}\n", serde_json::to_string(&header)?);
     file.write_all(header.as_bytes()).with_context(unwritable)?;
-    let mut lines = Vec::new();
+    let (mut lines, mut updates) = (Vec::new(), 0u64);
     let (mut bytes, mut messages, mut losses, mut flushed_at) = (header.len() as u64, 0u64, 0u64, None);
     while bytes < arguments.max_size.0
         && !interrupt.is_requested()
         && let Some(left) = arguments.timeout.unwrap_or(Duration::MAX).checked_sub(started.elapsed())
     {
-        let events = subscriber.poll(left.min(Interrupt::CHECK_INTERVAL))?;
+        let mut either = [subscriber.as_fd(), watcher.as_fd()].map(|it| PollFd::new(it, PollFlags::POLLIN));
+        match ppoll(&mut either, Some(left.min(Interrupt::CHECK_INTERVAL).into()), None) {
+            Ok(_) | Err(Errno::EINTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let events = subscriber.poll(Duration::ZERO)?;
         let at = started.elapsed();
-        for event in events {
+        for event in events.filter(|it| !matches!(it, Event::Message(message) if message.kind != TopicKind::Plain)) {
             messages += u64::from(matches!(event, Event::Message(_)));
             losses += u64::from(matches!(event, Event::Loss(_)));
-            recording::write_event(&mut lines, at, event)?;
+            recording::write(&mut lines, at, Recorded::Event(event))?;
+        }
+        for line in watcher.poll(Duration::ZERO)?.filter_map(|update| patterns.line(update)) {
+            // A bus without state is not worth a `synced`.
+            if updates > 0 || line.stream().is_some() {
+                updates += 1;
+                recording::write(&mut lines, at, Recorded::State(&line))?;
+            }
         }
         file.write_all(&lines).with_context(unwritable)?;
         bytes += lines.len() as u64;
@@ -79,6 +98,9 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     }
     file.flush().with_context(unwritable)?;
     let why = if bytes >= arguments.max_size.0 { "; stopped at --max-size" } else { "" };
-    eprintln!("recorded {messages} messages and {losses} loss notices in {:.1?}{why}", started.elapsed());
+    eprintln!(
+        "recorded {messages} messages, {updates} updates of state and {losses} loss notices in {:.1?}{why}",
+        started.elapsed()
+    );
     Ok(if losses > 0 { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
 }

@@ -10,13 +10,14 @@ use lineside::{Config, Event};
 
 use crate::event_output::Format;
 use crate::interrupt::Interrupt;
-use crate::recording::Recording;
+use crate::picture::Picture;
+use crate::recording::{Cue, Recorded, Recording};
 use crate::restaging::Restaging;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "It prints what `sub` would have printed, at the same pace, and its exit code is 3 if that includes \
-a loss notice.
+    after_help = "It prints what `sub` and `watch` would have printed, at the same pace, and its exit code is 3 if that \
+includes a loss notice. With --from it begins with the state as it was then.
 
 With --onto it publishes instead, for real desks to show. Each recorded epoch becomes a new epoch of the same publisher, \
 whose streams count from 1. Each recorded notice becomes a message, in JSON, on the topic replay.notice.
@@ -24,7 +25,8 @@ whose streams count from 1. Each recorded notice becomes a message, in JSON, on 
 Examples:
   lineside replay incident.jsonl --from 4min --until 5min
   lineside replay incident.jsonl --speed max --json | jq 'select(.event != \"message\")'
-  lineside replay incident.jsonl --onto training --speed 0.5"
+  lineside replay incident.jsonl --onto training --speed 0.5
+  lineside replay incident.jsonl --onto training --from 5min --until 5min --hold"
 )]
 pub struct Arguments {
     /// A file from `lineside record`
@@ -44,6 +46,9 @@ pub struct Arguments {
     /// Publish on the bus of this name, which must not be the one that was recorded
     #[arg(long, value_name = "BUS", conflicts_with = "json")]
     onto: Option<String>,
+    /// At the end, go on keeping the state until Ctrl-C
+    #[arg(long, requires = "onto")]
+    hold: bool,
 }
 
 pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
@@ -61,8 +66,26 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     let (started, mut saw_loss) = (Instant::now(), false);
-    let outcome = recording.each(|at, event| {
-        let Some(offset) = at.checked_sub(from).filter(|_| at <= until) else { return Ok(at <= until) };
+    let mut play = |cue, recorded: Recorded<'_>, out: &mut BufWriter<_>| match (&mut restaging, recorded) {
+        (Some(restaging), _) => restaging.play(cue, recorded),
+        (None, Recorded::Event(event)) => Ok(format.write(event, out)?),
+        (None, Recorded::State(line)) => Ok(line.write(arguments.json, out)?),
+    };
+    let (mut past, mut last_skipped) = (Picture::default(), Cue { at: from, line: 0 });
+    let outcome = recording.each(|cue, recorded| {
+        if cue.at > until {
+            return Ok(false);
+        }
+        let Some(offset) = cue.at.checked_sub(from) else {
+            if let Recorded::State(line) = recorded {
+                past.apply(line);
+            }
+            last_skipped.line = cue.line;
+            return Ok(true);
+        };
+        for line in std::mem::take(&mut past).into_lines() {
+            play(last_skipped, Recorded::State(&line), &mut out)?;
+        }
         while let Some(early) = offset.div_f64(arguments.speed).checked_sub(started.elapsed())
             && !interrupt.is_requested()
         {
@@ -72,13 +95,16 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         if interrupt.is_requested() {
             return Ok(false);
         }
-        saw_loss |= matches!(event, Event::Loss(_));
-        match &mut restaging {
-            Some(restaging) => restaging.play(at, event)?,
-            None => format.write(event, &mut out)?,
-        }
-        Ok(true)
+        saw_loss |= matches!(recorded, Recorded::Event(Event::Loss(_)));
+        play(cue, recorded, &mut out).map(|()| true)
     });
+    // If nothing happened between `from` and `until`, the state still stood.
+    let outcome = outcome.and_then(|()| {
+        past.into_lines().iter().try_for_each(|line| play(last_skipped, Recorded::State(line), &mut out))
+    });
+    if arguments.hold && outcome.is_ok() {
+        interrupt.wait();
+    }
     match outcome.and_then(|()| Ok(out.flush()?)) {
         Err(error) if error.downcast_ref::<io::Error>().is_none_or(|it| it.kind() != ErrorKind::BrokenPipe) => {
             Err(error)

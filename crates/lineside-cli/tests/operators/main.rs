@@ -9,4 +9,5 @@ mod recordings;
 mod routing;
 mod shell;
 mod stat;
+mod state;
 mod top;

@@ -1,0 +1,97 @@
+//! `lineside get`
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use lineside::{Config, Entry, Status, Watcher};
+use serde::Serialize;
+
+use crate::state_output::{Value, write_entry};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It prints only a state that is complete and fresh. The exit code is 1 if there is none in time, if \
+no publisher keeps such a topic, or if KEY has no value. Only --expect can tell it of a publisher that is dead.
+
+Examples:
+  lineside get signal.north N17
+  lineside get 'signal.>' --expect north-box,south-box --json"
+)]
+pub struct Arguments {
+    /// Topics, in which * stands for one token and a final > for one or more
+    pattern: String,
+    /// Print only this key's value: a line for each topic and publisher that has it [default: every key]
+    key: Option<String>,
+    /// Publishers without which the state is not complete
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    expect: Vec<String>,
+    /// Print each entry as one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Give up after this long
+    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    let mut watcher = Watcher::open(config)?;
+    let expected = Vec::from_iter(arguments.expect.iter().map(String::as_str));
+    let (watch, started) = (watcher.watch_expecting(&arguments.pattern, &expected)?, Instant::now());
+    loop {
+        let _ = watcher.poll(Duration::from_millis(10))?;
+        match watcher.status(watch).as_ref().and_then(shortfall) {
+            None => break,
+            Some(why) if started.elapsed() >= arguments.timeout => bail!("{}: {why}", arguments.pattern),
+            Some(_) => {}
+        }
+    }
+    let is_wanted = |entry: &Entry<'_>| arguments.key.as_ref().is_none_or(|key| key == entry.key);
+    let mut entries = Vec::from_iter(watcher.entries(&arguments.pattern).filter(is_wanted));
+    if let Some(key) = &arguments.key {
+        ensure!(!entries.is_empty(), "{} has no key `{key}`", arguments.pattern);
+    }
+    entries.sort_by_key(|entry| (entry.topic, entry.key, entry.publisher));
+    match print(&entries, &arguments) {
+        // The reader has had enough, as `head` does.
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
+}
+
+fn shortfall(status: &Status) -> Option<String> {
+    Some(if !status.waiting_for.is_empty() {
+        format!("the state is not complete without {}", status.waiting_for.join(", "))
+    } else if status.publishers.is_empty() {
+        "no publisher that keeps such a topic is heard".to_owned()
+    } else if !status.is_complete {
+        "a publisher is heard that has not yet said what it keeps".to_owned()
+    } else if !status.is_fresh {
+        format!("the state is {:.1?} behind", status.lag)
+    } else {
+        return None;
+    })
+}
+
+fn print(entries: &[Entry<'_>], arguments: &Arguments) -> io::Result<()> {
+    #[derive(Serialize)]
+    struct Json<'a> {
+        publisher: &'a str,
+        topic: &'a str,
+        key: &'a str,
+        #[serde(flatten)]
+        value: Value,
+    }
+    let mut out = BufWriter::new(io::stdout().lock());
+    for &Entry { publisher, topic, key, value, .. } in entries {
+        if arguments.json {
+            writeln!(out, "{}", serde_json::to_string(&Json { publisher, topic, key, value: Value::of(value) })?)?;
+        } else if arguments.key.is_some() {
+            out.write_all(&[value, b"\n"].concat())?;
+        } else {
+            write_entry(&mut out, topic, key, value)?;
+        }
+    }
+    out.flush()
+}

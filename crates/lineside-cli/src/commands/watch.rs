@@ -1,0 +1,76 @@
+//! `lineside watch`
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use lineside::{Config, LiveMap, Update, Watcher};
+
+use crate::interrupt::Interrupt;
+use crate::state_output::{Patterns, StateLine};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Keys go to standard output and notices to standard error; with --json, both go to standard output, \
+in order. After a loss or a restart it prints the differences, deleted keys included.
+
+Examples:
+  lineside watch 'signal.>' --expect north-box,south-box
+  lineside watch 'position.>' --latest --json | slow-screen"
+)]
+pub struct Arguments {
+    /// Topics, in which * stands for one token and a final > for one or more
+    #[arg(required = true, value_name = "PATTERN")]
+    patterns: Vec<String>,
+    /// Publishers without which the state is not complete
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    expect: Vec<String>,
+    /// Skip values that are overwritten before they can be printed, and so stay current behind a slow reader
+    #[arg(long)]
+    latest: bool,
+    /// Print every update as one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Stop after this long, such as 10s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    let expected = Vec::from_iter(arguments.expect.iter().map(String::as_str));
+    let mut patterns = Patterns(Vec::new());
+    if arguments.latest {
+        let map = LiveMap::open(config)?;
+        for pattern in &arguments.patterns {
+            patterns.0.push((map.watch_expecting(pattern, &expected)?, pattern.clone()));
+        }
+        follow(&arguments, |wait| Ok(lines(&patterns, map.changes(wait).iter())))
+    } else {
+        let mut watcher = Watcher::open(config)?;
+        for pattern in &arguments.patterns {
+            patterns.0.push((watcher.watch_expecting(pattern, &expected)?, pattern.clone()));
+        }
+        follow(&arguments, |wait| Ok(lines(&patterns, watcher.poll(wait)?)))
+    }
+}
+
+fn lines<'a>(patterns: &Patterns, updates: impl Iterator<Item = Update<'a>>) -> Vec<StateLine> {
+    updates.filter_map(|update| patterns.line(update)).collect()
+}
+
+fn follow(arguments: &Arguments, mut next: impl FnMut(Duration) -> Result<Vec<StateLine>>) -> Result<ExitCode> {
+    let (interrupt, started) = (Interrupt::watch()?, Instant::now());
+    let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    while !interrupt.is_requested()
+        && let Some(left) = arguments.timeout.unwrap_or(Duration::MAX).checked_sub(started.elapsed())
+    {
+        let lines = next(left.min(Interrupt::CHECK_INTERVAL))?;
+        match lines.iter().try_for_each(|line| line.write(arguments.json, &mut out)).and_then(|()| out.flush()) {
+            // The reader has had enough, as `head` does.
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+            outcome => outcome.context("cannot write the output")?,
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,79 @@
+//! The state that a recording's lines add up to, so that a replay can begin anywhere.
+
+use std::collections::BTreeMap;
+
+use crate::state_output::{StateLine, Stream, Value};
+
+#[derive(Default)]
+pub struct Picture {
+    /// By publisher and topic. Keys outlive an epoch: a restart is recorded as the differences.
+    streams: BTreeMap<(String, String), Held>,
+    /// The patterns that are complete, and their publishers.
+    synced: BTreeMap<String, Vec<String>>,
+}
+
+#[derive(Default)]
+struct Held {
+    values: BTreeMap<String, Value>,
+    /// The epoch and the change that the values are of, unless they are on their way to a whole state.
+    version: Option<(Stream, u64)>,
+    out_of_date: Option<StateLine>,
+    stale: Option<StateLine>,
+    /// The last stream that a line named.
+    name: Option<Stream>,
+}
+
+impl Picture {
+    pub fn apply(&mut self, line: &StateLine) {
+        let Some(stream) = line.stream() else {
+            match line.clone() {
+                StateLine::Synced { pattern, publishers } => _ = self.synced.insert(pattern, publishers),
+                StateLine::Unsynced { pattern } => _ = self.synced.remove(&pattern),
+                _ => {}
+            }
+            return;
+        };
+        let held = self.streams.entry(place_of(stream)).or_default();
+        held.name = Some(stream.clone());
+        match line.clone() {
+            StateLine::Put { stream, key, seq, value } => {
+                held.values.insert(key, value);
+                held.version = seq.map(|seq| (stream, seq));
+            }
+            StateLine::Delete { stream, key, seq } => {
+                held.values.remove(&key);
+                held.version = seq.map(|seq| (stream, seq));
+            }
+            StateLine::InStep { stream, seq } => (held.version, held.out_of_date) = (Some((stream, seq)), None),
+            lapse @ StateLine::OutOfDate { .. } => held.out_of_date = Some(lapse),
+            stale @ StateLine::Stale(_) => held.stale = Some(stale),
+            StateLine::Fresh(_) => held.stale = None,
+            StateLine::Removed(stream) => _ = self.streams.remove(&place_of(&stream)),
+            StateLine::Synced { .. } | StateLine::Unsynced { .. } => {}
+        }
+    }
+
+    pub fn values(&self, stream: &Stream) -> impl Iterator<Item = (&String, &Value)> {
+        self.streams.get(&place_of(stream)).into_iter().flat_map(|held| &held.values)
+    }
+
+    /// Lines that add up to the same.
+    pub fn into_lines(self) -> Vec<StateLine> {
+        let (mut lines, mut notices) = (Vec::new(), Vec::new());
+        for Held { values, version, out_of_date, stale, name } in self.streams.into_values() {
+            let Some(name) = name else { continue };
+            let put = |(key, value)| StateLine::Put { stream: name.clone(), key, seq: None, value };
+            lines.extend(values.into_iter().map(put));
+            lines.extend(version.map(|(stream, seq)| StateLine::InStep { stream, seq }));
+            notices.extend(out_of_date.into_iter().chain(stale));
+        }
+        // Last, since the end of an epoch must follow all of its streams.
+        lines.extend(notices);
+        lines.extend(self.synced.into_iter().map(|(pattern, publishers)| StateLine::Synced { pattern, publishers }));
+        lines
+    }
+}
+
+fn place_of(stream: &Stream) -> (String, String) {
+    (stream.publisher.clone(), stream.topic.clone())
+}

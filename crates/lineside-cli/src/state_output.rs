@@ -1,0 +1,208 @@
+//! Updates to keyed state as text or JSON. The JSON is also what a recording holds.
+
+use std::io::{self, Write};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use lineside::{Change, Epoch, Lapse, Message, Origin, Update, WatchId};
+use lineside_proto::topic;
+use serde::{Deserialize, Serialize};
+
+/// An update that owns its contents.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum StateLine {
+    Put {
+        #[serde(flatten)]
+        stream: Stream,
+        key: String,
+        seq: Option<u64>,
+        #[serde(flatten)]
+        value: Value,
+    },
+    Delete {
+        #[serde(flatten)]
+        stream: Stream,
+        key: String,
+        seq: Option<u64>,
+    },
+    InStep {
+        #[serde(flatten)]
+        stream: Stream,
+        seq: u64,
+    },
+    OutOfDate {
+        #[serde(flatten)]
+        stream: Stream,
+        cause: Cause,
+    },
+    Removed(Stream),
+    Stale(Stream),
+    Fresh(Stream),
+    Synced {
+        pattern: String,
+        publishers: Vec<String>,
+    },
+    Unsynced {
+        pattern: String,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stream {
+    pub publisher: String,
+    /// In hexadecimal, since many JSON readers round 64-bit numbers.
+    epoch: String,
+    pub topic: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Loss,
+    EpochEnded,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Value {
+    #[serde(rename = "value")]
+    Text(String),
+    #[serde(rename = "value_base64")]
+    Binary(String),
+}
+
+/// A command's watches, in the order of its arguments.
+pub struct Patterns(pub Vec<(WatchId, String)>);
+
+impl Patterns {
+    /// Watches that overlap are each told everything. Only what the first is told makes a line.
+    pub fn line(&self, update: Update<'_>) -> Option<StateLine> {
+        let pattern = |watch| self.0.iter().find(|it| it.0 == watch).map(|it| it.1.clone());
+        let stream = |origin: Origin<'_>| {
+            let first = self.0.iter().find(|(_, pattern)| topic::matches(pattern, origin.topic))?;
+            (first.0 == origin.watch).then(|| Stream::new(origin.publisher, origin.epoch, origin.topic))
+        };
+        Some(match update {
+            Update::Put { origin, key, value, seq } => {
+                StateLine::change(stream(origin)?, Change { key, value: Some(value) }, seq.map(|it| it.0))
+            }
+            Update::Delete { origin, key, seq } => {
+                StateLine::change(stream(origin)?, Change { key, value: None }, seq.map(|it| it.0))
+            }
+            Update::InStep { origin, seq } => StateLine::InStep { stream: stream(origin)?, seq: seq.0 },
+            Update::OutOfDate { origin, cause } => StateLine::OutOfDate {
+                stream: stream(origin)?,
+                cause: if cause == Lapse::EpochEnded { Cause::EpochEnded } else { Cause::Loss },
+            },
+            Update::Removed { origin } => StateLine::Removed(stream(origin)?),
+            Update::Stale { origin } => StateLine::Stale(stream(origin)?),
+            Update::Fresh { origin } => StateLine::Fresh(stream(origin)?),
+            Update::Synced { watch, publishers } => {
+                StateLine::Synced { pattern: pattern(watch)?, publishers: publishers.to_vec() }
+            }
+            Update::Unsynced { watch } => StateLine::Unsynced { pattern: pattern(watch)? },
+            _ => return None,
+        })
+    }
+}
+
+impl StateLine {
+    pub const EVENTS: [&str; 9] =
+        ["put", "delete", "in_step", "out_of_date", "removed", "stale", "fresh", "synced", "unsynced"];
+
+    /// What a plain subscriber's message says, if its topic keeps state.
+    pub fn of_message(message: &Message<'_>) -> Option<Self> {
+        let change = Change::of(message)?;
+        let stream = Stream::new(message.source.publisher, message.source.epoch, message.topic);
+        Some(Self::change(stream, change, Some(message.seq.0)))
+    }
+
+    fn change(stream: Stream, Change { key, value }: Change<'_>, seq: Option<u64>) -> Self {
+        match value {
+            Some(value) => Self::Put { stream, key: key.to_owned(), seq, value: Value::of(value) },
+            None => Self::Delete { stream, key: key.to_owned(), seq },
+        }
+    }
+
+    pub fn stream(&self) -> Option<&Stream> {
+        match self {
+            Self::Put { stream, .. }
+            | Self::Delete { stream, .. }
+            | Self::InStep { stream, .. }
+            | Self::OutOfDate { stream, .. }
+            | Self::Removed(stream)
+            | Self::Stale(stream)
+            | Self::Fresh(stream) => Some(stream),
+            Self::Synced { .. } | Self::Unsynced { .. } => None,
+        }
+    }
+
+    /// Notices go to standard error, except in JSON.
+    pub fn write(&self, as_json: bool, out: &mut impl Write) -> io::Result<()> {
+        if as_json {
+            serde_json::to_writer(&mut *out, self)?;
+            return out.write_all(b"\n");
+        }
+        let notice = match self {
+            Self::Put { stream, key, value, .. } => return write_entry(out, &stream.topic, key, &value.bytes()?),
+            Self::Delete { stream, key, .. } => {
+                return writeln!(out, "{} {} deleted", stream.topic, harmless(key.as_bytes()));
+            }
+            // `Synced` says it for all of them.
+            Self::InStep { .. } => return Ok(()),
+            Self::OutOfDate { stream, cause: Cause::Loss } => format!("{stream} is OUT OF DATE: changes were lost"),
+            Self::OutOfDate { stream, .. } => format!("{stream} is OUT OF DATE: its publisher has ended"),
+            Self::Removed(stream) => format!("{stream} is no more"),
+            Self::Stale(stream) => format!("{stream} is STALE"),
+            Self::Fresh(stream) => format!("{stream} is fresh"),
+            Self::Synced { pattern, publishers } if publishers.is_empty() => {
+                format!("{pattern} is complete, with no publisher")
+            }
+            Self::Synced { pattern, publishers } => format!("{pattern} is complete, from {}", publishers.join(", ")),
+            Self::Unsynced { pattern } => format!("{pattern} is NOT COMPLETE"),
+        };
+        // Keeps the order on a terminal.
+        out.flush()?;
+        io::stderr().write_all(format!("# {notice}\n").as_bytes())
+    }
+}
+
+impl Stream {
+    fn new(publisher: &str, epoch: Epoch, topic: &str) -> Self {
+        Self { publisher: publisher.to_owned(), epoch: epoch.to_string(), topic: topic.to_owned() }
+    }
+
+    pub fn epoch(&self) -> anyhow::Result<Epoch> {
+        Ok(Epoch(u64::from_str_radix(&self.epoch, 16)?))
+    }
+}
+
+impl std::fmt::Display for Stream {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} of {}", self.topic, self.publisher)
+    }
+}
+
+impl Value {
+    pub fn of(bytes: &[u8]) -> Self {
+        str::from_utf8(bytes).map_or_else(|_| Self::Binary(BASE64_STANDARD.encode(bytes)), |it| Self::Text(it.into()))
+    }
+
+    pub fn bytes(&self) -> io::Result<Vec<u8>> {
+        match self {
+            Self::Text(text) => Ok(text.clone().into_bytes()),
+            Self::Binary(encoded) => BASE64_STANDARD.decode(encoded).map_err(io::Error::other),
+        }
+    }
+}
+
+pub fn write_entry(out: &mut impl Write, topic: &str, key: &str, value: &[u8]) -> io::Result<()> {
+    writeln!(out, "{topic} {}={}", harmless(key.as_bytes()), harmless(value))
+}
+
+/// Escapes anything that could upset a terminal.
+fn harmless(bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok(text) if !text.contains(char::is_control) => text.to_owned(),
+        _ => bytes.escape_ascii().to_string(),
+    }
+}

@@ -1,0 +1,105 @@
+//! `lineside put`, `get` and `watch`, and state in recordings.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use lineside_testnet::{Direction, Link, Namespace, Network};
+use serde_json::{Value, json};
+
+use crate::shell::{eventually, feed, follow, parse_lines, run, start};
+
+const PATIENT: &str = "--timeout 60s --expect box";
+
+/// Applies updates to `keys` up to the first that is this event, which it returns.
+fn until(event: &str, updates: &mut impl Iterator<Item = Value>, keys: &mut BTreeMap<String, Value>) -> Value {
+    let apply = |update: &Value| match (update["event"].as_str(), update["key"].as_str()) {
+        (Some("put"), Some(key)) => _ = keys.insert(key.into(), update["value"].clone()),
+        (Some("delete"), Some(key)) => _ = keys.remove(key),
+        _ => {}
+    };
+    updates.inspect(apply).find(|update| update["event"] == event).expect(event)
+}
+
+#[test]
+fn get_prints_a_whole_state_or_says_why_not() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("aspects");
+    fs::write(&file, b"N21=a=b\nN23=gone\n\nN25=\xff\nN23\n").unwrap();
+    let _box = start(&host, &format!("put signal.north N17=clear --load {} --name box --interface lo", file.display()));
+    let get = |what: &str| run(&host, &format!("get --interface lo {what}"));
+    let all = "signal.north N17=clear\nsignal.north N21=a=b\nsignal.north N25=\\xff\n";
+    assert_eq!(get(&format!("signal.> {PATIENT}")), (0, all.into()));
+    assert_eq!(get(&format!("signal.north N17 {PATIENT}")), (0, "clear\n".into()));
+    let binary = json!({"publisher": "box", "topic": "signal.north", "key": "N25", "value_base64": "/w=="});
+    assert_eq!(parse_lines(&get(&format!("signal.north N25 --json {PATIENT}")).1), [binary]);
+    assert_eq!(get(&format!("signal.north N23 {PATIENT}")), (1, String::new()));
+    assert_eq!(get("signal.> --expect box,dead-box --timeout 500ms"), (1, String::new()));
+    assert_eq!(get("points.> --timeout 500ms"), (1, String::new()));
+}
+
+#[test]
+fn watch_gives_the_state_then_changes_and_after_a_crash_the_differences() {
+    for pace in ["", "--latest"] {
+        let network = Network::with_hosts(2).unwrap();
+        network.set_loss(Link::Host(1), Direction::Down, 0.05).unwrap();
+        let mut first = start(network.host(0), "put signal.north N17=clear N19=danger --name box --follow");
+        let mut desk = start(network.host(1), &format!("watch signal.> signal.north --json {PATIENT} {pace}"));
+        let (updates, keys) = (&mut follow(&mut desk), &mut BTreeMap::new());
+        assert_eq!(until("synced", updates, keys)["publishers"], json!(["box"]));
+        assert_eq!(json!(keys), json!({"N17": "clear", "N19": "danger"}));
+        feed(&mut first, "N21=caution\n");
+        assert_eq!(until("put", updates, keys)["key"], "N21", "patterns that overlap print each key once");
+        feed(&mut first, "N17\n");
+        assert_eq!(until("delete", updates, keys)["key"], "N17");
+        first.crash().unwrap();
+        until("stale", updates, keys);
+        let _second = start(network.host(0), "put signal.north N19=danger N23=clear --name box");
+        while !keys.contains_key("N23") {
+            until("in_step", updates, keys);
+        }
+        assert_eq!(json!(keys), json!({"N19": "danger", "N23": "clear"}));
+    }
+}
+
+#[test]
+fn sub_prints_changes_to_state_as_such() {
+    let host = Namespace::new().unwrap();
+    let mut publisher = start(&host, "put signal.north --name box --follow --interface lo");
+    feed(&mut publisher, "N17=clear\nN17\n");
+    let printed = run(&host, "sub signal.> --rewind 60s --count 2 --timeout 60s --interface lo");
+    assert_eq!(printed, (0, "signal.north N17=clear\nsignal.north N17 deleted\n".into()));
+}
+
+#[test]
+fn a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("shift");
+    let mut first = start(&host, "put signal.north N17=clear N19=danger --name box --follow --interface lo");
+    assert_eq!(run(&host, &format!("get signal.> --interface lo {PATIENT}")).0, 0);
+    let mut recorder = start(&host, &format!("record {} signal.> --interface lo", file.display()));
+    let recorded = |text, times| {
+        let has_it = |all: &String| all.ends_with('\n') && all.matches(text).count() >= times;
+        parse_lines(&eventually(text, || fs::read_to_string(&file).ok().filter(has_it)))
+    };
+    recorded("in_step", 1);
+    feed(&mut first, "N21=caution\n");
+    let before_crash = recorded("caution", 1).last().unwrap()["at_us"].as_u64().unwrap() + 1;
+    first.crash().unwrap();
+    let _second = start(&host, "put signal.north N19=danger N23=clear --name box --interface lo");
+    recorded("in_step", 2);
+    recorder.terminate().unwrap();
+    recorder.wait().unwrap();
+
+    let early = (format!("--from {before_crash}us --until {before_crash}us"), "N17=clear N19=danger N21=caution");
+    let late = ("--from 1h".to_owned(), "N19=danger N23=clear");
+    let lines = |state: &str| String::from_iter(state.split(' ').map(|entry| format!("signal.north {entry}\n")));
+    let replay = format!("replay {} --interface lo --speed max", file.display());
+    for (moment, state) in [&early, &late] {
+        assert_eq!(run(&host, &format!("{replay} {moment}")).1, lines(state));
+    }
+    for (moment, state) in [early, (String::new(), late.1), late] {
+        let _replay = start(&host, &format!("{replay} {moment} --onto training --hold"));
+        let get = format!("get signal.> --bus training --interface lo {PATIENT}");
+        eventually(state, || (run(&host, &get).1 == lines(state)).then_some(()));
+    }
+}
