@@ -4,7 +4,7 @@ BINDINGS := target/bindings
 PYTHON_BIN := $(BINDINGS)/python/bin
 PYTHON_SOURCES := $(addprefix bindings/,python/python python/tests python/examples tests/peers tests/desks)
 MAVEN := mvn --batch-mode --quiet --file bindings/java/pom.xml
-C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c) bindings/tests/peers/peer.c
+C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c bindings/tests/peers/*.c)
 
 # $(call install-wheel,PROFILE) builds the wheel, and installs it where the tests' Python finds it.
 define install-wheel

@@ -5,11 +5,13 @@ use pyo3::PyErr;
 use pyo3::exceptions::{PyOSError, PyValueError};
 
 pyo3::import_exception!(lineside, WindowFullError);
+pyo3::import_exception!(lineside, StateFullError);
 
 pub fn exception(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
         Error::Protocol(ProtocolError::WindowFull { .. }) => WindowFullError::new_err(message),
+        Error::Protocol(ProtocolError::StateFull { .. }) => StateFullError::new_err(message),
         Error::Io { cause, .. } => match cause.raw_os_error() {
             // Given a number, Python picks the subclass, such as PermissionError.
             Some(errno) => PyOSError::new_err((errno, message)),

@@ -108,7 +108,7 @@ fn epoch<'py>(events: &Bound<'py, PyModule>, source: Source<'_>) -> PyResult<Bou
     Ok(events.call_method1("Epoch", (source.epoch.0,))?.cast_into()?)
 }
 
-trait WithField<'py> {
+pub trait WithField<'py> {
     /// `object.__setattr__`, which is also how a frozen dataclass sets its own fields.
     fn with(self, name: &str, value: impl IntoPyObject<'py>) -> Self;
 }

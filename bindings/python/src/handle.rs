@@ -36,7 +36,7 @@ impl<T: Send> Handle<T> {
             return Err(PyRuntimeError::new_err("this was opened before a fork: open another in the child"));
         }
         MutexGuard::try_map(self.inner.lock_py_attached(py), Option::as_mut)
-            .map_err(|_| PyValueError::new_err("operation on a closed publisher or subscriber"))
+            .map_err(|_| PyValueError::new_err("operation on a closed publisher, subscriber, watcher or map"))
     }
 
     /// Makes a call that may take a while, and lets other Python threads run meanwhile.

@@ -7,7 +7,9 @@ mod events;
 mod handle;
 mod message;
 mod publisher;
+mod state;
 mod subscriber;
+mod updates;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -27,6 +29,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<message::Message>()?;
     module.add_class::<publisher::Publisher>()?;
     module.add_class::<subscriber::Subscriber>()?;
+    module.add_class::<state::Watcher>()?;
+    module.add_class::<state::LiveMap>()?;
     module.add_function(wrap_pyfunction!(handle::note_fork, module)?)
 }
 

@@ -39,11 +39,27 @@ impl Publisher {
 
     /// It keeps the interpreter lock, since getting that back would cost more than the copy.
     fn publish(&self, py: Python<'_>, topic: &str, payload: &Bound<'_, PyAny>) -> PyResult<u64> {
-        let payload = match payload.cast::<PyBytes>() {
-            Ok(bytes) => Cow::Borrowed(bytes.as_bytes()),
-            Err(_) => Cow::Owned(PyBuffer::<u8>::get(payload)?.to_vec(py)?),
-        };
+        let payload = bytes_of(payload)?;
         self.0.lock(py)?.publish(topic, &payload).map_err(exception)
+    }
+
+    fn declare_state(&self, py: Python<'_>, topic: &str) -> PyResult<()> {
+        self.0.call(py, |open| open.state_topic(topic).map(drop))
+    }
+
+    fn put(&self, py: Python<'_>, topic: &str, key: &str, value: &Bound<'_, PyAny>) -> PyResult<u64> {
+        let value = bytes_of(value)?;
+        let open = &mut *self.0.lock(py)?;
+        Ok(open.state_topic(topic).and_then(|id| open.publisher.put(id, key, &value)).map_err(exception)?.0)
+    }
+
+    fn delete(&self, py: Python<'_>, topic: &str, key: &str) -> PyResult<u64> {
+        let open = &mut *self.0.lock(py)?;
+        Ok(open.state_topic(topic).and_then(|id| open.publisher.delete(id, key)).map_err(exception)?.0)
+    }
+
+    fn mark_complete(&self, py: Python<'_>) -> PyResult<()> {
+        self.0.lock(py).map(|open| open.publisher.mark_complete())
     }
 
     fn flush(&self, py: Python<'_>) -> PyResult<()> {
@@ -72,7 +88,21 @@ impl Publisher {
     }
 }
 
+fn bytes_of<'a>(buffer: &'a Bound<'_, PyAny>) -> PyResult<Cow<'a, [u8]>> {
+    Ok(match buffer.cast::<PyBytes>() {
+        Ok(bytes) => Cow::Borrowed(bytes.as_bytes()),
+        Err(_) => Cow::Owned(PyBuffer::<u8>::get(buffer)?.to_vec(buffer.py())?),
+    })
+}
+
 impl Open {
+    fn state_topic(&mut self, topic: &str) -> lineside::Result<TopicId> {
+        match self.topics.get(topic) {
+            Some(&id) => Ok(id),
+            None => Ok(*self.topics.entry(topic.to_owned()).or_insert(self.publisher.declare_state(topic)?)),
+        }
+    }
+
     fn publish(&mut self, topic: &str, payload: &[u8]) -> lineside::Result<u64> {
         let id = match self.topics.get(topic) {
             Some(&id) => id,

@@ -3,7 +3,7 @@
  * Errors     A call returns LINESIDE_OK or a negative status, and lineside_last_error() then says why.
  *            NULL is refused with LINESIDE_BAD_ARGUMENT, except where a function allows it.
  * Ownership  The library copies what it is given. Each handle is released by its own _free or _close function.
- * Threads    Threads may share a publisher. A subscriber or a config belongs to one thread at a time.
+ * Threads    Threads may share a publisher or a map. A subscriber, a watcher or a config is for one thread at a time.
  *            A handle must not be used after fork(), nor while or after it is released.
  * Events     Define LINESIDE_ALL_EVENTS before including this, and pass over any kind of event that you do not know.
  *            Without it you get only the first seven kinds, and so are never told that you are behind or deaf.
@@ -15,6 +15,7 @@
 /* Generated from crates/lineside-c by `make header`. Do not edit. */
 
 #include <inttypes.h>
+#include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 
@@ -42,7 +43,7 @@ typedef enum lineside_status {
      */
     LINESIDE_BAD_SETTING = -2,
     /**
-     * The message is longer than LINESIDE_MAX_MESSAGE_BYTES.
+     * The message is longer than LINESIDE_MAX_MESSAGE_BYTES, or a value longer than the room for it.
      */
     LINESIDE_TOO_LARGE = -3,
     /**
@@ -57,6 +58,14 @@ typedef enum lineside_status {
      * A bug in the library. Release the handle.
      */
     LINESIDE_INTERNAL_ERROR = -6,
+    /**
+     * The publisher's state would outgrow `state_bytes`. Nothing has changed.
+     */
+    LINESIDE_STATE_FULL = -7,
+    /**
+     * The key has no value.
+     */
+    LINESIDE_NOT_FOUND = -8,
 } lineside_status;
 
 /**
@@ -80,6 +89,11 @@ typedef enum lineside_freshness {
 typedef struct lineside_config lineside_config;
 
 /**
+ * The present state of the topics that it watches, kept up by a thread of its own. Threads and handlers may share it.
+ */
+typedef struct lineside_map lineside_map;
+
+/**
  * A publisher, with a background thread that sends heartbeats and repairs.
  */
 typedef struct lineside_publisher lineside_publisher;
@@ -90,14 +104,28 @@ typedef struct lineside_publisher lineside_publisher;
 typedef struct lineside_subscriber lineside_subscriber;
 
 /**
- * What an event says. Kinds after the seventh, to which later versions add, need LINESIDE_ALL_EVENTS.
+ * Gives the present state of the topics that it watches, then every change. It receives only while it is polled.
  */
-typedef uint32_t lineside_event_kind;
+typedef struct lineside_watcher lineside_watcher;
 
 /**
- * Why messages were lost, or why a subscriber is deaf. Later versions add causes.
+ * How far a watch can be trusted at this moment.
  */
-typedef uint32_t lineside_cause;
+typedef struct lineside_watch_status {
+    /**
+     * As between LINESIDE_SYNCED and LINESIDE_UNSYNCED.
+     */
+    bool is_complete;
+    /**
+     * No stream of it lags by `behind_after` or more.
+     */
+    bool is_fresh;
+    uint64_t lag_ns;
+    /**
+     * The publishers that keep it from being complete, with spaces between. It ends in a zero, and may be cut short.
+     */
+    char waiting_for[256];
+} lineside_watch_status;
 
 /**
  * UTF-8 text. It does NOT end in a zero: print it with "%.*s".
@@ -106,6 +134,65 @@ typedef struct lineside_text {
     const char *data;
     size_t size;
 } lineside_text;
+
+/**
+ * One publisher's value for a key.
+ */
+typedef struct lineside_entry {
+    struct lineside_text publisher;
+    struct lineside_text topic;
+    struct lineside_text key;
+    const uint8_t *value;
+    size_t value_size;
+    /**
+     * Its stream is in step and fresh.
+     */
+    bool is_live;
+} lineside_entry;
+
+/**
+ * The entry, and what it points to, last until the handler returns.
+ */
+typedef void (*lineside_entry_handler)(void *context, const struct lineside_entry *entry);
+
+/**
+ * What an update says. Later versions add kinds, so pass over any that you do not know.
+ */
+typedef uint32_t lineside_update_kind;
+
+/**
+ * Why messages were lost, or why a subscriber is deaf. Later versions add causes.
+ */
+typedef uint32_t lineside_cause;
+
+/**
+ * The next thing to do to a picture of the state. File keys under `publisher` and `topic`, not under `epoch`: after a
+ * restart you are told only the differences. Fields that do not apply are zero or empty; no pointer is NULL.
+ */
+typedef struct lineside_update {
+    lineside_update_kind kind;
+    lineside_cause cause;
+    uint64_t watch_id;
+    struct lineside_text publisher;
+    uint64_t epoch;
+    struct lineside_text topic;
+    struct lineside_text key;
+    const uint8_t *value;
+    size_t value_size;
+    uint64_t seq;
+    const struct lineside_text *publishers;
+    size_t publisher_count;
+} lineside_update;
+
+/**
+ * The update, and what it points to, last until the handler returns.
+ */
+typedef void (*lineside_update_handler)(void *context, const struct lineside_update *update);
+
+/**
+ * What an event says. Kinds after the seventh, to which later versions add, need LINESIDE_ALL_EVENTS.
+ */
+typedef uint32_t lineside_event_kind;
 
 /**
  * A message or a notice. Fields that do not apply are zero or empty; no pointer is NULL. Later versions
@@ -271,6 +358,51 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  */
 #define LINESIDE_CAUSE_OTHER_KEY 4
 
+/**
+ * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
+ */
+#define LINESIDE_PUT 1
+
+/**
+ * `key` is gone. `seq` is as for a put.
+ */
+#define LINESIDE_DELETE 2
+
+/**
+ * The stream's updates add up to exactly what its publisher had after change `seq`. Each numbered one keeps it so.
+ */
+#define LINESIDE_IN_STEP 3
+
+/**
+ * Changes were missed, for the reason in `cause`. The differences will follow, and then LINESIDE_IN_STEP.
+ */
+#define LINESIDE_OUT_OF_DATE 4
+
+/**
+ * The stream is no more, and its keys have been deleted.
+ */
+#define LINESIDE_REMOVED 5
+
+/**
+ * The stream cannot be shown to be within `behind_after` of the present.
+ */
+#define LINESIDE_STALE 6
+
+/**
+ * It can again. Every stream begins so.
+ */
+#define LINESIDE_FRESH 7
+
+/**
+ * Every stream of the watch is in step, and `publishers` are all that it covers.
+ */
+#define LINESIDE_SYNCED 8
+
+/**
+ * That no longer holds.
+ */
+#define LINESIDE_UNSYNCED 9
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -279,6 +411,73 @@ extern "C" {
  * The library's version, such as "0.1.0".
  */
 const char *lineside_version(void);
+
+/**
+ * Joins the bus, and starts the thread. A NULL `config` stands for lineside_config_load(NULL, ...).
+ */
+enum lineside_status lineside_map_open(const struct lineside_config *config, struct lineside_map **map);
+
+/**
+ * As lineside_watch().
+ */
+enum lineside_status lineside_map_watch(const struct lineside_map *map,
+                                        const char *pattern,
+                                        const char *const *expected,
+                                        size_t expected_count,
+                                        uint64_t *watch_id);
+
+/**
+ * As lineside_unwatch().
+ */
+enum lineside_status lineside_map_unwatch(const struct lineside_map *map, uint64_t watch_id);
+
+/**
+ * As lineside_watcher_forget().
+ */
+enum lineside_status lineside_map_forget(const struct lineside_map *map, const char *publisher);
+
+/**
+ * Says whether a watch is complete and fresh, after waiting up to `timeout_ns` for it to be complete (for ever, if
+ * that is negative). A signal does not end the wait.
+ */
+enum lineside_status lineside_map_status(const struct lineside_map *map,
+                                         uint64_t watch_id,
+                                         int64_t timeout_ns,
+                                         struct lineside_watch_status *status);
+
+/**
+ * Copies a key's value, and sets `size`. It gives LINESIDE_NOT_FOUND if the map has none, and LINESIDE_TOO_LARGE if
+ * `size` is over `capacity`. Of several publishers' values it is the first, by name, that is live, or else the first.
+ */
+enum lineside_status lineside_map_get(const struct lineside_map *map,
+                                      const char *topic,
+                                      const char *key,
+                                      void *value,
+                                      size_t capacity,
+                                      size_t *size,
+                                      bool *is_live);
+
+/**
+ * Calls `handler` with every value on the watched topics that match, all from one moment.
+ */
+enum lineside_status lineside_map_entries(const struct lineside_map *map,
+                                          const char *pattern,
+                                          lineside_entry_handler handler,
+                                          void *context);
+
+/**
+ * Calls `handler` with what has changed since the last call, and only the latest value of each key, so that a slow
+ * screen stays current. It waits for any as lineside_map_status() does. The picture is exact at LINESIDE_IN_STEP.
+ */
+enum lineside_status lineside_map_changes(const struct lineside_map *map,
+                                          int64_t timeout_ns,
+                                          lineside_update_handler handler,
+                                          void *context);
+
+/**
+ * Leaves the bus and releases the map. NULL is allowed.
+ */
+void lineside_map_close(struct lineside_map *map);
 
 /**
  * Reads a TOML file and then the LINESIDE_* variables. If `path` is NULL, the file is the one named by
@@ -347,6 +546,38 @@ enum lineside_status lineside_publish_batch(const struct lineside_publisher *pub
                                             const struct lineside_outgoing *messages,
                                             size_t count,
                                             size_t *accepted);
+
+/**
+ * Declares a topic that keeps state: the last value of each key, for desks that start later. No watcher is given any
+ * of this publisher's state until lineside_mark_complete().
+ */
+enum lineside_status lineside_declare_state(const struct lineside_publisher *publisher,
+                                            const char *topic,
+                                            uint32_t *topic_id);
+
+/**
+ * Gives a key of 1 to 255 bytes a value. It never waits for a subscriber, and if it fails, nothing has changed.
+ * `seq` may be NULL, and so may an empty value.
+ */
+enum lineside_status lineside_put(const struct lineside_publisher *publisher,
+                                  uint32_t topic_id,
+                                  const char *key,
+                                  const void *value,
+                                  size_t value_size,
+                                  uint64_t *seq);
+
+/**
+ * Deletes a key, whether or not it has a value. `seq` may be NULL.
+ */
+enum lineside_status lineside_delete(const struct lineside_publisher *publisher,
+                                     uint32_t topic_id,
+                                     const char *key,
+                                     uint64_t *seq);
+
+/**
+ * Says that what has been put so far is the whole state. Call it once, and at once if there is nothing to load.
+ */
+enum lineside_status lineside_mark_complete(const struct lineside_publisher *publisher);
 
 /**
  * Sends what has been published, from this thread, without waiting for fuller packets. It is never needed, but at
@@ -449,6 +680,57 @@ void lineside_subscriber_close(struct lineside_subscriber *subscriber);
  * When this returns, the previous handler is no longer running.
  */
 void lineside_on_warning(lineside_warning_handler handler, void *context);
+
+/**
+ * Joins the bus. A NULL `config` stands for lineside_config_load(NULL, ...).
+ */
+enum lineside_status lineside_watcher_open(const struct lineside_config *config, struct lineside_watcher **watcher);
+
+/**
+ * Watches the topics that match and keep state. The watch is not complete while an `expected` publisher is unheard:
+ * nothing else can tell of one that died before you started. `watch_id` may be NULL, and so may an empty `expected`.
+ */
+enum lineside_status lineside_watch(struct lineside_watcher *watcher,
+                                    const char *pattern,
+                                    const char *const *expected,
+                                    size_t expected_count,
+                                    uint64_t *watch_id);
+
+/**
+ * Ends a watch. Nothing more is told of it.
+ */
+enum lineside_status lineside_unwatch(struct lineside_watcher *watcher, uint64_t watch_id);
+
+/**
+ * Deletes the keys of a publisher that has closed or is silent, so that watches can be complete without it.
+ */
+enum lineside_status lineside_watcher_forget(struct lineside_watcher *watcher, const char *publisher);
+
+/**
+ * Calls `handler` with each of the next updates, waiting up to `timeout_ns` for the first (for ever, if it is
+ * negative). There are none if the time ran out or a signal arrived. The handler must not use this watcher.
+ */
+enum lineside_status lineside_watcher_poll(struct lineside_watcher *watcher,
+                                           int64_t timeout_ns,
+                                           lineside_update_handler handler,
+                                           void *context);
+
+/**
+ * Says whether a watch is complete and fresh. That may be ahead of the updates that have been polled.
+ */
+enum lineside_status lineside_watcher_status(const struct lineside_watcher *watcher,
+                                             uint64_t watch_id,
+                                             struct lineside_watch_status *status);
+
+/**
+ * As lineside_subscriber_fd().
+ */
+enum lineside_status lineside_watcher_fd(const struct lineside_watcher *watcher, int *fd);
+
+/**
+ * Leaves the bus and releases the watcher. NULL is allowed.
+ */
+void lineside_watcher_close(struct lineside_watcher *watcher);
 
 #ifdef __cplusplus
 }  // extern "C"

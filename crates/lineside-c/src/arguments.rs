@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
+use std::time::Duration;
 
 use crate::status::Failure;
 
@@ -21,6 +22,25 @@ pub(crate) unsafe fn text<'a>(name: &str, pointer: *const c_char) -> Result<&'a 
     required(name, (!pointer.is_null()).then_some(()))?;
     // SAFETY: it is not null, and the caller vouches for the rest.
     unsafe { CStr::from_ptr(pointer) }.to_str().map_err(|_| Failure::bad_argument(format!("`{name}` is not UTF-8")))
+}
+
+/// `pointer` must be null, or point to `count` strings, each as for [`text`].
+pub(crate) unsafe fn texts<'a>(
+    name: &str,
+    pointer: *const *const c_char,
+    count: usize,
+) -> Result<Vec<&'a str>, Failure> {
+    // SAFETY: the caller vouches for it.
+    unsafe { array(name, pointer, count)?.iter().map(|&it| text(&format!("{name}[]"), it)).collect() }
+}
+
+/// A negative timeout is for ever.
+pub(crate) fn timeout(nanos: i64) -> Duration {
+    u64::try_from(nanos).map_or(Duration::MAX, Duration::from_nanos)
+}
+
+pub(crate) fn watch_exists<T>(id: u64, found: Option<T>) -> Result<T, Failure> {
+    found.ok_or_else(|| Failure::bad_argument(format!("no watch has id {id}")))
 }
 
 /// `pointer` must be null, or point to `count` values that outlive the result.

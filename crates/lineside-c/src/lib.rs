@@ -4,6 +4,7 @@
 #![allow(clippy::missing_safety_doc, reason = "one contract, stated above, covers every function")]
 
 mod arguments;
+mod map;
 
 // Public so that the audit can call the C functions from Rust (crates/lineside-audit/c-api).
 #[doc(hidden)]
@@ -18,7 +19,9 @@ pub mod publisher;
 pub mod status;
 #[doc(hidden)]
 pub mod subscriber;
+mod update;
 mod warnings;
+mod watcher;
 
 use std::ffi::c_char;
 

@@ -116,6 +116,63 @@ pub unsafe extern "C" fn lineside_publish_batch(
     status
 }
 
+/// Declares a topic that keeps state: the last value of each key, for desks that start later. No watcher is given any
+/// of this publisher's state until lineside_mark_complete().
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_declare_state(
+    publisher: Option<&Publisher>,
+    topic: *const c_char,
+    topic_id: Option<&mut MaybeUninit<u32>>,
+) -> Status {
+    guard(|| {
+        let (publisher, topic_id) = (required("publisher", publisher)?, required("topic_id", topic_id)?);
+        // SAFETY: the header's contract.
+        topic_id.write(publisher.0.declare_state(unsafe { text("topic", topic) }?)?.0);
+        Ok(())
+    })
+}
+
+/// Gives a key of 1 to 255 bytes a value. It never waits for a subscriber, and if it fails, nothing has changed.
+/// `seq` may be NULL, and so may an empty value.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_put(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    key: *const c_char,
+    value: *const c_void,
+    value_size: usize,
+    seq: Option<&mut MaybeUninit<u64>>,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let (key, value) = unsafe { (text("key", key)?, array("value", value.cast(), value_size)?) };
+        give(seq, required("publisher", publisher)?.0.put(TopicId(topic_id), key, value)?.0);
+        Ok(())
+    })
+}
+
+/// Deletes a key, whether or not it has a value. `seq` may be NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_delete(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    key: *const c_char,
+    seq: Option<&mut MaybeUninit<u64>>,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let key = unsafe { text("key", key) }?;
+        give(seq, required("publisher", publisher)?.0.delete(TopicId(topic_id), key)?.0);
+        Ok(())
+    })
+}
+
+/// Says that what has been put so far is the whole state. Call it once, and at once if there is nothing to load.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_mark_complete(publisher: Option<&Publisher>) -> Status {
+    guard(|| required("publisher", publisher).map(|publisher| publisher.0.mark_complete()))
+}
+
 /// Sends what has been published, from this thread, without waiting for fuller packets. It is never needed, but at
 /// the end of a burst it saves a little latency.
 #[unsafe(no_mangle)]

@@ -16,7 +16,7 @@ pub enum Status {
     LINESIDE_BAD_ARGUMENT = -1,
     /// A setting is unknown or has a bad value, its file cannot be read, or the interface does not exist.
     LINESIDE_BAD_SETTING = -2,
-    /// The message is longer than LINESIDE_MAX_MESSAGE_BYTES.
+    /// The message is longer than LINESIDE_MAX_MESSAGE_BYTES, or a value longer than the room for it.
     LINESIDE_TOO_LARGE = -3,
     /// The window has reached `window_bytes`. There will be room again as old messages leave it.
     LINESIDE_WINDOW_FULL = -4,
@@ -24,12 +24,20 @@ pub enum Status {
     LINESIDE_SYSTEM_ERROR = -5,
     /// A bug in the library. Release the handle.
     LINESIDE_INTERNAL_ERROR = -6,
+    /// The publisher's state would outgrow `state_bytes`. Nothing has changed.
+    LINESIDE_STATE_FULL = -7,
+    /// The key has no value.
+    LINESIDE_NOT_FOUND = -8,
 }
 
 /// A status other than success, with its explanation.
 pub(crate) struct Failure(Status, String);
 
 impl Failure {
+    pub(crate) fn new(status: Status, message: String) -> Self {
+        Self(status, message)
+    }
+
     pub(crate) fn bad_argument(message: impl Into<String>) -> Self {
         Self(Status::LINESIDE_BAD_ARGUMENT, message.into())
     }
@@ -40,6 +48,7 @@ impl From<Error> for Failure {
         let status = match error {
             Error::Protocol(ProtocolError::MessageTooLarge { .. }) => Status::LINESIDE_TOO_LARGE,
             Error::Protocol(ProtocolError::WindowFull { .. }) => Status::LINESIDE_WINDOW_FULL,
+            Error::Protocol(ProtocolError::StateFull { .. }) => Status::LINESIDE_STATE_FULL,
             Error::Protocol(ProtocolError::BadSetting { .. }) => Status::LINESIDE_BAD_SETTING,
             Error::Protocol(_) => Status::LINESIDE_BAD_ARGUMENT,
             Error::Io { .. } => Status::LINESIDE_SYSTEM_ERROR,

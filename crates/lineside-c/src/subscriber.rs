@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bus::{Moment, SubscriptionId};
 
-use crate::arguments::{give, required, room, text};
+use crate::arguments::{give, required, room, text, timeout};
 use crate::config::{self, Config};
 use crate::counters::{self, Counter};
 use crate::event::{Event, EventKind, FIRST_EVENT_SIZE, LINESIDE_NAME_CONFLICT, nanos};
@@ -120,8 +120,7 @@ unsafe fn poll(
         return Err(Failure::bad_argument("`capacity` is 0"));
     }
     let subscriber = &mut required("subscriber", subscriber)?.0;
-    let (mut since, mut timeout) =
-        (Moment::now(), u64::try_from(timeout_ns).map_or(Duration::MAX, Duration::from_nanos));
+    let (mut since, mut timeout) = (Moment::now(), timeout(timeout_ns));
     loop {
         let batch = subscriber.poll_at_most(capacity, timeout)?;
         let (now, is_empty) = (Moment::now(), batch.is_empty());

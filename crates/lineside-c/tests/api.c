@@ -181,6 +181,46 @@ static void counters_have_names(lineside_subscriber *subscriber) {
 
 static void note_loopback_warning(void *seen, const char *warning) { *(int *)seen |= !!strstr(warning, "no network"); }
 
+static void state_refuses_what_it_cannot_do(void) {
+    lineside_config *config;
+    lineside_publisher *publisher;
+    lineside_map *map;
+    lineside_watch_status status;
+    const char *expected[] = {"box", "dead-box"};
+    char value[2000] = "clear";
+    uint32_t topic;
+    uint64_t watch;
+    size_t size;
+    bool is_live;
+    OK(lineside_config_load(NULL, &config));
+    OK(lineside_config_set(config, "state_bytes", "1KiB"));
+    OK(lineside_publisher_open(config, "box", &publisher));
+    lineside_config_free(config);
+    OK(lineside_declare_state(publisher, "state.north", &topic));
+    OK(lineside_put(publisher, topic, "N17", value, 5, NULL));
+    CHECK(lineside_put(publisher, topic, "N17", value, sizeof value, NULL) == LINESIDE_STATE_FULL);
+    REFUSED(lineside_put(publisher, topic, "", NULL, 0, NULL));
+    REFUSED(lineside_delete(publisher, topic, NULL, NULL));
+    REFUSED(lineside_publish(publisher, topic, "x", 1, NULL));
+    OK(lineside_mark_complete(publisher));
+
+    OK(lineside_map_open(NULL, &map));
+    OK(lineside_map_watch(map, "state.>", expected, 1, &watch));
+    OK(lineside_map_status(map, watch, -1, &status));
+    CHECK(lineside_map_get(map, "state.north", "N17", value, 4, &size, &is_live) == LINESIDE_TOO_LARGE && size == 5);
+    CHECK(lineside_map_get(map, "state.north", "N19", NULL, 0, &size, &is_live) == LINESIDE_NOT_FOUND);
+    OK(lineside_map_unwatch(map, watch));
+    REFUSED(lineside_map_status(map, watch, -1, &status));
+    OK(lineside_map_watch(map, "state.>", expected, 2, &watch));
+    OK(lineside_map_status(map, watch, 0, &status));
+    CHECK(!status.is_complete && strstr(status.waiting_for, "dead-box"));
+    REFUSED(lineside_map_watch(map, "state.>", NULL, 1, NULL));
+    REFUSED(lineside_map_changes(map, 0, NULL, NULL));
+    REFUSED(lineside_watcher_poll(NULL, 0, NULL, NULL));
+    lineside_map_close(map);
+    lineside_publisher_close(publisher);
+}
+
 int main(void) {
     lineside_config *config;
     lineside_publisher *publisher;
@@ -207,5 +247,6 @@ int main(void) {
     lineside_publisher_close(publisher);
     CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);
     lineside_subscriber_close(subscriber);
+    state_refuses_what_it_cannot_do();
     printf("C API %s: %d checks passed\n", lineside_version(), checks);
 }

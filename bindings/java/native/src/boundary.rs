@@ -65,6 +65,7 @@ impl<T: Default> ErrorPolicy<T, Failure> for Throw {
         };
         let class = match error {
             Error::Protocol(ProtocolError::WindowFull { .. }) => jni_str!("org/lineside/WindowFullException"),
+            Error::Protocol(ProtocolError::StateFull { .. }) => jni_str!("org/lineside/StateFullException"),
             Error::Io { .. } => jni_str!("java/io/IOException"),
             _ => jni_str!("java/lang/IllegalArgumentException"),
         };

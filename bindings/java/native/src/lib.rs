@@ -3,6 +3,7 @@
 mod batch;
 mod boundary;
 mod publisher;
+mod state;
 mod subscriber;
 
 use std::ffi::c_void;

@@ -62,6 +62,40 @@ extern "system" fn publish(
     })
 }
 
+#[unsafe(export_name = "Java_org_lineside_Native_declareState")]
+extern "system" fn declare_state(env: EnvUnowned, _: JClass, mut open: Handle<Open>, topic: JString) -> jint {
+    guard(env, |env| Ok(open.get().publisher.declare_state(&topic.try_to_string(env)?)?.0 as jint))
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_change")]
+extern "system" fn change(
+    env: EnvUnowned,
+    _: JClass,
+    mut open: Handle<Open>,
+    topic: jint,
+    key: JString,
+    value: JByteArray,
+) -> jlong {
+    let Open { publisher, payload } = open.get();
+    guard(env, |env| {
+        let (topic, key) = (TopicId(topic as u32), key.try_to_string(env)?);
+        if value.is_null() {
+            return Ok(publisher.delete(topic, &key)?.0 as jlong);
+        }
+        payload.resize(value.len(env)?, 0);
+        value.get_region(env, 0, bytemuck::cast_slice_mut(payload))?;
+        Ok(publisher.put(topic, &key, payload)?.0 as jlong)
+    })
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_markComplete")]
+extern "system" fn mark_complete(env: EnvUnowned, _: JClass, mut open: Handle<Open>) {
+    guard(env, |_| {
+        open.get().publisher.mark_complete();
+        Ok(())
+    });
+}
+
 #[unsafe(export_name = "Java_org_lineside_Native_flush")]
 extern "system" fn flush(env: EnvUnowned, _: JClass, mut open: Handle<Open>) {
     guard(env, |_| {

@@ -1,7 +1,8 @@
 """A publish/subscribe bus on reliable IP multicast, with no broker and nothing to start first.
 
-Open a `Publisher` or a `Subscriber`. Both read their settings from the file `config` (by default $LINESIDE_CONFIG, or
-/etc/lineside.toml if it exists), then from the LINESIDE_* variables, then from their keywords, such as `window="30s"`.
+Open a `Publisher` or a `Subscriber`, or for keyed state a `LiveMap` or a `Watcher`. All read their settings from the
+file `config` (by default $LINESIDE_CONFIG, or /etc/lineside.toml if it exists), then from the LINESIDE_* variables,
+then from their keywords, such as `window="30s"`.
 
 A bad topic, name or setting raises ValueError, and a failed system call OSError. Lost messages are not errors: they
 are events. Warnings, such as a socket buffer that is too small, go to standard error.
@@ -11,7 +12,8 @@ import os
 
 from . import _native
 from ._native import MAX_MESSAGE_BYTES
-from ._publisher import Publisher, WindowFullError
+from ._publisher import Publisher, StateFullError, WindowFullError
+from ._state import Entry, LiveMap, Status, Watcher
 from ._subscriber import Freshness, Subscriber
 from .events import (
     Back,
@@ -33,6 +35,7 @@ from .events import (
     Silent,
     Unicast,
 )
+from .updates import Delete, Fresh, InStep, OutOfDate, Put, Removed, Stale, StreamUpdate, Synced, Unsynced, Update
 
 __version__ = _native.VERSION
 __all__ = [
@@ -42,22 +45,38 @@ __all__ = [
     "Closed",
     "Current",
     "Deaf",
+    "Delete",
+    "Entry",
     "Epoch",
     "Event",
+    "Fresh",
     "Freshness",
     "Hearing",
+    "InStep",
+    "LiveMap",
     "Loss",
     "Message",
     "Multicast",
     "NameConflict",
     "NewEpoch",
     "Notice",
+    "OutOfDate",
     "OverBudget",
     "Publisher",
     "PublisherNotice",
+    "Put",
+    "Removed",
     "Silent",
+    "Stale",
+    "StateFullError",
+    "Status",
+    "StreamUpdate",
     "Subscriber",
+    "Synced",
     "Unicast",
+    "Unsynced",
+    "Update",
+    "Watcher",
     "WindowFullError",
 ]
 

@@ -12,6 +12,10 @@ class WindowFullError(BufferError):
     """The window has reached `window_bytes`. There will be room again as old messages leave it."""
 
 
+class StateFullError(BufferError):
+    """The publisher's state would outgrow `state_bytes`. Nothing has changed."""
+
+
 class Publisher:
     """Publishes messages, and keeps them repairable for the length of its window.
 
@@ -39,6 +43,29 @@ class Publisher:
             WindowFullError: there is no room for it yet.
         """
         return self._native.publish(topic, payload)
+
+    def declare_state(self, topic: str) -> None:
+        """Declares a topic that keeps state. `put` does so too, so this is only for one that may stay empty."""
+        self._native.declare_state(topic)
+
+    def put(self, topic: str, key: str, value: bytes | bytearray | memoryview) -> int:
+        """Gives a key a value, which is kept for desks that start later, and returns the change's number.
+
+        No desk is given any of this publisher's state until `mark_complete`. Like `publish`, it never waits.
+
+        Raises:
+            ValueError: as for `publish`, or the key is not 1 to 255 bytes, or the topic was used without state.
+            StateFullError, WindowFullError: there is no room for it, and nothing has changed.
+        """
+        return self._native.put(topic, key, value)
+
+    def delete(self, topic: str, key: str) -> int:
+        """Deletes a key, whether or not it has a value, and returns the change's number."""
+        return self._native.delete(topic, key)
+
+    def mark_complete(self) -> None:
+        """Says that what has been put so far is the whole state. Call it once, at once if there is nothing to load."""
+        self._native.mark_complete()
 
     def flush(self) -> None:
         """Sends what has been published. It is never needed, but at the end of a burst it saves a little latency."""

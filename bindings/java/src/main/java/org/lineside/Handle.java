@@ -66,7 +66,7 @@ final class Handle {
         private static final long serialVersionUID = 1;
 
         ClosedException() {
-            super("this publisher or subscriber is closed");
+            super("this publisher, subscriber, watcher or map is closed");
         }
     }
 }

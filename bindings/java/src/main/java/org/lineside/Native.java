@@ -30,6 +30,13 @@ final class Native {
 
     static native long publish(long publisher, int topic, byte[] bytes, int offset, int length);
 
+    static native int declareState(long publisher, String topic);
+
+    /** A null value deletes the key. */
+    static native long change(long publisher, int topic, String key, byte[] value);
+
+    static native void markComplete(long publisher);
+
     static native void flush(long publisher);
 
     static native long epoch(long publisher);
@@ -58,6 +65,23 @@ final class Native {
     static native String subscriberCounters(long subscriber);
 
     static native void closeSubscriber(long subscriber);
+
+    static native long openWatching(boolean isMap, String file, String[] settings) throws IOException;
+
+    static native long watch(long watching, String pattern, String[] expected);
+
+    static native boolean unwatch(long watching, long watch);
+
+    static native void forget(long watching, String publisher);
+
+    static native byte[] status(long watching, long watch);
+
+    /** With a null key, the topic is a pattern. */
+    static native byte[] entries(long map, String topic, String key);
+
+    static native byte[] updates(long watching, long timeoutNanos) throws IOException;
+
+    static native void closeWatching(long watching);
 
     static Map<String, Long> parseCounters(String text) {
         Map<String, Long> counters = new TreeMap<>();

@@ -78,6 +78,26 @@ public final class Publisher implements AutoCloseable {
         return IntStream.range(0, ids.length).mapToObj(index -> new Topic(this, names[index], ids[index])).toList();
     }
 
+    /**
+     * {@return a topic that keeps state} No desk is given any of this publisher's state until {@link #markComplete}.
+     *
+     * @param topic dotted tokens, such as {@code "signal.north"}
+     */
+    public StateTopic declareState(String topic) {
+        Objects.requireNonNull(topic);
+        return new StateTopic(this, topic, handle.call(address -> Native.declareState(address, topic)));
+    }
+
+    /** Says that what has been put so far is the whole state. Call it once, and at once if there is nothing to load. */
+    public void markComplete() {
+        long address = handle.acquire();
+        try {
+            Native.markComplete(address);
+        } finally {
+            handle.release();
+        }
+    }
+
     /** Sends what has been published. It is never needed, but at the end of a burst it saves a little latency. */
     public void flush() {
         long address = handle.acquire();
@@ -114,6 +134,17 @@ public final class Publisher implements AutoCloseable {
         long address = handle.acquire();
         try {
             return Native.publish(address, topic, bytes, offset, length);
+        } finally {
+            handle.release();
+        }
+    }
+
+    /** A null value deletes the key. */
+    long change(int topic, String key, byte[] value) {
+        requireFits(value == null ? 0 : value.length);
+        long address = handle.acquire();
+        try {
+            return Native.change(address, topic, key, value);
         } finally {
             handle.release();
         }

@@ -1,0 +1,20 @@
+package org.lineside;
+
+import java.nio.ByteBuffer;
+
+/**
+ * One publisher's value for a key, as it was when it was looked up.
+ *
+ * @param publisher whose it is
+ * @param topic its topic
+ * @param key its key
+ * @param value the last value known
+ * @param isLive whether its stream was in step and fresh
+ */
+public record Entry(String publisher, String topic, String key, ByteBuffer value, boolean isLive) {
+    /** {@return a new read-only view of the value} */
+    @Override
+    public ByteBuffer value() {
+        return value.asReadOnlyBuffer();
+    }
+}

@@ -1,0 +1,53 @@
+package org.lineside;
+
+import java.util.Objects;
+
+/**
+ * A topic of which its {@link Publisher} keeps the last value of each key, for desks that start later.
+ *
+ * <p>A change never waits for a subscriber or for the network. It throws {@link IllegalArgumentException} for a key
+ * that is not 1 to 255 bytes of UTF-8 or a value that is too long, and {@link StateFullException} or
+ * {@link WindowFullException} if there is no room. A refused change changes nothing.
+ */
+public final class StateTopic {
+    private final Publisher publisher;
+    private final String name;
+    private final int id;
+
+    StateTopic(Publisher publisher, String name, int id) {
+        this.publisher = publisher;
+        this.name = name;
+        this.id = id;
+    }
+
+    /** {@return the name that it was declared with} */
+    public String name() {
+        return name;
+    }
+
+    /**
+     * Gives a key a value.
+     *
+     * @param key any text
+     * @param value which is copied, and may be empty
+     * @return the change's number, from 1
+     */
+    public long put(String key, byte[] value) {
+        return publisher.change(id, Objects.requireNonNull(key), Objects.requireNonNull(value));
+    }
+
+    /**
+     * Deletes a key.
+     *
+     * @param key which need not have a value
+     * @return the change's number
+     */
+    public long delete(String key) {
+        return publisher.change(id, Objects.requireNonNull(key), null);
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,100 @@
+package org.lineside;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * The next thing to do to a picture of keyed state. Updates are values and may be kept.
+ *
+ * <p>Later versions add kinds, so pass over any that you do not know. That is why this type is not sealed.
+ */
+public interface Update {
+    /**
+     * Which watch an update is for, and which stream it is about. File keys under {@code publisher} and {@code topic},
+     * and not under {@code epoch}: after a restart only the differences are told.
+     *
+     * @param watch watches that overlap are each told everything
+     * @param publisher the publisher's name
+     * @param epoch the life of it that the values are from
+     * @param topic the topic's name
+     */
+    record Origin(long watch, String publisher, Epoch epoch, String topic) {}
+
+    /**
+     * A key has this value.
+     *
+     * @param origin its stream
+     * @param key the key
+     * @param value the value
+     * @param seq the change's number, or empty if this is one step of several to a whole state
+     */
+    record Put(Origin origin, String key, ByteBuffer value, OptionalLong seq) implements Update {
+        /** {@return a new read-only view of the value} */
+        @Override
+        public ByteBuffer value() {
+            return value.asReadOnlyBuffer();
+        }
+    }
+
+    /**
+     * A key is gone.
+     *
+     * @param origin its stream
+     * @param key the key
+     * @param seq as for a put
+     */
+    record Delete(Origin origin, String key, OptionalLong seq) implements Update {}
+
+    /**
+     * The updates so far add up to exactly what the publisher had, and each numbered one keeps it so.
+     *
+     * @param origin the stream
+     * @param seq after which change it had that
+     */
+    record InStep(Origin origin, long seq) implements Update {}
+
+    /**
+     * Changes have been missed. The keys keep their last values, until the differences are told and then {@link InStep}.
+     *
+     * @param origin the stream
+     * @param cause whether they left the window, or the epoch ended
+     */
+    record OutOfDate(Origin origin, Event.Cause cause) implements Update {}
+
+    /**
+     * A stream is no more, and its keys have been deleted: its publisher came back without it, or was forgotten.
+     *
+     * @param origin the stream
+     */
+    record Removed(Origin origin) implements Update {}
+
+    /**
+     * A stream cannot be shown to be within {@code behind_after} of the present. It overtakes other updates.
+     *
+     * @param origin the stream
+     */
+    record Stale(Origin origin) implements Update {}
+
+    /**
+     * A stream is no longer stale. Every stream begins so.
+     *
+     * @param origin the stream
+     */
+    record Fresh(Origin origin) implements Update {}
+
+    /**
+     * Every stream of a watch is in step. It is told again if the publishers change.
+     *
+     * @param watch the watch
+     * @param publishers all that it covers, which may be none
+     */
+    record Synced(long watch, List<String> publishers) implements Update {}
+
+    /**
+     * A watch is no longer complete.
+     *
+     * @param watch the watch
+     */
+    record Unsynced(long watch) implements Update {}
+}

@@ -1,0 +1,104 @@
+package org.lineside;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * Gives the present state of the topics that it watches, then {@link Update.Synced}, then every change.
+ *
+ * <p>Like a {@link Subscriber} it receives only while it is polled, by one thread at a time. To look things up, or to
+ * skip values that are already overwritten, use a {@link LiveMap}.
+ */
+public final class Watcher extends Watching {
+    /** A long wait is made of short ones, between which other threads may watch, close or interrupt. */
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final AtomicBoolean isPolling = new AtomicBoolean();
+    private final Queue<Update> received = new ArrayDeque<>();
+
+    private Watcher(Config config) throws IOException {
+        super(false, config);
+    }
+
+    /**
+     * {@return a watcher that has joined the bus, with the {@linkplain Config#usual usual settings}}
+     *
+     * @throws IOException if the sockets cannot be set up
+     */
+    public static Watcher open() throws IOException {
+        return open(Config.usual());
+    }
+
+    /**
+     * {@return a watcher that has joined the bus}
+     *
+     * @param config the settings
+     * @throws IOException if the sockets cannot be set up
+     */
+    public static Watcher open(Config config) throws IOException {
+        return new Watcher(config);
+    }
+
+    /**
+     * Gives the next batch of updates to a handler, on this thread.
+     *
+     * <p>If the handler throws, that update counts as handled, and the next poll begins with the one after it.
+     *
+     * @param timeout how long to wait for the first update
+     * @param handler takes each update, and may keep it
+     * @return how many there were: 0 if the time ran out, and -1 if the watcher has been closed
+     * @throws IOException if the sockets fail
+     * @throws InterruptedException if the thread is interrupted, in which case no update is lost
+     */
+    public int poll(Duration timeout, Consumer<? super Update> handler) throws IOException, InterruptedException {
+        Objects.requireNonNull(handler);
+        if (!isPolling.compareAndSet(false, true)) {
+            throw new IllegalStateException("another call is already polling this watcher");
+        }
+        try {
+            awaitUpdates(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
+            int count = 0;
+            for (; !received.isEmpty() && handle.isOpen(); count++) {
+                handler.accept(received.remove());
+            }
+            return count > 0 || handle.isOpen() ? count : -1;
+        } finally {
+            isPolling.set(false);
+        }
+    }
+
+    /**
+     * Polls until the watcher is closed.
+     *
+     * @param handler as for {@link #poll}
+     * @throws IOException if the sockets fail
+     * @throws InterruptedException if the thread is interrupted, in which case no update is lost
+     */
+    public void run(Consumer<? super Update> handler) throws IOException, InterruptedException {
+        while (handle.isOpen()) {
+            poll(Duration.ofHours(1), handler);
+        }
+    }
+
+    private void awaitUpdates(long timeoutNanos) throws IOException, InterruptedException {
+        long began = System.nanoTime();
+        long left = timeoutNanos;
+        while (left >= 0 && received.isEmpty()) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            try {
+                received.addAll(takeUpdates(Math.min(left, LONGEST_WAIT_NANOS)));
+            } catch (Handle.ClosedException closedMeanwhile) {
+                return;
+            }
+            left = timeoutNanos - (System.nanoTime() - began) - 1;
+        }
+    }
+}

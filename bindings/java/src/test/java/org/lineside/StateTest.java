@@ -1,0 +1,83 @@
+package org.lineside;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+class StateTest extends OnPrivateBus {
+    private static final byte[] CLEAR = {1};
+
+    @Test
+    void aRefusedPutChangesNothing() throws Exception {
+        try (Publisher small = Publisher.open("south", CONFIG.with("state_bytes", "1KiB"));
+                LiveMap live = LiveMap.open(CONFIG)) {
+            StateTopic points = small.declareState("points.south");
+            points.put("Weiche \uD83D\uDE86", CLEAR);
+            assertThrows(StateFullException.class, () -> points.put("Weiche \uD83D\uDE86", new byte[2000]));
+            assertThrows(IllegalArgumentException.class, () -> points.put("", CLEAR));
+            assertThrows(NullPointerException.class, () -> points.put("P1", null));
+            long watch = live.watch("points.>", "south");
+            Exception early = assertThrows(TimeoutException.class, () -> live.awaitComplete(watch, Duration.ofMillis(300)));
+            assertTrue(early.getMessage().contains("south"));
+            small.markComplete();
+            live.awaitComplete(watch, LONG);
+            assertEquals(ByteBuffer.wrap(CLEAR), live.get("points.south", "Weiche \uD83D\uDE86").orElseThrow().value());
+            assertEquals(Optional.empty(), live.get("points.south", "P1"));
+            assertTrue(live.unwatch(watch));
+            assertThrows(NoSuchElementException.class, () -> live.status(watch));
+        }
+    }
+
+    @Test
+    void aSlowReaderGetsOnlyTheLatestValue() throws Exception {
+        StateTopic trains = publisher.declareState("train.north");
+        publisher.markComplete();
+        try (LiveMap live = LiveMap.open(CONFIG)) {
+            live.awaitComplete(live.watch("train.>", "north"), LONG);
+            for (byte metres = 0; metres < 100; metres++) {
+                trains.put("1A23", new byte[] {metres});
+            }
+            while (live.get("train.north", "1A23").filter(it -> it.value().get() == 99).isEmpty()) {
+                Thread.sleep(1);
+            }
+            List<Update> puts = live.changes(LONG).stream().filter(Update.Put.class::isInstance).toList();
+            assertEquals(List.of((byte) 99), puts.stream().map(it -> ((Update.Put) it).value().get()).toList());
+        }
+    }
+
+    @Test
+    void aClosedPublishersKeysStayUntilItIsForgotten() throws Exception {
+        publisher.declareState("points.north").put("P1", CLEAR);
+        publisher.markComplete();
+        try (Watcher watcher = Watcher.open(CONFIG)) {
+            long watch = watcher.watch("points.>", "north");
+            Update.Origin origin = new Update.Origin(watch, "north", publisher.epoch(), "points.north");
+            Update put = new Update.Put(origin, "P1", ByteBuffer.wrap(CLEAR), OptionalLong.empty());
+            assertTrue(until(watcher, new Update.Synced(watch, List.of("north"))).contains(put));
+            publisher.close();
+            until(watcher, new Update.OutOfDate(origin, Event.Cause.PUBLISHER_GONE));
+            assertEquals(List.of("north"), watcher.status(watch).waitingFor());
+            watcher.forget("north");
+            Update delete = new Update.Delete(origin, "P1", OptionalLong.empty());
+            assertTrue(until(watcher, new Update.Removed(origin)).contains(delete));
+        }
+    }
+
+    private static List<Update> until(Watcher watcher, Update wanted) throws Exception {
+        List<Update> updates = new ArrayList<>();
+        while (!updates.contains(wanted)) {
+            watcher.poll(LONG, updates::add);
+        }
+        return updates;
+    }
+}

@@ -1,0 +1,154 @@
+"""Taking events or updates singly or in batches, in a thread or in asyncio."""
+
+import asyncio
+import math
+import os
+import time
+from collections import deque
+from collections.abc import Callable
+from datetime import timedelta
+from typing import Generic, Protocol, Self, TypeAlias, TypeVar
+
+# A long wait is made of short ones, between which other threads may subscribe or close.
+_LONGEST_WAIT_S = 0.02
+
+Span: TypeAlias = timedelta | float
+"""A length of time. A bare number is of seconds."""
+
+
+def seconds(span: Span) -> float:
+    return span.total_seconds() if isinstance(span, timedelta) else span
+
+
+Item = TypeVar("Item")
+
+
+class _Source(Protocol[Item]):
+    def poll_into(self, queue: deque[Item], timeout_s: float) -> None: ...
+    def fileno(self) -> int: ...
+    def counters(self) -> dict[str, int]: ...
+    def close(self) -> None: ...
+
+
+class Receiver(Generic[Item]):
+    """What a subscriber and a watcher have in common."""
+
+    def __init__(self, source: _Source[Item]) -> None:
+        self._source = source
+        self._received: deque[Item] = deque()
+        self._is_closed = False
+        self._wake_task: Callable[[], object] | None = None
+
+    def poll(self, timeout: Span | None = None) -> list[Item]:
+        """Returns the next events, waiting up to `timeout` for the first, or for ever.
+
+        The list is empty if the time ran out or this was closed meanwhile. Other threads run while it waits.
+        """
+        self._wait(None if timeout is None else seconds(timeout))
+        return self._take_all()
+
+    async def poll_async(self) -> list[Item]:
+        """Like `poll`, for asyncio. Limit the wait with `asyncio.timeout`."""
+        await self._wait_async()
+        return self._take_all()
+
+    def fileno(self) -> int:
+        """A descriptor for another event loop. Whenever it is readable, call `poll(0)`. Do not read or close it."""
+        return self._source.fileno()
+
+    def counters(self) -> dict[str, int]:
+        """What has happened so far, under the names that `lineside stat` uses."""
+        return self._source.counters()
+
+    def close(self) -> None:
+        """Leaves the bus. It may be repeated."""
+        self._is_closed = True
+        if wake_task := self._wake_task:
+            wake_task()
+        self._source.close()
+        self._received.clear()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Item:
+        if not self._received and not self._is_closed:
+            self._wait(None)
+        try:
+            return self._received.popleft()
+        except IndexError:
+            raise StopIteration from None
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Item:
+        if not self._received and not self._is_closed:
+            await self._wait_async()
+        try:
+            return self._received.popleft()
+        except IndexError:
+            raise StopAsyncIteration from None
+
+    def _take_all(self) -> list[Item]:
+        events = [*self._received]
+        self._received.clear()
+        return events
+
+    def _wait(self, timeout: float | None) -> None:
+        self._require_open()
+        left = math.inf if timeout is None else timeout
+        deadline = time.monotonic() + left
+        while not self._received and not self._is_closed:
+            self._receive(min(left, _LONGEST_WAIT_S))
+            if (left := deadline - time.monotonic()) <= 0:
+                break
+
+    async def _wait_async(self) -> None:
+        self._require_open()
+        # On a busy bus there is always more, and the loop's other tasks must still get their turn.
+        await asyncio.sleep(0)
+        if not self._received:
+            self._receive(0)
+        while not self._received and not self._is_closed:
+            await self._until_readable()
+            self._receive(0)
+
+    async def _until_readable(self) -> None:
+        if self._wake_task:
+            raise RuntimeError("another task is already waiting for these events")
+        loop, is_ready = asyncio.get_running_loop(), asyncio.Event()
+        # The loop gets a copy, which stays valid if this is closed meanwhile.
+        descriptor = os.dup(self.fileno())
+        try:
+            loop.add_reader(descriptor, is_ready.set)
+            self._wake_task = lambda: loop.call_soon_threadsafe(is_ready.set)
+            if not self._is_closed:
+                await is_ready.wait()
+        finally:
+            self._wake_task = None
+            loop.remove_reader(descriptor)
+            os.close(descriptor)
+
+    def _receive(self, timeout: float) -> None:
+        try:
+            self._source.poll_into(self._received, timeout)
+        except ValueError:
+            if not self._is_closed:
+                raise
+
+    def _require_open(self) -> None:
+        if self._is_closed:
+            raise ValueError("operation on a closed subscriber or watcher")

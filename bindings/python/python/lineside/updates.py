@@ -1,0 +1,83 @@
+"""What a watcher sees of keyed state: the steps that keep a picture equal to its publishers'."""
+
+from dataclasses import dataclass, field
+
+from .events import Epoch
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Update:
+    """The next thing to do to a picture of the state. Later versions add kinds, so pass over any that you do not know."""
+
+    watch: int
+    """Watches that overlap are each told everything."""
+
+
+@dataclass(frozen=True, slots=True)
+class StreamUpdate(Update):
+    """An update to one publisher's topic. File keys under those two: after a restart only the differences are told."""
+
+    publisher: str
+    topic: str
+    epoch: Epoch = field(kw_only=True)
+
+
+@dataclass(frozen=True, slots=True)
+class Put(StreamUpdate):
+    """A key has this value."""
+
+    key: str
+    value: bytes
+    seq: int | None
+    """The change's number, or None if this is one step of several to a whole state."""
+
+
+@dataclass(frozen=True, slots=True)
+class Delete(StreamUpdate):
+    """A key is gone."""
+
+    key: str
+    seq: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class InStep(StreamUpdate):
+    """The updates so far add up to exactly what the publisher had after change `seq`. Each numbered one keeps it so."""
+
+    seq: int
+
+
+@dataclass(frozen=True, slots=True)
+class OutOfDate(StreamUpdate):
+    """Changes have been missed. The keys keep their last values, until the differences are told and then `InStep`."""
+
+    cause: str
+    """Why: "loss" beyond the publisher's window, or "epoch_ended". Later versions add causes."""
+
+
+@dataclass(frozen=True, slots=True)
+class Removed(StreamUpdate):
+    """The stream is no more, and its keys have been deleted: its publisher came back without it, or was forgotten."""
+
+
+@dataclass(frozen=True, slots=True)
+class Stale(StreamUpdate):
+    """The stream cannot be shown to be within `behind_after` of the present. This and `Fresh` overtake the rest."""
+
+
+@dataclass(frozen=True, slots=True)
+class Fresh(StreamUpdate):
+    """A stream is no longer stale. Every stream begins so."""
+
+
+@dataclass(frozen=True, slots=True)
+class Synced(Update):
+    """Every stream of the watch is in step. It is told again if its publishers change."""
+
+    publishers: tuple[str, ...]
+    """All that it covers, which may be none."""
+
+
+@dataclass(frozen=True, slots=True)
+class Unsynced(Update):
+    """The watch is no longer complete."""

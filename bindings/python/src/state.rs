@@ -1,0 +1,121 @@
+//! Keyed state: a watcher and a live map. No call to the map waits, so no thread holds up another's look-ups.
+
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, AsRawFd};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lineside::{Record, Status, WatchId};
+use pyo3::prelude::*;
+
+use crate::error::exception;
+use crate::events::fit;
+use crate::handle::Handle;
+use crate::updates::UpdateMaker;
+
+type StatusFields = (bool, bool, Duration, Vec<String>, Vec<String>);
+type EntryFields = (String, String, String, Vec<u8>, bool);
+
+#[pyclass(frozen, module = "lineside._native")]
+pub struct Watcher(Handle<lineside::Watcher>, UpdateMaker);
+
+#[pymethods]
+impl Watcher {
+    #[new]
+    fn new(py: Python<'_>, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
+        let watcher = py.detach(|| lineside::Watcher::open(&crate::load_config(file, settings)?));
+        Ok(Self(Handle::new(watcher.map_err(exception)?), UpdateMaker::new(py)?))
+    }
+
+    fn watch(&self, py: Python<'_>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
+        self.0.call(py, |watcher| Ok(watcher.watch_expecting(pattern, &borrowed(&expected))?.0))
+    }
+
+    fn unwatch(&self, py: Python<'_>, id: u64) -> PyResult<bool> {
+        self.0.call(py, |watcher| Ok(watcher.unwatch(WatchId(id))))
+    }
+
+    fn forget(&self, py: Python<'_>, publisher: &str) -> PyResult<()> {
+        self.0.lock(py).map(|mut watcher| watcher.forget(publisher))
+    }
+
+    fn status(&self, py: Python<'_>, id: u64) -> PyResult<Option<StatusFields>> {
+        self.0.call(py, |watcher| Ok(watcher.status(WatchId(id)).map(status_fields)))
+    }
+
+    fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64) -> PyResult<()> {
+        let timeout = Duration::try_from_secs_f64(timeout_s).unwrap_or_default();
+        let watcher = &mut *self.0.lock(py)?;
+        py.detach(|| watcher.poll(timeout).map(drop)).map_err(exception)?;
+        self.1.extend(queue, watcher.updates())
+    }
+
+    fn fileno(&self, py: Python<'_>) -> PyResult<i32> {
+        Ok(self.0.lock(py)?.as_fd().as_raw_fd())
+    }
+
+    fn counters(&self, py: Python<'_>) -> PyResult<BTreeMap<&'static str, u64>> {
+        self.0.call(py, |watcher| Ok(crate::by_name(watcher.counters().entries())))
+    }
+
+    fn close(&self, py: Python<'_>) {
+        self.0.close(py);
+    }
+}
+
+#[pyclass(frozen, module = "lineside._native")]
+pub struct LiveMap(Handle<lineside::LiveMap>, UpdateMaker);
+
+#[pymethods]
+impl LiveMap {
+    #[new]
+    fn new(py: Python<'_>, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
+        let map = py.detach(|| lineside::LiveMap::open(&crate::load_config(file, settings)?));
+        Ok(Self(Handle::new(map.map_err(exception)?), UpdateMaker::new(py)?))
+    }
+
+    fn watch(&self, py: Python<'_>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
+        self.0.call(py, |map| Ok(map.watch_expecting(pattern, &borrowed(&expected))?.0))
+    }
+
+    fn unwatch(&self, py: Python<'_>, id: u64) -> PyResult<bool> {
+        self.0.call(py, |map| Ok(map.unwatch(WatchId(id))))
+    }
+
+    fn forget(&self, py: Python<'_>, publisher: &str) -> PyResult<()> {
+        self.0.lock(py).map(|map| map.forget(publisher))
+    }
+
+    fn status(&self, py: Python<'_>, id: u64) -> PyResult<Option<StatusFields>> {
+        self.0.call(py, |map| Ok(map.status(WatchId(id)).map(status_fields)))
+    }
+
+    fn get(&self, py: Python<'_>, topic: &str, key: &str) -> PyResult<Option<EntryFields>> {
+        self.0.call(py, |map| Ok(map.get(topic, key).map(entry_fields)))
+    }
+
+    fn entries(&self, py: Python<'_>, pattern: &str) -> PyResult<Vec<EntryFields>> {
+        self.0.call(py, |map| Ok(map.entries(pattern).into_iter().map(entry_fields).collect()))
+    }
+
+    fn changes_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>) -> PyResult<()> {
+        let changes = self.0.call(py, |map| Ok(map.changes(Duration::ZERO)))?;
+        self.1.extend(queue, changes.iter())
+    }
+
+    fn close(&self, py: Python<'_>) {
+        self.0.close(py);
+    }
+}
+
+fn borrowed(names: &[String]) -> Vec<&str> {
+    names.iter().map(String::as_str).collect()
+}
+
+fn status_fields(status: Status) -> StatusFields {
+    (status.is_complete, status.is_fresh, fit(status.lag), status.publishers, status.waiting_for)
+}
+
+fn entry_fields(Record { publisher, topic, key, value, is_live, .. }: Record) -> EntryFields {
+    (publisher, topic, key, value, is_live)
+}

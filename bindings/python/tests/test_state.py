@@ -1,0 +1,58 @@
+import asyncio
+import pickle
+
+import pytest
+
+from lineside import Delete, LiveMap, OutOfDate, Publisher, Put, Removed, StateFullError, Synced, Update, Watcher
+
+
+def test_a_refused_put_changes_nothing() -> None:
+    with Publisher("north", state_bytes="1KiB") as publisher, LiveMap("signal.>", expect=["north"]) as live:
+        publisher.put("signal.north", "N17", memoryview(b"clear"))
+        with pytest.raises(StateFullError):
+            publisher.put("signal.north", "N17", bytes(2000))
+        with pytest.raises(ValueError):
+            publisher.put("signal.north", "", b"clear")
+        with pytest.raises(ValueError):
+            publisher.publish("signal.north", b"clear")
+        with pytest.raises(TimeoutError, match="north"):
+            live.wait_until_complete(0.3)
+        assert ("signal.north", "N17") not in live, "nothing is given until it is marked complete"
+        publisher.mark_complete()
+        live.wait_until_complete()
+        assert live["signal.north", "N17"].value == b"clear" and [*live] == [("signal.north", "N17")]
+        with pytest.raises(KeyError):
+            live["signal.north", "N19"]
+
+
+def test_a_slow_reader_gets_only_the_latest_value(publisher: Publisher) -> None:
+    publisher.declare_state("train.north")
+    publisher.mark_complete()
+    with LiveMap("train.>", expect=["north"]) as live:
+        live.wait_until_complete()
+        for metres in range(100):
+            publisher.put("train.north", "1A23", b"%d" % metres)
+        while not (entry := live.get("train.north", "1A23")) or entry.value != b"99":
+            pass
+        assert [it.value for it in asyncio.run(live.changes_async()) if isinstance(it, Put)] == [b"99"]
+
+
+def test_a_closed_publishers_keys_stay_until_it_is_forgotten(publisher: Publisher) -> None:
+    publisher.put("signal.north", "N17", b"clear")
+    publisher.mark_complete()
+
+    async def until(watcher: Watcher, kind: type[Update]) -> list[Update]:
+        updates = [await anext(watcher)]
+        while not isinstance(updates[-1], kind):
+            updates.append(await anext(watcher))
+        return updates
+
+    with Watcher("signal.>", expect=["north"]) as watcher:
+        updates = asyncio.run(until(watcher, Synced))
+        put = Put("north", "signal.north", "N17", b"clear", None, watch=updates[0].watch, epoch=publisher.epoch)
+        assert put in pickle.loads(pickle.dumps(updates))
+        publisher.close()
+        assert next(it for it in watcher if isinstance(it, OutOfDate)).cause == "epoch_ended"
+        assert watcher.status().waiting_for == ["north"]
+        watcher.forget("north")
+        assert [it.key for it in asyncio.run(until(watcher, Removed)) if isinstance(it, Delete)] == ["N17"]

@@ -1,0 +1,112 @@
+//! Watching keyed state, change by change.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd};
+
+use bus::WatchId;
+
+use crate::arguments::{give, required, text, texts, timeout, watch_exists};
+use crate::config::{self, Config};
+use crate::status::{Status, guard};
+use crate::update::{UpdateHandler, WatchStatus, tell};
+
+/// Gives the present state of the topics that it watches, then every change. It receives only while it is polled.
+pub struct Watcher(bus::Watcher);
+
+/// Joins the bus. A NULL `config` stands for lineside_config_load(NULL, ...).
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_watcher_open(
+    config: Option<&Config>,
+    watcher: Option<&mut MaybeUninit<*mut Watcher>>,
+) -> Status {
+    guard(|| {
+        let watcher = required("watcher", watcher)?.write(std::ptr::null_mut());
+        *watcher = Box::into_raw(Box::new(Watcher(bus::Watcher::open(&config::given_or_usual(config)?)?)));
+        Ok(())
+    })
+}
+
+/// Watches the topics that match and keep state. The watch is not complete while an `expected` publisher is unheard:
+/// nothing else can tell of one that died before you started. `watch_id` may be NULL, and so may an empty `expected`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_watch(
+    watcher: Option<&mut Watcher>,
+    pattern: *const c_char,
+    expected: *const *const c_char,
+    expected_count: usize,
+    watch_id: Option<&mut MaybeUninit<u64>>,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let (pattern, expected) = unsafe { (text("pattern", pattern)?, texts("expected", expected, expected_count)?) };
+        give(watch_id, required("watcher", watcher)?.0.watch_expecting(pattern, &expected)?.0);
+        Ok(())
+    })
+}
+
+/// Ends a watch. Nothing more is told of it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_unwatch(watcher: Option<&mut Watcher>, watch_id: u64) -> Status {
+    guard(|| watch_exists(watch_id, required("watcher", watcher)?.0.unwatch(WatchId(watch_id)).then_some(())))
+}
+
+/// Deletes the keys of a publisher that has closed or is silent, so that watches can be complete without it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_watcher_forget(watcher: Option<&mut Watcher>, publisher: *const c_char) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        required("watcher", watcher)?.0.forget(unsafe { text("publisher", publisher) }?);
+        Ok(())
+    })
+}
+
+/// Calls `handler` with each of the next updates, waiting up to `timeout_ns` for the first (for ever, if it is
+/// negative). There are none if the time ran out or a signal arrived. The handler must not use this watcher.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_watcher_poll(
+    watcher: Option<&mut Watcher>,
+    timeout_ns: i64,
+    handler: UpdateHandler,
+    context: *mut c_void,
+) -> Status {
+    guard(|| {
+        let handler = required("handler", handler)?;
+        let updates = required("watcher", watcher)?.0.poll(timeout(timeout_ns))?;
+        // SAFETY: the header's contract.
+        unsafe { tell(updates, handler, context) };
+        Ok(())
+    })
+}
+
+/// Says whether a watch is complete and fresh. That may be ahead of the updates that have been polled.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_watcher_status(
+    watcher: Option<&Watcher>,
+    watch_id: u64,
+    status: Option<&mut MaybeUninit<WatchStatus>>,
+) -> Status {
+    guard(|| {
+        let found = watch_exists(watch_id, required("watcher", watcher)?.0.status(WatchId(watch_id)))?;
+        required("status", status)?.write(found.into());
+        Ok(())
+    })
+}
+
+/// As lineside_subscriber_fd().
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_watcher_fd(watcher: Option<&Watcher>, fd: Option<&mut MaybeUninit<c_int>>) -> Status {
+    guard(|| {
+        required("fd", fd)?.write(required("watcher", watcher)?.0.as_fd().as_raw_fd());
+        Ok(())
+    })
+}
+
+/// Leaves the bus and releases the watcher. NULL is allowed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_watcher_close(watcher: Option<Box<Watcher>>) {
+    guard(|| {
+        drop(watcher);
+        Ok(())
+    });
+}
