@@ -55,6 +55,8 @@ public class StatePeer {
             System.out.println("in_step " + it.origin().publisher() + " " + it.seq());
         } else if (update instanceof Update.Stale it) {
             System.out.println("stale " + it.origin().publisher());
+        } else if (update instanceof Update.Fresh it) {
+            System.out.println("fresh " + it.origin().publisher());
         } else if (update instanceof Update.Synced it) {
             System.out.println("synced " + String.join(" ", it.publishers()));
         }

@@ -42,7 +42,8 @@ static void print(void *out, const lineside_update *it) {
         fprintf(out, "in_step %.*s %" PRIu64, TEXT(it->publisher), it->seq);
         break;
     case LINESIDE_STALE:
-        fprintf(out, "stale %.*s", TEXT(it->publisher));
+    case LINESIDE_FRESH:
+        fprintf(out, "%s %.*s", it->kind == LINESIDE_STALE ? "stale" : "fresh", TEXT(it->publisher));
         break;
     case LINESIDE_SYNCED:
         fputs("synced", out);

@@ -1,5 +1,6 @@
 """Keyed state, driven by lines. tests/state.rs describes them."""
 
+import itertools
 import sys
 
 import lineside
@@ -18,7 +19,7 @@ if sys.argv[1] == "keep":
 else:
     expected = sys.argv[2:]
     live = lineside.LiveMap("state.>", expect=expected) if sys.argv[1] == "latest" else None
-    updates = (it for _ in iter(int, 1) for it in live.changes()) if live else lineside.Watcher("state.>", expect=expected)
+    updates = (it for _ in itertools.count() for it in live.changes()) if live else lineside.Watcher("state.>", expect=expected)
     for update in updates:
         match update:
             case lineside.Put(name, _, key, bytes_):
@@ -29,5 +30,7 @@ else:
                 print("in_step", name, seq, flush=True)
             case lineside.Stale(name):
                 print("stale", name, flush=True)
+            case lineside.Fresh(name):
+                print("fresh", name, flush=True)
             case lineside.Synced(publishers):
                 print("synced", *publishers, flush=True)

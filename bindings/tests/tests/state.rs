@@ -61,6 +61,7 @@ impl Keeper {
 struct Desk {
     program: Program,
     keys: Keys,
+    stale: BTreeSet<String>,
     puts: usize,
 }
 
@@ -74,6 +75,8 @@ impl Desk {
                 self.puts += 1;
             }
             ["delete", publisher, key] => _ = self.keys.remove(&(publisher.into(), key.into())),
+            ["stale", publisher] => _ = self.stale.insert(publisher.into()),
+            ["fresh", publisher] => _ = self.stale.remove(publisher),
             _ => {}
         }
         line
@@ -93,6 +96,7 @@ fn late_desks_in_every_language_hold_every_others_state_through_changes_and_cras
     let mut desks = Vec::from_iter(ways.zip(desk_hosts).map(|((language, pace), host)| Desk {
         program: Program::start(network.host(host), peer(language).arg(pace).args(LANGUAGES)),
         keys: Keys::new(),
+        stale: BTreeSet::new(),
         puts: 0,
     }));
     for desk in &mut desks {
@@ -114,9 +118,8 @@ fn late_desks_in_every_language_hold_every_others_state_through_changes_and_cras
 
     keepers.iter_mut().for_each(|keeper| keeper.program.process.crash().unwrap());
     for desk in &mut desks {
-        let mut fresh = BTreeSet::from(LANGUAGES.map(|name| format!("stale {name}")));
-        while !fresh.is_empty() {
-            fresh.remove(&desk.step());
+        while desk.stale.len() < LANGUAGES.len() {
+            desk.step();
         }
     }
     let _again = Vec::from_iter((0..LANGUAGES.len()).map(|host| Keeper::start(&network, host, 250..400, truth)));
@@ -126,6 +129,9 @@ fn late_desks_in_every_language_hold_every_others_state_through_changes_and_cras
             awaited.remove(&desk.step());
         }
         assert_eq!(&desk.keys, truth, "{}", desk.program);
+        while !desk.stale.is_empty() {
+            desk.step();
+        }
     }
 }
 

@@ -17,7 +17,7 @@ pub struct Restaging {
     config: Config,
     /// The line of each epoch's last message or change.
     busy_until: HashMap<Epoch, u64>,
-    /// The topics on which each epoch already had state when it was first heard. It is not complete without them.
+    /// The topics on which each epoch had state from the first. It is not complete without them.
     to_load: HashMap<Epoch, HashSet<String>>,
     picture: Picture,
     actors: HashMap<Epoch, Actor>,
@@ -40,15 +40,24 @@ impl Restaging {
     pub fn prepare(config: Config, recording: Recording) -> Result<Self> {
         let (mut busy_until, mut seen) = (HashMap::new(), HashSet::new());
         let mut to_load: HashMap<_, HashSet<_>> = HashMap::new();
+        // Once every pattern is complete with an epoch, any other topic of it was declared later.
+        let mut unsynced = HashSet::<_>::from_iter(recording.header.patterns.clone());
+        let (mut epochs, mut whole) = (HashMap::new(), HashSet::<Epoch>::new());
         recording.each(|cue, recorded| {
             match recorded {
                 Recorded::Event(Event::Message(message)) => _ = busy_until.insert(message.source.epoch, cue.line),
                 Recorded::State(StateLine::InStep { stream, seq }) => {
                     let epoch = stream.epoch()?;
                     busy_until.insert(epoch, cue.line);
-                    if seen.insert((epoch, stream.topic.clone())) && *seq > 0 {
+                    epochs.insert(stream.publisher.clone(), epoch);
+                    if seen.insert((epoch, stream.topic.clone())) && *seq > 0 && !whole.contains(&epoch) {
                         to_load.entry(epoch).or_default().insert(stream.topic.clone());
                     }
+                }
+                Recorded::State(StateLine::Unsynced { pattern }) => _ = unsynced.insert(pattern.clone()),
+                Recorded::State(StateLine::Synced { pattern, .. }) => {
+                    unsynced.remove(pattern);
+                    whole.extend(epochs.values().filter(|_| unsynced.is_empty()));
                 }
                 Recorded::State(
                     StateLine::Put { stream, seq: Some(_), .. } | StateLine::Delete { stream, seq: Some(_), .. },

@@ -62,7 +62,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     };
     let header = format!("{}\n", serde_json::to_string(&header)?);
     file.write_all(header.as_bytes()).with_context(unwritable)?;
-    let (mut lines, mut updates) = (Vec::new(), 0u64);
+    let (mut lines, mut unwritten, mut has_state, mut updates) = (Vec::new(), Vec::new(), false, 0u64);
     let (mut bytes, mut messages, mut losses, mut flushed_at) = (header.len() as u64, 0u64, 0u64, None);
     while bytes < arguments.max_size.0
         && !interrupt.is_requested()
@@ -81,11 +81,13 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             recording::write(&mut lines, at, Recorded::Event(event))?;
         }
         for line in watcher.poll(Duration::ZERO)?.filter_map(|update| patterns.line(update)) {
-            // A bus without state is not worth a `synced`.
-            if updates > 0 || line.stream().is_some() {
-                updates += 1;
-                recording::write(&mut lines, at, Recorded::State(&line))?;
-            }
+            // A bus without state is not worth a `synced`, so that waits until there is some.
+            has_state |= line.stream().is_some();
+            unwritten.push(line);
+        }
+        for line in unwritten.extract_if(.., |_| has_state) {
+            updates += 1;
+            recording::write(&mut lines, at, Recorded::State(&line))?;
         }
         file.write_all(&lines).with_context(unwritable)?;
         bytes += lines.len() as u64;

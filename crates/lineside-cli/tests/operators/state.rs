@@ -1,5 +1,6 @@
 //! `lineside put`, `get` and `watch`, and state in recordings.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 
@@ -44,7 +45,9 @@ fn watch_gives_the_state_then_changes_and_after_a_crash_the_differences() {
         network.set_loss(Link::Host(1), Direction::Down, 0.05).unwrap();
         let mut first = start(network.host(0), "put signal.north N17=clear N19=danger --name box --follow");
         let mut desk = start(network.host(1), &format!("watch signal.> signal.north --json {PATIENT} {pace}"));
-        let (updates, keys) = (&mut follow(&mut desk), &mut BTreeMap::new());
+        let is_stale = Cell::new(false);
+        let note = |it: &Value| is_stale.set(it["event"] == "stale" || is_stale.get() && it["event"] != "fresh");
+        let (updates, keys) = (&mut follow(&mut desk).inspect(note), &mut BTreeMap::new());
         assert_eq!(until("synced", updates, keys)["publishers"], json!(["box"]));
         assert_eq!(json!(keys), json!({"N17": "clear", "N19": "danger"}));
         feed(&mut first, "N21=caution\n");
@@ -52,7 +55,9 @@ fn watch_gives_the_state_then_changes_and_after_a_crash_the_differences() {
         feed(&mut first, "N17\n");
         assert_eq!(until("delete", updates, keys)["key"], "N17");
         first.crash().unwrap();
-        until("stale", updates, keys);
+        if !is_stale.get() {
+            until("stale", updates, keys);
+        }
         let _second = start(network.host(0), "put signal.north N19=danger N23=clear --name box");
         while !keys.contains_key("N23") {
             until("in_step", updates, keys);
@@ -102,4 +107,25 @@ fn a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment() {
         let get = format!("get signal.> --bus training --interface lo {PATIENT}");
         eventually(state, || (run(&host, &get).1 == lines(state)).then_some(()));
     }
+}
+
+#[test]
+fn a_replayed_publisher_is_complete_with_all_of_its_first_topics_and_without_later_ones() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("shift");
+    let header = json!({"format": "lineside-recording-1", "bus": "live", "patterns": ["a.>"], "started": ""});
+    let stream = |at_us: u32, topic| {
+        let head = format!(r#""at_us":{at_us},"publisher":"box","epoch":"01","topic":"{topic}""#);
+        let put = format!(r#"{{"event":"put",{head},"key":"k","seq":null,"value":"v"}}"#);
+        format!("{put}\n{{\"event\":\"in_step\",{head},\"seq\":5}}\n")
+    };
+    let synced = json!({"at_us": 2, "event": "synced", "pattern": "a.>", "publishers": ["box"]});
+    let (first, second, late) = (stream(1, "a.first"), stream(2, "a.second"), stream(3, "a.late"));
+    fs::write(&file, format!("{header}\n{first}{second}{synced}\n{late}")).unwrap();
+    let get_at = |until: &str, timeout: &str| {
+        let _replay = start(&host, &format!("replay {} --interface lo --onto lineside --hold {until}", file.display()));
+        run(&host, &format!("get a.> --interface lo --expect box --timeout {timeout}"))
+    };
+    assert_eq!(get_at("--until 1us", "1s"), (1, String::new()));
+    assert_eq!(get_at("--until 2us", "60s"), (0, "a.first k=v\na.second k=v\n".into()));
 }
