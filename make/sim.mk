@@ -3,7 +3,7 @@
 GROWTH_DESKS := 10 100 1000 3000
 
 sim: lab ## The peak at full size in the simulator: 1,000 desks, 1% loss (minutes on 32 cores)
-	$(LAB) sim workloads/peak.toml --html $(dir $(LAB))peak.html $(SIM_FLAGS)
+	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 $(LAB) sim workloads/peak.toml --html $(dir $(LAB))peak.html $(SIM_FLAGS)
 
 swarm: lab ## A million small random simulations, and 200,000 with keyed state (some hours of CPU)
 	$(LAB) swarm --seeds 1000000 $(SWARM_FLAGS)

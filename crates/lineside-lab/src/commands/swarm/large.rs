@@ -57,6 +57,9 @@ impl Flags {
             command.args(["swarm", "--large", "--replay", &seed.to_string(), "--threads", &threads.to_string()]);
             command.args(["--world-minutes", &self.world_minutes.to_string(), "--out"]).arg(&out);
             command.args(self.memory.memory_gib.map(|gib| format!("--memory-gib={gib}")));
+            // A large world misses the cache at nearly every step, and huge pages make each miss cheaper.
+            command
+                .env("GLIBC_TUNABLES", std::env::var_os("GLIBC_TUNABLES").unwrap_or("glibc.malloc.hugetlb=1".into()));
             let status = run_within(command.stdout(log("toml")?).stderr(log("txt")?), self.wall() + GRACE)?;
 
             let mut row = Row { batch: batch.clone(), ..Row::load(&Row::path(&out, seed))? };
