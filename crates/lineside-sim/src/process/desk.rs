@@ -136,7 +136,7 @@ impl Desk {
             self.subscriber.consume_events(delivered);
         }
         if let Some(watching) = &mut self.watching {
-            watching.tend(began, &mut self.subscriber, io.cpu, time_per_message);
+            watching.tend(began, &mut self.subscriber, io, time_per_message);
         }
         self.has_events = self.subscriber.events(io.cpu.instant()).len() > 0;
     }

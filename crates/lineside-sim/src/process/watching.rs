@@ -9,6 +9,7 @@ use lineside_workload::{FOREVER, MILLISECOND, Nanos, Plan};
 use rustc_hash::FxHashMap;
 
 use super::cpu::Cpu;
+use super::io::Io;
 
 /// A screen that conflates asks this often, unless it is slow, and stops at the first whole stream after so many updates.
 const FRAME: Nanos = 50 * MILLISECOND;
@@ -65,7 +66,8 @@ impl Watching {
     }
 
     /// To be called after the subscriber's events, as of the time at which it last looked at their freshness.
-    pub fn tend(&mut self, polled_at: Nanos, subscriber: &mut Subscriber, cpu: &mut Cpu, time_per_message: Nanos) {
+    pub fn tend(&mut self, polled_at: Nanos, subscriber: &mut Subscriber, io: &mut Io<'_>, time_per_message: Nanos) {
+        let cpu = &mut *io.cpu;
         self.watches.tend(cpu.instant(), subscriber);
         let is_gathering = cpu.now >= self.gather_at;
         if is_gathering {
@@ -104,7 +106,9 @@ impl Watching {
         }
         self.watches.consume_updates(count);
         if is_gathering {
-            self.gather_at = cpu.now + (count as Nanos * time_per_message).max(if count < ENOUGH { FRAME } else { 0 });
+            // A screen is slow only for as long as its fault lasts.
+let drawn_at = (cpu.now + count as Nanos * time_per_message).min(io.interrupt);
+self.gather_at = drawn_at.max(cpu.now + if count < ENOUGH { FRAME } else { 0 });
         }
         if !self.conflates() || (is_gathering && count < ENOUGH) {
             self.checker.told_all(polled_at);
