@@ -48,7 +48,7 @@ The table is an `IndexMap`, copied from its last entry to its first. A delete mo
 - **Random scenes found three faults in what a conflating screen is told,** and none in a map: a stream removed without a word after only `Stale`, the same after `Stale` and `Fresh`, and a `Synced` that
   lacked a publisher whose first topic had just come.
 - **The checker had a false alarm,** which the longer catalogs exposed. It took a poll made under `Behind` of every topic for a claim that one of them was current.
-- **The simulator's desks did not join the control group again** when they heard nobody, as real ones do. One that started while its switch had forgotten stayed deaf.
+- **Late starts in the swarm found a fault in the reminders,** with no state in it: a desk that started while its switch had forgotten stayed deaf, since it knew no publisher to miss.
 
 ## The checker fires
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lineside_check::{Checker, Delivery, Notice, SubscriberRecord};
-use lineside_proto::{Event, Group, Loss, Membership, Message, Settings, Subscriber, SubscriptionId, TopicKind};
+use lineside_proto::{Event, Loss, Message, Settings, Subscriber, SubscriptionId, TopicKind};
 use lineside_workload::{Change, MILLISECOND, Nanos, Plan, Topic};
 
 use super::cpu::Cpu;
@@ -14,9 +14,6 @@ use super::watching::Watching;
 
 /// A slow application is lent about this much work at a time, as by the real library.
 const PORTION: Nanos = 10 * MILLISECOND;
-
-/// The real library joins the control group again this often while it hears nobody.
-const REJOIN_EVERY: Nanos = 500 * MILLISECOND;
 
 pub(super) struct Desk {
     pub subscriber: Subscriber,
@@ -28,7 +25,6 @@ pub(super) struct Desk {
     subscriptions: BTreeMap<usize, SubscriptionId>,
     changes: VecDeque<Change>,
     has_events: bool,
-    rejoin_at: Nanos,
 }
 
 impl Desk {
@@ -44,7 +40,6 @@ impl Desk {
             subscriptions: BTreeMap::new(),
             changes: std::iter::once(first).chain(later).collect(),
             has_events: false,
-            rejoin_at: cpu.now + REJOIN_EVERY,
         }
     }
 
@@ -74,12 +69,6 @@ impl Desk {
             }
             while let Some(membership) = self.subscriber.poll_membership() {
                 io.change_membership(membership);
-            }
-            if self.subscriber.counters().publishers > 0 {
-                self.rejoin_at = io.cpu.now + REJOIN_EVERY;
-            } else if io.cpu.now >= self.rejoin_at {
-                self.rejoin_at = io.cpu.now + REJOIN_EVERY;
-                io.change_membership(Membership::Remind(Group::CONTROL, None));
             }
         }
         self.deliver(io, time_per_message);

@@ -107,8 +107,8 @@ impl Watching {
         self.watches.consume_updates(count);
         if is_gathering {
             // A screen is slow only for as long as its fault lasts.
-let drawn_at = (cpu.now + count as Nanos * time_per_message).min(io.interrupt);
-self.gather_at = drawn_at.max(cpu.now + if count < ENOUGH { FRAME } else { 0 });
+            let drawn_at = (cpu.now + count as Nanos * time_per_message).min(io.interrupt);
+            self.gather_at = drawn_at.max(cpu.now + if count < ENOUGH { FRAME } else { 0 });
         }
         if !self.conflates() || (is_gathering && count < ENOUGH) {
             self.checker.told_all(polled_at);
