@@ -47,6 +47,8 @@ The table is an `IndexMap`, copied from its last entry to its first. A delete mo
   wanted anyway. That the scene is so near an edge is a weakness of recovery, and not mended by this.
 - **Random scenes found three faults in what a conflating screen is told,** and none in a map: a stream removed without a word after only `Stale`, the same after `Stale` and `Fresh`, and a `Synced` that
   lacked a publisher whose first topic had just come.
+- **The swarm found two more, in 150,000 seeds.** A stream that was waiting for its turn on a slow screen was called fresh, because the library's own map was. And one publisher that could send but not
+  receive kept every new watch on the bus from being synced, since its topics might have matched. It now counts as unheard after a second.
 - **The checker had a false alarm,** which the longer catalogs exposed. It took a poll made under `Behind` of every topic for a claim that one of them was current.
 - **Late starts in the swarm found a fault in the reminders,** with no state in it: a desk that started while its switch had forgotten stayed deaf, since it knew no publisher to miss.
 

@@ -263,7 +263,12 @@ impl Subscriber {
         lags.flatten().max().map(|lag| Freshness { lag, is_behind: self.monitor.is_too_much(lag) })
     }
 
-    /// The same for one topic of one epoch, and cheaper.
+    /// The lag at which a topic is behind.
+    pub fn behind_after(&self) -> Duration {
+        self.monitor.limit()
+    }
+
+    /// Like [`freshness`](Self::freshness), for one topic of one epoch, and cheaper.
     pub fn freshness_of(&self, now: Instant, epoch: Epoch, topic: TopicId) -> Option<Freshness> {
         let lag = self.feeds[*self.slots.get(&epoch)?].as_ref()?.lag_of_topic(now, topic)?;
         Some(Freshness { lag, is_behind: self.monitor.is_too_much(lag) })

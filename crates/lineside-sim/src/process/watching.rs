@@ -110,7 +110,7 @@ impl Watching {
             let drawn_at = (cpu.now + count as Nanos * time_per_message).min(io.interrupt);
             self.gather_at = drawn_at.max(cpu.now + if count < ENOUGH { FRAME } else { 0 });
         }
-        if !self.conflates() || (is_gathering && count < ENOUGH) {
+        if !self.conflates() || is_gathering {
             self.checker.told_all(polled_at);
         }
     }

@@ -207,18 +207,23 @@ impl Watches {
             stream.tell(slot, &mut self.outbox);
         }
         self.outbox.bar_overtaking();
-        self.tell_freshness(now, subscriber);
         let mut slots = self.slots(|it| it.standing != Standing::Removed);
         let first = slots.partition_point(|&slot| slot < self.next_to_gather);
         slots.rotate_left(first);
         for slot in slots {
             let stream = &mut self.table.streams[slot];
-            if self.outbox.waiting().len() < enough.max(1) {
-                self.next_to_gather = slot + 1;
-            } else if stream.is_in_step() {
-                continue;
+            let has_room = self.outbox.waiting().len() < enough.max(1);
+            self.next_to_gather = if has_room { slot + 1 } else { self.next_to_gather };
+            if has_room || !stream.is_in_step() {
+                stream.tell(slot, &mut self.outbox);
             }
-            stream.tell(slot, &mut self.outbox);
+            // One that has to wait for its turn is as old as what the application last got of it.
+            let lag = stream.source.and_then(|(epoch, topic)| subscriber.freshness_of(now, epoch, topic));
+            if let Some(lag) = lag.filter(|_| stream.is_all_told()) {
+                stream.told_as_of = now - lag.lag;
+            }
+            let is_stale = lag.is_none() || now - stream.told_as_of >= subscriber.behind_after();
+            stream.tell_freshness(slot, is_stale, &mut self.outbox);
         }
         self.tell_completeness();
     }
@@ -330,7 +335,7 @@ impl Watches {
 
     fn review(&mut self, now: Instant, subscriber: &mut Subscriber) {
         self.reviewed_at = now;
-        let roster = self.roster.after(subscriber.state_sources(), &self.forgetting);
+        let roster = self.roster.after(subscriber.state_sources(), subscriber.listened(), &self.forgetting);
         let is_discovering = subscriber.listened() < DISCOVERY;
         self.has_news |= roster != self.roster || is_discovering != self.is_discovering;
         (self.roster, self.is_discovering) = (roster, is_discovering);

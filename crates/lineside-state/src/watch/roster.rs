@@ -1,9 +1,14 @@
 //! Which life of each publisher's name to follow, and whether its word can be had.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use compact_str::CompactString;
 use lineside_proto::{Epoch, Source, StateSource};
+
+/// A publisher that has not named its topics after this much listening counts as unheard. Otherwise one that can send
+/// but not receive would hold up every watch on the bus.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Life {
@@ -19,19 +24,28 @@ pub(super) struct Life {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Roster {
     pub lives: BTreeMap<CompactString, Life>,
-    /// Some publisher of state is heard whose topics are not known yet.
+    /// Some publisher of state is heard whose topics are not known yet, and is still being waited for.
     pub has_strangers: bool,
+    /// All such, with how long the subscriber had listened when each was first seen.
+    strangers: BTreeMap<Epoch, Duration>,
     /// Lives that are passed over for as long as they stay silent.
     forgotten: Vec<Epoch>,
 }
 
 impl Roster {
     /// Of two lives with one name it follows the younger, as every desk will, or the only one that is heard.
-    pub fn after<'a>(&self, sources: impl Iterator<Item = StateSource<'a>>, forgetting: &[String]) -> Self {
-        let (mut current, mut forgotten, mut has_strangers) = (Vec::new(), Vec::new(), false);
+    pub fn after<'a>(
+        &self,
+        sources: impl Iterator<Item = StateSource<'a>>,
+        listened: Duration,
+        forgetting: &[String],
+    ) -> Self {
+        let (mut current, mut forgotten, mut strangers) = (Vec::new(), Vec::new(), BTreeMap::new());
         for source in sources {
-            has_strangers |= source.is_unexplored();
             let Source { publisher, epoch } = source.source();
+            if source.is_unexplored() {
+                strangers.insert(epoch, self.strangers.get(&epoch).copied().unwrap_or(listened));
+            }
             if source.is_silent() && (self.forgotten.contains(&epoch) || forgetting.iter().any(|it| it == publisher)) {
                 forgotten.push(epoch);
             } else if source.is_current() {
@@ -55,7 +69,8 @@ impl Roster {
             };
             Some((name.into(), life))
         });
-        Self { lives: lives.collect(), has_strangers, forgotten }
+        let has_strangers = strangers.values().any(|&since| listened < since + PATIENCE);
+        Self { lives: lives.collect(), has_strangers, strangers, forgotten }
     }
 
     /// Whether the streams that are known of a publisher are all that it has, and can be kept up.

@@ -27,6 +27,8 @@ pub(super) struct Stream {
     pub replica: Replica,
     pub standing: Standing,
     pub views: Vec<View>,
+    /// At `Pace::Latest`, the application has been told everything from before this.
+    pub told_as_of: Instant,
     join: Option<Box<Join>>,
     joins_at: Instant,
 }
@@ -40,6 +42,7 @@ impl Stream {
             replica: Replica::default(),
             standing: Standing::OutOfDate(Lapse::EpochEnded),
             views,
+            told_as_of: Instant::default(),
             join: None,
             joins_at: Instant::default(),
         }
@@ -47,6 +50,10 @@ impl Stream {
 
     pub fn is_in_step(&self) -> bool {
         self.standing == Standing::InStep
+    }
+
+    pub fn is_all_told(&self) -> bool {
+        self.views.iter().all(|view| view.told() == self.replica.version())
     }
 
     /// Takes in a live change. One that is not the next shows that some were missed.

@@ -35,6 +35,8 @@ pub struct Node {
     pub feed: Option<Feed>,
     pub desk: Option<Desk>,
     pub is_cut: bool,
+    /// It can still send.
+    pub is_deaf: bool,
     pub is_paused: bool,
     groups: BTreeSet<Group>,
     /// When each arrives, and from which node.
@@ -247,7 +249,14 @@ impl Bus {
                 Destination::Peer(peer) => peer == address(index),
             };
             let has_room = !node.is_paused || node.socket.len() < 200;
-            if is_addressed && index != from && !is_cut && !node.is_cut && has_room && self.dice.f64() >= self.loss {
+            if is_addressed
+                && index != from
+                && !is_cut
+                && !node.is_cut
+                && !node.is_deaf
+                && has_room
+                && self.dice.f64() >= self.loss
+            {
                 node.socket.push((self.ms + 1 + self.dice.u64(0..=self.jitter_ms), from, bytes.clone()));
             }
         }

@@ -211,21 +211,47 @@ fn a_slow_screen_that_asks_gets_only_the_latest_value_and_never_a_key_that_came_
 #[test]
 fn a_slow_screen_that_heard_only_of_a_streams_freshness_still_hears_of_its_removal() {
     let (mut bus, feed, desk, watch) = mid_shift(Pace::Latest);
-    // Each look has room for one of these. The cut and its end take a look each.
+    // Each look has room for one of these.
     let topics = ["signal.a", "signal.b", "signal.c"];
     topics.iter().for_each(|topic| (0..60).for_each(|n| bus.put(feed, topic, &n.to_string(), "")));
     bus.desk(desk).looks_every_ms = 1000;
-    bus.run(500);
-    for is_cut in [true, false] {
-        bus.nodes[desk].is_cut = is_cut;
-        bus.run(if is_cut { 600 } else { 1000 });
-    }
-    assert_eq!(bus.pane(desk, watch, "box", "signal.c").version, None);
+    bus.run(2100);
+    let pane = bus.pane(desk, watch, "box", "signal.c");
+    assert_eq!((pane.version, pane.is_stale), (None, true));
     bus.kill(feed);
     let empty = bus.start_feed("box");
     bus.complete(empty);
     bus.run(1000);
     assert!(bus.desk(desk).screen.panes.is_empty());
+}
+
+#[test]
+fn a_stream_that_waits_for_its_turn_on_a_slow_screen_is_stale_meanwhile() {
+    let (mut bus, feed, desk, watch) = mid_shift(Pace::Latest);
+    let topics = ["signal.a", "signal.b"];
+    let change_all =
+        |bus: &mut Bus| topics.iter().for_each(|it| (0..60).for_each(|n| bus.put(feed, it, &n.to_string(), "")));
+    change_all(&mut bus);
+    bus.run(1000);
+    bus.desk(desk).looks_every_ms = 1000;
+    change_all(&mut bus);
+    let stale_after_a_look = |bus: &mut Bus| {
+        bus.run(1000);
+        topics.iter().filter(|topic| bus.pane(desk, watch, "box", topic).is_stale).count()
+    };
+    assert_eq!([stale_after_a_look(&mut bus), stale_after_a_look(&mut bus)], [1, 0]);
+}
+
+#[test]
+fn a_publisher_that_is_heard_but_never_answers_holds_up_other_watches_for_a_second_only() {
+    let (mut bus, _, desk, watch) = mid_shift(Pace::Every);
+    let deaf = bus.start_feed("deaf");
+    bus.complete(deaf);
+    bus.nodes[deaf].is_deaf = true;
+    bus.run(900);
+    assert_eq!(bus.synced(desk, watch), None);
+    bus.run(200);
+    assert_eq!(bus.synced(desk, watch).as_deref(), Some("box"));
 }
 
 #[test]

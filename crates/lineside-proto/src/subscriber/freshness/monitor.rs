@@ -32,6 +32,10 @@ impl Monitor {
         Self { limit, behind: FxHashMap::default(), worst_lag, worst_tolerated, due_at: now, has_news: false }
     }
 
+    pub fn limit(&self) -> Duration {
+        self.limit
+    }
+
     pub fn is_too_much(&self, lag: Duration) -> bool {
         lag >= self.limit
     }
