@@ -25,6 +25,8 @@ The control group has no such witness, so each heartbeat names another host that
   publisher's `ttl` is 1. A routed desk beside a paused one, without `sources`, stays on unicast until the next query.
 - A lane first counted as starved of table room only if it was never heard. Open vSwitch drops its oldest group for each new one, so with ten entries
   every lane was heard now and then. It now counts when it is found silent a third time.
+- Leaving for a moment is not harmless either. After a failure of PIM, FRR took 9 s or more to bring back a control group that the desk had kept leaving, in five runs of seven.
+  A process that is its group's only holder now just reports it again, and was back in 0.25 s in four runs of four.
 - Unicast copies made lanes look heard, and copies stop only when a lane is heard by multicast. Each would have waited for the other.
 
 **Measured** on Open vSwitch 3.1 with no querier: 2 publishers, 6 desks, 2,000 messages a second, on a busy machine (`make test-networks CASES='forgotten switch-restart no-querier'`).

@@ -225,7 +225,7 @@ impl Desk {
         while let Some(change) = self.subscriber.poll_membership() {
             match change {
                 Membership::Join(group) => self.groups.insert(group),
-                Membership::Leave(group) => self.groups.remove(&group),
+                Membership::Leave(group) | Membership::StepOut(group) => self.groups.remove(&group),
                 Membership::Remind(..) => false,
                 Membership::JoinSource(..) | Membership::LeaveSource(..) => unreachable!("the bus is for any source"),
             };

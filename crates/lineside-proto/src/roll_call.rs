@@ -51,6 +51,8 @@ pub(crate) struct RollCall {
     hosts: BTreeMap<Ipv4Addr, Host>,
     last_named: Option<Ipv4Addr>,
     reminded_at: Instant,
+    /// Which of the silent hosts the last reminders began with.
+    turn: usize,
     alone_since: Option<Instant>,
 }
 
@@ -100,7 +102,11 @@ impl RollCall {
         let is_silent = |host: &Host| !host.is_only_named && now - host.heard_at > SILENT_AFTER;
         // One host that is heard proves nothing, since it may be our own.
         let is_cut_off = self.hosts.values().filter(|host| !host.is_only_named && !is_silent(host)).count() <= 1;
-        let missed = self.hosts.iter().filter(|(_, host)| host.is_unheard(now) || (is_cut_off && is_silent(host)));
+        let silent = Vec::from_iter(self.hosts.iter().filter(|(_, host)| is_cut_off && is_silent(host)));
+        // Two are enough to be told of the rest, and each reminder is work for the kernel.
+        self.turn = (self.turn + 2) % silent.len().max(1);
+        let in_turn = silent.iter().cycle().skip(self.turn).take(silent.len().min(2)).copied();
+        let missed = self.hosts.iter().filter(|(_, host)| host.is_unheard(now)).chain(in_turn);
         let mut reminders = Vec::from_iter(missed.map(|(&at, host)| Membership::remind(group, at, host.is_routed)));
         reminders.dedup();
         if !reminders.is_empty() {

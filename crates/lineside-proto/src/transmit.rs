@@ -73,6 +73,8 @@ pub enum Membership {
     Join(Group),
     /// Stop listening.
     Leave(Group),
+    /// Leave until the next join, so that the host's other members can too. The only member may just report it again.
+    StepOut(Group),
     /// Start listening to one host. Only a [source-specific](crate::Settings::is_source_specific) bus does.
     JoinSource(Group, Ipv4Addr),
     /// Stop listening to one host.

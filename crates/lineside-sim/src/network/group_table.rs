@@ -91,7 +91,7 @@ impl GroupTable {
     fn apply(&mut self, at: Nanos, GroupChange { port, membership }: GroupChange) {
         let (group, step) = match membership {
             Membership::Join(group) => (usize::from(group.0), 1),
-            Membership::Leave(group) => (usize::from(group.0), -1),
+            Membership::Leave(group) | Membership::StepOut(group) => (usize::from(group.0), -1),
             Membership::Remind(group, _) => (usize::from(group.0), 0),
             Membership::JoinSource(..) | Membership::LeaveSource(..) => unreachable!("the bus is for any source"),
         };

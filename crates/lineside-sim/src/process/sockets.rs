@@ -70,7 +70,7 @@ impl Sockets {
     pub fn change(&mut self, membership: Membership) {
         let (group, joins) = match membership {
             Membership::Join(group) => (usize::from(group.0), true),
-            Membership::Leave(group) => (usize::from(group.0), false),
+            Membership::Leave(group) | Membership::StepOut(group) => (usize::from(group.0), false),
             Membership::Remind(..) => return,
             Membership::JoinSource(..) | Membership::LeaveSource(..) => unreachable!("the bus is for any source"),
         };

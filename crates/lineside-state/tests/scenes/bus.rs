@@ -218,7 +218,7 @@ impl Bus {
         while let Some(change) = subscriber.poll_membership() {
             match change {
                 Membership::Join(group) => node.groups.insert(group),
-                Membership::Leave(group) => node.groups.remove(&group),
+                Membership::Leave(group) | Membership::StepOut(group) => node.groups.remove(&group),
                 _ => false,
             };
         }

@@ -21,6 +21,8 @@ const MAX_WAITING: usize = 4096;
 pub(super) enum Change {
     Join(Channel),
     Leave(Channel),
+    /// Leave if other sockets on the host hold the group, and otherwise only report it again.
+    StepOut(Channel),
     /// Report a group again, naming this source if that is the only way.
     Remind(Ipv4Addr, Option<Ipv4Addr>),
     /// Ask again for the groups that were refused.
@@ -81,7 +83,7 @@ impl Joiner {
     pub(super) fn change(&mut self, change: Change) -> io::Result<()> {
         match change {
             Change::Join(group) => _ = self.wanted.insert(group),
-            Change::Leave(group) => _ = self.wanted.remove(&group),
+            Change::Leave(group) | Change::StepOut(group) => _ = self.wanted.remove(&group),
             Change::Retry if self.held() >= self.wanted.len() as u64 => return Ok(()),
             // A reminder is repeated for as long as it is needed, and must not be what fills the queue.
             Change::Remind(..) if self.shared.waiting.load(Relaxed) > MAX_WAITING as u64 / 4 => return Ok(()),
@@ -120,6 +122,7 @@ impl Shared {
         let outcome = match change {
             Change::Join(group) => memberships.join(group),
             Change::Leave(group) => memberships.leave(group),
+            Change::StepOut(channel) => memberships.step_out(channel),
             Change::Remind(group, source) => memberships.remind(group, source),
             Change::Retry => memberships.retry(),
             Change::MoveTo(index) => memberships.move_to(index),

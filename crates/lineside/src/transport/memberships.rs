@@ -67,6 +67,12 @@ impl Memberships {
         places.into_iter().map(|place| self.holders.let_go(place, channel.group)).fold(Ok(()), Result::and)
     }
 
+    /// A router that sees a leave may tear down much, and be slow to build it again. So it is spared one if we are alone.
+    pub(super) fn step_out(&mut self, channel: Channel) -> io::Result<()> {
+        let is_alone = reminder::holders_of(channel.group, &self.holders.interface) == Some(1);
+        if is_alone || !self.sources.is_empty() { self.remind(channel.group, None) } else { self.leave(channel) }
+    }
+
     /// Makes the kernel report a group to the switches again.
     pub(super) fn remind(&mut self, group: Ipv4Addr, source: Option<Ipv4Addr>) -> io::Result<()> {
         if !self.sources.is_empty() {

@@ -58,7 +58,7 @@ pub trait Transport: Send + AsFd {
     fn change_soon(&mut self, change: Membership) -> io::Result<()> {
         match change {
             Membership::Join(group) => self.join(group),
-            Membership::Leave(group) => self.leave(group),
+            Membership::Leave(group) | Membership::StepOut(group) => self.leave(group),
             Membership::JoinSource(..) | Membership::LeaveSource(..) => Err(io::ErrorKind::Unsupported.into()),
             Membership::Remind(..) => Ok(()),
         }

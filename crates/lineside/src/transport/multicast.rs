@@ -199,6 +199,10 @@ impl Transport for Multicast {
         self.may_be_away |= change == Membership::Leave(Group::CONTROL);
         self.joiner.change_soon(match change {
             Membership::Join(group) => Change::Join(self.channel(group, None)),
+            // The control group is left for no other reason.
+            Membership::StepOut(group) | Membership::Leave(group @ Group::CONTROL) => {
+                Change::StepOut(self.channel(group, None))
+            }
             Membership::Leave(group) => Change::Leave(self.channel(group, None)),
             Membership::JoinSource(group, source) => Change::Join(self.channel(group, Some(source))),
             Membership::LeaveSource(group, source) => Change::Leave(self.channel(group, Some(source))),
@@ -356,7 +360,8 @@ mod tests {
             };
             let started = Instant::now();
             let go_on = |what| assert!(started.elapsed() < Duration::from_secs(30), "{what}");
-            desk.join(Group::CONTROL).unwrap();
+            // Alone on its host, it would not need to leave.
+            [&mut desk, &mut feed].into_iter().for_each(|it| it.join(Group::CONTROL).unwrap());
             swap(&mut desk, Group::CONTROL, Group::SPARE);
             while !desk.joiner.is_idle() {
                 go_on("it never left");

@@ -103,7 +103,7 @@ impl Groups {
             // But a group that serves two publishers may be silent for only one.
             if cure.silent.contains(&group) && self.users[&channel] == 1 && !self.is_source_specific {
                 self.stepped_out.insert(channel, cure.back_at);
-                self.changes.push_back(leave(channel));
+                self.changes.push_back(Membership::StepOut(group));
             }
         }
     }
@@ -134,9 +134,8 @@ impl Groups {
         *users -= 1;
         if *users == 0 {
             self.users.remove(&channel);
-            if self.stepped_out.remove(&channel).is_none() {
-                self.changes.push_back(leave(channel));
-            }
+            self.changes.extend(self.stepped_out.remove(&channel).map(|_| join(channel)));
+            self.changes.push_back(leave(channel));
         }
     }
 }

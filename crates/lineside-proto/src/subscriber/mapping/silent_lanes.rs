@@ -9,11 +9,14 @@ use crate::time::ms;
 use crate::{Group, Instant};
 
 /// Lanes are looked at twice in this time. Those that are silent both times are left at the end of it.
-const TICK: Duration = ms(500);
-const FIRST_LOOK: Duration = ms(350);
+const TICK: Duration = ms(250);
+const FIRST_LOOK: Duration = ms(100);
 
 /// What was sent this soon after a join may have missed us through nobody's fault.
 const JOIN_TIME: Duration = ms(100);
+
+/// And this soon after a cure, which a router may need time for.
+const CURE_TIME: Duration = ms(300);
 
 /// A subscriber wakes every 25 ms.
 const AWAY_FOR: Duration = ms(80);
@@ -70,14 +73,15 @@ impl SilentLanes {
         self.found.retain(|&(group, at, _)| now - at < SILENT_FOR && is_unheard_since(group, now));
         let mut silent = std::mem::take(&mut self.suspects);
         if now - tick >= FIRST_LOOK {
-            let suspects = lanes.iter().filter(|it| it.used_after > it.heard_at.max(self.cured_at) + JOIN_TIME);
+            let suspects =
+                lanes.iter().filter(|it| it.used_after > (it.heard_at + JOIN_TIME).max(self.cured_at + CURE_TIME));
             (self.suspects, self.suspected_at) = (suspects.map(|it| it.group).collect(), now);
             self.look_at = tick + TICK;
             return None;
         }
         self.look_at = tick + FIRST_LOOK;
         // After a pause, what looks silent may be waiting in the socket.
-        silent.retain(|&group| now - self.suspected_at < TICK / 2 && is_unheard_since(group, self.suspected_at));
+        silent.retain(|&group| now - self.suspected_at < TICK && is_unheard_since(group, self.suspected_at));
         if silent.is_empty() {
             return None;
         }
@@ -124,9 +128,9 @@ mod tests {
     }
 
     #[test]
-    fn one_that_stays_silent_is_counted_and_tried_at_every_tick() {
+    fn one_that_stays_silent_is_counted_and_tried_again() {
         let (cures, count) = cures(|_| 1000, |now| now - 50);
-        assert_eq!((Vec::from_iter(cures.iter().map(|it| it.0)), count), (vec![1500, 2000, 2500, 3000, 3500], 1));
+        assert_eq!((Vec::from_iter(cures.iter().map(|it| it.0)), count), (vec![1500, 2250, 3000, 3750], 1));
         assert!(cures[1..].iter().all(|it| it.1.quiet.is_empty()));
     }
 

@@ -39,6 +39,8 @@ pub struct Reception {
     /// Any packets since the last review, and lanes' packets since multicast was last away.
     lately: Ways,
     on_lanes: Ways,
+    /// Whether a heartbeat has come by multicast in that time.
+    has_heartbeats: bool,
     without_multicast: Duration,
     with_multicast: Duration,
     /// Since unicast was first answered in this time without multicast.
@@ -58,7 +60,7 @@ impl Reception {
 
     /// Whether multicast has come back for heartbeats, while lanes still come only as copies.
     pub fn lacks_only_lanes(&self) -> bool {
-        self.lacks_multicast && self.with_multicast > Duration::ZERO && self.on_lanes.copy && !self.on_lanes.multicast
+        self.lacks_multicast && self.has_heartbeats && self.on_lanes.copy && !self.on_lanes.multicast
     }
 
     /// Whether this epoch still seems to be at its address.
@@ -73,6 +75,7 @@ impl Reception {
     }
 
     pub fn note_heartbeat(&mut self, is_copy: bool) {
+        self.has_heartbeats |= !is_copy;
         self.lately.note(is_copy);
     }
 
@@ -103,11 +106,12 @@ impl Reception {
         }
         self.with_multicast += listened;
         if self.without_multicast >= BACK_AFTER / 2 || !self.lacks_multicast {
-            (self.with_multicast, self.on_lanes) = Default::default();
+            (self.with_multicast, self.on_lanes, self.has_heartbeats) = Default::default();
         }
-        // Routers bring groups back one by one, and heartbeats are no use without the lanes.
+        // Routers bring groups back one by one, and heartbeats and lanes are little use without each other.
         let are_lanes_back = self.on_lanes.multicast || !self.on_lanes.copy || are_lanes_left;
-        self.lacks_multicast &= !(lately.multicast && self.with_multicast >= BACK_AFTER && are_lanes_back);
+        self.lacks_multicast &=
+            !(lately.multicast && self.with_multicast >= BACK_AFTER && are_lanes_back && self.has_heartbeats);
 
         self.quiet += listened;
         if lately.multicast || (lately.copy && self.lacks_multicast) {

@@ -123,7 +123,7 @@ impl Network {
     pub(super) fn change_membership(&mut self, node: Node, change: Membership) {
         let changed = match change {
             Membership::Join(group) => self.groups[node.0].insert(group),
-            Membership::Leave(group) => self.groups[node.0].remove(&group),
+            Membership::Leave(group) | Membership::StepOut(group) => self.groups[node.0].remove(&group),
             Membership::Remind(group, _) => self.groups[node.0].contains(&group),
             Membership::JoinSource(..) | Membership::LeaveSource(..) => false,
         };
