@@ -453,7 +453,9 @@ impl Publisher {
             }
             Body::Fetch(fetch) if fetch.token == token => {
                 self.counters.fetches_received += 1;
-                let fetch = self.roster.restrict(now, from, fetch);
+                let mut fetch = self.roster.restrict(now, from, fetch);
+                fetch.can_share &= !self.settings.is_routed()
+                    || mapping::is_worth_a_tree(fetch.wants.clone(), self.mean_message_bytes(), self.audience.size());
                 self.catch_up.handle_fetch(
                     now,
                     (from, self.audience.is_strained(from)),

@@ -5,6 +5,7 @@
 
 mod group_range;
 mod layout;
+mod shadow_cost;
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use rustc_hash::FxHashSet;
 
 use self::group_range::GroupRange;
 use self::layout::{Followers, Profile};
+pub(super) use self::shadow_cost::is_worth_a_tree;
 use super::audience::{Audience, Listener, MAX_LANES};
 use super::live::Lanes;
 use crate::cover::Loads;
