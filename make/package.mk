@@ -10,7 +10,7 @@ INSTALLED_LIB = $(INSTALL_ROOT)/usr/lib/$(shell $(CC) -print-multiarch)
 INSTALLED_C_FLAGS = -Wl,-rpath,$(INSTALLED_LIB) $$(PKG_CONFIG_SYSROOT_DIR=$(INSTALL_ROOT) \
 	PKG_CONFIG_LIBDIR=$(INSTALLED_LIB)/pkgconfig pkg-config --cflags --libs lineside)
 
-.PHONY: dist deb doc test-deb
+.PHONY: dist deb doc settings test-deb
 test: test-deb doc
 
 dist: deb wheel jar ## The Debian package, the wheel and the jar
@@ -22,6 +22,9 @@ deb: tools ## Build the Debian package into target/dist
 
 doc: ## Build the Rust API's documentation into target/doc; any warning is an error
 	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --locked --workspace --no-deps
+
+settings: ## Regenerate docs/settings.md and the manual page from the code
+	UPDATE_SETTINGS=1 $(CARGO) test --locked -p lineside --test settings
 
 test-deb: tools
 	$(call need,$(PACKAGING_TOOLS) man-db)

@@ -8,19 +8,22 @@ use std::{fs, thread};
 use lineside_interop::{Program, c, in_repository, java, python};
 use lineside_testnet::{Direction, Link, Network, mortal};
 
+/// Every block of code in `language` that the document has must be a passage from one of the programs in `examples`.
+fn assert_quotes(document: &str, language: &str, examples: &str) {
+    let unindented = |text: &str| text.lines().map(str::trim).collect::<Vec<_>>().join("\n");
+    let read = |path| unindented(&fs::read_to_string(path).unwrap());
+    let examples: String = in_repository(examples).read_dir().unwrap().map(|it| read(it.unwrap().path())).collect();
+    let text = read(in_repository(document));
+    let quotes: Vec<_> = text.split("```").filter_map(|block| block.strip_prefix(language)).collect();
+    assert!(!quotes.is_empty(), "{document} has no {language}");
+    quotes.iter().for_each(|quote| assert!(examples.contains(quote.trim()), "{document}: no example has this:{quote}"));
+}
+
 #[test]
-fn the_readmes_quote_examples_that_are_run() {
-    for language in ["python", "java"] {
-        let directory = in_repository("bindings").join(language);
-        let unindented = |text: &str| text.lines().map(str::trim).collect::<Vec<_>>().join("\n");
-        let read = |path| unindented(&fs::read_to_string(path).unwrap());
-        let examples: String =
-            directory.join("examples").read_dir().unwrap().map(|it| read(it.unwrap().path())).collect();
-        let readme = read(directory.join("README.md"));
-        let quotes: Vec<_> = readme.split("```").filter_map(|block| block.strip_prefix(language)).collect();
-        assert!(!quotes.is_empty());
-        quotes.iter().for_each(|quote| assert!(examples.contains(quote.trim()), "no example has this:{quote}"));
-    }
+fn the_documents_quote_examples_that_are_built() {
+    assert_quotes("bindings/python/README.md", "python", "bindings/python/examples");
+    assert_quotes("bindings/java/README.md", "java", "bindings/java/examples");
+    assert_quotes("docs/guide.md", "rust", "crates/lineside/examples");
 }
 
 #[test]

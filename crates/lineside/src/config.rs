@@ -17,15 +17,17 @@ const SYSTEM_FILE: &str = "/etc/lineside.toml";
 const VARIABLE_PREFIX: &str = "LINESIDE_";
 const FILE_VARIABLE: &str = "LINESIDE_CONFIG";
 
+// `make settings` writes docs/settings.md and the manual page from these fields' comments.
 /// Everything that can be set. The defaults are meant for real load, and most programs change nothing.
 ///
-/// All processes on a bus must agree on `bus`, `first_group`, `port`, `groups` and `max_datagram`.
+/// All processes on a bus must agree on `bus`, `first_group`, `port`, `groups` and `max_datagram`, and share a key if
+/// any has one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Config {
-    /// The bus's name. Buses with different names never see each other's messages.
+    /// The bus's name, of up to 64 bytes. Buses with different names never see each other's messages.
     pub bus: String,
     /// The file of bus keys that `lineside keygen` wrote. With it, every datagram is authenticated and encrypted.
-    /// It is read again each second, so keys can change while the bus runs.
+    /// It is read again each second, so keys can change while the bus runs. By default there is no key.
     pub key_file: Option<PathBuf>,
     /// A network interface's name or IPv4 address. By default, the one that the routing table gives for the bus.
     pub interface: Option<String>,
@@ -33,13 +35,13 @@ pub struct Config {
     pub first_group: Option<Ipv4Addr>,
     /// The UDP port for multicast. By default the bus's name picks it.
     pub port: Option<u16>,
-    /// How many multicast groups the bus may use for live messages. Keep it within what the switches can track.
-    /// As many addresses again follow them, and are joined only while subscribers catch up together.
+    /// How many multicast groups the bus may use for live messages, from 2 to 32,767. Keep it within what the switches
+    /// can track. As many addresses again follow them, and are joined only while subscribers catch up together.
     pub groups: u16,
     /// The time to live of multicast packets: 1 keeps them on the local network, and each more crosses a router.
     /// Above 1, live messages take only half of `groups`, so that routers have room for catch-up within it.
     pub ttl: u8,
-    /// The DSCP of live messages and of everything else that is not catch-up.
+    /// The DSCP, from 0 to 63, of live messages and of everything else that is not catch-up.
     pub dscp: u8,
     /// The DSCP of catch-up, for switches that can make it wait for live messages. By default it is `dscp`.
     pub catch_up_dscp: Option<u8>,
@@ -47,27 +49,31 @@ pub struct Config {
     /// Groups are then joined for these senders only. By default they are joined for any.
     pub sources: Vec<Ipv4Addr>,
     /// The publishers' hosts, for a subscriber that multicast may not reach: names or addresses, each with a port or a
-    /// range of them if those are not `unicast_ports`. Such a subscriber may be behind NAT.
+    /// range of them if those are not `unicast_ports`. Such a subscriber may be behind NAT. By default there are none.
     pub peers: Vec<Peer>,
-    /// A publisher takes the first of these that is free, so that `peers` can find it. By default the bus's name picks 16.
+    /// A port, or a range of up to 256 such as `15000-15015`. A publisher takes the first that is free, so that `peers`
+    /// can find it. By default the bus's name picks 16.
     pub unicast_ports: Option<Ports>,
     /// How many bytes a second a publisher may spend on subscribers that multicast does not reach.
     pub unicast_budget: usize,
-    /// The largest UDP payload: the network's MTU less 28 bytes.
+    /// The largest UDP payload: the network's MTU less 28 bytes. From 480, or 520 with a key, to 65,507.
     pub max_datagram: usize,
-    /// How long a published message stays repairable.
+    /// How long a publisher keeps each message repairable, from 100 ms to a day.
     #[serde(serialize_with = "duration_as_text")]
     pub window: Duration,
-    /// The most memory a publisher's window may take. When it is reached, `publish` fails.
+    /// The most memory a publisher's window may take, at least 1 MiB. When it is reached, `publish` fails.
     pub window_bytes: usize,
     /// The most memory a publisher's keyed state may take. When it is reached, a `put` that needs more fails.
+    /// While desks keep asking for snapshots, those can take eight times as much again.
     pub state_bytes: usize,
-    /// The most memory a subscriber may spend on messages that wait behind a gap. The rest is fetched again.
+    /// The most memory a subscriber may spend on messages that wait behind a gap, at least 64 KiB. The rest is fetched
+    /// again. Large messages are put together in half as much again plus 1 MiB, which should fit one for each busy stream.
     pub held_bytes: usize,
-    /// How long a closing publisher stays to answer requests for repair.
+    /// How long a closing publisher stays to answer requests for repair, at most a day.
     #[serde(serialize_with = "duration_as_text")]
     pub close_linger: Duration,
-    /// How far a subscriber may lag on a topic before it is told that it is behind. A distant one needs more.
+    /// How far a subscriber may lag on a topic before it is told that it is behind, from 100 ms to a day. A quiet topic
+    /// lags by up to 50 ms and a round trip, so a distant subscriber needs more.
     #[serde(serialize_with = "duration_as_text")]
     pub behind_after: Duration,
     /// The size asked of the kernel for each socket buffer. It is used only while datagrams wait.
