@@ -15,7 +15,7 @@ impl Report {
             (latency(self.worst_p999_ms, self.healthy_lost), "ms, p99.9 at the worst healthy desk"),
             (latency(self.freeze_ms, self.healthy_lost), "ms, the longest freeze"),
             (latency(self.p50_ms, self.healthy_lost), "ms, the median"),
-            (grouped(self.healthy_lost), "healthy pairs lost"),
+            (grouped(self.healthy_lost), "messages lost where neither end had a fault"),
         ];
         let headlines = headlines.map(|(figure, meaning)| format!("<div><b>{figure}</b>{meaning}</div>")).concat();
         let lists: String = self.lists().iter().map(|(heading, items)| list(heading, items)).collect();
@@ -82,7 +82,7 @@ pub(super) fn page(title: &str, body: &str) -> String {
 pub(super) fn tail_chart(lines: Vec<(&str, Vec<[f64; 2]>)>) -> String {
     let nines = lines.iter().filter_map(|(_, tail)| tail.last()).map(|&[nines, _]| nines.ceil()).fold(1.0, f64::max);
     let chart = Chart {
-        title: "Latency of healthy pairs",
+        title: "Latency where neither end had a fault",
         x_title: "percentile",
         x_range: 0.0..nines,
         x_label: |nines| if nines.fract() == 0.0 { plain(100.0 - 100.0 * 0.1f64.powf(nines)) } else { String::new() },

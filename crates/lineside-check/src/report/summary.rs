@@ -109,11 +109,12 @@ impl Report {
                 freeze
             ]
         };
-        let mut table = vec![row!["Healthy pairs", "count", "lost", "p50 ms", "p99 ms", "p99.9 ms", "freeze ms"]];
+        let mut table =
+            vec![row!["With no fault at either end", "messages", "lost", "p50 ms", "p99 ms", "p99.9 ms", "freeze ms"]];
         table.push(line("all", &all));
-        table.extend(self.worst_subscriber.iter().map(|worst| line("worst:", worst)));
-        table.extend(self.feeds.iter().map(|feed| line("feed", feed)));
-        table.extend(self.desk_groups.iter().map(|group| line("desks", group)));
+        table.extend(self.worst_subscriber.iter().map(|worst| line("to the worst,", worst)));
+        table.extend(self.feeds.iter().map(|feed| line("from feed", feed)));
+        table.extend(self.desk_groups.iter().map(|group| line("to group", group)));
         table
     }
 
@@ -121,7 +122,7 @@ impl Report {
         let mut table = vec![row![
             "Fault",
             "during s",
-            "pairs lost",
+            "messages lost",
             "from survivors",
             "after its end",
             "catch-up s",
