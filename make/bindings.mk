@@ -6,10 +6,10 @@ PYTHON_SOURCES := $(addprefix bindings/,python/python python/tests python/exampl
 MAVEN := mvn --batch-mode --quiet --file bindings/java/pom.xml
 C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c bindings/tests/peers/*.c)
 
-# $(call install-wheel,PROFILE) builds the wheel, and installs it where the tests' Python finds it.
+# $(call install-wheel,FLAGS) builds the wheel with these flags for maturin, and installs it where the tests' Python finds it.
 define install-wheel
 rm -rf $(BINDINGS)/wheel
-$(PYTHON_BIN)/maturin build --quiet --manifest-path bindings/python/Cargo.toml --profile $(1) --out $(BINDINGS)/wheel
+PATH=$(CURDIR)/$(PYTHON_BIN):$$PATH maturin build --quiet --manifest-path bindings/python/Cargo.toml $(1) --out $(BINDINGS)/wheel
 $(PYTHON_BIN)/pip install --quiet --disable-pip-version-check --force-reinstall --no-index $(BINDINGS)/wheel/*.whl
 endef
 
@@ -25,8 +25,10 @@ endef
 .PHONY: wheel jar bench-bindings test-python test-java test-languages
 test: test-languages
 
-wheel: $(PYTHON_BIN)/.ready ## Build the Python wheel into target/dist
-	$(call install-wheel,release)
+# Zig links against an older C library than this machine's, and maturin refuses a wheel that needs a newer one.
+wheel: $(PYTHON_BIN)/.ready ## Build the Python wheel into target/dist, for glibc 2.28 (RHEL 8) and later
+	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check ziglang==0.17.1
+	$(call install-wheel,--release --zig --compatibility manylinux_2_28)
 	install -D -m 644 -t $(DIST) $(BINDINGS)/wheel/*.whl
 
 jar: ## Build the Java library and its documentation into target/dist
@@ -37,7 +39,7 @@ bench-bindings: tools wheel jar ## A full desk's load in Rust, Java and Python; 
 	$(AS_ROOT) $(CARGO) bench --quiet --locked -p lineside-interop --bench desks -- $(BINDINGS_FLAGS)
 
 test-python: tools $(PYTHON_BIN)/.ready
-	$(call install-wheel,dev)
+	$(call install-wheel,--profile dev)
 	$(PYTHON_BIN)/mypy --strict --cache-dir $(BINDINGS)/mypy $(PYTHON_SOURCES)
 	cd $(BINDINGS) && python/bin/stubtest --concise lineside._native
 	$(ALONE) $(PYTHON_BIN)/pytest --quiet -p no:cacheprovider bindings/python/tests
