@@ -27,7 +27,7 @@
 //! [`LiveMap`].
 //!
 //! The protocol itself is in `lineside-proto`. This crate gives it sockets, a clock and, for a publisher, a thread.
-//! Warnings, such as a socket buffer that is too small, go to [`tracing`].
+//! Warnings, such as a socket buffer that is too small, go to the `tracing` crate.
 
 #![deny(unsafe_code)]
 
