@@ -11,6 +11,17 @@ A socket's mark is changed when the class does, which costs a system call only i
 **Simulated:** 4 publishers, 20,000 messages a second, 8 hosts with two desks each behind 200 Mbit/s ports. One desk of a host is paused for 3 s, and the other is timed
 (`lineside-lab sim crates/lineside-sim/tests/classes.toml`, and the changes named in it).
 
-FIGURES
+| Paused | Queues | The neighbour's p99.9 | Current after |
+|---|---|---|---|
+| Nobody | 2 | 1.08 ms | |
+| One desk | 1 | 36.9 ms | 1.04 s |
+| One desk | 2 | 1.10 ms | 1.03 s |
+| Eight | 1 | 22.4 ms | 1.15 s |
+| Eight | 2 | **1.30 ms** | 1.48 s |
+
+The aim is a tenth more than with nobody paused, which a crowd misses. One fault is known: a desk times shadows and lanes as one, so it does not see the lower queue until that overflows.
+
+**Real,** through a 20 Mbit/s port of Open vSwitch (`make test-networks CASES=classes`): 12.8 ms with two queues, 53 ms with one, and 56 ms with one and no marks. Nothing was lost, and each was current after 2.0 to 2.1 s.
+The machine was busy enough to give 21 ms with no pause at all, so this cannot show a tenth.
 
 The simulator must say when a packet will leave as it is queued, so a packet of the lower class waits as if the upper one kept its recent rate (`network/lower_class.rs`).

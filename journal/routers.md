@@ -37,4 +37,21 @@ In source-specific mode, each lane is now joined for its own publisher: the seco
 They are emulated, and forward about 10,000 packets a second. The first workload, of 2,000 messages a second, offered more than that with its probes and heartbeats: the first router dropped 113,858 packets
 in 24 s, and most messages were lost. The cases now publish 400. KVM did not boot the guest here. A second emulated processor, and passing packets in batches, about doubled what they carry.
 
-FIGURES
+## Shadows made it worse
+
+The rendezvous point handles about 250 registers a second, and every packet of a new (S,G) is one until it answers. All desks miss a new lane's first messages meanwhile, so they became a crowd, and each
+shadow was one more (S,G). From about the twentieth publisher it never caught up, and 3,663 of 45,178 messages were lost. We first blamed our reminders, but it was no better without them. Now a routed publisher
+opens a shadow only if copies for all its listeners would pass 16 KiB (`publisher/mapping/shadow_cost.rs`).
+
+## Measured
+
+Real processes on a busy machine, one run each: 40 publishers, 2,000 topics, 5 desks, `groups` 1,024, and a crowd that catches up at the end (`make test-networks CASES='sparse ssm'`). Nothing was lost.
+
+| Case | Each publisher heard within | Latest message | Most (S,G) entries |
+|---|---|---|---|
+| `sparse-staggered` | 2.5 s | 2.4 s | 1,107 |
+| `sparse-together` | **5.3 s** | **9.6 s** | 1,049 |
+| `ssm-staggered` | 0.5 s | 0.8 s | 1,072 |
+| `ssm-together` | 0.3 s | 0.5 s | 1,084 |
+
+The limit for both times is 5 s, so `sparse-together` fails: 640 new pairs reach the rendezvous point at once.
