@@ -34,6 +34,8 @@ impl OpenVswitch {
         );
         let schema = PathBuf::from_iter([packages, Path::new("usr/share/openvswitch/vswitch.ovsschema")]);
         fs::metadata(&schema).map_err(|error| io::Error::other(format!("{}: {error}", schema.display())))?;
+        let tun = fs::File::options().read(true).write(true).open("/dev/net/tun");
+        tun.map_err(|error| io::Error::other(format!("the switch needs /dev/net/tun ({error}): run as root")))?;
         namespace.shell(&format!("{environment}ovsdb-tool create $OVS_DBDIR/conf.db '{}'", schema.display()))?;
         let database = daemon(&namespace, &environment, "ovsdb-server --remote=punix:$OVS_RUNDIR/db.sock")?;
 
