@@ -23,19 +23,19 @@ local layouts = {
     },
 
     Route = { "branch number", "trunk ?number" },
-    StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route" },
+    StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route", "shadow_group number" },
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
-        "is_giving_way flag", "is_hurried flag", "groups number", "ttl number", "neighbour ?address",
+        "lane_cost number", "has_backlogs flag", "is_hurried flag", "groups number", "ttl number", "neighbour ?address",
         "first_stream number", "stream_state *StreamState",
     },
     StateSummary = { "snapshot_topics number", "complete_topics ?number" },
     Move = { "still number", "newest number" },
     Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
     Report = {
-        "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "behind_by ?time",
-        "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
+        "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "is_crowded_out flag",
+        "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
     },
     Needs = { "lacks_multicast flag", "has_small_mtu flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
@@ -58,10 +58,10 @@ local layouts = {
     Fragment = { "number number", "whole_bytes number", "index number", "count number", "part rest" },
 
     Position = { "seq number", "piece number" },
-    Want = { "stream number", "from Position", "until Position" },
+    Want = { "stream number", "from Position", "messages number", "until_piece number" },
     ShadowEcho = { "group number", "echo time" },
-    Fetch = { "token tag", "number number", "lease number", "credit number", "echo time", "can_share flag",
-              "shadow #ShadowEcho", "want *Want" },
+    Fetch = { "token tag", "number number", "lease number", "is_limit flag", "credit number", "interval time", "echo time",
+              "can_share flag", "is_congested flag", "shadow #ShadowEcho", "want *Want" },
     Replay = { "sent_at time", "number number", "is_shared flag", "record *record" },
 
     Inquiry = { "token tag", "nonce tag" },

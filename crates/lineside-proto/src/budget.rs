@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::Instant;
 
 /// A pacer loses no speed if it is polled at least this often.
-const LATE_WAKE_UPS_PER_SECOND: u32 = 500;
+pub(crate) const LATE_WAKE_UP: Duration = Duration::from_millis(2);
 
 /// A token bucket, kept as the time at which it would be full again.
 #[derive(Debug, Clone)]
@@ -23,7 +23,7 @@ impl Budget {
 
     /// A rate that starts with nothing saved up, and then makes up for a driver that wakes late.
     pub fn pacer(now: Instant, per_second: u32) -> Self {
-        let budget = Self::new(per_second, 1 + per_second / LATE_WAKE_UPS_PER_SECOND);
+        let budget = Self::new(per_second, 1 + (f64::from(per_second) * LATE_WAKE_UP.as_secs_f64()) as u32);
         Self { full_at: now + budget.burst, ..budget }
     }
 

@@ -61,6 +61,14 @@ pub(crate) const LONGEST_LINGER: Duration = ms(16);
 pub(crate) const BLOCK_TIME_DOUBLES_IN: RangeInclusive<Duration> = ms(10)..=ms(150);
 pub(crate) const BLOCK_TIME_HALVES_IN: Duration = ms(400);
 
+/// A desk that lanes crowd out even when it has left them has no cure but block time. For this long after it found
+/// that, its vote counts so many times, and a quarter of the audience is enough.
+pub(crate) const CROWDED_OUT_FOR: Duration = ms(60_000);
+pub(crate) const CROWDED_OUT_VOTES: usize = 3;
+
+/// Lanes that take more than this on the wire, for each byte of their records, cost more than shadows would.
+pub(crate) const DEAR_LANES: f64 = 1.5;
+
 /// A desk wants block time kept when lanes take the first share of its core, and raised at the second. The busiest
 /// desks take a quarter more than the median one.
 pub(crate) const BUSY_CORE: f64 = 0.6;
@@ -76,6 +84,9 @@ pub(crate) const STANDING_QUEUE: Duration = ms(3);
 
 /// A desk leaves lanes that have built a queue this long, and are still adding to it.
 pub(crate) const LONG_QUEUE: Duration = ms(100);
+
+/// For this long after it has returned to the lanes, it leaves them again at the third sign of congestion.
+pub(crate) const TRIAL: Duration = ms(300);
 
 /// Loss is congestion once this many more packets are lost than twice the usual share and this margin would explain.
 pub(crate) const EXCESS_LOSSES: f32 = 8.0;
@@ -98,8 +109,13 @@ pub(crate) const TOLERANCE_HALVES_IN: Duration = ms(5000);
 /// What is left of a lease after a step with congestion, as in CUBIC (RFC 9438).
 pub(crate) const CUT: f64 = 0.7;
 
-/// After a cut a lease grows by this much, then by twice this much, and so on up to the second.
+/// A lease grows so each step until its first cut. A queue shows a step late, and doubling would overflow it by then.
+pub(crate) const FIRST_GROWTH: f64 = 1.5;
+
+/// After a cut a lease grows by this much for each step between it and the plateau, up to the second. So it stays
+/// longest just below the rate at which it was cut, as CUBIC does.
 pub(crate) const GROWTH: RangeInclusive<f64> = 0.03..=0.3;
+pub(crate) const PLATEAU: f64 = 4.5;
 
 /// A lease begins at half the feed's own rate, or at this many bytes a second, so that a quiet feed is mended promptly.
 pub(crate) const FIRST_LEASE: f64 = 100_000.0;
@@ -113,29 +129,32 @@ pub(crate) const SMALLEST_LEASE: f64 = 16_000.0;
 /// Leases leave the rest of a desk's core free, since a socket holds only a few milliseconds at full speed.
 pub(crate) const FULL_CORE: f64 = 0.95;
 
-/// A fetch is repeated each step, unless that would be oftener than once for so many bytes: requests must stay small
-/// beside their answers. The longest wait is still short of what passes for silence.
-pub(crate) const BYTES_BETWEEN_FETCHES: f64 = 8_000.0;
-pub(crate) const FETCH_INTERVALS: RangeInclusive<Duration> = STEP..=ms(75);
+/// A fetch is repeated each step, unless the fetches of a whole crowd would then be more than this part of their
+/// answer. The longest wait is still short of what passes for silence.
+pub(crate) const FETCH_SHARE: f64 = 0.15;
+pub(crate) const FETCH_INTERVALS: RangeInclusive<Duration> = STEP..=ms(200);
 
 /// A fetch has credit for so many intervals, so that two may be lost. After that its sender no longer counts.
 pub(crate) const LEASE_TERM: u32 = 3;
 
-/// A desk that is off the lanes and only kept up with the feed would never pay its debt.
-pub(crate) const LEAST_GAIN: f64 = 1.25;
+/// As a multiple of the feed: the least that will do for a desk off the lanes, which has a debt to pay as well.
+pub(crate) const KEEPING_UP: f64 = 1.1;
 
 // Sweeps.
 
 /// How long lanes get to fill a hole, besides their block time and round trips, before it is fetched.
 pub(crate) const LANES_FIRST: Duration = ms(10);
 
+/// In bytes a second: more than a full packet for each linger, and so several packets for each parity.
+pub(crate) const THINNEST_LANE: f64 = 250_000.0;
+
 /// A desk stays in its crowd this long after it last seemed to be in one. One that is off the lanes will want as much more.
 pub(crate) const CROWD_SPAN: Duration = ms(500);
 
 /// A lease may be twice what arrives, so this part of the median is half of what most desks are getting.
-pub(crate) const SLOWEST_IN_CROWD: f64 = 0.25;
+pub(crate) const SLOWEST_IN_CROWD: f64 = 0.5;
 
-/// Leases double each step, so a desk that has been far quicker than its crowd for this long will stay so. A slow one
+/// Leases grow by half each step, so a desk that has been far quicker than its crowd for this long will stay so. A slow one
 /// has twice as long, since it holds nobody back meanwhile.
 pub(crate) const SPEED_FOUND_IN: Duration = ms(200);
 

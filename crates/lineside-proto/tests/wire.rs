@@ -110,21 +110,22 @@ fn heartbeat() {
         typical_loss_ppm: 10_000,
         spread_percent: 50,
         block_time: us(1000),
-        is_giving_way: true,
+        lane_cost: LaneCost::Falling,
+        has_backlogs: true,
         is_hurried: false,
         groups: 1024,
         ttl: 3,
         neighbour: Some([192, 0, 2, 7].into()),
         first_stream: StreamId(2),
         streams: list(&[
-            StreamState { newest: 300, repairable: 20, route: alone, next_route: Some(on_trunk) },
-            StreamState { newest: 0, repairable: 0, route: on_trunk, next_route: None },
+            StreamState { newest: 300, repairable: 20, route: alone, next_route: Some(on_trunk), shadow: Group(1029) },
+            StreamState { newest: 0, repairable: 0, route: on_trunk, next_route: None, shadow: Group(0) },
         ]),
     };
     let fields = "STAMP  04 66 65 65 64  c0 84 3d  c8 01  80 ad e2 04  01 f4 03  04  64  90 4e  32  e8 07
-                  01  00  80 08  03  01 c0 00 02 07  02
-                  ac 02  14  05 00  01 06 01 07
-                  00  00  06 01 07  00";
+                  02  01  00  80 08  03  01 c0 00 02 07  02
+                  ac 02  14  05 00  01 06 01 07  85 08
+                  00  00  06 01 07  00  00";
     is_written_as(Body::Heartbeat(heartbeat.clone()), 16, fields);
     is_written_as(Body::Greeting(heartbeat.clone()), 25, fields);
     let state = Rare(Some(StateSummary { snapshot_topics: 1, complete_topics: Some(3) }));
@@ -147,6 +148,7 @@ fn hello_and_welcome() {
         backlog: 3,
         pressure: Pressure::Strained,
         is_off_lanes: true,
+        is_crowded_out: false,
         behind_by: Some(us(500)),
         silent_lanes: 2,
         unheard_hosts: 3,
@@ -159,7 +161,7 @@ fn hello_and_welcome() {
     is_written_as(
         Body::Hello(hello),
         17,
-        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  01 f4 03  02 03 01 00  01 00  01 05  05  ac 02",
+        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  00  01 f4 03  02 03 01 00  01 00  01 05  05  ac 02",
     );
     let welcome = Welcome { nonce, stamp, token, uptime: us(500), service: Service::OverBudget };
     is_written_as(Body::Welcome(welcome), 18, "NONCE STAMP TOKEN  f4 03  02");
@@ -212,23 +214,27 @@ fn locate_and_located() {
 
 #[test]
 fn fetch_and_its_answers() {
-    let wants = list(&[Want { stream: StreamId(2), from: Position { seq: 9, piece: 1 }, until: Position::END }]);
+    let open = Want { stream: StreamId(2), from: Position { seq: 9, piece: 1 }, until: Position::END };
+    let wants = list(&[open, Want { until: Position { seq: 12, piece: 3 }, ..open }]);
     let shadows = bytes("85 08  c8 01");
     assert_eq!(List::new(&shadows).collect::<Vec<ShadowEcho>>(), [ShadowEcho { group: Group(1029), echo: us(200) }]);
     let fetch = Fetch {
         token: TOKEN,
         number: 7,
         lease: 10_000,
+        is_limit: true,
         credit: 40,
+        interval: us(500),
         echo: us(100),
         can_share: true,
+        is_congested: false,
         shadows: &shadows,
         wants,
     };
     is_written_as(
         Body::Fetch(fetch),
         32,
-        "TOKEN  07  90 4e  28  64  01  04 85 08 c8 01   02  09 01  80 80 80 80 80 80 80 80 20 00",
+        "TOKEN  07  90 4e  01  28  f4 03  64  01  00  04 85 08 c8 01   02  09 01  00 00   02  09 01  04 03",
     );
     let replay = Replay { sent_at: us(100), number: 6, is_shared: false, records: list(&[WHOLE]) };
     is_written_as(Body::Replay(replay), 33, "64  06  00  WHOLE");
@@ -263,7 +269,7 @@ fn inquiry_and_status() {
         needs: Needs { lacks_multicast: false, has_small_mtu: true },
         naks_per_second: 6,
     }]);
-    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c 0d   c0 00 02 01 ac 02  c8 01  00 00 03 00 00 00 00 00 00 00  00 01  06";
+    let fields = "NONCE  f4 03  01 02 03 04 05 06 07 08 09 0a 0b 0c 0d   c0 00 02 01 ac 02  c8 01  00 00 03 00 00 00 00 00 00 00 00  00 01  06";
     is_written_as(Body::Status(Status { nonce: NONCE, figures, listeners }), 49, fields);
 }
 

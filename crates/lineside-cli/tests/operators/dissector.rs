@@ -126,15 +126,15 @@ fn it_reads_the_shadows_and_the_holes_of_a_fetch() {
     let file = directory.path().join("bus.pcapng");
     let _dumpcap = capture(&host, "lo", &file);
     let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
-    let (terms, shadows, want) = ([3, 90, 40, 7, 1], [6, 0x85, 8, 3, 0x86, 8, 4], [2, 9, 0, 11, 0]);
+    let (terms, shadows, want) = ([3, 90, 1, 40, 25, 7, 1, 0], [6, 0x85, 8, 3, 0x86, 8, 4], [2, 9, 0, 3, 0]);
     let fetch = [&[b'L', VERSION, 32][..], &[7; 16], &terms, &shadows, &want].concat();
     assert!(matches!(Packet::parse(&fetch).unwrap().body, Body::Fetch(fetch) if fetch.wants.clone().count() == 1));
     let packets = eventually("it is captured", || {
         socket.send_to(&fetch, "127.0.0.1:40000").unwrap();
-        let fields = ["lineside.group", "lineside.seq", "lineside.malformed"];
+        let fields = ["lineside.group", "lineside.seq", "lineside.messages", "lineside.malformed"];
         (file.metadata().ok()?.len() > 1000).then(|| dissect(&file, fields))
     });
-    assert_eq!(packets[0], ["1029,1030", "9,11", ""]);
+    assert_eq!(packets[0], ["1029,1030", "9", "3", ""]);
 }
 
 /// The kinds that no other capture here is sure to hold, and the flags of a NAK, which are rarely set.

@@ -8,10 +8,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
 
+use super::median::median_by;
 use crate::budget::Allowance;
 use crate::rate::Rate;
 use crate::time::ms;
-use crate::tuning::{NAK_SHARE, QUIET_REPAIRS, WIDEST_GAP};
+use crate::tuning::{CROWDED_OUT_VOTES, NAK_SHARE, QUIET_REPAIRS, WIDEST_GAP};
 use crate::wire::{Hello, ListenerState, Needs, Pressure, Report, Tag};
 use crate::{Group, Instant, StreamId};
 
@@ -110,7 +111,7 @@ pub(super) struct Audience {
     strangers: Asker,
     lanes: FxHashMap<Group, LaneAudience>,
     typical_loss_ppm: u32,
-    /// How many listeners report each pressure. It cannot wait for a census.
+    /// The votes for each pressure. It cannot wait for a census.
     pressures: [usize; Pressure::ALL.len()],
     /// How many are off the lanes, and how many of those are strained.
     off_lanes: (usize, usize),
@@ -141,7 +142,7 @@ impl Audience {
 
     pub fn take_report(&mut self, now: Instant, peer: SocketAddrV4, hello: &Hello<'_>) {
         if let Some(listener) = self.listeners.get(&peer) {
-            self.pressures[listener.report.pressure as usize] -= 1;
+            self.pressures[listener.report.pressure as usize] -= votes(&listener.report);
         }
         let is_interested = hello.interests.iter().any(|&byte| byte != 0) || hello.lanes.clone().next().is_some();
         if !is_interested || (self.size() == MAX_LISTENERS && !self.listeners.contains_key(&peer)) {
@@ -158,8 +159,8 @@ impl Audience {
             interests: Vec::new(),
             asker: Asker::new(),
         });
-        self.pressures[hello.report.pressure as usize] += 1;
         (listener.report, listener.needs, listener.heard_at) = (hello.report, hello.needs, now);
+        self.pressures[hello.report.pressure as usize] += votes(&hello.report);
         listener.nak_rate.observe(now - Instant::default(), listener.naks);
         listener.lanes.clear();
         listener.lanes.extend(hello.lanes.clone().take(MAX_LANES));
@@ -178,10 +179,6 @@ impl Audience {
             asker.votes_again_at = now + ms(1) * others;
         }
         asker
-    }
-
-    pub fn is_strained(&self, peer: SocketAddrV4) -> bool {
-        self.listeners.get(&peer).is_some_and(|listener| listener.report.pressure == Pressure::Strained)
     }
 
     pub fn size(&self) -> usize {
@@ -205,7 +202,8 @@ impl Audience {
 
     /// The median.
     pub fn pressure(&self) -> Pressure {
-        let is_of_most = |level: &Pressure| self.pressures[*level as usize..].iter().sum::<usize>() * 2 > self.size();
+        let votes_from = |level: Pressure| self.pressures[level as usize..].iter().sum::<usize>();
+        let is_of_most = |level: &Pressure| votes_from(*level) * 2 > votes_from(Pressure::Easy);
         Pressure::ALL.into_iter().rfind(is_of_most).unwrap_or_default()
     }
 
@@ -229,14 +227,14 @@ impl Audience {
         self.absent.retain(|(peer, it)| now - it.heard_at < ABSENT_FOR && !self.listeners.contains_key(peer));
         self.absent.extend(self.listeners.extract_if(.., |_, listener| now - listener.heard_at >= FORGET_AFTER));
         self.absent.drain(..self.absent.len().saturating_sub(MAX_ABSENT));
-        self.typical_loss_ppm = median(self.listeners.values().map(|listener| listener.report.loss_ppm));
+        self.typical_loss_ppm = median_by(self.listeners.values().map(|listener| listener.report.loss_ppm), u32::cmp);
         let cap = LOSS_CAP_PPM.max(self.typical_loss_ppm.saturating_mul(3));
         let typical_loss = f64::from(self.typical_loss_ppm) / 1e6;
         let unheard = LaneAudience { typical_loss, ..Default::default() };
         self.lanes.clear();
         (self.pressures, self.off_lanes) = ([0; 3], (0, 0));
         for Listener { report, lanes, .. } in self.listeners.values() {
-            self.pressures[report.pressure as usize] += 1;
+            self.pressures[report.pressure as usize] += votes(report);
             self.off_lanes.0 += usize::from(report.is_off_lanes);
             self.off_lanes.1 += usize::from(report.is_off_lanes && report.pressure == Pressure::Strained);
             // Loss that comes of congestion must not bring more parity.
@@ -252,8 +250,6 @@ impl Audience {
     }
 }
 
-fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
-    let mut values: Vec<_> = values.collect();
-    let middle = values.len() / 2;
-    if values.is_empty() { T::default() } else { *values.select_nth_unstable(middle).1 }
+fn votes(report: &Report) -> usize {
+    if report.is_crowded_out { CROWDED_OUT_VOTES } else { 1 }
 }

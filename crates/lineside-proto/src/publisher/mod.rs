@@ -8,7 +8,9 @@
 mod audience;
 mod catch_up;
 mod live;
+mod load;
 mod mapping;
+mod median;
 mod presence;
 mod scheduler;
 mod snapshots;
@@ -24,6 +26,7 @@ use rand_chacha::ChaCha12Rng;
 use self::audience::Audience;
 use self::catch_up::CatchUp;
 use self::live::{BlockTime, Lanes};
+use self::load::Load;
 use self::mapping::Map;
 use self::presence::{Announcer, Catalog, Digest, HeartbeatTimer, RateLimiter, Replies, Reply, StatusCache};
 use self::scheduler::{Answer, Scheduler};
@@ -32,7 +35,9 @@ use self::unicast::{Copies, Roster, Splitter};
 use self::window::Window;
 use crate::roll_call::RollCall;
 use crate::time::ms;
-use crate::wire::{self, Body, Heartbeat, Knock, List, Packet, Pressure, Rare, Route, StreamState, Tag, Welcome};
+use crate::wire::{
+    self, Body, Heartbeat, Knock, LaneCost, List, Packet, Pressure, Rare, Route, StreamState, Tag, Welcome,
+};
 use crate::{
     Destination, Epoch, Error, Group, Instant, MAX_MESSAGE_BYTES, Membership, PublisherCounters, Purpose, Seq,
     Settings, StreamId, TopicId, TopicKind, Transmit, topic,
@@ -78,6 +83,7 @@ pub struct Publisher {
     roll_call: RollCall,
     reminders: Vec<Membership>,
     disagrees_until: Instant,
+    load: Load,
     has_twin: bool,
     counters: PublisherCounters,
 }
@@ -127,6 +133,7 @@ impl Publisher {
             roll_call: RollCall::default(),
             reminders: Vec::new(),
             disagrees_until: now,
+            load: Load::default(),
             has_twin: false,
             counters: PublisherCounters::default(),
             settings,
@@ -246,6 +253,11 @@ impl Publisher {
     /// For a driver that queues messages: it holds none that was published before this. Heartbeats vouch for no more.
     pub fn note_collected(&mut self, until: Instant) {
         self.collected_until = until;
+    }
+
+    /// The driver has spent this long sending and receiving. If the lanes take most of its core, they are made cheaper.
+    pub fn note_work(&mut self, time: Duration) {
+        self.load.work += time;
     }
 
     /// Stops what has been published so far from waiting for a fuller packet. If the publisher is sending very many
@@ -456,13 +468,7 @@ impl Publisher {
                 let mut fetch = self.roster.restrict(now, from, fetch);
                 fetch.can_share &= !self.settings.is_routed()
                     || mapping::is_worth_a_tree(fetch.wants.clone(), self.mean_message_bytes(), self.audience.size());
-                self.catch_up.handle_fetch(
-                    now,
-                    (from, self.audience.is_strained(from)),
-                    &fetch,
-                    &self.window,
-                    &mut self.lanes,
-                )
+                self.catch_up.handle_fetch(now, from, &fetch, &self.window, &mut self.lanes)
             }
             Body::Inquiry(inquiry) if inquiry.token == token => {
                 let figures = presence::figures(now - self.born_at, &self.counters, &self.settings).into();
@@ -528,6 +534,7 @@ impl Publisher {
 
     fn tidy(&mut self, now: Instant) {
         let overdue = now - self.heartbeat_timer.deadline();
+        self.lanes.playhead.review_pace(now, self.audience.pressure());
         if overdue > STOPPED {
             self.lanes.playhead.recover_from_stop(now, overdue, self.map.messages_per_second());
         }
@@ -540,6 +547,8 @@ impl Publisher {
         self.audience.take_census(now);
         self.roster.update_prices(now - self.born_at);
         let live_topics = self.catalog.topic_count() - self.snapshots.count();
+        self.load.review(now, self.counters.packets_sent, self.counters.catch_up_sent);
+        self.map.set_merging(now, self.block_time.merges_branches().then(|| self.mean_message_bytes()));
         if self.map.tend(now, now - self.born_at, live_topics, &self.audience, &mut self.lanes) {
             self.heartbeat_timer.hurry();
         }
@@ -561,7 +570,7 @@ impl Publisher {
         let before = self.block_time.get();
         self.block_time.review(
             now,
-            if self.scheduler.is_late() { Pressure::Strained } else { self.audience.pressure() },
+            self.load.pressure().max(self.audience.pressure()),
             self.lanes.are_trunks_copies(self.audience.size()),
         );
         if self.block_time.get() > before {
@@ -595,7 +604,12 @@ impl Publisher {
             typical_loss_ppm: self.audience.typical_loss_ppm(),
             spread_percent: self.lanes.spread_percent(),
             block_time: self.block_time.get(),
-            is_giving_way: self.block_time.deadline() < Instant::NEVER,
+            lane_cost: match self.lanes.are_dear() {
+                true if self.block_time.is_rising(now) => LaneCost::Falling,
+                true => LaneCost::Dear,
+                false => LaneCost::Least,
+            },
+            has_backlogs: self.catch_up.has_backlogs(now),
             is_hurried: self.lanes.is_hurried(),
             groups: self.settings.groups,
             ttl: self.settings.ttl.into(),
@@ -615,7 +629,8 @@ impl Publisher {
             let (route, next_route) = self.map.routes(stream);
             let offered = |route: Route| Route { trunk: route.trunk.filter(|_| self.block_time.has_trunks()), ..route };
             let (route, next_route) = (offered(route), next_route.map(offered));
-            if !writer.try_put(&StreamState { newest, repairable, route, next_route }) {
+            let shadow = self.catch_up.shadow_of(stream);
+            if !writer.try_put(&StreamState { newest, repairable, route, next_route, shadow }) {
                 break;
             }
             self.heartbeat_timer.next_stream += 1;

@@ -8,9 +8,6 @@ const LONGEST_RUN: usize = 256;
 /// After such a run, one packet in this many may be an answer, and half as many again a copy.
 const ONE_IN: usize = 4;
 
-/// So many packets without a break take a core about 25 ms.
-const LATE_RUN: usize = 8192;
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Answer {
     Repair,
@@ -29,11 +26,6 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Whether the publisher itself is falling behind.
-    pub fn is_late(&self) -> bool {
-        self.run > LATE_RUN
-    }
-
     /// The kinds of answer that should go before the next lane packet, in order of preference.
     pub fn before_lanes(&mut self) -> &'static [Answer] {
         self.run += 1;

@@ -6,16 +6,16 @@ use std::time::Duration;
 use compact_str::CompactString;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::catch_up::{self, CatchUp, Debt, Room, Socket};
+use super::catch_up::{self, CatchUp, Channel, Debt, Room};
 use super::desk::Desk;
 use super::freshness::Monitor;
-use super::live::{Backoff, Lanes, LossMeter, Workbench};
+use super::live::{Backoff, Lane, Lanes, LossMeter, Workbench};
 use super::mapping::{Listening, SilentLanes};
 use super::path::Path;
 use super::presence::{Contact, Directory, EarlyNames, Listened, Liveness, NameLookup, RequestTimeout, Standing};
 use super::streams::{EpochNotices, GRACE, Locator, QueuedEvent, SnapshotRequests, Stream, Streams, Survey};
 use crate::time::ms;
-use crate::tuning::{CROWD_SPAN, DEAF_AFTER, OUTAGE, STEP};
+use crate::tuning::{CROWD_SPAN, DEAF_AFTER, OUTAGE};
 use crate::wire::{
     Body, Catalog, Heartbeat, LaneHeader, List, Needs, Reader, Record, Report, ShadowEcho, SizeProbe, Stamp,
     StateSummary, Tag, Welcome, Writer,
@@ -140,9 +140,10 @@ impl Feed {
     pub fn reckon_debt(&mut self) -> f64 {
         let backlog = self.streams.backlog();
         let bytes = backlog.messages as f64 * self.message_bytes + backlog.unassembled_bytes as f64;
-        let bytes_per_second = self.streams.messages_per_second() * self.message_bytes;
+        let bytes_per_second = self.streams.messages_per_second(self.catch_up.is_shared()) * self.message_bytes;
+        let wanted_share = self.streams.messages_per_second(false) * self.message_bytes / bytes_per_second.max(1.0);
         self.backlog = backlog.messages;
-        self.catch_up.set_debt(Debt { bytes, bytes_per_second, window: self.liveness.window() });
+        self.catch_up.set_debt(Debt { bytes, bytes_per_second, wanted_share, window: self.liveness.window() });
         if self.is_stale() || self.is_over() { 0.0 } else { self.catch_up.claim() }
     }
 
@@ -157,6 +158,10 @@ impl Feed {
 
     pub fn has_just_left_lanes(&self, now: Instant) -> bool {
         self.catch_up.has_just_left(now)
+    }
+
+    pub fn has_just_found_no_cure(&self, now: Instant) -> bool {
+        self.catch_up.has_just_found_no_cure(now)
     }
 
     pub fn deadline(&self) -> Instant {
@@ -356,7 +361,8 @@ impl Feed {
 
     /// Says whether it has left the lanes or come back to them.
     fn review_catch_up(&mut self, now: Instant, room: Room, desk: &mut Desk) -> bool {
-        let (was_on_lanes, pressure) = (self.catch_up.is_on_lanes(), self.catch_up.pressure());
+        let (was_on_lanes, pressure) =
+            (self.catch_up.is_on_lanes(), (self.catch_up.pressure(), self.catch_up.is_crowded_out(now)));
         self.catch_up.review(now, self.contact.round_trip(), room);
         self.backoff.delay = self.catch_up.congestion.delay();
         let has_moved = self.catch_up.is_on_lanes() != was_on_lanes;
@@ -373,7 +379,11 @@ impl Feed {
         }
         self.shadows.leave_by(now, &mut desk.groups);
         let has_left_any = self.lanes.leave_by(now, &mut desk.groups);
-        if has_left_any || has_moved || self.loss.has_news() || self.catch_up.pressure() != pressure {
+        if has_left_any
+            || has_moved
+            || self.loss.has_news()
+            || (self.catch_up.pressure(), self.catch_up.is_crowded_out(now)) != pressure
+        {
             self.contact.report_soon(now);
         }
         self.wake_at = self.wake_at.min(self.catch_up.fetcher.deadline()).min(self.contact.hello_due_at());
@@ -470,11 +480,12 @@ impl Feed {
 
     /// Takes note of a time that the publisher has put in a multicast packet.
     #[inline]
-    fn hear_time(&mut self, now: Instant, sent_at: Duration) {
-        if sent_at > self.catch_up.congestion.echo(Socket::Multicast) + OUTAGE {
+    fn hear_time(&mut self, now: Instant, sent_at: Duration, channel: Channel) {
+        let echo = |channel| self.catch_up.congestion.echo(channel);
+        if sent_at > echo(Channel::Lanes).max(echo(Channel::Shadows)) + OUTAGE {
             (self.backoff.resumed_at, self.has_resumed) = (sent_at, true);
         }
-        self.catch_up.congestion.hear(now, sent_at, Socket::Multicast);
+        self.catch_up.congestion.hear(now, sent_at, channel);
     }
 
     /// Whether it brings something that we asked for.
@@ -492,14 +503,16 @@ impl Feed {
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
     #[inline]
     fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
+        let is_shadow = desk.groups.is_shadow(header.group);
         // A resend may have come by unicast, ahead of what waits in the other socket.
         if !matches!(body, Body::Resend(_)) {
-            self.hear_time(now, header.sent_at);
+            self.hear_time(now, header.sent_at, if is_shadow { Channel::Shadows } else { Channel::Lanes });
         }
-        let is_shadow = desk.groups.is_shadow(header.group);
         let bytes = if let Body::Data(data) = body { data.records.as_bytes().len() } else { 0 };
         if is_shadow {
             self.count_leased(now, bytes, desk);
+        } else {
+            self.catch_up.listeners = header.listeners;
         }
         let lanes = if is_shadow { &mut self.shadows } else { &mut self.lanes };
         let Some(lane) = lanes.hear_on(header.group) else { return };
@@ -517,7 +530,9 @@ impl Feed {
                 self.catch_up.congestion.count(header.sent_at, bytes, missed, is_new);
                 self.backoff.is_congested = self.catch_up.congestion.is_congested();
                 // What congestion loses must not bring more parity.
-                self.loss.count(missed > 0 && self.catch_up.congestion.is_clear());
+                if self.catch_up.congestion.is_clear() {
+                    self.loss.count(missed > 0);
+                }
             }
             None if matches!(body, Body::Data(_)) => self.catch_up.congestion.count_overtaken(),
             None => {}
@@ -536,7 +551,7 @@ impl Feed {
     }
 
     fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
-        self.hear_time(now, beat.uptime);
+        self.hear_time(now, beat.uptime, Channel::Lanes);
         let is_recent = self.liveness.hear(now, from, beat, &mut self.contact);
         // That it is back comes before whatever it has to say.
         self.tell(desk);
@@ -551,9 +566,9 @@ impl Feed {
             }
             self.backoff.spread = f64::from(beat.spread_percent.min(100)) / 100.0;
             self.backoff.block_time = beat.block_time;
-            self.catch_up.hear_block_time(beat.block_time, beat.is_giving_way);
+            self.catch_up.hear_block_time(beat.block_time, beat.lane_cost, beat.has_backlogs);
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
-            self.message_bytes = f64::from(beat.message_bytes) + 9.0;
+            self.message_bytes = (beat.message_bytes as usize + Record::USUAL_HEADER_BYTES) as f64;
             let is_wanted = self.streams.wanted().next().is_some();
             self.is_hurried = beat.is_hurried && is_wanted;
             self.streams.learn_states(beat, &self.contact, &mut desk.sink());
@@ -639,10 +654,12 @@ impl Feed {
         }
         let token = self.contact.token().filter(|_| !self.is_over())?;
         let (epoch, Desk { ring, rng, counters, .. }) = (self.epoch, &mut *desk);
-        let asker = (epoch, token, self.catch_up.congestion.echo(Socket::Multicast));
         let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters };
-        let nak =
-            [&mut self.lanes, &mut self.shadows].into_iter().find_map(|it| it.poll_nak(now, asker, bench, buffer));
+        let nak = [(&mut self.lanes, Channel::Lanes), (&mut self.shadows, Channel::Shadows)].into_iter().find_map(
+            |(lanes, channel)| {
+                lanes.poll_nak(now, (epoch, token, self.catch_up.congestion.echo(channel)), bench, buffer)
+            },
+        );
         if let Some(len) = nak {
             return Some((len, Purpose::Nak));
         }
@@ -681,26 +698,32 @@ impl Feed {
         if self.catch_up.must_wait_for_shadows(now) {
             self.shadows.leave_all(&mut desk.groups);
             self.request_timeout.note_answer();
-            self.catch_up.fetcher.repeat_in(STEP, STEP);
+            self.catch_up.fetcher.skip(now);
             return None;
         }
-        let shared = lacking.iter().filter(|_| self.catch_up.is_shared());
-        let shadows = shared.filter_map(|&(stream, _)| desk.groups.shadow_of(self.streams.branch_of(stream))).collect();
+        let shadows = lacking.iter().map(|&(stream, _)| self.streams.shadow_of(stream));
+        let mut shadows: Vec<_> = shadows.filter(|&shadow| desk.groups.can_join_as_shadow(shadow)).collect();
+        let (can_share, was_member) = (!shadows.is_empty(), self.shadows.iter().any(Lane::is_wanted));
+        shadows.retain(|_| self.catch_up.is_shared());
         self.shadows.tune_to(now, shadows, &mut desk.groups);
-        if lacking.is_empty() {
+        // A last, empty fetch stops the shadows before their credit runs out.
+        if lacking.is_empty() && !was_member {
             return None;
         }
         let mut echoes = vec![0; buffer.len() / 2];
-        let (mut writer, latest) = (Writer::new(&mut echoes), self.catch_up.congestion.echo(Socket::Multicast));
+        let (mut writer, latest) = (Writer::new(&mut echoes), self.catch_up.congestion.echo(Channel::Lanes));
         let mut joined = self.shadows.iter().filter(|shadow| shadow.is_wanted());
         _ = joined
             .all(|shadow| writer.try_put(&ShadowEcho { group: shadow.group, echo: shadow.echo().unwrap_or(latest) }));
         let len = if self.catch_up.needs_reply(now) { 0 } else { writer.finish() };
-        let mut fetch = self.catch_up.fetch(now, token, round_trip, &echoes[..len]);
-        fetch.can_share &= lacking.iter().any(|&(stream, _)| desk.groups.is_lane(self.streams.branch_of(stream)));
+        let members = self.shadows.iter().filter(|shadow| shadow.is_wanted()).map(Lane::listeners).max();
+        let mut fetch = self.catch_up.fetch(now, token, round_trip, members, &echoes[..len]);
+        fetch.can_share &= can_share;
         let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
-        _ = catch_up::wants(&lacking, self.streams.all()).all(|want| writer.try_put(&want));
-        Some(writer.finish())
+        let most = self.catch_up.fetcher.most_holes().max(lacking.len());
+        _ = catch_up::wants(&lacking, self.streams.all()).take(most).all(|want| writer.try_put(&want));
+        self.catch_up.fetcher.last_bytes = writer.finish();
+        Some(self.catch_up.fetcher.last_bytes)
     }
 
     pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
@@ -715,6 +738,7 @@ impl Feed {
             backlog: self.backlog,
             pressure: self.catch_up.pressure(),
             is_off_lanes: !self.catch_up.is_on_lanes(),
+            is_crowded_out: self.catch_up.is_crowded_out(now),
             behind_by: self.survey.behind_by,
             silent_lanes: self.silent_lanes.count() as u16,
             unheard_hosts: desk.counters.unheard_hosts as u16,

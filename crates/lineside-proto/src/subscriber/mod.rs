@@ -66,6 +66,7 @@ const REMEMBER_CLOSED: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub struct Subscriber {
     /// Requests must pass any path.
+    max_datagram: usize,
     max_request: usize,
     bus_tag: u64,
     peers: Peers,
@@ -88,6 +89,7 @@ impl Subscriber {
     pub fn new(settings: Settings, seed: [u8; 32], now: Instant) -> Result<Self, Error> {
         settings.validate()?;
         Ok(Self {
+            max_datagram: settings.max_datagram,
             max_request: settings.max_datagram.min(wire::BASE_DATAGRAM),
             bus_tag: settings.bus_tag(),
             peers: Peers::new(Tag(settings.bus_tag())),
@@ -189,6 +191,7 @@ impl Subscriber {
         self.desk.load.packets += 1;
         self.reading.note_datagram();
         let whole;
+        let wire_bytes = bytes.len();
         let (mut bytes, mut packet) = (bytes, Packet::parse(bytes));
         if let Ok(Packet { epoch, body: Body::Fragment(fragment) }) = &packet {
             let Some(joined) = self.reassembly.add(*epoch, fragment) else { return };
@@ -209,6 +212,7 @@ impl Subscriber {
         if matches!(body, Body::Catalog(_)) {
             self.monitor.note_news();
         }
+        feed.path.mtu.note_datagram(wire_bytes, self.max_datagram);
         feed.path.note_arrival(&body, wire::is_copy(bytes));
         if let (Body::Heartbeat(beat), Some(_), false) = (&body, feed.contact.token(), wire::is_copy(bytes)) {
             self.roll_call.hear(now, *from.ip(), beat);
@@ -381,13 +385,21 @@ impl Subscriber {
         self.listened += read.length;
         let claims = self.feeds.iter_mut().flatten().map(Feed::reckon_debt).sum();
         let is_overloaded = self.feeds.iter().flatten().any(|feed| feed.has_just_left_lanes(now));
+        let is_crowded_out = self.feeds.iter().flatten().any(|feed| feed.has_just_found_no_cure(now));
         let debts = self.feeds.iter().flatten().filter(|feed| !feed.is_over()).map(Feed::debt);
         let debt = debts.fold(Debt::default(), |sum, debt| Debt {
             bytes: sum.bytes + debt.bytes,
             bytes_per_second: sum.bytes_per_second + debt.bytes_per_second,
             ..debt
         });
-        let room = Room { load, free_hold_bytes: self.desk.hold.free_bytes() as f64, claims, debt, is_overloaded };
+        let room = Room {
+            load,
+            free_hold_bytes: self.desk.hold.free_bytes() as f64,
+            claims,
+            debt,
+            is_overloaded,
+            is_crowded_out,
+        };
         self.each_feed(|feed, desk| feed.review(now, listened, read, room, desk));
         self.settle_names(now);
         self.review_paths(now);

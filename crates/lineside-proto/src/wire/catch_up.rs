@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use super::codec::layout;
-use super::{List, Record, Tag};
-use crate::tuning::{BYTES_BETWEEN_FETCHES, FETCH_INTERVALS};
+use super::{Field, List, Malformed, Reader, Record, Tag, Writer};
 use crate::{Group, Position, StreamId};
 
 layout! {
@@ -16,24 +15,22 @@ layout! {
         pub number: u64,
         /// How many bytes a second the sender may be sent.
         pub lease: u64,
+        /// Whether more would be too much, as far as it knows. If not, its crowd need not keep to it.
+        pub is_limit: bool,
         /// How many bytes of the holes to send, counting those on their way.
         pub credit: u64,
+        /// How long until its sender repeats it, at the most.
+        pub interval: Duration,
         /// The latest `sent_at` that the sender has seen in a replay.
         pub echo: Duration,
         /// False if it has lately been unable to hear a shadow.
         pub can_share: bool,
+        /// Its path has lately been congested, so it may share a link with others that say the same.
+        pub is_congested: bool,
         /// The encoding of a list of [`ShadowEcho`]: the shadows that it has joined.
         pub shadows: &'a [u8],
         /// What is missing.
         pub wants: List<'a, Want>,
-    }
-}
-
-impl Fetch<'_> {
-    /// How long until its sender repeats it, at the most.
-    pub(crate) fn interval(&self) -> Duration {
-        let interval = Duration::from_secs_f64(BYTES_BETWEEN_FETCHES / self.lease.max(1) as f64);
-        interval.clamp(*FETCH_INTERVALS.start(), *FETCH_INTERVALS.end())
     }
 }
 
@@ -48,16 +45,32 @@ layout! {
     }
 }
 
-layout! {
-    /// A hole in a stream.
-    #[derive(Copy)]
-    pub struct Want {
-        /// The stream.
-        pub stream: StreamId,
-        /// The first missing position.
-        pub from: Position,
-        /// The position after the last one missing.
-        pub until: Position,
+/// A hole in a stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Want {
+    /// The stream.
+    pub stream: StreamId,
+    /// The first missing position.
+    pub from: Position,
+    /// The position after the last one missing.
+    pub until: Position,
+}
+
+/// The end is written as how many messages the hole touches, or 0 if it has no end, and then as a piece.
+impl Field<'_> for Want {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (stream, from, messages, piece): (_, Position, u64, _) =
+            (reader.get()?, reader.get()?, reader.get()?, reader.get()?);
+        let until = if messages == 0 { Position::END } else { Position { seq: from.seq + messages - 1, piece } };
+        Ok(Self { stream, from, until: until.min(Position::END) })
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        let messages = if self.until >= Position::END { 0 } else { self.until.seq.saturating_sub(self.from.seq) + 1 };
+        writer.put(&self.stream);
+        writer.put(&self.from);
+        writer.put(&messages);
+        writer.put(&self.until.piece);
     }
 }
 

@@ -36,8 +36,10 @@ layout! {
         pub spread_percent: u16,
         /// How long a message may wait on a lane for its packet and its parity.
         pub block_time: Duration,
-        /// Most listeners are strained and block time has yet to rise further, so nobody should leave the lanes for that.
-        pub is_giving_way: bool,
+        /// What there is to gain by leaving the lanes.
+        pub lane_cost: LaneCost,
+        /// A crowd is still catching up. Those who have left the lanes wait for it, so as to return together.
+        pub has_backlogs: bool,
         /// The application flushes what it publishes, so subscribers should not let it wait either.
         pub is_hurried: bool,
         /// Its setting of `groups`, which all should share.
@@ -75,6 +77,18 @@ impl Field<'_> for Ipv4Addr {
     }
 }
 
+/// What a publisher's lanes cost a link, beside its shadows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum LaneCost {
+    /// No more.
+    #[default]
+    Least,
+    /// More, for the sake of speed.
+    Dear,
+    /// Most listeners are strained, and block time has yet to rise further.
+    Falling,
+}
+
 layout! {
     /// How far a stream has got, and where to hear it.
     pub struct StreamState {
@@ -86,6 +100,8 @@ layout! {
         pub route: Route,
         /// Where it is about to be sent instead.
         pub next_route: Option<Route>,
+        /// Where it is sent to subscribers that catch up together.
+        pub shadow: Group,
     }
 }
 
@@ -144,6 +160,8 @@ layout! {
         pub pressure: Pressure,
         /// It has left the lanes, and fetches everything.
         pub is_off_lanes: bool,
+        /// It has lately found its path full even so, as happens where all multicast goes up a link, heard or not.
+        pub is_crowded_out: bool,
         /// How far its application is behind this publisher, if it has been told `Behind`.
         pub behind_by: Option<Duration>,
         /// How many of the lanes that it has joined bring nothing, although they carry messages.
@@ -174,6 +192,8 @@ impl Pressure {
 }
 
 as_number! {
+    LaneCost: |n| [LaneCost::Least, LaneCost::Dear, LaneCost::Falling].get(usize::try_from(n).ok()?).copied(),
+        |cost| cost as u64;
     Pressure: |n| Pressure::ALL.get(usize::try_from(n).ok()?).copied(), |pressure| pressure as u64;
 }
 

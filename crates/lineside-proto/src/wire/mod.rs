@@ -18,7 +18,7 @@ pub use catch_up::{Fetch, Replay, ShadowEcho, Want};
 pub use codec::{Field, List, Rare, Reader, Tag, Writer};
 pub use digest::{Digest, Move};
 pub use discovery::{
-    Catalog, CatalogEntry, Heartbeat, Hello, Locate, Located, Lookup, Pressure, Report, Route, Since, Start,
+    Catalog, CatalogEntry, Heartbeat, Hello, LaneCost, Locate, Located, Lookup, Pressure, Report, Route, Since, Start,
     StreamState, Welcome,
 };
 pub use lane::{Data, LaneHeader, Nak, Parity, Rest};
@@ -35,6 +35,9 @@ pub(crate) use unicast::{base_of, mark_as_copy};
 use crate::Epoch;
 
 const MAGIC: u8 = b'L';
+
+/// What a link carries with each datagram: Ethernet, IP and UDP, and the gap between frames.
+pub(crate) const FRAMING_BYTES: usize = 66;
 
 /// One datagram.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -33,6 +33,9 @@ pub struct Record<'a> {
 }
 
 impl Record<'_> {
+    /// About what a record takes besides its bytes.
+    pub const USUAL_HEADER_BYTES: usize = 9;
+
     /// The most that its encoding can take, whatever a sender has put in its fields.
     pub(crate) fn most_bytes(&self) -> usize {
         self.bytes.len() + 2 * RECORD_HEADER_BYTES

@@ -240,6 +240,9 @@ fn a_small_hole_does_not_wait_behind_history_on_the_same_lease() {
     for (holes, millis) in [(1, 200), (2, 400)] {
         let (echo, shadows) = (Duration::ZERO, &[]);
         let fetch = Fetch {
+            is_limit: true,
+            is_congested: false,
+            interval: ms(25),
             token,
             number: 1 << 30,
             lease: 16_000,

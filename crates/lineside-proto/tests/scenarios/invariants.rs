@@ -43,6 +43,9 @@ fn a_repeated_fetch_is_answered_again_only_once_its_echo_has_passed_the_answer()
     let mut fetch = |echo| {
         let (token, wants) = (siege.mad[0].1, List::default());
         let fetch = Fetch {
+            is_limit: true,
+            is_congested: false,
+            interval: ms(25),
             token,
             number: 1 << 30,
             lease: 5_000_000,

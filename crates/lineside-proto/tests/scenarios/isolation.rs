@@ -100,3 +100,17 @@ fn a_subscriber_that_stops_reading_does_not_hold_the_window_open() {
     assert_eq!(window_bytes(true), window_bytes(false));
     assert!(window_bytes(true) < 12_000 * 1000);
 }
+
+/// One fetch names fewer than a hundred, and those that were current used to take the places of those that were not.
+#[test]
+fn a_desk_off_the_lanes_fetches_every_one_of_thousands_of_streams() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+    let topics = Vec::from_iter((0..2000).map(|topic| format!("train.{topic}")));
+    bus.net.cut(desk);
+    topics.iter().for_each(|topic| _ = bus.try_publish(feed, topic, 2000).unwrap());
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.run(ms(5000));
+    topics.iter().for_each(|topic| bus.assert_got_all(desk, feed, topic));
+}

@@ -11,17 +11,20 @@ use crate::{Instant, Position};
 struct Asker {
     peer: SocketAddrV4,
     asked_at: Instant,
+    is_congested: bool,
     /// When its widest hole was published.
     from: Instant,
     until: Instant,
 }
 
 impl Asker {
-    /// Members are sent what the others lack too, so most of that must be of use.
+    /// Members are sent what the others lack too, so most of that must be of use. But desks that are congested may be
+    /// behind one link, and there a copy for each would cost more, however scattered their holes.
     fn is_like(&self, other: &Self) -> bool {
         let both = self.until.min(other.until) - self.from.max(other.from);
         let either = self.until.max(other.until) - self.from.min(other.from);
-        self.asked_at - other.asked_at < *FETCH_INTERVALS.end() * 2 && both * 3 >= either
+        self.asked_at - other.asked_at < *FETCH_INTERVALS.end()
+            && (both * 3 >= either || (self.is_congested && other.is_congested))
     }
 }
 
@@ -37,14 +40,21 @@ pub(super) struct Crowds(Vec<[Pair; MAX_CROWDS]>);
 
 impl Crowds {
     /// Takes in a fetch's holes, ordered by stream, and says whether two other desks share any stream's widest.
-    pub fn has_company(&mut self, now: Instant, peer: SocketAddrV4, holes: &[Want], window: &Window) -> bool {
+    pub fn has_company(
+        &mut self,
+        now: Instant,
+        peer: SocketAddrV4,
+        is_congested: bool,
+        holes: &[Want],
+        window: &Window,
+    ) -> bool {
         let widest = |holes: &[Want]| holes.iter().copied().max_by_key(|hole| hole.until.seq - hole.from.seq);
         self.0.resize(window.stream_count(), [[None; 2]; MAX_CROWDS]);
         holes.chunk_by(|a, b| a.stream == b.stream).filter_map(widest).fold(false, |has_company, hole| {
             let published_at = |seq| window.published_at(hole.stream, seq).unwrap_or(now);
             let last = hole.until.seq - u64::from(hole.until.piece == 0);
             let until = if hole.until == Position::END { now + CROWD_SPAN } else { published_at(last) };
-            let asker = Asker { peer, asked_at: now, from: published_at(hole.from.seq), until };
+            let asker = Asker { peer, asked_at: now, is_congested, from: published_at(hole.from.seq), until };
             let pairs = &mut self.0[hole.stream.index()];
             let alike = pairs.iter().position(|[_, later]| later.is_some_and(|later| asker.is_like(&later)));
             let pair @ [earlier, later] = alike.map_or([None; 2], |index| pairs[index]);

@@ -5,22 +5,22 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
-use crate::tuning::{SLOWEST_IN_CROWD, SPEED_FOUND_IN, STEP};
+use crate::publisher::median::median_by;
+use crate::tuning::{CUT, KEEPING_UP, SLOWEST_IN_CROWD, SPEED_FOUND_IN};
 use crate::{Group, Instant};
 
-#[derive(Debug)]
-struct Member {
-    lapses_at: Instant,
-    speed: f64,
-    joined_at: Instant,
-    shadows: Vec<Group>,
-}
-
-impl Member {
-    /// A first lease says nothing of the path. It follows what arrives within a step or two.
-    fn is_new(&self, now: Instant) -> bool {
-        now - self.joined_at < STEP * 3
-    }
+/// What a desk's last fetch said.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Terms {
+    pub lapses_at: Instant,
+    /// As a multiple of the feed.
+    pub speed: f64,
+    /// If not, the speed is only twice what it has been getting.
+    pub is_limit: bool,
+    pub is_congested: bool,
+    pub is_backlog: bool,
+    /// It has left the lanes.
+    pub is_open: bool,
 }
 
 /// What one shadow's members amount to.
@@ -32,35 +32,43 @@ pub(super) struct Turnout {
 
 #[derive(Debug, Default)]
 pub(super) struct Members {
-    members: BTreeMap<SocketAddrV4, Member>,
-    median_speed: f64,
-    /// When the lease lapses of each desk that its crowd does not suit, and its speed.
-    outliers: BTreeMap<SocketAddrV4, (Instant, f64)>,
+    members: BTreeMap<SocketAddrV4, (Terms, Vec<Group>)>,
+    /// Those that their crowd does not suit.
+    outliers: BTreeMap<SocketAddrV4, Terms>,
     unlike_since: BTreeMap<SocketAddrV4, Instant>,
+    /// Of those with backlogs, if there are any. The others will soon be gone, and have no say.
+    median: Terms,
+    /// Shadows keep up with the feed if any desk that lives on them can, however many cannot.
+    least_speed: f64,
 }
 
 impl Members {
+    pub fn have_backlogs(&self, now: Instant) -> bool {
+        self.median.is_backlog && now < self.median.lapses_at
+    }
+
+    /// Whether the shadows would bring a desk that lacks little far more than it may be sent.
+    pub fn would_swamp(&self, now: Instant, terms: Terms) -> bool {
+        let pace = self.median.speed.max(self.least_speed);
+        self.have_backlogs(now) && !terms.is_backlog && !terms.is_open && terms.speed < pace * SLOWEST_IN_CROWD
+    }
+
     /// Whether a desk belongs with the crowd. Leases swing, so only one that has long been far from the median does not.
-    pub fn suits(&mut self, now: Instant, peer: SocketAddrV4, speed: f64, is_strained: bool) -> bool {
+    pub fn suits(&mut self, now: Instant, peer: SocketAddrV4, terms: Terms) -> bool {
         let outliers = self.outliers.len() + usize::from(!self.outliers.contains_key(&peer));
-        // One that is strained may well be behind the crowd's own bottleneck.
-        let is_held_back =
-            !is_strained && self.members.len() > 2 && speed * part_for_one_of(outliers) > 2.0 * self.median_speed;
-        if self.can_keep_up(speed) && !is_held_back {
+        let speed_alone = terms.speed * part_for_one_of(outliers);
+        // One that is congested may well be behind the crowd's own bottleneck.
+        let is_held_back = !terms.is_congested && self.members.len() > 2 && speed_alone > 2.0 * self.median.speed;
+        if self.speed_for(terms).is_some() && !is_held_back {
             self.unlike_since.remove(&peer);
             return true;
         }
         now - *self.unlike_since.entry(peer).or_insert(now) < SPEED_FOUND_IN * if is_held_back { 1 } else { 2 }
     }
 
-    fn can_keep_up(&self, speed: f64) -> bool {
-        speed >= self.median_speed * SLOWEST_IN_CROWD
-    }
-
-    pub fn renew(&mut self, now: Instant, peer: SocketAddrV4, lapses_at: Instant, speed: f64, shadows: Vec<Group>) {
+    pub fn renew(&mut self, peer: SocketAddrV4, terms: Terms, shadows: Vec<Group>) {
         self.outliers.remove(&peer);
-        let joined_at = self.members.get(&peer).map_or(now, |member| member.joined_at);
-        self.members.insert(peer, Member { lapses_at, speed, joined_at, shadows });
+        self.members.insert(peer, (terms, shadows));
     }
 
     pub fn remove(&mut self, peer: SocketAddrV4) {
@@ -68,32 +76,44 @@ impl Members {
     }
 
     /// Returns the part of its lease that such a desk may have.
-    pub fn set_apart(&mut self, peer: SocketAddrV4, lapses_at: Instant, speed: f64) -> f64 {
+    pub fn set_apart(&mut self, peer: SocketAddrV4, terms: Terms) -> f64 {
         self.members.remove(&peer);
-        self.outliers.insert(peer, (lapses_at, speed));
+        self.outliers.insert(peer, terms);
         part_for_one_of(self.outliers.len())
     }
 
     /// Forgets those whose leases have lapsed, and counts the rest.
     pub fn take_census(&mut self, now: Instant) -> BTreeMap<Group, Turnout> {
-        self.members.retain(|_, member| now < member.lapses_at);
-        self.outliers.retain(|_, (lapses_at, _)| now < *lapses_at);
+        self.members.retain(|_, (terms, _)| now < terms.lapses_at);
+        self.outliers.retain(|_, terms| now < terms.lapses_at);
         self.unlike_since.retain(|peer, _| self.members.contains_key(peer) || self.outliers.contains_key(peer));
-        let mut speeds: Vec<_> = self.members.values().map(|member| member.speed).collect();
-        // Without these, each desk set apart would raise the median, and so set the next apart.
-        speeds.extend(self.outliers.values().map(|&(_, speed)| speed));
-        let middle = speeds.len() / 2;
-        self.median_speed =
-            if speeds.is_empty() { 0.0 } else { *speeds.select_nth_unstable_by(middle, f64::total_cmp).1 };
+        // Without the outliers, each desk set apart would raise the median, and so set the next apart.
+        let all = self.members.values().map(|(terms, _)| terms).chain(self.outliers.values());
+        let have_backlogs = self.members.values().any(|(terms, _)| terms.is_backlog);
+        let voters = all.filter(|terms| terms.is_backlog || !have_backlogs).copied();
+        self.median = median_by(voters, |a, b| a.speed.total_cmp(&b.speed));
+        let keeps_up = |terms: &Terms| terms.is_open && (!terms.is_limit || terms.speed >= KEEPING_UP);
+        let able = self.members.values().filter(|(terms, _)| keeps_up(terms)).count();
+        self.least_speed = if able > 2 { KEEPING_UP } else { 0.0 };
         let mut shadows = BTreeMap::new();
-        for member in self.members.values() {
-            let speed = if member.is_new(now) { member.speed.max(self.median_speed) } else { member.speed };
-            for &group in member.shadows.iter().filter(|_| self.can_keep_up(speed)) {
+        for (terms, groups) in self.members.values() {
+            let Some(speed) = self.speed_for(*terms) else { continue };
+            for &group in groups {
                 let turnout = shadows.entry(group).or_insert(Turnout { members: 0, speed });
                 (turnout.members, turnout.speed) = (turnout.members.saturating_add(1), turnout.speed.min(speed));
             }
         }
         shadows
+    }
+
+    /// The most that its shadows may go for its sake, unless it is too slow to be waited for.
+    fn speed_for(&self, terms: Terms) -> Option<f64> {
+        if !terms.is_limit || (self.median.is_backlog && !terms.is_backlog) {
+            return Some(terms.speed.max(self.median.speed).max(self.least_speed));
+        }
+        let getting = if self.median.is_limit { self.median.speed } else { self.median.speed / 2.0 };
+        (terms.speed >= (getting * SLOWEST_IN_CROWD).max(self.least_speed * CUT))
+            .then_some(terms.speed.max(self.least_speed))
     }
 }
 

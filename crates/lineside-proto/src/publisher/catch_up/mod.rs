@@ -8,6 +8,7 @@ mod agenda;
 mod credit;
 mod crowd;
 mod members;
+mod shadow_map;
 mod sweep;
 
 use std::collections::VecDeque;
@@ -18,14 +19,17 @@ use rustc_hash::FxHashMap;
 
 use self::agenda::{Agenda, Queue};
 use self::crowd::Crowds;
-use self::members::Members;
-use self::sweep::{LATE_WAKE_UP, Sweep};
+use self::members::{Members, Terms};
+use self::shadow_map::ShadowMap;
+use self::sweep::Sweep;
 use super::live::Lanes;
 use super::window::Window;
-use crate::budget::Budget;
-use crate::tuning::{ANSWER_WITHIN, CROWD_SPAN, LEASE_TERM, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP};
+use crate::budget::{Budget, LATE_WAKE_UP};
+use crate::tuning::{
+    ANSWER_WITHIN, CROWD_SPAN, FETCH_INTERVALS, LEASE_TERM, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP,
+};
 use crate::wire::{self, Body, Fetch, List, Replay, ShadowEcho, Want, Writer};
-use crate::{Destination, Epoch, Group, Instant, Purpose, Settings, StreamId, Transmit};
+use crate::{Destination, Epoch, Group, Instant, Position, Purpose, Settings, StreamId, Transmit};
 
 /// Fetches that would need more sweeps than this are dropped, and their senders ask again.
 const MAX_SWEEPS: usize = 4096;
@@ -36,7 +40,7 @@ const MOST_OVERTAKEN: u64 = 64;
 /// A sweep remembers what is on its way for this long after it was last asked for.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
-/// A desk that lacks more than this has a backlog.
+/// A desk that lacks more than this has a backlog, until it lacks nothing old.
 const SMALL_DEBT_BYTES: f64 = 100_000.0;
 
 /// About three quarters of a core, whatever the leases say.
@@ -85,10 +89,11 @@ pub(super) struct CatchUp {
     crowds: Crowds,
     members: Members,
     census_at: Instant,
+    /// The shadows that had members then.
+    attended: Vec<Group>,
     shadows_bytes_per_second: f64,
-    /// Each stream's shadow, and the sum of the streams' weights on each shadow.
-    shadow_of: Vec<Group>,
-    weights: FxHashMap<Group, f64>,
+    shadows: ShadowMap,
+    window_length: Duration,
     records: Vec<u8>,
 }
 
@@ -106,21 +111,27 @@ impl CatchUp {
             crowds: Crowds::default(),
             members: Members::default(),
             census_at: now,
+            attended: Vec::new(),
             shadows_bytes_per_second: 0.0,
-            shadow_of: Vec::new(),
-            weights: FxHashMap::default(),
+            shadows: ShadowMap::default(),
+            window_length: settings.window,
             records: vec![0; wire::payload_room(settings.max_datagram)],
         }
     }
 
+    pub fn has_backlogs(&self, now: Instant) -> bool {
+        self.members.have_backlogs(now)
+    }
+
+    /// The control group stands for none.
+    pub fn shadow_of(&self, stream: StreamId) -> Group {
+        self.shadows.of(stream).unwrap_or(Group::CONTROL)
+    }
+
     /// Takes in each stream's branch, and forgets the sweeps that nobody asks for.
     pub fn tend(&mut self, now: Instant, branches: impl Iterator<Item = Group>, window: &Window) {
-        self.shadow_of.clear();
-        self.shadow_of.extend(branches.map(|branch| branch.shadow(self.groups)));
-        self.weights.clear();
-        for (stream, &shadow) in (0..).map(StreamId).zip(&self.shadow_of) {
-            *self.weights.entry(shadow).or_default() += window.weight(stream);
-        }
+        let seconds = (now - self.born_at).clamp(STEP, self.window_length).as_secs_f64();
+        self.shadows.tend(branches.collect(), window, seconds, self.groups);
         let before = self.outlets.len();
         self.outlets.retain(|outlet| now - outlet.asked_at < FORGET_AFTER);
         if self.outlets.len() < before {
@@ -136,7 +147,7 @@ impl CatchUp {
     pub fn handle_fetch(
         &mut self,
         now: Instant,
-        (peer, is_strained): (SocketAddrV4, bool),
+        peer: SocketAddrV4,
         fetch: &Fetch<'_>,
         window: &Window,
         lanes: &mut Lanes,
@@ -149,20 +160,29 @@ impl CatchUp {
         }
         self.outlets[own].latest_fetch = (fetch.number, now);
         let mut holes = credit::holes_in(fetch.wants.clone(), window);
-        if self.crowds.has_company(now, peer, &holes, window) {
+        if self.crowds.has_company(now, peer, fetch.is_congested, &holes, window) {
             self.outlets[own].in_crowd_until = now + CROWD_SPAN;
         }
         let mut lease = (fetch.lease as f64).max(SMALLEST_LEASE);
-        let lapses_at = now + fetch.interval() * LEASE_TERM;
-        let mut needed: Vec<_> =
-            holes.iter().filter_map(|hole| self.shadow_of.get(hole.stream.index())).copied().collect();
+        let lapses_at = now + fetch.interval.min(*FETCH_INTERVALS.end()) * LEASE_TERM;
+        let mut needed: Vec<_> = holes.iter().filter_map(|hole| self.shadows.of(hole.stream)).collect();
         needed.sort_unstable();
         needed.dedup();
-        let speed = lease / needed.iter().map(|shadow| self.weights[shadow]).sum::<f64>().max(1.0);
+        let feed_rate = needed.iter().map(|&shadow| self.shadows.rate(shadow)).sum::<f64>().max(1.0);
+        let speed = lease / feed_rate;
         // Desks that cannot hear shadows get a copy each, for as long as their path has room.
-        let is_in_crowd = (fetch.can_share || is_strained) && now < self.outlets[own].in_crowd_until;
-        let is_shared = is_in_crowd && fetch.can_share && self.members.suits(now, peer, speed, is_strained);
-        let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > SMALL_DEBT_BYTES;
+        let is_in_crowd = (fetch.can_share || fetch.is_congested) && now < self.outlets[own].in_crowd_until;
+        let is_open = holes.iter().any(|hole| hole.until == Position::END);
+        // A desk that is off the lanes always lacks the last moment.
+        let moment_bytes = if is_open { feed_rate * (STEP * 2).as_secs_f64() } else { 0.0 };
+        let is_old =
+            |hole: &Want| window.published_at(hole.stream, hole.from.seq).is_some_and(|at| now - at > CROWD_SPAN);
+        let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > SMALL_DEBT_BYTES + moment_bytes
+            || (self.outlets[own].is_backlog && holes.iter().any(is_old));
+        let terms =
+            Terms { lapses_at, speed, is_limit: fetch.is_limit, is_congested: fetch.is_congested, is_backlog, is_open };
+        let is_in_crowd = is_in_crowd && !self.members.would_swamp(now, terms);
+        let is_shared = is_in_crowd && fetch.can_share && self.members.suits(now, peer, terms);
         credit::grant(&mut holes, fetch.credit as f64, window);
 
         let has_joined = !fetch.shadows.is_empty();
@@ -170,12 +190,12 @@ impl CatchUp {
             (true, true) => {
                 let mut shadows: Vec<ShadowEcho> = List::new(fetch.shadows).take(u8::MAX.into()).collect();
                 shadows.retain(|shadow| needed.binary_search(&shadow.group).is_ok());
-                shadows.iter().for_each(|&shadow| self.share(now, shadow, speed, is_backlog, &mut holes));
-                self.members.renew(now, peer, lapses_at, speed, shadows.iter().map(|shadow| shadow.group).collect());
+                shadows.iter().for_each(|&shadow| self.share(now, shadow, speed, is_backlog, &mut holes, window));
+                self.members.renew(peer, terms, shadows.iter().map(|shadow| shadow.group).collect());
             }
-            (true, false) => holes.clear(),
-            (false, _) if is_in_crowd => lease *= self.members.set_apart(peer, lapses_at, speed),
-            (false, _) => self.members.remove(peer),
+            (true, false) if !holes.is_empty() => holes.clear(),
+            (false, _) if is_in_crowd => lease *= self.members.set_apart(peer, terms),
+            _ => self.members.remove(peer),
         }
         // What is left has no shadow that the desk has joined.
         let outlet = &mut self.outlets[own];
@@ -190,7 +210,8 @@ impl CatchUp {
         if holes.is_empty() {
             outlet.sweep.cancel();
         }
-        outlet.sweep.owe(holes.into_iter(), self.born_at + fetch.echo);
+        outlet.sweep.make_room(window);
+        outlet.sweep.owe(holes.into_iter(), self.born_at + fetch.echo, is_backlog);
         self.agenda.set(own, outlet.queue(), if has_work { outlet.sweep.ready_at() } else { Instant::NEVER });
         if now >= self.census_at {
             self.take_census(now, lanes);
@@ -261,6 +282,7 @@ impl CatchUp {
         speed: f64,
         is_backlog: bool,
         holes: &mut Vec<Want>,
+        window: &Window,
     ) {
         let Some(slot) = self.open(now, Destination::Group(group)) else { return };
         let outlet = &mut self.outlets[slot];
@@ -271,10 +293,11 @@ impl CatchUp {
             if outlet.sweep.bytes_per_second == 0.0 {
                 self.census_at = self.census_at.min(now);
             }
-            outlet.sweep.bytes_per_second = outlet.sweep.bytes_per_second.max(speed * self.weights[&group]);
+            outlet.sweep.bytes_per_second = outlet.sweep.bytes_per_second.max(speed * self.shadows.rate(group));
         }
-        let is_on_it = |hole: &mut Want| self.shadow_of.get(hole.stream.index()) == Some(&group);
-        outlet.sweep.owe(holes.extract_if(.., is_on_it), self.born_at + echo);
+        let is_on_it = |hole: &mut Want| self.shadows.of(hole.stream) == Some(group);
+        outlet.sweep.make_room(window);
+        outlet.sweep.owe(holes.extract_if(.., is_on_it), self.born_at + echo, is_backlog);
         outlet.is_backlog = is_backlog;
         self.agenda.set(slot, outlet.queue(), outlet.sweep.ready_at());
     }
@@ -282,13 +305,18 @@ impl CatchUp {
     fn take_census(&mut self, now: Instant, lanes: &mut Lanes) {
         self.census_at = now + STEP / 5;
         self.shadows_bytes_per_second = 0.0;
-        for (group, turnout) in self.members.take_census(now) {
-            if let (Some(&slot), Some(weight)) = (self.slots.get(&Destination::Group(group)), self.weights.get(&group))
-            {
-                self.outlets[slot].sweep.bytes_per_second = (turnout.speed * weight).max(SMALLEST_LEASE);
-                self.shadows_bytes_per_second += turnout.speed * weight;
-                lanes.set_shadow_audience(now, group, turnout.members);
+        let turnouts = self.members.take_census(now);
+        for group in std::mem::replace(&mut self.attended, turnouts.keys().copied().collect()) {
+            if let (None, Some(&slot)) = (turnouts.get(&group), self.slots.get(&Destination::Group(group))) {
+                self.outlets[slot].sweep.cancel();
             }
+        }
+        for (group, turnout) in turnouts {
+            let Some(&slot) = self.slots.get(&Destination::Group(group)) else { continue };
+            let bytes_per_second = turnout.speed * self.shadows.rate(group);
+            self.outlets[slot].sweep.bytes_per_second = bytes_per_second.max(SMALLEST_LEASE);
+            self.shadows_bytes_per_second += bytes_per_second;
+            lanes.set_shadow_audience(now, group, turnout.members);
         }
     }
 

@@ -2,10 +2,14 @@
 //!
 //! Each stretch that is owed has a cursor, and all cursors move through the feed's past at the same speed, as in fair
 //! queueing. So the streams of one backlog stay in step, and a small debt never waits for a large one.
+//!
+//! But of a stream's backlogs only the oldest moves, and it takes up the others as it reaches them. Side by side they
+//! would be several copies of the feed, in a lease that has room for little more than one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::budget::LATE_WAKE_UP;
 use crate::publisher::window::Window;
 use crate::time::ms;
 use crate::wire::{Want, Writer};
@@ -20,14 +24,12 @@ const MAX_IN_FLIGHT: usize = 1024;
 /// Runs that follow each other this closely are remembered as one.
 const ONE_RUN: Duration = ms(1);
 
-/// Nothing is lost of the pace if the publisher is polled this often.
-pub(super) const LATE_WAKE_UP: Duration = ms(2);
-
 #[derive(Debug, Clone, Copy)]
 struct Cursor {
     want: Want,
     /// The cursor with the lowest goes next. It rises by the share of its stream's window that is sent.
     turn: f64,
+    is_backlog: bool,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +39,8 @@ pub(super) struct Sweep {
     /// What has been sent, oldest first, with when it was begun and ended.
     sent: VecDeque<(Instant, Instant, Want)>,
     turn: f64,
+    /// Every other packet is theirs, however many small debts there are.
+    is_turn_of_backlogs: bool,
     pub bytes_per_second: f64,
     pub linger: Duration,
     paced_at: Instant,
@@ -45,7 +49,7 @@ pub(super) struct Sweep {
 
 impl Sweep {
     /// Owes these holes, less what has been sent since the asker's echo: that may still arrive.
-    pub fn owe(&mut self, holes: impl Iterator<Item = Want>, echo: Instant) {
+    pub fn owe(&mut self, holes: impl Iterator<Item = Want>, echo: Instant, is_backlog: bool) {
         let in_flight = self.sent.iter().rev().take_while(|(begun_at, ..)| *begun_at + ONE_RUN >= echo);
         let mut in_flight: Vec<_> = in_flight.filter(|(_, ended_at, _)| *ended_at >= echo).map(|run| run.2).collect();
         in_flight.sort_unstable_by_key(|run| (run.stream, run.from));
@@ -53,10 +57,17 @@ impl Sweep {
             let of_stream = &in_flight[in_flight.partition_point(|run| run.stream < hole.stream)..];
             let (stream, until) = (hole.stream, hole.until);
             for run in of_stream.iter().take_while(|run| run.stream == stream && run.from < until) {
-                self.add(Want { until: run.from, ..hole });
+                self.add(Want { until: run.from, ..hole }, is_backlog);
                 hole.from = hole.from.max(run.until);
             }
-            self.add(hole);
+            self.add(hole, is_backlog);
+        }
+    }
+
+    /// Cursors that wait at the present must not keep out those that have something to send.
+    pub fn make_room(&mut self, window: &Window) {
+        if self.owed.len() > MAX_CURSORS / 2 {
+            self.owed.retain(|cursor| due_at(cursor.want, self.linger, window) < Instant::NEVER);
         }
     }
 
@@ -81,6 +92,7 @@ impl Sweep {
     /// Fills a packet with records, if any is due, and says whether it did.
     pub fn fill(&mut self, now: Instant, window: &Window, writer: &mut Writer<'_>) -> bool {
         let empty = writer.len();
+        self.is_turn_of_backlogs ^= true;
         // Once a packet is going anyway, it takes what is still gathering too.
         while let Some(index) = self.next_cursor(if writer.len() == empty { now } else { now + self.linger }, window) {
             let (cursor, before) = (&mut self.owed[index], writer.len());
@@ -105,16 +117,21 @@ impl Sweep {
     }
 
     fn next_cursor(&self, by: Instant, window: &Window) -> Option<usize> {
-        let mut next: Option<(usize, f64)> = None;
+        let mut next: Option<(usize, (bool, f64))> = None;
+        let mut backlog_of = None;
         for (index, cursor) in self.owed.iter().enumerate() {
-            if next.is_none_or(|(_, turn)| cursor.turn < turn) && due_at(cursor.want, self.linger, window) <= by {
-                next = Some((index, cursor.turn));
+            if cursor.is_backlog && backlog_of.replace(cursor.want.stream) == Some(cursor.want.stream) {
+                continue;
+            }
+            let rank = (cursor.is_backlog != self.is_turn_of_backlogs, cursor.turn);
+            if next.is_none_or(|(_, best)| rank < best) && due_at(cursor.want, self.linger, window) <= by {
+                next = Some((index, rank));
             }
         }
         next.map(|(index, _)| index)
     }
 
-    fn add(&mut self, want: Want) {
+    fn add(&mut self, want: Want, is_backlog: bool) {
         if want.from >= want.until {
             return;
         }
@@ -122,11 +139,12 @@ impl Sweep {
         let end = self.owed.partition_point(|it| (it.want.stream, it.want.from) <= (want.stream, want.until));
         let joined = match self.owed[start..end] {
             [] if self.owed.len() == MAX_CURSORS => return,
-            [] => Cursor { want, turn: self.turn },
+            [] => Cursor { want, turn: self.turn, is_backlog },
             [ref first, ..] => {
                 let (from, until) = (want.from.min(first.want.from), want.until.max(self.owed[end - 1].want.until));
+                let is_backlog = if want.from <= first.want.from { is_backlog } else { first.is_backlog };
                 // A cursor that has waited at the present has not been saving up turns.
-                Cursor { want: Want { from, until, ..want }, turn: first.turn.max(self.turn) }
+                Cursor { want: Want { from, until, ..want }, turn: first.turn.max(self.turn), is_backlog }
             }
         };
         self.owed.splice(start..end, [joined]);

@@ -35,6 +35,16 @@ impl BlockTime {
         self.has_trunks
     }
 
+    /// Beyond the longest linger, thin branches have nothing more to gain from time.
+    pub fn merges_branches(&self) -> bool {
+        self.time >= LONGEST_LINGER * 2
+    }
+
+    /// Whether it is about to rise, or has so lately that listeners have yet to feel it.
+    pub fn is_rising(&self, now: Instant) -> bool {
+        self.deadline() < Instant::NEVER || (self.merges_branches() && now - self.doubled_at < BLOCK_TIME_HALVES_IN * 2)
+    }
+
     /// When it will rise, if the strain lasts.
     pub fn deadline(&self) -> Instant {
         let may_rise = self.strained_since.is_some() && self.time < *BLOCK_TIMES.end();

@@ -10,6 +10,9 @@ use crate::tuning::LANE_MEMORY;
 /// The most that a lane keeps. Even at a million messages a second, it outlasts a desk's wait for its turn on a CPU.
 const KEPT_PACKETS: usize = 8192;
 
+/// So few cost little, and are kept for longer, since on a slow link even a short queue takes long.
+const FEW_PACKETS: usize = 64;
+
 /// Packet buffers that lanes take and give back, so that a steady publisher does not allocate.
 #[derive(Debug)]
 pub(super) struct Buffers {
@@ -127,7 +130,8 @@ impl History {
     pub fn forget_old_packets(&mut self, now: Instant, buffers: &mut Buffers) {
         while self.forgotten < self.sent {
             let is_over = self.finished.len() > KEPT_PACKETS;
-            let Some(old) = self.finished.pop_front_if(|packet| is_over || now - packet.begun_at > LANE_MEMORY) else {
+            let memory = if self.finished.len() > FEW_PACKETS { LANE_MEMORY } else { LANE_MEMORY * 8 };
+            let Some(old) = self.finished.pop_front_if(|packet| is_over || now - packet.begun_at > memory) else {
                 return;
             };
             self.forgotten += 1;

@@ -6,9 +6,11 @@ mod effort;
 mod history;
 mod lane;
 mod opening;
+mod overhead;
 mod playhead;
 mod protection;
 mod repair;
+mod throttle;
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -20,6 +22,7 @@ pub(super) use self::block_time::BlockTime;
 use self::effort::{Effort, EffortMeter};
 use self::history::Buffers;
 use self::lane::Lane;
+use self::overhead::Overhead;
 pub(super) use self::playhead::Playhead;
 use self::repair::Request;
 use super::audience::{Asker, Audience, LaneAudience};
@@ -78,6 +81,7 @@ pub(super) struct Lanes {
     /// About what share of the latest drafts were ended by a flush, and not by their time running out.
     flushed_share: f32,
     meter: EffortMeter,
+    overhead: Overhead,
 }
 
 impl Lanes {
@@ -105,6 +109,7 @@ impl Lanes {
             flushing: false,
             flushed_share: 0.0,
             meter: EffortMeter::new(),
+            overhead: Overhead::default(),
         }
     }
 
@@ -133,6 +138,10 @@ impl Lanes {
 
     pub fn spread_percent(&self) -> u16 {
         (self.spread * 100.0) as u16
+    }
+
+    pub fn are_dear(&self) -> bool {
+        self.overhead.is_dear()
     }
 
     pub fn is_hurried(&self) -> bool {
@@ -298,10 +307,13 @@ impl Lanes {
                 lane.send_parity(now, buffer).unwrap_or_else(|| (lane.send_probe(now, buffer), 0));
             counters.coded_bytes += coded_bytes as u64;
             self.timers.set(index, lane.deadline());
+            if lane.group.0 < self.groups {
+                self.overhead.count_packet(transmit.len);
+            }
             return Some(transmit);
         }
         let index = self.ready.pop_front()?;
-        Some(self.send_data(now, index, buffer))
+        Some(self.send_data(now, index, buffer)).inspect(|data| self.overhead.count_packet(data.len))
     }
 
     fn send_data(&mut self, now: Instant, index: usize, buffer: &mut [u8]) -> Transmit {
@@ -313,6 +325,7 @@ impl Lanes {
     }
 
     pub fn forget_old_packets(&mut self, now: Instant) {
+        self.overhead.fade();
         self.lanes.iter_mut().for_each(|lane| lane.history.forget_old_packets(now, &mut self.buffers));
     }
 
@@ -345,8 +358,12 @@ impl Lanes {
             if let Some(trunk) = trunk {
                 self.push(now, trunk, &record);
             }
-            if (trunk.is_none() && self.sends_unheard) || self.lanes[branch].has_listeners() {
+            let is_on_branch = (trunk.is_none() && self.sends_unheard) || self.lanes[branch].has_listeners();
+            if is_on_branch {
                 self.push(now, branch, &record);
+            }
+            if is_on_branch || trunk.is_some() {
+                self.overhead.count_record(record.bytes.len() + Record::USUAL_HEADER_BYTES);
             }
         }
     }

@@ -7,14 +7,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::opening::Opening;
-use crate::budget::Budget;
+use super::throttle::Throttle;
 use crate::publisher::window::Window;
-use crate::wire::Record;
+use crate::wire::{Pressure, Record};
 use crate::{Instant, Position, StreamId};
-
-/// After a stop, the backlog goes at this many times the usual rate, and at no fewer messages a second than this.
-const RECOVERY_SPEED: f64 = 2.5;
-const SLOWEST_RECOVERY: f64 = 100_000.0;
 
 #[derive(Debug, Default)]
 pub struct Playhead {
@@ -23,8 +19,7 @@ pub struct Playhead {
     /// The stream of each message from there on, in order of publication.
     waiting: VecDeque<StreamId>,
     not_before: Instant,
-    /// After a stop: the pace, and until when it holds.
-    throttle: Option<(Budget, Instant)>,
+    throttle: Option<Throttle>,
     opening: Option<Opening>,
 }
 
@@ -68,8 +63,12 @@ impl Playhead {
     }
 
     pub fn recover_from_stop(&mut self, now: Instant, stopped_for: Duration, usual_per_second: f64) {
-        let per_second = (usual_per_second * RECOVERY_SPEED).max(SLOWEST_RECOVERY);
-        self.throttle = Some((Budget::pacer(now, per_second as u32), now + stopped_for));
+        self.throttle = Some(Throttle::new(now, stopped_for, usual_per_second));
+    }
+
+    /// Called for each heartbeat.
+    pub fn review_pace(&mut self, now: Instant, pressure: Pressure) {
+        self.throttle.take_if(|throttle| throttle.review(now, pressure, self.waiting.len()));
     }
 
     /// The next record, if it is due. A message that left the window unsent is skipped, and heartbeats will say so.
@@ -105,10 +104,8 @@ impl Playhead {
     fn finish_message(&mut self, now: Instant) {
         self.waiting.pop_front();
         self.opening.take_if(|_| self.waiting.is_empty());
-        self.throttle.take_if(|(_, until)| now >= *until);
-        if let Some((budget, _)) = &mut self.throttle {
-            budget.spend(now);
-            self.not_before = budget.ready_at();
+        if let Some(throttle) = &mut self.throttle {
+            self.not_before = throttle.next_at(now, self.not_before, self.waiting.len());
         }
     }
 }

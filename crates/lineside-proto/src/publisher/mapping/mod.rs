@@ -5,6 +5,7 @@
 
 mod group_range;
 mod layout;
+mod merge;
 mod shadow_cost;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use rustc_hash::FxHashSet;
 
 use self::group_range::GroupRange;
 use self::layout::{Followers, Profile};
+pub(super) use self::merge::merge_thin;
 pub(super) use self::shadow_cost::is_worth_a_tree;
 use super::audience::{Audience, Listener, MAX_LANES};
 use super::live::Lanes;
@@ -66,6 +68,9 @@ pub(super) struct Map {
     review_at: Instant,
     moves_at: Option<Instant>,
     moved_at: Instant,
+    /// While thin branches are to be merged, the mean size of a message.
+    merging: Option<u32>,
+    is_merged: bool,
 }
 
 impl Map {
@@ -80,6 +85,8 @@ impl Map {
             review_at: now + LISTEN_FIRST,
             moves_at: None,
             moved_at: now,
+            merging: None,
+            is_merged: false,
         }
     }
 
@@ -109,6 +116,14 @@ impl Map {
     /// Whether the first map has been made.
     fn is_ready(&self) -> bool {
         !self.groups.is_empty()
+    }
+
+    /// Merges thin branches, whose messages are of this mean size, or with `None` parts them again.
+    pub fn set_merging(&mut self, now: Instant, message_bytes: Option<u32>) {
+        self.merging = message_bytes;
+        if self.is_ready() && self.merging.is_some() != self.is_merged {
+            self.review_at = now;
+        }
     }
 
     /// Called before each heartbeat. Says whether there is news for it.
@@ -155,6 +170,10 @@ impl Map {
             .map(|(id, entry)| {
                 let mut followers = Followers::default();
                 (0..sample.len()).filter(|&index| sample[index].1.wants(id)).for_each(|index| followers.add(index));
+                // Until listeners say otherwise, they may want it all, and should have a trunk for that from the start.
+                if sample.is_empty() {
+                    followers.add(0);
+                }
                 Profile { rate: entry.rate.per_second(), followers, route: entry.route }
             })
             .collect();
@@ -163,11 +182,19 @@ impl Map {
         let (current_cost, current) = priced(self.streams.iter().map(|entry| entry.route).collect());
         // A trunk is a second copy of its streams, which a few listeners may not gain enough from.
         let [with, without] = [true, false].map(|trunks| priced(self.lay_out(&profiles, trunks)));
-        let (proposed_cost, proposed) = if without.0 < with.0 { without } else { with };
+        let (proposed_cost, mut proposed) = if without.0 < with.0 { without } else { with };
 
         let is_trespassing = current.iter().flat_map(|route| route.lanes()).any(|group| !self.groups.contains(&group));
         let worth = if now - self.moved_at < SETTLING { WORTH_A_MOVE } else { WORTH_A_LATE_MOVE };
-        let moves = is_trespassing || proposed_cost + SMALLEST_GAIN < current_cost * worth;
+        let was_merged = std::mem::replace(&mut self.is_merged, self.merging.is_some());
+        let is_better = !self.is_merged && (was_merged || proposed_cost + SMALLEST_GAIN < current_cost * worth);
+        let moves = is_trespassing || is_better || (self.is_merged && !was_merged);
+        if let Some(bytes) = self.merging {
+            proposed = if is_trespassing { proposed } else { current };
+            let branches: Vec<_> = proposed.iter().map(|route| route.branch).collect();
+            let merged = merge_thin(&branches, profiles.iter().map(|profile| profile.rate * f64::from(bytes)));
+            proposed.iter_mut().zip(merged).for_each(|(route, branch)| route.branch = branch);
+        }
         if moves {
             for (entry, route) in self.streams.iter_mut().zip(proposed) {
                 entry.next_route = (route != entry.route).then_some(route);

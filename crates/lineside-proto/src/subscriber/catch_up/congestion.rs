@@ -19,6 +19,8 @@ const DRIFT: i64 = 2000;
 /// A queue is growing or draining if it changes by more than this, and a sixteenth of itself.
 const LEVEL: Duration = ms(1);
 
+const FEW_PACKETS_BYTES: f64 = 4000.0;
+
 /// About how many packets the two averages of loss remember.
 const RECENT_PACKETS: f32 = 64.0;
 const USUAL_PACKETS: f32 = 1024.0;
@@ -31,7 +33,9 @@ pub enum Signal {
     Unsure,
     Queued,
     Lossy,
-    /// What looked like congestion is the nature of the path.
+    /// What looked like a queue is the length of the path.
+    Longer,
+    /// What looked like overflow is the nature of the path, which has no queue.
     Tolerated,
 }
 
@@ -41,12 +45,15 @@ pub enum Leased {
     Nothing,
     Some,
     Everything,
+    /// It would be everything, but nothing is being asked for.
+    Paused,
 }
 
-/// Multicast and unicast come through different sockets, and either may be the one that is full.
+/// Each may wait in a queue of its own: a switch may put catching up last, and unicast comes through another socket.
 #[derive(Debug, Clone, Copy)]
-pub enum Socket {
-    Multicast,
+pub enum Channel {
+    Lanes,
+    Shadows,
     Unicast,
 }
 
@@ -54,9 +61,10 @@ pub enum Socket {
 pub struct Congestion {
     /// Our clock less the publisher's, in nanoseconds: when the path is empty, and at best in this step.
     base: i64,
-    least: [i64; 2],
-    /// The latest uptime seen at each socket.
-    echoes: [Duration; 2],
+    least: [i64; 3],
+    heard_at: [Instant; 3],
+    /// The latest uptime seen on each channel.
+    echoes: [Duration; 3],
     /// Packets sent before this uptime say nothing about the last cut.
     cut_shows_at: Duration,
     reviewed_at: Instant,
@@ -66,20 +74,29 @@ pub struct Congestion {
     /// of any delay may be the path's own.
     overtaken_by: Duration,
     disorder: Duration,
-    /// The most lately. A queue that the lease overfills would go beyond it.
+    /// The most that delay has lately risen from one packet to the next. A queue fills by degrees, and a path changes at once.
+    jump: Duration,
+    new_jump: Duration,
     peak_delay: Duration,
     is_growing: bool,
+    has_sample: bool,
+    /// The last gap was wide, and the packet after it had waited in a queue.
+    has_overflowed: bool,
+    /// Loss is learnt only well after the last cut, or each probe for room would make more of it usual.
+    cut_at: Option<Instant>,
     /// A cumulative sum of the losses that chance does not explain (Page's test).
     excess_losses: f32,
     recent_loss: f32,
     /// The clocks' difference for the latest packet, and the mean delay of those that have lately followed gaps.
     latest: i64,
+    latest_of: [i64; 3],
     delay_after_gaps: Duration,
     usual_loss: f32,
     tolerated_loss: f32,
     /// The last step showed loss, but no queue.
     is_cut_in_doubt: bool,
     is_idle: bool,
+    may_learn: bool,
     /// Steps that have lately shown congestion, and how many running have shown a level queue.
     cuts: u8,
     level_steps: u8,
@@ -93,24 +110,32 @@ impl Congestion {
     pub fn new(now: Instant) -> Self {
         Self {
             base: i64::MAX,
-            least: [i64::MAX; 2],
-            echoes: [Duration::ZERO; 2],
+            least: [i64::MAX; 3],
+            heard_at: [now; 3],
+            echoes: [Duration::ZERO; 3],
             cut_shows_at: Duration::ZERO,
             reviewed_at: now,
             delay: Duration::ZERO,
             tolerated_delay: Duration::ZERO,
             overtaken_by: Duration::ZERO,
             disorder: Duration::ZERO,
+            jump: Duration::ZERO,
+            new_jump: Duration::ZERO,
             peak_delay: Duration::ZERO,
             is_growing: false,
+            has_sample: false,
+            has_overflowed: false,
+            cut_at: None,
             excess_losses: 0.0,
             recent_loss: 0.0,
             latest: i64::MAX,
+            latest_of: [i64::MAX; 3],
             delay_after_gaps: Duration::ZERO,
             usual_loss: HEALTHY_LOSS / 2.0,
             tolerated_loss: 0.0,
             is_cut_in_doubt: false,
             is_idle: true,
+            may_learn: true,
             cuts: 0,
             level_steps: 0,
             bytes: 0,
@@ -119,13 +144,47 @@ impl Congestion {
         }
     }
 
-    pub fn echo(&self, socket: Socket) -> Duration {
-        self.echoes[socket as usize]
+    pub fn echo(&self, channel: Channel) -> Duration {
+        self.echoes[channel as usize]
     }
 
     /// How much longer packets take than they have at best.
     pub fn delay(&self) -> Duration {
         self.delay
+    }
+
+    /// The part of that which is in a queue, and not the path's own disorder.
+    pub fn queue(&self) -> Duration {
+        self.delay.saturating_sub((self.disorder * 3 / 2).max(self.packet_times()))
+    }
+
+    /// On a slow link a few packets in a row take milliseconds, and are no queue. The link is no slower than what it brings.
+    fn packet_times(&self) -> Duration {
+        Duration::from_secs_f64(FEW_PACKETS_BYTES / self.peak_rate.max(1.0)).min(STEP / 3)
+    }
+
+    fn most_unqueued(&self) -> Duration {
+        STANDING_QUEUE + self.tolerated_delay.max(self.disorder * 3 / 2).max(self.packet_times())
+    }
+
+    /// The delay, if the last step measured it.
+    pub fn sample(&self) -> Option<Duration> {
+        self.has_sample.then(|| self.delay.saturating_sub(self.disorder * 3 / 2))
+    }
+
+    /// More than repairs could make up for.
+    pub fn is_losing_much(&self) -> bool {
+        self.recent_loss > 3.0 * HEALTHY_LOSS
+    }
+
+    /// The share of what is sent that arrives, on a path that is lossy by nature.
+    pub fn natural_yield(&self) -> f64 {
+        f64::from(1.0 - self.tolerated_loss.min(self.recent_loss)).max(0.1)
+    }
+
+    /// Whether the queue is well below the longest that it has been since it formed.
+    pub fn is_receding(&self) -> bool {
+        self.delay < self.peak_delay * 7 / 8
     }
 
     pub fn is_growing(&self) -> bool {
@@ -137,16 +196,15 @@ impl Congestion {
         self.excess_losses >= EXCESS_LOSSES || (self.cuts > 0 && self.excess_losses >= EXCESS_LOSSES / 2.0)
     }
 
-    /// Whether a repair would only push something else out, or wait so long that every listener would ask for it.
+    /// Whether repairs would only push something else out. Short of that, parity is the cheapest mend that there is.
     pub fn is_congested(&self) -> bool {
-        self.is_losing()
-            || (self.cuts > 0 && self.delay > STEP)
-            || (self.is_in_short_queue() && self.excess_losses > 1.0)
+        let is_heavy = self.recent_loss > 2.0 * HEALTHY_LOSS && (self.cuts > 1 || self.queue() > STANDING_QUEUE);
+        self.is_losing() || is_heavy || self.has_overflowed
     }
 
     /// A queue this short can fill between two steps and then looks level. Only its losses tell it from a longer path.
     fn is_in_short_queue(&self) -> bool {
-        (STANDING_QUEUE + self.disorder * 3 / 2..STEP * 2).contains(&self.delay)
+        self.queue() > STANDING_QUEUE && (self.delay < STEP * 2 || self.delay > STANDING_QUEUE + self.jump * 3 / 2)
     }
 
     pub fn is_clear(&self) -> bool {
@@ -158,14 +216,20 @@ impl Congestion {
     }
 
     #[inline]
-    pub fn hear(&mut self, now: Instant, sent_at: Duration, socket: Socket) {
-        let echo = &mut self.echoes[socket as usize];
+    pub fn hear(&mut self, now: Instant, sent_at: Duration, channel: Channel) {
+        let echo = &mut self.echoes[channel as usize];
         self.overtaken_by = self.overtaken_by.max(echo.saturating_sub(sent_at));
         *echo = sent_at.max(*echo);
         self.latest = (now.as_nanos() as i64).saturating_sub(nanos(sent_at));
+        let before = std::mem::replace(&mut self.latest_of[channel as usize], self.latest);
+        if self.latest > before {
+            self.new_jump = self.new_jump.max(Duration::from_nanos(self.latest.abs_diff(before)));
+        }
         if sent_at >= self.cut_shows_at {
-            let least = &mut self.least[socket as usize];
-            *least = self.latest.min(*least);
+            let least = &mut self.least[channel as usize];
+            let since = now - std::mem::replace(&mut self.heard_at[channel as usize], now);
+            // While leases probe for room, an early packet's word fades, or a queue would be seen a whole step late.
+            *least = self.latest.min(least.saturating_add(if self.is_idle { 0 } else { nanos(since) / 2 }));
         }
     }
 
@@ -174,24 +238,27 @@ impl Congestion {
     #[inline]
     pub fn count(&mut self, sent_at: Duration, bytes: usize, missed: u64, is_new_gap: bool) {
         self.bytes += bytes;
-        if sent_at < self.cut_shows_at {
-            return;
-        }
         let mut lost = f32::from(u8::from(is_new_gap));
         let is_queued = self.is_in_short_queue();
+        let mut has_waited = false;
         if missed > 0 {
             let delay = Duration::from_nanos(self.latest.saturating_sub(self.base).max(0) as u64);
             self.delay_after_gaps = (self.delay_after_gaps * 7 + delay) / 8;
-            if is_queued && delay > STANDING_QUEUE {
+            has_waited = delay > if is_queued { STANDING_QUEUE } else { self.most_unqueued() };
+            self.has_overflowed = has_waited && missed > 2;
+            if has_waited {
                 lost = (missed as f32).min(EXCESS_LOSSES / 2.0);
             }
         }
-        let margin = if is_queued { LOSS_MARGIN / 4.0 } else { LOSS_MARGIN };
+        // The floors keep a long clean run out of the subnormal numbers, which are slow.
+        self.recent_loss = (self.recent_loss + (lost - self.recent_loss) / RECENT_PACKETS).clamp(1e-9, 1.0);
+        if sent_at < self.cut_shows_at {
+            return;
+        }
+        let margin = if is_queued && self.delay < STEP * 2 { LOSS_MARGIN / 4.0 } else { LOSS_MARGIN };
         let explained = (2.0 * self.usual_loss).max(self.tolerated_loss) + margin;
         self.excess_losses = (self.excess_losses + lost - explained).max(0.0);
-        // The floors keep a long clean run out of the subnormal numbers, which are slow.
-        self.recent_loss = (self.recent_loss + (lost.min(1.0) - self.recent_loss) / RECENT_PACKETS).max(1e-9);
-        if self.is_idle {
+        if self.is_idle && self.may_learn && !has_waited {
             self.usual_loss = (self.usual_loss + (lost - self.usual_loss) / USUAL_PACKETS).clamp(1e-9, HEALTHY_LOSS);
         }
     }
@@ -199,32 +266,39 @@ impl Congestion {
     /// A packet that left a gap has come after all.
     pub fn count_overtaken(&mut self) {
         self.excess_losses = (self.excess_losses - 1.0).max(0.0);
+        self.recent_loss = (self.recent_loss - 1.0 / RECENT_PACKETS).max(1e-9);
     }
 
     /// Ends a step. Loss is not learnt while leased traffic comes, or each probe for room would make more of it usual.
     pub fn review(&mut self, now: Instant, round_trip: Duration, leased: Leased) -> Signal {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        if elapsed > STEP * 4 {
+            return self.forget_own_stop(now);
+        }
+        self.jump = self.jump.max(std::mem::take(&mut self.new_jump));
         let kept = (-elapsed.div_duration_f32(TOLERANCE_HALVES_IN)).exp2();
         self.tolerated_loss *= kept;
-        self.peak_delay = self.peak_delay.mul_f32(kept).max(self.delay);
-        // What is tolerated fades with the delay that called for it.
-        self.tolerated_delay =
-            self.tolerated_delay.min(self.peak_delay * 9 / 8).max(self.tolerated_delay.mul_f32(kept));
+        // Both fade, but not while the delay that they explain is there.
+        self.jump = self.jump.mul_f32(kept).max(self.jump.min(self.delay));
+        self.tolerated_delay = self.tolerated_delay.mul_f32(kept).max(self.tolerated_delay.min(self.delay * 9 / 8));
         if self.bytes > 0 {
             self.disorder = (self.disorder * 3 + std::mem::take(&mut self.overtaken_by)) / 4;
         }
+        self.has_overflowed = false;
+        self.may_learn = !self.is_in_short_queue() && self.cut_at.is_none_or(|at| now - at > STEP * 20);
         self.is_idle = leased == Leased::Nothing && self.cuts == 0;
         if self.bytes == 0 {
             // Evidence of loss must fade even on a feed that has gone quiet, or nothing would be asked for again.
-            self.excess_losses /= 2.0;
+            (self.excess_losses, self.recent_loss) = (self.excess_losses / 2.0, self.recent_loss * 0.9);
         }
         let arrived = std::mem::take(&mut self.bytes) as f64 / elapsed.max(STEP).as_secs_f64();
         self.rate += (arrived / f64::from(1.0 - self.recent_loss).max(0.1) - self.rate) / 2.0;
         self.peak_rate = if self.cuts == 0 { self.rate } else { self.peak_rate.max(self.rate) };
 
         self.base = self.base.saturating_add(nanos(elapsed) / DRIFT);
-        let least = std::mem::replace(&mut self.least, [i64::MAX; 2]).into_iter().filter(|&least| least < i64::MAX);
+        let least = std::mem::replace(&mut self.least, [i64::MAX; 3]).into_iter().filter(|&least| least < i64::MAX);
         self.base = least.clone().fold(self.base, i64::min);
+        self.has_sample = least.clone().next().is_some();
         let Some(slowest) = least.max() else { return Signal::Unsure };
         if std::mem::take(&mut self.is_cut_in_doubt) && self.disorder > STANDING_QUEUE {
             // The gaps were packets that had been overtaken (RFC 4015).
@@ -236,22 +310,37 @@ impl Congestion {
         self.is_cut_in_doubt = signal == Signal::Lossy && self.delay_after_gaps < EMPTY_QUEUE;
         match signal {
             Signal::Clear => (self.cuts, self.level_steps) = (self.cuts.min(FRUITLESS_CUTS) / 2, 0),
-            Signal::Unsure | Signal::Tolerated => {}
+            Signal::Unsure | Signal::Longer | Signal::Tolerated => {}
             Signal::Queued | Signal::Lossy => {
-                self.cuts = self.cuts.saturating_add(1);
+                (self.cuts, self.cut_at) = (self.cuts.saturating_add(1), Some(now));
                 self.excess_losses = self.excess_losses.min(EXCESS_LOSSES / 2.0);
-                let uptime = (now.as_nanos() as i64).saturating_sub(self.base).max(0) as u64;
-                self.cut_shows_at = Duration::from_nanos(uptime) + round_trip + STEP / 5;
+                if leased != Leased::Paused {
+                    self.cut_shows_at = self.uptime_at(now) + round_trip + STEP / 5;
+                }
                 return self.doubt(signal, leased);
             }
         }
         signal
     }
 
+    /// What waited or was lost while we were not running says nothing of the path.
+    fn forget_own_stop(&mut self, now: Instant) -> Signal {
+        (self.least, self.latest_of, self.new_jump) = ([i64::MAX; 3], [i64::MAX; 3], Duration::ZERO);
+        (self.excess_losses, self.has_sample) = (0.0, false);
+        self.cut_shows_at = self.uptime_at(now) + STEP;
+        Signal::Unsure
+    }
+
+    /// The publisher's, in a packet that came at once.
+    fn uptime_at(&self, now: Instant) -> Duration {
+        Duration::from_nanos((now.as_nanos() as i64).saturating_sub(self.base).max(0) as u64)
+    }
+
     fn read(&mut self, delay: Duration) -> Signal {
         let (before, level) = (std::mem::replace(&mut self.delay, delay), LEVEL + delay / 16);
+        self.peak_delay = if self.cuts == 0 { delay } else { self.peak_delay.max(delay) };
         self.is_growing = delay > before + level;
-        match delay > STANDING_QUEUE + self.tolerated_delay.max(self.disorder * 3 / 2) {
+        match delay > self.most_unqueued() {
             _ if self.excess_losses >= EXCESS_LOSSES => Signal::Lossy,
             true if delay + level >= before => Signal::Queued,
             false if self.excess_losses < EXCESS_LOSSES / 3.0 => Signal::Clear,
@@ -261,13 +350,15 @@ impl Congestion {
 
     /// A queue would have grown, drained or overflowed by now, and loss would have ended when so much less came.
     fn doubt(&mut self, signal: Signal, leased: Leased) -> Signal {
-        let is_bounded = (!self.is_growing || self.delay < self.peak_delay)
-            && !(self.is_in_short_queue() && self.excess_losses >= 1.0);
-        self.level_steps = if signal == Signal::Queued { self.level_steps + u8::from(is_bounded) } else { 0 };
+        let is_bounded = (!self.is_growing || self.delay < self.jump)
+            && !(self.is_in_short_queue()
+                && (self.excess_losses >= 1.0 || self.recent_loss > 2.0 * self.usual_loss + LOSS_MARGIN));
+        self.level_steps =
+            if signal == Signal::Queued { self.level_steps.saturating_add(1) * u8::from(is_bounded) } else { 0 };
         let is_unqueued = (self.cuts > 1 || self.tolerated_loss > HEALTHY_LOSS) && self.delay_after_gaps < EMPTY_QUEUE;
         let is_uncured = self.cuts > FRUITLESS_CUTS && leased == Leased::Everything && self.rate < self.peak_rate / 4.0;
-        if self.level_steps >= FRUITLESS_CUTS {
-            self.tolerated_delay = (self.delay * 3 / 2).max(self.peak_delay);
+        if self.level_steps >= FRUITLESS_CUTS && self.delay <= self.jump * 3 / 2 {
+            self.tolerated_delay = self.delay * 3 / 2;
         } else if signal == Signal::Lossy && (is_unqueued || is_uncured) {
             (self.tolerated_loss, self.excess_losses) = (self.tolerated_loss.max(self.recent_loss * 1.5), 0.0);
         } else {
@@ -278,7 +369,7 @@ impl Congestion {
             return signal;
         }
         (self.cuts, self.level_steps) = (0, 0);
-        Signal::Tolerated
+        if signal == Signal::Lossy && is_unqueued { Signal::Tolerated } else { Signal::Longer }
     }
 }
 

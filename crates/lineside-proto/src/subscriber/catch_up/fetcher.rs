@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::overdue::Overdue;
 use crate::subscriber::streams::{Interest, Stream};
-use crate::tuning::STEP;
-use crate::wire::Want;
+use crate::tuning::{FETCH_INTERVALS, FETCH_SHARE, STEP};
+use crate::wire::{FRAMING_BYTES, Want};
 use crate::{Instant, Position, StreamId};
 
 /// The first few fetches come quicker than a step, each twice as long after the last, since most debts are small.
@@ -27,6 +27,9 @@ pub struct Fetcher {
     /// Says where each list begins.
     rotation: usize,
     overdue: Overdue,
+    /// The size of the last fetch, and how long a crowd's link needs for one from each member.
+    pub last_bytes: usize,
+    crowd_time: Duration,
 }
 
 impl Fetcher {
@@ -37,6 +40,8 @@ impl Fetcher {
             asked: 0,
             rotation: 0,
             overdue: Overdue::default(),
+            last_bytes: 100,
+            crowd_time: Duration::ZERO,
         }
     }
 
@@ -48,11 +53,28 @@ impl Fetcher {
         self.asked > 0
     }
 
-    /// What `poll` returned has been asked for. No answer can come sooner than a round trip.
-    pub fn repeat_in(&mut self, interval: Duration, round_trip: Duration) {
-        let quick = STEP / (1 << (QUICK_REPEATS + 1).saturating_sub(self.asked));
-        self.due_at =
-            self.asked_at + if self.asked > QUICK_REPEATS { interval } else { interval.min(quick + round_trip) };
+    /// What `poll` returned is being asked for, by so many desks together. Returns the longest wait until the next.
+    pub fn plan_repeat(&mut self, lease: f64, members: u16, round_trip: Duration) -> Duration {
+        let bytes = (self.last_bytes + FRAMING_BYTES) as f64 * f64::from(members.max(1));
+        self.crowd_time = Duration::from_secs_f64(bytes / lease).min(*FETCH_INTERVALS.end());
+        let interval = self.crowd_time.div_f64(FETCH_SHARE).clamp(*FETCH_INTERVALS.start(), *FETCH_INTERVALS.end());
+        // No answer can come sooner than a round trip.
+        let quick = STEP / (1 << (QUICK_REPEATS + 1).saturating_sub(self.asked)) + round_trip + self.crowd_time;
+        if self.is_fetching() {
+            self.due_at = self.asked_at + if self.asked > QUICK_REPEATS { interval } else { interval.min(quick) };
+        }
+        interval
+    }
+
+    /// The holes that a fetch may name. Where fetches cannot be rarer, they must be shorter.
+    pub fn most_holes(&self) -> usize {
+        let fits = FETCH_INTERVALS.end().div_duration_f64(self.crowd_time.max(STEP / SOONEST)) * FETCH_SHARE;
+        (fits * self.last_bytes as f64 / 8.0) as usize
+    }
+
+    /// What `poll` returned has not been asked for.
+    pub fn skip(&mut self, now: Instant) {
+        self.due_at = now + STEP / 2;
     }
 
     /// Some stream has a hole.
@@ -66,7 +88,7 @@ impl Fetcher {
     /// There is news for the publisher.
     #[inline]
     pub fn hurry(&mut self, now: Instant) {
-        self.due_at = self.due_at.min(now.max(self.asked_at + STEP / SOONEST));
+        self.due_at = self.due_at.min(now.max(self.asked_at + self.crowd_time.max(STEP / SOONEST)));
     }
 
     /// The next few fetches may go unanswered through nobody's fault, and should be repeated quickly.
@@ -100,6 +122,7 @@ impl Fetcher {
             self.rotation = self.rotation.wrapping_add(0x9e37_79b1);
             let first = self.rotation % lacking.len();
             lacking.rotate_left(first);
+            lacking.sort_by_key(|(id, _)| !streams[id.index()].has_hole());
         }
         lacking
     }

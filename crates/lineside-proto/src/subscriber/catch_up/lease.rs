@@ -1,11 +1,11 @@
 //! How fast one publisher may send a desk what it has missed. This is the only congestion controller in the bus.
 //!
-//! A lease begins at half the feed's own rate, and doubles each step until congestion is first seen. From then on it is cut at
-//! each step that shows congestion, and grows ever faster at each that does not. It never grows beyond twice what
+//! A lease begins at half the feed's own rate, and grows by half each step until congestion is first seen. From then on it is cut at
+//! each step that shows congestion, and grows at each that does not: slowest where it was last cut. It never grows beyond twice what
 //! arrives, nor beyond the feed's part of the core.
 
 use super::congestion::Signal;
-use crate::tuning::{CUT, FIRST_LEASE, GROWTH, SMALLEST_LEASE};
+use crate::tuning::{CUT, FIRST_GROWTH, FIRST_LEASE, GROWTH, PLATEAU, SMALLEST_LEASE};
 
 /// What a step of catching up was like, in bytes a second.
 #[derive(Debug, Clone, Copy)]
@@ -29,6 +29,7 @@ pub struct Lease {
     affordable: f64,
     /// The most that has lately arrived. A crowd's members cut one after another, and must not cut each other's cuts.
     peak: f64,
+    is_at_floor: bool,
     /// Steps since the last cut, or `None` until the path has shown where its limit is.
     clear_steps: Option<u32>,
 }
@@ -41,6 +42,7 @@ impl Default for Lease {
             feed: 0.0,
             affordable: f64::INFINITY,
             peak: 0.0,
+            is_at_floor: false,
             clear_steps: None,
         }
     }
@@ -56,8 +58,13 @@ impl Lease {
         self.clear_steps.is_none() && self.rate >= self.first
     }
 
-    pub fn peak(&self) -> f64 {
-        self.peak
+    /// Whether the path or the core has set it. If not, it only says what has been tried.
+    pub fn is_limit(&self) -> bool {
+        self.clear_steps.is_some() || self.rate < self.first || self.affordable < 2.0 * self.rate
+    }
+
+    pub fn is_at_floor(&self) -> bool {
+        self.is_at_floor
     }
 
     /// A lease that is at rest follows it.
@@ -68,8 +75,13 @@ impl Lease {
         self.rate = if is_at_rest { self.first } else { self.rate };
     }
 
-    /// Forgets what the path could take, because its load has changed or what looked like congestion was not.
-    pub fn start_over(&mut self) {
+    /// What arrived when it was shared by a crowd says nothing of what a copy for each would do.
+    pub fn stop_sharing(&mut self) {
+        self.rate = self.rate.min(self.first.max(self.feed));
+    }
+
+    /// The lanes no longer bring the feed, so the lease has to.
+    pub fn take_over_from_lanes(&mut self) {
         (self.rate, self.clear_steps) = (self.rate.max(self.first).max(self.feed), None);
     }
 
@@ -81,9 +93,11 @@ impl Lease {
 
     pub fn review(&mut self, Step { signal, cuts, is_in_debt, arrived, affordable, floor }: Step) {
         (self.affordable, self.peak) = (affordable, arrived.max(self.peak * (1.0 - *GROWTH.start() * 3.0)));
+        let before = self.rate;
         match signal {
             Signal::Unsure => {}
-            Signal::Tolerated => self.start_over(),
+            Signal::Longer => self.clear_steps = None,
+            Signal::Tolerated => (self.rate, self.clear_steps) = (self.rate.max(self.first * 4.0), None),
             Signal::Queued | Signal::Lossy if arrived > 0.0 => {
                 (self.rate, self.clear_steps) = (CUT * self.peak.clamp(self.rate / 4.0, self.rate), Some(0));
             }
@@ -93,25 +107,22 @@ impl Lease {
             Signal::Clear => {
                 self.clear_steps = self.clear_steps.map(|steps| steps + 1);
                 // If it has grown this long without meeting the limit, that has moved.
-                self.clear_steps.take_if(|steps| GROWTH.start() * f64::from(*steps) > *GROWTH.end());
-                let (grown, usual) = match self.clear_steps {
-                    None => (2.0 * self.rate.max(arrived), 2.0 * self.first),
+                self.clear_steps.take_if(|steps| GROWTH.start() * (f64::from(*steps) - PLATEAU) > *GROWTH.end());
+                let grown = match self.clear_steps {
+                    None => FIRST_GROWTH * self.rate.max(arrived),
+                    // The constant part lets desks that share a link drift towards equal speeds.
                     Some(steps) => {
-                        // The constant part lets desks that share a link drift towards equal speeds.
-                        let constant = self.first * GROWTH.start() / 3.0;
-                        (self.rate * (1.0 + GROWTH.start() * f64::from(steps)) + constant, 0.0)
+                        self.rate + GROWTH.start() * (self.rate * (f64::from(steps) - PLATEAU).abs() + self.first / 3.0)
                     }
                 };
-                let limit = if is_in_debt {
-                    (2.0 * self.peak.max(usual)).max(self.rate)
-                } else {
-                    self.first.max(self.rate * CUT)
-                };
+                let limit = if is_in_debt { (2.0 * self.peak).max(self.rate) } else { self.rate * CUT }.max(self.first);
                 self.rate = grown.min(limit);
                 self.clear_steps.take_if(|_| !is_in_debt && self.rate == self.first);
             }
         }
-        self.rate = self.rate.max(floor).max(SMALLEST_LEASE);
+        self.is_at_floor = self.rate <= floor * 1.1;
+        // A floor holds a cut back, but is itself reached by degrees.
+        self.rate = self.rate.max(floor.min(before * (1.0 + GROWTH.end()))).max(SMALLEST_LEASE);
     }
 }
 
@@ -133,7 +144,7 @@ mod tests {
 
     #[test]
     fn finds_a_wide_path_in_a_few_steps() {
-        assert_eq!(speeds(100.0, 5), [2.0, 4.0, 8.0, 16.0, 32.0]);
+        assert_eq!(speeds(100.0, 4), [1.5, 2.25, 3.375, 5.0625]);
     }
 
     #[test]

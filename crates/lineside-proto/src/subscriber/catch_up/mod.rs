@@ -1,89 +1,62 @@
 //! Gets from one publisher's window what its lanes have not brought.
 //!
-//! The `fetcher` asks, as fast as the `lease` allows, and the lease follows `congestion` and the core's `load`. A desk
-//! stays on the lanes meanwhile, so that its debt only shrinks. It leaves them in two cases: its hold would not last, or
-//! they are too much for its path even with the lease cut. Then all that it gets is leased, and cannot overload anything.
+//! The `fetcher` asks, as fast as the `lease` allows. The lease follows `congestion` and the core's `load`, down to a
+//! `floor`. A desk stays on the lanes meanwhile, so that its debt only shrinks, unless its `hold_share` would not last or
+//! they are too much for its path (`placement`). Then all that it gets is leased, and cannot overload anything. Its `vote`
+//! may make the lanes cheaper.
 
 mod congestion;
+mod debt;
 mod fetcher;
+mod floor;
+mod hold_share;
 mod lease;
 mod load;
 mod overdue;
+mod placement;
+mod vote;
 
 use std::time::Duration;
 
-pub(super) use self::congestion::Socket;
+pub(super) use self::congestion::Channel;
 use self::congestion::{Congestion, Leased, Signal};
+pub(super) use self::debt::{Debt, Room};
 use self::fetcher::Fetcher;
 pub(super) use self::fetcher::wants;
+use self::floor::{Floor, Paths};
+use self::hold_share::HoldShare;
 use self::lease::{Lease, Step};
-pub(super) use self::load::{Load, LoadMeter};
+pub(super) use self::load::LoadMeter;
+use self::placement::{Evidence, Place, Placement};
+use self::vote::Vote;
 use super::streams::Stream;
 use crate::holdoff::Holdoff;
-use crate::tuning::{
-    ANSWER_WITHIN, BLOCK_TIME_HALVES_IN, BLOCK_TIMES, BUSY_CORE, CROWD_SPAN, FIRST_LEASE, FIRST_WINDOW, FRUITLESS_CUTS,
-    HOLDOFF, LANES_FIRST, LEASE_TERM, LEAST_GAIN, LONG_QUEUE, LONGEST_LINGER, STEP, STRAINED_CORE,
-};
-use crate::wire::{Fetch, List, Pressure, Replay, Tag};
+use crate::tuning::{ANSWER_WITHIN, BLOCK_TIMES, CROWD_SPAN, FIRST_WINDOW, HOLDOFF, LANES_FIRST, LEASE_TERM, STEP};
+use crate::wire::{Fetch, LaneCost, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
-
-/// What a feed owes the desk, and how busy it is.
-#[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Debt {
-    pub bytes: f64,
-    /// Of the streams that are wanted, and of those that share their branches and would come with them.
-    pub bytes_per_second: f64,
-    /// The publisher's.
-    pub window: Duration,
-}
-
-/// What all of a desk's feeds share, as of one step.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Room {
-    pub load: Load,
-    pub free_hold_bytes: f64,
-    /// The sum of the feeds' claims.
-    pub claims: f64,
-    /// The sum of their debts.
-    pub debt: Debt,
-    /// Some feed has just found its lanes too much. Quieter ones would take longer to see it.
-    pub is_overloaded: bool,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Place {
-    OnLanes,
-    /// Off them, because what they bring could not be held until its turn.
-    OutOfRoom,
-    /// Off them, because they overload its path.
-    Overloaded,
-}
 
 #[derive(Debug)]
 pub(super) struct CatchUp {
     pub congestion: Congestion,
     pub fetcher: Fetcher,
+    /// Of the last lane heard.
+    pub listeners: u16,
     lease: Lease,
-    place: Place,
-    moved_at: Option<Instant>,
-    rejoining: Holdoff,
-    insisting: Holdoff,
+    floor: Floor,
+    placement: Placement,
+    hold: HoldShare,
+    vote: Vote,
+    debt: Debt,
     /// Whether the publisher last said that we are served on the shadows.
     is_shared: bool,
-    lacked_at: Instant,
     sharing: Holdoff,
+    lacked_at: Instant,
+    congested_until: Instant,
     fetches: u64,
     last_replay: u64,
-    /// Whether any records have come since the last fetch.
+    /// The lease in the last fetch, and whether any records have come since.
+    stated_lease: f64,
     is_answered: bool,
-    debt: Debt,
-    /// In bytes, when the lanes could last have been tried.
-    earlier_debt: f64,
-    hold_bytes: f64,
-    /// Paying a debt at the feed's own speed means holding as much again, and what struck one feed may have struck all.
-    affordable_debt: f64,
-    /// The lease lately, as a part of the feed.
-    speed: f64,
     /// Leased bytes: since the last step, since the debt began, and still to come before the last fetch's credit is half spent.
     arrived_bytes: usize,
     paid_bytes: usize,
@@ -92,12 +65,10 @@ pub(super) struct CatchUp {
     served_at: Instant,
     prompted_at: Instant,
     reviewed_at: Instant,
-    /// The publisher's, as of then.
-    uptime: Duration,
+    /// From the publisher's last heartbeat.
     block_time: Duration,
-    is_giving_way: bool,
-    /// The highest lately, and until when that stands.
-    pressure: (Pressure, Instant),
+    lane_cost: LaneCost,
+    others_have_backlogs: bool,
 }
 
 impl CatchUp {
@@ -105,41 +76,39 @@ impl CatchUp {
         Self {
             congestion: Congestion::new(now),
             fetcher: Fetcher::new(),
+            listeners: 0,
             lease: Lease::default(),
-            place: Place::OnLanes,
-            moved_at: None,
-            rejoining: Holdoff::default(),
-            insisting: Holdoff::default(),
+            floor: Floor::new(now),
+            placement: Placement::new(),
+            hold: HoldShare::new(hold_bytes),
+            vote: Vote::new(now),
+            debt: Debt::default(),
             is_shared: false,
-            lacked_at: now,
             sharing: Holdoff::default(),
+            lacked_at: now,
+            congested_until: now,
             fetches: 0,
             last_replay: 0,
+            stated_lease: 0.0,
             is_answered: false,
-            debt: Debt::default(),
-            earlier_debt: 0.0,
-            hold_bytes: hold_bytes as f64,
-            affordable_debt: hold_bytes as f64 / 2.0,
-            speed: 1.0,
             arrived_bytes: 0,
             paid_bytes: 0,
             half_credit_bytes: 0,
             served_at: now,
             prompted_at: now,
             reviewed_at: now,
-            uptime: Duration::ZERO,
             block_time: *BLOCK_TIMES.start(),
-            is_giving_way: false,
-            pressure: (Pressure::Easy, now),
+            lane_cost: LaneCost::default(),
+            others_have_backlogs: false,
         }
     }
 
     pub fn is_on_lanes(&self) -> bool {
-        self.place == Place::OnLanes
+        self.placement.get() == Place::OnLanes
     }
 
     pub fn has_just_left(&self, now: Instant) -> bool {
-        self.place == Place::Overloaded && self.has_moved_within(now, STEP * 3)
+        self.placement.get() == Place::Overloaded && self.placement.has_moved_within(now, STEP * 3)
     }
 
     /// Says whether the next fetch should name no shadows. That draws a reply, which shows that fetches get through.
@@ -155,13 +124,17 @@ impl CatchUp {
         self.served_at
     }
 
+    pub fn is_crowded_out(&self, now: Instant) -> bool {
+        self.vote.is_crowded_out(now)
+    }
+
     pub fn is_shared(&self) -> bool {
         self.is_shared
     }
 
     /// Its vote on the publisher's block time. To be busy matters only if that could fall.
     pub fn pressure(&self) -> Pressure {
-        match self.pressure.0 {
+        match self.vote.pressure() {
             Pressure::Busy if self.block_time <= *BLOCK_TIMES.start() => Pressure::Easy,
             pressure => pressure,
         }
@@ -182,8 +155,9 @@ impl CatchUp {
         self.lease.set_feed_rate(debt.bytes_per_second.max(2.0 * debt.bytes / debt.window.max(STEP).as_secs_f64()));
     }
 
-    pub fn hear_block_time(&mut self, block_time: Duration, is_giving_way: bool) {
-        (self.block_time, self.is_giving_way) = (block_time.min(*BLOCK_TIMES.end()), is_giving_way);
+    pub fn hear_block_time(&mut self, block_time: Duration, lane_cost: LaneCost, has_backlogs: bool) {
+        self.others_have_backlogs = has_backlogs;
+        (self.block_time, self.lane_cost) = (block_time.min(*BLOCK_TIMES.end()), lane_cost);
     }
 
     /// Records have come under the lease, in a replay or on a shadow.
@@ -198,8 +172,8 @@ impl CatchUp {
     }
 
     pub fn hear_replay(&mut self, now: Instant, replay: &Replay<'_>) {
-        let is_latest = replay.sent_at >= self.congestion.echo(Socket::Unicast);
-        self.congestion.hear(now, replay.sent_at, Socket::Unicast);
+        let is_latest = replay.sent_at >= self.congestion.echo(Channel::Unicast);
+        self.congestion.hear(now, replay.sent_at, Channel::Unicast);
         if !is_latest {
             return self.congestion.count_overtaken();
         }
@@ -214,6 +188,9 @@ impl CatchUp {
         }
         if replay.is_shared != self.is_shared && self.fetcher.is_fetching() && self.sharing.try_again(now) {
             self.is_shared = replay.is_shared;
+            if !self.is_shared {
+                self.lease.stop_sharing();
+            }
             self.fetcher.start_over(now);
         }
     }
@@ -228,9 +205,9 @@ impl CatchUp {
     /// The streams to fetch now, each up to a position. Call it at the fetcher's deadline.
     pub fn poll(&mut self, now: Instant, streams: &[Stream], round_trip: Duration) -> Vec<(StreamId, Position)> {
         let patience = (LANES_FIRST + self.block_time + (round_trip + self.congestion.delay()) * 4)
-            .min(self.block_time + STEP * 2);
+            .min(self.block_time + STEP * 2 + self.congestion.queue() * 2);
         // Until the switches have acted on its joins, a desk that is back on the lanes goes on fetching everything.
-        let is_rejoining = self.has_moved_within(now, STEP * 3 / 2);
+        let is_rejoining = self.placement.has_moved_within(now, STEP * 3 / 2);
         let lacking = self.fetcher.poll(now, streams, (self.is_on_lanes() && !is_rejoining).then_some(patience));
         if lacking.is_empty() {
             self.paid_bytes = 0;
@@ -241,58 +218,71 @@ impl CatchUp {
         lacking
     }
 
-    /// A switch whose table is full floods a new group for as long as it has members. So desks whose lanes overload a
-    /// link keep off the shadows until all of them have left the lanes.
+    /// Shadows go as fast as other members may be sent them, so a desk that has no room yet must stay off them.
     pub fn must_wait_for_shadows(&self, now: Instant) -> bool {
-        self.is_shared
-            && self.fetcher.is_fetching()
-            && match self.place {
-                Place::OnLanes => self.are_lanes_dear() && self.congestion.cuts() > 1 && self.congestion.is_losing(),
-                Place::Overloaded => self.has_moved_within(now, STEP * 2),
-                Place::OutOfRoom => false,
-            }
+        let is_on_both = self.is_shared && self.fetcher.is_fetching() && self.is_on_lanes();
+        let is_overflowing = self.congestion.cuts() > 1 && self.congestion.is_losing();
+        self.placement.is_draining(now) || (is_on_both && is_overflowing && self.lane_cost != LaneCost::Least)
+    }
+
+    pub fn has_just_found_no_cure(&self, now: Instant) -> bool {
+        self.placement.has_just_found_no_cure(now)
     }
 
     /// Says whether it must leave the lanes. That comes before joining any shadow, so that switches have room for it.
     pub fn runs_out_of_room(&mut self, now: Instant) -> bool {
         let must_leave = self.is_on_lanes()
-            && self.debt.bytes > self.affordable_debt.max(self.debt.bytes_per_second * (STEP * 4).as_secs_f64());
+            && self.debt.bytes > self.hold.affordable_debt.max(self.debt.bytes_per_second * (STEP * 4).as_secs_f64());
         if must_leave {
             self.move_to(now, Place::OutOfRoom);
         }
         must_leave
     }
 
-    pub fn fetch<'a>(&mut self, now: Instant, token: Tag, round_trip: Duration, shadows: &'a [u8]) -> Fetch<'a> {
+    pub fn fetch<'a>(
+        &mut self,
+        now: Instant,
+        token: Tag,
+        round_trip: Duration,
+        members: Option<u16>,
+        shadows: &'a [u8],
+    ) -> Fetch<'a> {
         let (lease, round_trip) = (self.lease.bytes_per_second(), self.without_queue(round_trip));
-        let (echo, can_share) = (self.congestion.echo(Socket::Unicast), self.sharing.try_again(now));
+        // A lease at its floor is meant to get through a delay, and so must span it.
+        let round_trip = round_trip + if self.lease.is_at_floor() { self.congestion.delay() } else { Duration::ZERO };
+        let (echo, can_share) = (self.congestion.echo(Channel::Unicast), self.sharing.try_again(now));
         self.fetches += 1;
+        // Until a shadow says how many it has, any of the lanes' listeners may be behind the same full link.
+        let members = members.unwrap_or(if self.congestion.cuts() > 0 { self.listeners } else { 1 });
+        let interval = self.fetcher.plan_repeat(lease, members, round_trip);
+        self.stated_lease = lease;
         let mut fetch = Fetch {
             token,
             number: self.fetches,
             lease: lease as u64,
             credit: 0,
+            interval,
             echo,
             can_share,
+            is_limit: self.lease.is_limit(),
+            is_congested: now < self.congested_until,
             shadows,
             wants: List::default(),
         };
-        let mut credit = lease * (fetch.interval() * LEASE_TERM + round_trip).as_secs_f64();
+        let mut credit = lease * (interval * LEASE_TERM + round_trip).as_secs_f64();
         // Most debts are small, and should not wait for steps to pass. This window is paced by its own arrival.
         let window = FIRST_WINDOW + self.paid_bytes as f64;
         // A busy feed's backlog would gain little, and others may be about to ask for the same.
         let is_backlog = self.debt.bytes.min(self.debt.bytes_per_second / 4.0) > SMALL_DEBT;
-        let is_calm =
-            self.lease.is_untried() && self.pressure.0 < Pressure::Strained && self.block_time == *BLOCK_TIMES.start();
+        let is_calm = self.lease.is_untried() && now >= self.congested_until && self.block_time == *BLOCK_TIMES.start();
         if is_calm && !is_backlog && !self.is_shared && window < SMALL_DEBT {
             (fetch.lease, credit) =
                 ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window.max(credit));
         }
         // What follows a lost packet has to be held. Beyond that, credit is a gamble, worth taking to span a round trip.
-        let credit = credit.min(self.hold_bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(2.0 * self.hold_bytes));
+        let credit = credit.min(self.hold.bytes / 2.0 + (lease * round_trip.as_secs_f64()).min(2.0 * self.hold.bytes));
         self.is_answered = false;
         self.half_credit_bytes = (credit / 2.0) as usize;
-        self.fetcher.repeat_in(fetch.interval(), round_trip);
         Fetch { credit: credit as u64, ..fetch }
     }
 
@@ -310,139 +300,70 @@ impl CatchUp {
         {
             self.served_at = now;
         }
-        let share = if is_in_debt { (self.claim() / room.claims).min(1.0) } else { 1.0 };
-        self.hold_bytes = (room.free_hold_bytes * share).max(LEAST_HOLD_BYTES);
+        let signal = self.read_signal(now, round_trip, arrived);
+        let (cuts, share) =
+            (self.congestion.cuts(), if is_in_debt { (self.claim() / room.claims).min(1.0) } else { 1.0 });
+        self.placement.watch_drain(now, self.congestion.sample());
+        if room.is_crowded_out {
+            self.vote.crowd_out(now);
+        }
+        self.vote.review(now, self.placement.get(), cuts, is_in_debt.then_some(self.debt.bytes), room.load);
 
-        let leased = match self.is_on_lanes() {
-            true if arrived > 0.0 => Leased::Some,
-            true => Leased::Nothing,
-            false => Leased::Everything,
-        };
-        let (signal, lease) =
-            (self.congestion.review(now, self.without_queue(round_trip), leased), self.lease.bytes_per_second());
-        let floor = self.floor(now, signal, arrived);
-        self.lease.review(Step {
+        self.floor.review(now, signal, cuts, is_in_debt);
+        let can_make_room = self.lane_cost != LaneCost::Least && !self.is_crowded_out(now);
+        let paths = Paths { is_on_lanes: self.is_on_lanes(), is_shared: self.is_shared };
+        let floor = self.floor.bytes_per_second(now, self.debt, paths, can_make_room, &self.congestion);
+        let (arrived, affordable) = (arrived / self.congestion.natural_yield(), room.load.affordable * share);
+        self.lease.review(Step { signal, cuts, is_in_debt, arrived, affordable, floor });
+        self.hold.review(&room, share, self.debt, is_in_debt.then(|| self.lease.bytes_per_second()));
+
+        let is_paid = |debt: Debt| debt.bytes <= debt.bytes_per_second * (2 * STEP).as_secs_f64();
+        let evidence = Evidence {
             signal,
-            cuts: self.congestion.cuts(),
-            is_in_debt,
-            arrived,
-            affordable: room.load.affordable * share,
-            floor,
-        });
-        self.vote(now, room.load);
-        let speed = (self.lease.bytes_per_second() / self.debt.bytes_per_second.max(1.0)).min(1.0);
-        self.speed += (speed - self.speed) / 16.0;
-        self.affordable_debt = room.free_hold_bytes / 2.0
-            * self.speed
-            * (self.debt.bytes_per_second / room.debt.bytes_per_second.max(1.0)).max(LEAST_SHARE);
-        let place = self.choose_place(now, signal, room);
-        if place != self.place {
+            congestion: &self.congestion,
+            lane_cost: self.lane_cost,
+            is_seconded: room.is_overloaded,
+            others_have_backlogs: self.others_have_backlogs,
+            debt_bytes: self.debt.bytes,
+            is_current: is_paid(self.debt) && is_paid(room.debt),
+            can_hold: self.debt.bytes <= self.hold.affordable_debt / 2.0,
+        };
+        let place = self.placement.choose(now, self.congestion.echo(Channel::Lanes), evidence);
+        if place != self.placement.get() {
             self.move_to(now, place);
-        } else if is_in_debt && (self.lease.bytes_per_second() / lease - 1.0).abs() > 0.25 {
+        } else if is_in_debt && (self.lease.bytes_per_second() / self.stated_lease - 1.0).abs() > 0.25 {
             self.fetcher.hurry(now);
         }
     }
 
-    /// Lanes that have given way cost no more than the shadows. Leaving them would only make a link carry both.
-    fn are_lanes_dear(&self) -> bool {
-        self.block_time < LONGEST_LINGER
-    }
-
-    fn has_moved_within(&self, now: Instant, time: Duration) -> bool {
-        self.moved_at.is_some_and(|at| now - at < time)
+    fn read_signal(&mut self, now: Instant, round_trip: Duration, arrived: f64) -> Signal {
+        let leased = match self.is_on_lanes() {
+            true if arrived > 0.0 => Leased::Some,
+            true => Leased::Nothing,
+            false if self.placement.is_draining(now) => Leased::Paused,
+            false => Leased::Everything,
+        };
+        let signal = self.congestion.review(now, self.without_queue(round_trip), leased);
+        // One congested step may be chance, unless it is of a crowd's making.
+        let is_habit = self.is_shared || now < self.congested_until;
+        if self.congestion.cuts() > u8::from(!is_habit) || self.placement.get() == Place::Overloaded {
+            self.congested_until = now + *HOLDOFF.end();
+        } else if signal == Signal::Tolerated {
+            self.congested_until = now;
+        }
+        signal
     }
 
     fn move_to(&mut self, now: Instant, place: Place) {
-        if place != Place::OnLanes {
-            self.rejoining.fail(now);
-        }
-        (self.place, self.moved_at, self.earlier_debt) = (place, Some(now), f64::INFINITY);
-        self.lease.start_over();
+        self.placement.move_to(now, place, self.congestion.queue());
         if place == Place::OnLanes {
             self.lease.make_room_for_lanes();
+        } else {
+            self.lease.take_over_from_lanes();
         }
         self.fetcher.start_over(now);
-    }
-
-    /// The least that this step may cut the lease to.
-    fn floor(&mut self, now: Instant, signal: Signal, arrived: f64) -> f64 {
-        let to_keep_up = if self.is_on_lanes() { 0.0 } else { self.debt.bytes_per_second * LEAST_GAIN };
-        if self.congestion.cuts() >= 2 * FRUITLESS_CUTS {
-            self.insisting.fail(now);
-        }
-        // Lanes give way to nothing, so a desk that had left them and gave way would starve beside neighbours that had
-        // not. It keeps up with the feed regardless, for twice as long as it takes those to leave too.
-        let insisted = if self.is_shared && self.insisting.try_again(now) { to_keep_up } else { 0.0 };
-        // Delay may be the path's own, and is never worth losing messages for.
-        let to_beat_window = to_keep_up + 3.0 * self.debt.bytes / self.debt.window.max(STEP).as_secs_f64();
-        // What a crowd takes of a path is then small, so cutting it further would cure nothing.
-        let negligible = (self.debt.bytes_per_second / 8.0).max(to_beat_window.min(FIRST_LEASE));
-        insisted.max(if self.is_shared { negligible } else { 0.0 }).max(if signal == Signal::Queued {
-            to_beat_window.min(2.0 * arrived.max(self.lease.peak()))
-        } else {
-            0.0
-        })
-    }
-
-    fn choose_place(&mut self, now: Instant, signal: Signal, room: Room) -> Place {
-        let is_overloaded = match signal {
-            Signal::Lossy => self.congestion.cuts() >= FRUITLESS_CUTS,
-            Signal::Queued => {
-                self.congestion.cuts() > 2 && self.congestion.is_growing() && self.congestion.delay() > LONG_QUEUE
-            }
-            _ => false,
-        } || (room.is_overloaded && self.congestion.cuts() > 0);
-        // Desks behind one link must try the lanes together, or one of them always would be. They go by the publisher's clock.
-        let uptime = self.congestion.echo(Socket::Multicast);
-        let earlier = std::mem::replace(&mut self.uptime, uptime);
-        let has_struck = |period: Duration| {
-            uptime.as_nanos() / period.as_nanos().max(1) != earlier.as_nanos() / period.as_nanos().max(1)
-        };
-        let is_time = has_struck(self.rejoining.wait());
-        // Lanes cost more than shadows, so they wait until every feed has caught up.
-        let is_current =
-            [self.debt, room.debt].iter().all(|debt| debt.bytes <= debt.bytes_per_second * (2 * STEP).as_secs_f64());
-        // If we are losing ground, it may be beside neighbours who stayed, because the lanes alone do fit.
-        let is_losing_ground = has_struck(*HOLDOFF.end() / 2)
-            && self.debt.bytes > std::mem::replace(&mut self.earlier_debt, self.debt.bytes);
-        let is_worth_trying = is_current
-            || (self.debt.bytes <= self.affordable_debt / 2.0 && (is_losing_ground || !self.are_lanes_dear()));
-        match self.place {
-            Place::OnLanes if is_overloaded && !self.is_giving_way && self.are_lanes_dear() => Place::Overloaded,
-            Place::OutOfRoom | Place::Overloaded
-                if is_time
-                    && is_worth_trying
-                    && (is_losing_ground || self.congestion.cuts() <= 1)
-                    && self.rejoining.try_again(now + self.rejoining.wait() / 2) =>
-            {
-                Place::OnLanes
-            }
-            place => place,
-        }
-    }
-
-    /// A single congested step may be the lease's own probing, and a desk that is off the lanes for want of room has no
-    /// complaint against them.
-    fn vote(&mut self, now: Instant, load: Load) {
-        let pressure = match self.place {
-            Place::Overloaded => Pressure::Strained,
-            Place::OnLanes if self.congestion.cuts() > 1 || load.live > STRAINED_CORE => Pressure::Strained,
-            _ if load.live > BUSY_CORE || self.congestion.cuts() > 0 => Pressure::Busy,
-            _ => Pressure::Easy,
-        };
-        if pressure >= self.pressure.0 || now >= self.pressure.1 {
-            let pressure = if self.pressure.0 == Pressure::Strained { pressure.max(Pressure::Busy) } else { pressure };
-            self.pressure =
-                (pressure, now + if pressure == Pressure::Strained { STEP * 2 } else { BLOCK_TIME_HALVES_IN });
-        }
     }
 }
 
 /// In bytes. The first window grows no further.
 const SMALL_DEBT: f64 = 16.0 * FIRST_WINDOW;
-
-/// However quiet a feed, it may count on this part of the hold.
-const LEAST_SHARE: f64 = 1.0 / 64.0;
-
-/// A fetch may always be answered with a few packets. Those that come in order need no room.
-const LEAST_HOLD_BYTES: f64 = 12_000.0;

@@ -99,6 +99,10 @@ impl Lane {
         self.has_given_up
     }
 
+    pub fn listeners(&self) -> u16 {
+        self.listeners
+    }
+
     pub fn is_wanted(&self) -> bool {
         self.leaves_at == Instant::NEVER
     }
@@ -262,7 +266,7 @@ impl Lane {
         self.missing.extend(gap.map(|number| Missing {
             number,
             sent_after,
-            too_late_at: now + LANE_MEMORY,
+            too_late_at: now + LANE_MEMORY + bench.backoff.delay * 2,
             nak_at,
             attempts,
             is_of_outage: !is_chance,

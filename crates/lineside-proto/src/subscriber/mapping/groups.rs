@@ -54,8 +54,8 @@ impl Groups {
         (1..self.limit).contains(&group.0)
     }
 
-    pub fn shadow_of(&self, branch: Group) -> Option<Group> {
-        self.is_lane(branch).then(|| branch.shadow(self.limit))
+    pub fn can_join_as_shadow(&self, group: Group) -> bool {
+        group.0.checked_sub(self.limit).is_some_and(|lane| self.is_lane(Group(lane)))
     }
 
     #[inline]

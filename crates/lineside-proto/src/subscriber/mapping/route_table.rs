@@ -20,6 +20,7 @@ struct Entry {
     route: Route,
     /// The same as `route`, unless the stream is about to move.
     next_route: Route,
+    shadow: Group,
     rate: Rate,
     /// The publisher had closed when it last listed the stream.
     is_final: bool,
@@ -45,6 +46,7 @@ impl RouteTable {
         self.entries.push(Entry {
             route,
             next_route: route,
+            shadow: Group::CONTROL,
             rate: Rate::default(),
             is_final: false,
             is_sent_live,
@@ -67,6 +69,7 @@ impl RouteTable {
         let entry = &mut self.entries[stream.index()];
         let before = (entry.route, entry.next_route);
         (entry.route, entry.next_route) = (state.route, state.next_route.unwrap_or(state.route));
+        entry.shadow = state.shadow;
         entry.rate.observe(uptime, state.newest);
         entry.is_final |= is_final;
         if before.0 != entry.route {
@@ -93,13 +96,18 @@ impl RouteTable {
         self.entries[stream.index()].is_final
     }
 
-    pub fn branch_of(&self, stream: StreamId) -> Group {
-        self.entries[stream.index()].route.branch
+    pub fn shadow_of(&self, stream: StreamId) -> Group {
+        self.entries[stream.index()].shadow
     }
 
-    pub fn rate_of_branches(&self, mut branches: Vec<Group>) -> f64 {
-        branches.sort_unstable();
-        let on_them = self.entries.iter().filter(|entry| branches.binary_search(&entry.route.branch).is_ok());
+    /// In messages a second: of these streams, or of all that would come on their shadows.
+    pub fn rate_of(&self, streams: impl Iterator<Item = StreamId>, on_shadows: bool) -> f64 {
+        if !on_shadows {
+            return streams.map(|stream| self.entries[stream.index()].rate.per_second()).sum();
+        }
+        let mut shadows: Vec<_> = streams.map(|stream| self.shadow_of(stream)).collect();
+        shadows.sort_unstable();
+        let on_them = self.entries.iter().filter(|entry| shadows.binary_search(&entry.shadow).is_ok());
         on_them.map(|entry| entry.rate.per_second()).sum()
     }
 

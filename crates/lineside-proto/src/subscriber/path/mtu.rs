@@ -11,6 +11,11 @@ use crate::time::ms;
 
 const STUCK_AFTER: Duration = ms(200);
 
+/// While datagrams come that are within so many bytes of the longest, the cause is far more likely a full link, which
+/// probes from every desk would only fill further. So the first waits this much longer.
+const NEARLY_FULL_BYTES: usize = 48;
+const PATIENCE: u32 = 15;
+
 /// A short filler without the long one counts for one. A probe that brings neither takes back two.
 const ENOUGH_EVIDENCE: u8 = 8;
 const FOR_NO_ANSWER: u8 = 2;
@@ -25,6 +30,8 @@ const INTERVALS: RangeInclusive<Duration> = ms(1000)..=ms(8000);
 pub struct PathMtu {
     least_backlog: Option<u64>,
     stuck_for: Duration,
+    /// Since the last nearly full datagram came.
+    short_for: Option<Duration>,
     evidence: u8,
     interval: Duration,
     next_probe_in: Duration,
@@ -36,6 +43,13 @@ pub struct PathMtu {
 impl PathMtu {
     pub fn is_small(&self) -> bool {
         self.evidence == ENOUGH_EVIDENCE
+    }
+
+    #[inline]
+    pub fn note_datagram(&mut self, bytes: usize, most: usize) {
+        if bytes + NEARLY_FULL_BYTES > most {
+            self.short_for = Some(Duration::ZERO);
+        }
     }
 
     pub fn note_filler(&mut self, is_full: bool) {
@@ -66,6 +80,7 @@ impl PathMtu {
             (self.interval, self.next_probe_in) = (Duration::ZERO, self.next_probe_in.min(*INTERVALS.start()));
         }
         self.next_probe_in = self.next_probe_in.saturating_sub(listened);
+        self.short_for = self.short_for.map(|time| time + listened).filter(|&time| time < STUCK_AFTER * 3);
         if !self.next_probe_in.is_zero() {
             return;
         }
@@ -73,7 +88,7 @@ impl PathMtu {
             self.evidence = self.evidence.saturating_sub(FOR_NO_ANSWER);
         }
         self.next_probe_in = match self.evidence {
-            0 if self.stuck_for < STUCK_AFTER => return,
+            0 if self.stuck_for < STUCK_AFTER * if self.short_for.is_some() { PATIENCE } else { 1 } => return,
             0 => {
                 self.interval = (self.interval * 2).clamp(*INTERVALS.start(), *INTERVALS.end());
                 self.interval

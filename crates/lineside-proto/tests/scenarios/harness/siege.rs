@@ -124,6 +124,9 @@ impl Siege {
     pub fn fetch(&self, token: Tag, pace: u32, hole: std::ops::Range<Position>) -> Vec<u8> {
         let (lease, credit) = (u64::from(pace) * PACKET_BYTES, u64::from(u16::MAX) * PACKET_BYTES);
         let fetch = Fetch {
+            is_limit: true,
+            is_congested: false,
+            interval: ms(25),
             token,
             number: 1 << 30,
             lease,
