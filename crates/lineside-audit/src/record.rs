@@ -8,6 +8,7 @@ use std::time::Duration;
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A length of time, or a time since the run began.
 pub type Micros = i64;
@@ -139,6 +140,62 @@ pub enum Fact<'a> {
     Worked {
         since: Micros,
     },
+
+    /// The next offer changes this key. Its digest is the entry's, or 0 for a delete.
+    Changing {
+        key: &'a str,
+    },
+    /// On disk before `mark_complete` is called.
+    Completing,
+    /// Names have spaces between them.
+    Watching {
+        may_skip: bool,
+        expected: &'a str,
+    },
+    Updated {
+        source: Source<'a>,
+        topic: &'a str,
+        step: Step<'a>,
+    },
+    Synced {
+        publishers: &'a str,
+    },
+    /// A poll that was called no earlier than this has had all its updates written down.
+    Drawn {
+        since: Micros,
+    },
+    /// The digests of a topic's entries that a lookup called live, joined by exclusive or.
+    LookedUp {
+        since: Micros,
+        topic: &'a str,
+        sum: u64,
+    },
+}
+
+/// An update to one stream of keyed state.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Step<'a> {
+    /// A put, or a delete if the digest is 0.
+    Change {
+        key: &'a str,
+        digest: u64,
+        seq: Option<u64>,
+    },
+    InStep {
+        seq: u64,
+    },
+    OutOfDate {
+        is_loss: bool,
+    },
+    Removed,
+    Stale,
+    Fresh,
+}
+
+/// Stands for a key and its value together.
+pub fn entry_digest(key: &str, value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(key.as_bytes()))
 }
 
 /// One life of a publisher.
@@ -158,6 +215,8 @@ pub enum News {
     Back,
     Closed,
     NameConflict,
+    Unicast,
+    Multicast,
 }
 
 /// Writes a record, for all of a process's threads.
@@ -214,6 +273,10 @@ pub enum Scene {
     TightCrowd,
     /// Applications that cannot keep up, and desks that hear nobody.
     Slow,
+    /// Keyed state, and desks that watch it.
+    State,
+    /// Desks that multicast does not reach.
+    Unicast,
     /// A family of short cases: clients of the C API, one narrow link and one fault.
     Narrow,
 }
@@ -251,6 +314,9 @@ pub struct Run {
     pub lives: Vec<Life>,
     /// Every fault but those that end a life.
     pub faults: Vec<Fault>,
+    /// Those that the bus must find a way round, so that they excuse only their beginning.
+    #[serde(default)]
+    pub detours: Vec<Fault>,
     /// Datagrams on a tapped cable in which a message could be read.
     pub legible_datagrams: u64,
     /// In a scene that is judged by the width of one link.
@@ -320,6 +386,10 @@ pub enum Harm {
     Congested,
     /// Its application takes longer over each message than its feeds leave it.
     Slow,
+    /// No multicast reaches it.
+    NoMulticast,
+    /// No packet of over 1,280 bytes reaches it or leaves it.
+    Tunnel,
     /// SIGKILL, and a new life afterwards.
     Kill,
     /// A clean end, and a new life afterwards.

@@ -4,7 +4,9 @@ use std::convert::Infallible;
 
 use lineside::Loss;
 use lineside_audit::judge::{Rule, Verdict, judge};
-use lineside_audit::record::{Bottleneck, Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Scene, Source};
+use lineside_audit::record::{
+    Bottleneck, Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Scene, Source, Step,
+};
 
 const OLD: Source = Source { publisher: "signals", epoch: 11 };
 const NEW: Source = Source { publisher: "signals", epoch: 22 };
@@ -15,6 +17,8 @@ const DEAF: Fact = Fact::Deaf { is_other_key: false };
 const SUBSCRIBED: Micros = 1_050 * MS;
 const CUT: (Micros, Micros) = (15_050 * MS, 28_050 * MS);
 const BLINK: (Micros, Micros) = (3_050 * MS, 4_050 * MS);
+const DETOUR: (Micros, Micros) = (3 * SECOND, 8 * SECOND);
+const KEY: &str = "N17";
 const CRASH: Micros = 45_050 * MS;
 const RESTART: Micros = 46 * SECOND;
 const CLOSE: Micros = 50_050 * MS;
@@ -34,6 +38,18 @@ fn line(at: Micros, fact: Fact<'static>) -> Line<'static> {
 
 fn message(source: Source<'static>, seq: u64) -> Fact<'static> {
     Fact::Message { source, stream: TOPIC, topic: TOPIC, seq, digest: source.epoch * 1_000 + seq, age: None }
+}
+
+fn update(source: Source<'static>, step: Step<'static>) -> Fact<'static> {
+    Fact::Updated { source, topic: TOPIC, step }
+}
+
+fn put(source: Source<'static>, value_of: u64, seq: Option<u64>) -> Fact<'static> {
+    update(source, Step::Change { key: KEY, digest: source.epoch * 1_000 + value_of, seq })
+}
+
+fn looked_up(since: Micros, value_of: u64) -> Fact<'static> {
+    Fact::LookedUp { since, topic: TOPIC, sum: OLD.epoch * 1_000 + value_of }
 }
 
 fn loss(first: u64, last: Option<u64>) -> Fact<'static> {
@@ -168,6 +184,45 @@ impl Records {
         let bottleneck = Some(Bottleneck { width_percent: 150, queue: 20 * MS });
         let run = Run { scene: Scene::Narrow, lives, faults, bottleneck, ..Run::default() };
         Self { run, old, new: Vec::new(), desk, neighbour }
+    }
+
+    /// The desk has no multicast for 5 s, and gets copies.
+    fn honest_with_a_detour() -> Self {
+        let mut records = Self::honest();
+        let nodes = vec!["desk".into()];
+        records.run.detours.push(Fault { nodes, harm: Harm::NoMulticast, at_most: DETOUR, at_least: DETOUR });
+        records.add(DETOUR.0 + SECOND, Fact::Told(News::Unicast, OLD));
+        records.add(DETOUR.1 + SECOND, Fact::Told(News::Multicast, OLD));
+        records
+    }
+
+    /// Each message is a put to the one key of a map, which is complete from the fifth. The desk watches it.
+    fn honest_with_state() -> Self {
+        let mut records = Self::honest();
+        for (feed, opened) in [(&mut records.old, 0), (&mut records.new, RESTART)] {
+            feed.insert(1, line(opened, Fact::Changing { key: KEY }));
+            feed.push(line(opened + time_of(5) + 2, Fact::Completing));
+        }
+        records.desk = vec![
+            line(0, Fact::Watching { may_skip: false, expected: "signals" }),
+            line(time_of(11) + 2 * MS, Fact::Synced { publishers: "signals" }),
+            line(CUT.0 + 200 * MS, update(OLD, Step::Stale)),
+            line(CUT.1, update(OLD, Step::OutOfDate { is_loss: true })),
+            line(CUT.1 + MS, update(OLD, Step::Fresh)),
+            line(CRASH + 200 * MS, update(OLD, Step::Stale)),
+            line(RESTART + MS, update(OLD, Step::OutOfDate { is_loss: false })),
+            line(RESTART + MS, update(NEW, Step::Fresh)),
+            line(CLOSE + MS, update(NEW, Step::OutOfDate { is_loss: false })),
+        ];
+        for (source, opened, first, last) in [(OLD, 0, 11, 150), (OLD, 0, 281, 450), (NEW, RESTART, 5, 40)] {
+            let at = |seq| opened + time_of(seq) + MS;
+            records.add(at(first), put(source, first, None));
+            records.add(at(first), update(source, Step::InStep { seq: first }));
+            (first + 1..=last).for_each(|seq| records.add(at(seq), put(source, seq, Some(seq))));
+        }
+        (0..550).map(time_of).for_each(|at| records.add(at + 3 * MS, Fact::Drawn { since: at }));
+        records.add(time_of(52), looked_up(time_of(52), 50));
+        records
     }
 
     fn event(&mut self, fact: Fact<'_>) -> &mut Line<'static> {
@@ -373,6 +428,43 @@ const TAMPERINGS_BEHIND_A_BOTTLENECK: &[Tampering] = &[
     (Rule::NoSilentGap, "the five promises still bind", |r| r.remove(message(OLD, 35))),
 ];
 
+const TAMPERINGS_WITH_A_DETOUR: &[Tampering] = &[
+    (Rule::DetourTold, "Unicast is late", |r| r.event(Fact::Told(News::Unicast, OLD)).at += MS),
+    (Rule::DetourTold, "Multicast never comes", |r| r.remove(Fact::Told(News::Multicast, OLD))),
+    (Rule::SilenceTrue, "the detour excuses only its first second", |r| {
+        r.add(6 * SECOND, Fact::Told(News::Silent, OLD));
+        r.add(6 * SECOND + MS, Fact::Told(News::Back, OLD));
+    }),
+];
+
+const TAMPERINGS_WITH_STATE: &[Tampering] = &[
+    (Rule::MapTrue, "a wrong value", |r| r.event(put(OLD, 50, Some(50))).fact = put(OLD, 49, Some(50))),
+    (Rule::MapTrue, "the old life's value survives", |r| r.remove(put(NEW, 5, None))),
+    (Rule::MapTrue, "a key too many", |r| r.add(CUT.1, update(OLD, Step::Change { key: "N18", digest: 1, seq: None }))),
+    (Rule::MapTrue, "a map from before it was complete", |r| {
+        r.add(SECOND, put(OLD, 4, None));
+        r.add(SECOND, update(OLD, Step::InStep { seq: 4 }));
+    }),
+    (Rule::MapTrue, "it goes back", |r| {
+        r.add(CUT.1 + MS, put(OLD, 149, None));
+        r.add(CUT.1 + MS, update(OLD, Step::InStep { seq: 149 }));
+    }),
+    (Rule::EveryChange, "one is skipped", |r| r.remove(put(OLD, 50, Some(50)))),
+    (Rule::EveryChange, "one comes twice", |r| r.add(time_of(50) + 2 * MS, put(OLD, 50, Some(50)))),
+    (Rule::EveryChange, "a loss is not told", |r| r.remove(update(OLD, Step::OutOfDate { is_loss: true }))),
+    (Rule::StaleTold, "a cut is told late", |r| r.event(update(OLD, Step::Stale)).at += 200 * MS),
+    (Rule::StaleTold, "a crash is not told", |r| r.desk.retain(|line| line.at != CRASH + 200 * MS)),
+    (Rule::LookupTrue, "an old map is called live", |r| r.add(time_of(54), looked_up(time_of(54), 50))),
+    (Rule::LookupTrue, "so is a dead publisher's", |r| r.add(RESTART, looked_up(RESTART, 450))),
+    (Rule::SyncedTrue, "a stream is out of date", |r| r.add(CUT.1 + MS, Fact::Synced { publishers: "signals" })),
+    (Rule::SyncedTrue, "one that is expected is not covered", |r| r.add(MS, Fact::Synced { publishers: "" })),
+    (Rule::SyncedTrue, "a topic is missing", |r| r.old.push(declaration(0, "signal.south"))),
+    (Rule::Heals, "it stays stale", |r| r.remove(update(OLD, Step::Fresh))),
+    (Rule::Undisturbed, "changes wait", |r| {
+        (50..54).for_each(|seq| r.event(put(OLD, seq, Some(seq))).at = time_of(54));
+    }),
+];
+
 /// What came in this time comes only at its end.
 fn hold_up(lines: &mut [Line<'_>], from: Micros, until: Micros) {
     let messages = lines.iter_mut().filter(|line| matches!(line.fact, Fact::Message { .. }));
@@ -428,6 +520,18 @@ fn a_notice_of_unnamed_topics_must_be_true_and_excuses_nothing() {
 }
 
 #[test]
+fn a_detour_is_told_and_excuses_little() {
+    assert_eq!(Records::honest_with_a_detour().broken(), []);
+    assert_each_breaks_its_rule(TAMPERINGS_WITH_A_DETOUR, Records::honest_with_a_detour);
+}
+
+#[test]
+fn a_map_is_held_against_its_publishers() {
+    assert_eq!(Records::honest_with_state().broken(), []);
+    assert_each_breaks_its_rule(TAMPERINGS_WITH_STATE, Records::honest_with_state);
+}
+
+#[test]
 fn a_bottleneck_has_limits_of_its_own() {
     assert_each_breaks_its_rule(TAMPERINGS_BEHIND_A_BOTTLENECK, Records::honest_behind_a_bottleneck);
 
@@ -460,7 +564,10 @@ fn assert_each_breaks_its_rule(tamperings: &[Tampering], honest: fn() -> Records
 #[test]
 fn every_rule_is_tampered_with() {
     for rule in Rule::ALL {
-        let mut tamperings = TAMPERINGS.iter().chain(TAMPERINGS_BEHIND_A_BOTTLENECK);
+        let mut tamperings =
+            [TAMPERINGS, TAMPERINGS_BEHIND_A_BOTTLENECK, TAMPERINGS_WITH_A_DETOUR, TAMPERINGS_WITH_STATE]
+                .into_iter()
+                .flatten();
         assert!(tamperings.any(|(tampered, ..)| tampered == rule), "nothing shows that {rule:?} can fail");
     }
 }

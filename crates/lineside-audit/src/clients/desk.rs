@@ -83,6 +83,8 @@ fn fact_of(event: Event<'_>) -> Option<Fact<'_>> {
         Event::Back(of) => Fact::Told(News::Back, source(of)),
         Event::Closed(of) => Fact::Told(News::Closed, source(of)),
         Event::NameConflict(of) => Fact::Told(News::NameConflict, source(of)),
+        Event::Unicast(of) => Fact::Told(News::Unicast, source(of)),
+        Event::Multicast(of) => Fact::Told(News::Multicast, source(of)),
         Event::Behind(behind) => Fact::Behind { topic: behind.topic },
         Event::Current(current) => Fact::Current { topic: current.topic },
         Event::Deaf(cause) => Fact::Deaf { is_other_key: cause == Deafness::OtherKey },

@@ -4,7 +4,9 @@ mod c;
 mod client;
 mod desk;
 mod feed;
+mod keeper;
 mod role;
+mod watcher;
 pub(crate) mod witness;
 
 use std::path::PathBuf;
@@ -19,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::{Clock, Fact, Recorder};
 use client::Client;
 pub(crate) use feed::{FAMILIES, WATERMARK};
-pub(crate) use role::{Desk, Feed, Labour, Role};
+pub(crate) use role::{Desk, Feed, Keeper, Labour, Role, Watch};
 
 /// All that a client's process is told.
 #[derive(Serialize, Deserialize)]
@@ -61,6 +63,8 @@ pub fn run(orders: &Orders) -> Result<()> {
     match &orders.role {
         Role::Feed(feed) => feed::run(&mut client, &config, feed)?,
         Role::Desk(desk) => desk::run(&mut client, &config, desk)?,
+        Role::Keeper(keeper) => keeper::run(&mut client, &config, keeper)?,
+        Role::Watch(watch) => watcher::run(&mut client, &config, watch)?,
         Role::FeedInC { messages_per_s } => c::feed::run(&mut client, &orders.settings, *messages_per_s)?,
         Role::DeskInC(desk) => c::desk::run(&mut client, &orders.settings, desk)?,
     }

@@ -8,13 +8,15 @@ use crate::record::Micros;
 pub(crate) enum Role {
     Feed(Feed),
     Desk(Desk),
+    Keeper(Keeper),
+    Watch(Watch),
     FeedInC { messages_per_s: i64 },
     DeskInC(Desk),
 }
 
 impl Role {
     pub fn is_feed(&self) -> bool {
-        matches!(self, Self::Feed(_) | Self::FeedInC { .. })
+        matches!(self, Self::Feed(_) | Self::Keeper(_) | Self::FeedInC { .. })
     }
 }
 
@@ -37,6 +39,19 @@ pub(crate) struct Desk {
     /// Topics whose freshness it keeps asking for.
     pub watched: Vec<String>,
     pub labour: Option<Labour>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Keeper {
+    pub name: String,
+    pub changes_per_s: i64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Watch {
+    pub expected: Vec<String>,
+    /// It has a live map, and not a watcher.
+    pub redraws_every: Option<Micros>,
 }
 
 /// A time in which the application takes long over each message.

@@ -22,6 +22,8 @@ pub(super) struct Epoch<'a> {
     pub hardship: Hardship,
     pub opened: Micros,
     pub closing: Option<Micros>,
+    /// When it said that its keyed state was complete.
+    pub completed: Micros,
     /// When another live process first had its name.
     pub twin_since: Micros,
     /// When its own process learned of that.
@@ -39,6 +41,8 @@ pub(super) struct Stream<'a> {
 
 pub(super) struct Published<'a> {
     pub topic: &'a str,
+    /// Empty, unless it is a change to keyed state.
+    pub key: &'a str,
     pub digest: u64,
     pub offered: Micros,
     /// `None` if the feed was killed before it could say, so that the message may or may not exist.
@@ -59,6 +63,7 @@ impl<'a> Epoch<'a> {
             hardship,
             opened,
             closing: None,
+            completed: NEVER,
             twin_since: NEVER,
             knew_of_twin: None,
             streams: BTreeMap::new(),
@@ -103,7 +108,7 @@ impl<'a> Epoch<'a> {
 
     fn read_messages(&mut self, lines: &[Line<'a>], verdict: &mut Verdict) {
         let who = &self.life.record;
-        let mut offered_to = "";
+        let (mut offered_to, mut key) = ("", "");
         for &Line { at, fact } in lines {
             match fact {
                 Fact::Declared { stream, topic } => {
@@ -114,7 +119,7 @@ impl<'a> Epoch<'a> {
                 Fact::Offered { stream, topic, digest, .. } => {
                     offered_to = stream;
                     let stream = self.streams.entry(stream).or_default();
-                    stream.messages.push(Published { topic, digest, offered: at, accepted: None });
+                    stream.messages.push(Published { topic, key, digest, offered: at, accepted: None });
                 }
                 Fact::Accepted { .. } | Fact::RefusedAsFull => {
                     let messages = &mut self.streams.entry(offered_to).or_default().messages;
@@ -132,6 +137,8 @@ impl<'a> Epoch<'a> {
                         });
                     }
                 }
+                Fact::Changing { key: next } => key = next,
+                Fact::Completing => self.completed = at,
                 Fact::HasTwin => self.knew_of_twin = Some(at),
                 Fact::Closing => self.closing = Some(at),
                 Fact::Finished => {

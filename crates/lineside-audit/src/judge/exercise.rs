@@ -3,7 +3,7 @@
 use lineside::Loss;
 
 use super::verdict::Verdict;
-use crate::record::{Fact, Life, Line, Micros, News, Run, SECOND, Scene};
+use crate::record::{Fact, Life, Line, Micros, News, Run, SECOND, Scene, Step};
 
 /// The bus's own counters, which are trusted for this and for nothing else but the size of its memory.
 const FEED_COUNTERS: [&str; 5] = ["parity_sent", "repairs_sent", "catch_up_sent", "catch_up_shared", "window_full"];
@@ -25,10 +25,20 @@ pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Ve
         (Scene::Medley, true) => &FEED_COUNTERS,
         (Scene::Medley, false) => &DESK_COUNTERS,
         (Scene::Crowd | Scene::TightCrowd, true) => &["catch_up_shared"],
+        (Scene::Unicast, true) => &["copies_sent", "packets_split"],
         _ => &[],
     };
     for &name in counters {
         verdict.count(name, samples(lines, name).last().map_or(0, |(_, value)| value));
+    }
+    if run.scene == Scene::State {
+        let mut count = |what, wanted| {
+            let is_it = |line: &&Line<'_>| matches!(line.fact, Fact::Updated { step, .. } if step == wanted);
+            verdict.count(what, lines.iter().filter(is_it).count() as u64);
+        };
+        count("maps out of date by loss", Step::OutOfDate { is_loss: true });
+        count("maps out of date by a restart", Step::OutOfDate { is_loss: false });
+        count("topics removed", Step::Removed);
     }
     if run.scene != Scene::Medley {
         return;

@@ -75,7 +75,7 @@ impl<'a> Freshness<'a, '_> {
         }
         self.check_messages(interest, verdict);
         // Behind a full link, heartbeats are lost and late for reasons that the records do not show.
-        if matches!(any.run.scene, Scene::Medley | Scene::Slow) {
+        if matches!(any.run.scene, Scene::Medley | Scene::Slow | Scene::Unicast) {
             let stale = lacks.values().flatten().map(Lack::stale).filter(|(from, until)| from < until);
             self.check_warnings_are_true(any, &stale.collect(), interest, verdict);
         }

@@ -1,5 +1,6 @@
 //! When a process could not do its part, through no fault of the bus.
 
+use super::limits::TIME_TO_DETOUR;
 use super::spans::{NEVER, Spans};
 use crate::record::{Fact, Harm, Life, Line, Micros, Run};
 
@@ -23,7 +24,10 @@ impl Hardship {
         });
         let paused = faults().filter(|fault| matches!(fault.harm, Harm::Pause | Harm::Starved));
         let stopped: Spans = paused.map(|fault| fault.at_most).chain(starved).collect();
-        let faulted: Spans = faults().filter(|fault| fault.harm != Harm::Starved).map(|fault| fault.at_most).collect();
+        let detours = run.detours.iter().filter(|it| it.nodes.contains(&life.node) && it.at_most.0 > life.started);
+        let onsets = detours.map(|detour| (detour.at_most.0, detour.at_least.0 + TIME_TO_DETOUR));
+        let struck = faults().filter(|fault| fault.harm != Harm::Starved).map(|fault| fault.at_most);
+        let faulted: Spans = struck.chain(onsets).collect();
 
         let last_seen = lines.iter().map(|line| line.at).max().unwrap_or(began);
         let hindered = stopped.iter().chain(faulted.iter()).chain([(-NEVER, began), (last_seen, NEVER)]).collect();

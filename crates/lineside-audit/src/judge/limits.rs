@@ -6,6 +6,8 @@ use crate::record::{MS, Micros, SECOND};
 pub(super) const TIME_TO_MEET: Micros = 500 * MS;
 /// Clear time in which a client must notice that a publisher is back, or has a twin.
 pub(super) const TIME_TO_NOTICE: Micros = SECOND;
+/// Within this, a desk whose multicast or whose long packets stop is sent copies.
+pub(super) const TIME_TO_DETOUR: Micros = SECOND;
 /// The greatest latency, in clear time, of a pair that has no trouble of its own.
 pub(super) const CURRENT: Micros = 250 * MS;
 /// Running time in which a warning that has fallen due must reach an application that is polling.

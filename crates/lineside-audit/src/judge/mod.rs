@@ -1,6 +1,7 @@
 //! Holds the records of a run against the promises. It looks at nothing else, so a run can be judged again later.
 
 mod catch_up;
+mod detour;
 mod epoch;
 mod exercise;
 mod freshness;
@@ -8,6 +9,7 @@ mod hardship;
 mod hearing;
 mod interest;
 mod limits;
+mod maps;
 mod narrow;
 mod pair;
 mod screen;
@@ -15,6 +17,7 @@ mod spans;
 mod story;
 mod tidings;
 mod verdict;
+mod watch;
 
 use std::collections::BTreeMap;
 
@@ -26,6 +29,7 @@ use epoch::Epoch;
 use freshness::Freshness;
 use hardship::Hardship;
 use interest::Interest;
+use maps::Maps;
 use pair::Pair;
 use screen::Screen;
 use spans::NEVER;
@@ -64,9 +68,11 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     introduce_twins(&mut epochs);
     epochs.values().for_each(|epoch| epoch.check_has_twin(epochs.values(), &mut verdict));
 
+    let maps = Maps::of(epochs.values());
     for life in run.lives.iter().filter(|life| !life.is_feed) {
         let lines = record_of(life)?;
         exercise::count(run, life, &lines, &mut verdict);
+        watch::check(run, life, &lines, &maps, &mut verdict);
         judge_desk(run, life, &lines, &epochs, &mut catch_ups, &mut verdict);
     }
     catch_ups.iter().for_each(|catch_ups| catch_ups.count_harms(run, &mut verdict));
@@ -130,6 +136,7 @@ fn judge_desk<'a>(
         pair.check_messages(&mut interest, verdict);
         catch_ups.iter_mut().for_each(|catch_ups| catch_ups.read_pair(desk, pair, &mut interest));
         pair.check_tidings(&mut interest, verdict);
+        detour::check(pair, verdict);
         for twin in pairs.iter().filter(|other| other.epoch.is_twin_of(pair.epoch)) {
             pair.check_conflict_is_told(twin, verdict);
         }

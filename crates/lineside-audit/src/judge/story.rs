@@ -18,6 +18,8 @@ pub(super) struct Story<'a> {
     pub has_conflict: bool,
     /// Each from its `Silent` until its `Back`.
     pub silences: Vec<(Micros, Option<Micros>)>,
+    /// Each from its `Unicast` until its `Multicast`.
+    pub on_unicast: Vec<(Micros, Option<Micros>)>,
     /// The first open notice of each time that it was taken for dead, and when it came back if it did.
     pub deaths: Vec<(Micros, Option<Micros>)>,
     pub streams: HashMap<&'a str, Telling>,
@@ -134,6 +136,8 @@ impl<'a> Reader<'a, '_> {
                 story.closed = Some(at);
                 self.verdict.check(Rule::Ended, epoch.closing.is_some_and(|closing| closing <= at), event);
             }
+            News::Unicast => story.on_unicast.push((at, None)),
+            News::Multicast => story.on_unicast.iter_mut().for_each(|(_, back)| *back = back.or(Some(at))),
             News::NameConflict => {
                 story.has_conflict = true;
                 self.verdict.check(Rule::Twins, epoch.twin_since <= at, event);

@@ -23,6 +23,9 @@ const ONLY_BEHIND_A_BOTTLENECK: [Rule; 3] = [Rule::Spared, Rule::CaughtUp, Rule:
 const PROVOKED_BY_NARROW: [Rule; 5] =
     [Rule::Genuine, Rule::InOrder, Rule::NoSilentGap, Rule::NeverWaits, Rule::Bounded];
 
+const ONLY_OF_STATE: [Rule; 6] =
+    [Rule::MapTrue, Rule::EveryChange, Rule::StaleTold, Rule::LookupTrue, Rule::SyncedTrue, Rule::Heals];
+
 macro_rules! rules {
     ($($rule:ident: $promise:literal, $text:literal;)*) => {
         /// Something that the documents promise, in a form that a record can contradict.
@@ -74,6 +77,13 @@ rules! {
     DeafTold: "live", "a desk that hears nobody for 500 ms, or only another key, is told so";
     DeafTrue: "live", "Deaf and its cause are true, and Hearing follows";
     Alternating: "live", "Behind and Current alternate, and so do Deaf and Hearing";
+    DetourTold: "copies", "Unicast is told within 1 s of multicast's end, and Multicast when it is back";
+    MapTrue: "state", "a map in step is exactly one that its publisher had when complete, and never an earlier one";
+    EveryChange: "state", "from InStep on, every change is told once and in order, or else OutOfDate is";
+    StaleTold: "state", "no poll leaves a map in step and fresh that lags by over 275 ms";
+    LookupTrue: "state", "what a lookup calls live is a map that its publisher had in the last 275 ms";
+    SyncedTrue: "state", "Synced covers those expected, and all their topics are in step";
+    Heals: "state", "a map is live again within half a window of clear time";
     Private: "key", "nothing passes to or from a stranger, and a key hides every message";
 }
 
@@ -125,6 +135,9 @@ impl Verdict {
         let rules = rules.filter(|rule| match self.scene {
             Scene::Narrow => PROVOKED_BY_NARROW.contains(rule),
             Scene::Slow => PROVOKED_BY_SLOW.contains(rule),
+            Scene::State => ONLY_OF_STATE.contains(rule),
+            _ if ONLY_OF_STATE.contains(rule) => false,
+            _ if **rule == Rule::DetourTold => self.scene == Scene::Unicast,
             _ if ONLY_BEHIND_A_BOTTLENECK.contains(rule) || PROVOKED_BY_SLOW.contains(rule) => false,
             Scene::Medley => true,
             _ => !NOT_PROVOKED_BY_CROWD.contains(rule),

@@ -21,6 +21,8 @@ pub(super) struct Cast {
     pub narrow_link: Option<(Link, Direction, Rate)>,
     /// Hosts that are all cut off in the same instant.
     pub shared_cut: Option<(Vec<usize>, Mishap)>,
+    /// Each befalls a host, whatever else does.
+    pub detours: Vec<(usize, Mishap)>,
     /// Every host loses a few packets all the time.
     pub is_lossy: bool,
     /// If there is one. That takes 42 s.
@@ -40,6 +42,8 @@ pub(super) struct Node {
     pub standing: Standing,
     pub memory_cap: Option<usize>,
     pub socket_bytes: Option<usize>,
+    /// No multicast ever reaches it, and it lists the feeds' hosts.
+    pub has_only_peers: bool,
     pub starts_at: Micros,
     pub mishaps: Vec<Mishap>,
     pub seed: u64,
@@ -71,6 +75,7 @@ impl Cast {
             strikes_in_catch_up: false,
             narrow_link: None,
             shared_cut: None,
+            detours: Vec::new(),
             is_lossy: true,
             is_key_replaced: true,
             tapped_host: None,
@@ -97,6 +102,7 @@ impl Cast {
             standing: Standing::Member,
             memory_cap: None,
             socket_bytes: None,
+            has_only_peers: false,
             starts_at: self.random.random_range(0..SECOND),
             mishaps: Vec::new(),
             seed: self.random.random(),

@@ -2,31 +2,19 @@
 
 use lineside::MAX_MESSAGE_BYTES;
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 
-use super::cast::{Cast, FEED_RACK, Mishap, Node, Standing};
+use super::cast::{Cast, FEED_RACK, Node, Standing};
 use crate::clients::{Desk, FAMILIES, Feed, Role};
-use crate::record::{Harm, MS, Micros, SECOND, WINDOW};
+use crate::record::{Harm, SECOND};
 
-/// No fault lasts beyond this.
-const FAULTS_END: Micros = 56 * SECOND;
 /// Its desks lose their uplink together, and so catch up together.
 const REMOTE_RACK: usize = 3;
 const FEEDS: usize = 7;
 
-#[derive(Clone, Copy)]
-enum Length {
-    /// About as long as the protocol's timeouts, or no time at all.
-    Blink,
-    WithinWindow,
-    BeyondWindow,
-}
-
-type Deck = Vec<(Harm, Length)>;
-
 impl Cast {
     pub fn medley(seed: u64) -> Self {
-        let mut cast = Self::new(seed, REMOTE_RACK, FAULTS_END + 6 * SECOND);
+        let mut cast = Self::new(seed, REMOTE_RACK, 62 * SECOND);
         cast.add_feeds();
         cast.add_desks();
         for (standing, name) in [(Standing::WrongKey, "stranger"), (Standing::NoKey, "passer-by")] {
@@ -54,8 +42,7 @@ impl Cast {
             let mishaps = self.deal(&mut deck, &harms, 3 * SECOND);
             self.add(format!("troubled-feed-{number}"), FEED_RACK, feed(number, 3_000)).mishaps = mishaps;
         }
-        let mut crashes = [(Kill, Length::Blink), (Kill, Length::Blink), (Close, Length::Blink)].repeat(30);
-        let mishaps = self.deal(&mut crashes, &[], 2 * SECOND);
+        let mishaps = self.deal(&mut Self::crashes(), &[], 2 * SECOND);
         self.add("crashing-feed".into(), FEED_RACK, feed(5, 2_000)).mishaps = mishaps;
 
         // Its twin starts at any time, perhaps while it is away.
@@ -112,32 +99,6 @@ impl Cast {
             }
         };
         (0..count).map(draw).collect()
-    }
-
-    /// One node's mishaps. An empty deck is refilled with each harm at each length, so none comes twice until all have.
-    fn deal(&mut self, deck: &mut Deck, harms: &[Harm], longest_rest: Micros) -> Vec<Mishap> {
-        let mut mishaps = Vec::new();
-        let mut at = 2 * SECOND;
-        loop {
-            if deck.is_empty() {
-                let lengths = [Length::Blink, Length::WithinWindow, Length::BeyondWindow];
-                deck.extend(harms.iter().flat_map(|&harm| lengths.map(|length| (harm, length))));
-            }
-            deck.shuffle(&mut self.random);
-            let Some(&(harm, length)) = deck.last() else { return mishaps };
-            at += self.random.random_range(50 * MS..longest_rest);
-            let lasts = self.random.random_range(match length {
-                Length::Blink => -200 * MS..700 * MS,
-                Length::WithinWindow => SECOND..WINDOW - 2 * SECOND,
-                Length::BeyondWindow => WINDOW..WINDOW + 3 * SECOND,
-            });
-            if at + lasts > FAULTS_END {
-                return mishaps;
-            }
-            deck.pop();
-            mishaps.push(Mishap { harm, at, lasts: lasts.max(0) });
-            at += lasts.max(0);
-        }
     }
 }
 

@@ -2,12 +2,15 @@
 
 mod cast;
 mod crowd;
+mod deck;
 mod keys;
 mod lookout;
 mod meddler;
 mod medley;
 mod narrow;
 mod slow;
+mod state;
+mod unicast;
 
 use std::collections::BTreeMap;
 use std::os::unix::process::ExitStatusExt;
@@ -39,6 +42,7 @@ const WAIT_FOR_CATCH_UP: Micros = 5 * SECOND;
 const FEEDS_REPRIEVE: Micros = 50 * MS;
 const LOOK_EVERY: Micros = 5 * MS;
 const HEAVY_LOSS: f64 = 0.4;
+const TUNNEL_MTU: usize = 1_280;
 const SIGKILL: i32 = signal_hook::consts::SIGKILL;
 
 /// One run of about a minute, whose records go in `folder`. This program must be the audit's own.
@@ -51,6 +55,8 @@ pub fn perform(scene: Scene, seed: u64, is_keyed: bool, folder: &Path) -> Result
         }
         Scene::TightCrowd => Cast::crowd(seed, crowd::TOO_NARROW),
         Scene::Slow => Cast::slow(seed),
+        Scene::State => Cast::state(seed),
+        Scene::Unicast => Cast::unicast(seed),
         Scene::Narrow => bail!("this scene is performed one case at a time"),
     };
     perform_with(cast, Run { scene, is_keyed, ..Run::default() }, seed, folder)
@@ -62,7 +68,7 @@ pub fn perform_case(case: &Case, seed: u64, folder: &Path) -> Result<Run> {
     perform_with(case.cast(seed), run, seed, folder)
 }
 
-fn perform_with(cast: Cast, run: Run, seed: u64, folder: &Path) -> Result<Run> {
+fn perform_with(cast: Cast, mut run: Run, seed: u64, folder: &Path) -> Result<Run> {
     let hosts = cast.racks.iter().map(|&rack| HostPlan { rack, leaf: false }).collect();
     let network = Network::build(&Plan { hosts, ..Plan::default() })?;
     let tap = cast.tapped_host.map(|host| network.tap(host)).transpose()?;
@@ -72,6 +78,11 @@ fn perform_with(cast: Cast, run: Run, seed: u64, folder: &Path) -> Result<Run> {
     network.set_losses(&losses)?;
     if let Some((link, direction, rate)) = cast.narrow_link {
         network.set_rate(link, direction, Some(rate))?;
+    }
+    for node in cast.nodes.iter().filter(|node| node.has_only_peers) {
+        set_detour(&network, node.host, Harm::NoMulticast, true)?;
+        let (nodes, always) = (vec![node.name.clone()], (0, cast.desks_end()));
+        run.detours.push(Fault { nodes, harm: Harm::NoMulticast, at_most: always, at_least: always });
     }
     // Or else the feed's own core makes all 48 copies of each packet, and is narrower than its link.
     if run.bottleneck.is_some()
@@ -94,6 +105,8 @@ fn perform_with(cast: Cast, run: Run, seed: u64, folder: &Path) -> Result<Run> {
         threads.push(scope.spawn(|| stage.trouble_uplink()));
         threads.push(scope.spawn(|| stage.cut_together()));
         threads.push(scope.spawn(|| stage.watch_tap()));
+        threads
+            .extend(stage.cast.detours.iter().map(|&(host, mishap)| scope.spawn(move || stage.divert(host, mishap))));
         threads.push(scope.spawn(|| stage.meter_bottleneck()));
         let feeds = stage.cast.nodes.iter().filter(|node| stage.cast.strikes_in_catch_up && node.role.is_feed());
         threads.extend(feeds.map(|feed| scope.spawn(|| stage.watch_feed(feed))));
@@ -115,6 +128,12 @@ fn usual_losses(cast: &Cast, link: Link) -> [(Link, Direction, f64); 2] {
         Link::Rack(_) => (0.0, 0.0),
     };
     [(link, Direction::Down, down), (link, Direction::Up, up)]
+}
+
+fn set_detour(network: &Network, host: usize, harm: Harm, on: bool) -> io::Result<()> {
+    let (link, mtu) = (Link::Host(host), (on && harm == Harm::Tunnel).then_some(TUNNEL_MTU));
+    network.set_filter(link, Direction::Up, mtu, true)?;
+    network.set_filter(link, Direction::Down, mtu, !on || harm != Harm::NoMulticast)
 }
 
 struct Stage<'a> {
@@ -211,6 +230,11 @@ impl Stage<'_> {
         })
     }
 
+    fn divert(&self, host: usize, mishap: Mishap) -> Result<()> {
+        self.clock.sleep_until(mishap.at);
+        self.inflict(self.names_on(|it| it == host), mishap, |on| set_detour(&self.network, host, mishap.harm, on))
+    }
+
     fn meter_bottleneck(&self) -> Result<()> {
         let has_bottleneck = self.run.lock().bottleneck.is_some();
         let Some((link, direction, _)) = self.cast.narrow_link.filter(|_| has_bottleneck) else { return Ok(()) };
@@ -249,7 +273,10 @@ impl Stage<'_> {
         let lifting = self.clock.now();
         set(false)?;
         let (at_most, at_least) = ((begun, self.clock.now()), (in_force, lifting));
-        self.run.lock().faults.push(Fault { nodes, harm: mishap.harm, at_most, at_least });
+        let run = &mut *self.run.lock();
+        let list =
+            if matches!(mishap.harm, Harm::NoMulticast | Harm::Tunnel) { &mut run.detours } else { &mut run.faults };
+        list.push(Fault { nodes, harm: mishap.harm, at_most, at_least });
         Ok(())
     }
 
@@ -288,6 +315,11 @@ impl Stage<'_> {
         let cap = if node.role.is_feed() { "window_bytes" } else { "held_bytes" };
         settings.extend(node.memory_cap.map(|bytes| (cap, bytes.to_string())));
         settings.extend(node.socket_bytes.map(|bytes| ("socket_buffer_bytes", bytes.to_string())));
+        if node.has_only_peers {
+            let feeds = self.cast.nodes.iter().filter(|node| node.role.is_feed());
+            let hosts: Vec<_> = feeds.map(|feed| self.network.host(feed.host).address().to_string()).collect();
+            settings.push(("peers", hosts.join(",")));
+        }
         match &self.keys {
             Some(keys) => {
                 settings.extend(keys.file_for(node.standing).map(|file| ("key_file", file.display().to_string())))
