@@ -82,6 +82,13 @@ From the requirements, the README, [promises.md](../docs/promises.md), the other
 | The application can ask how fresh a topic is | `AnswerTrue` | Asked every 10 ms in `slow`. The lag is never below the true one, and from 250 ms it is called behind |
 | `Silent` is never said of a publisher whose packets lie unread | `SilenceTrue` | In `slow`, a desk's own slowness or pause is no cause for it |
 | A desk that hears nobody for half a second, or only another key, is told | `DeafTold`, `DeafTrue` | `Deaf` within the same 50 ms. `OtherKey` within 1 s, and only where there is one. `Hearing` within 1 s |
+| All five, and freshness, hold without multicast and through a tunnel | All of the above | The same limits, in `unicast`. The end of multicast or of long packets counts as a fault for its first second only, and never at a desk with `peers` |
+| `Unicast` within a second; `Multicast` | `DetourTold` | 1 s of running time with no other fault. `Multicast` within 2 s |
+| A map in step is one that its complete publisher had, and never an earlier one | `MapTrue` | After every `InStep` and every numbered change, all keys and values, by digest. A removed stream has no keys left |
+| Every change once and in order, or `OutOfDate` | `EveryChange` | At every watcher but a live map |
+| A stream that is not `Stale` lags by under 275 ms, and so does what a lookup calls live | `StaleTold`, `LookupTrue` | After every poll, and five times a second. A dead publisher's map lags from its death. Nothing excuses either |
+| `Synced` means all are in step | `SyncedTrue` | It names all that are expected or on the screen, and each has every topic that it had when complete, all of one life |
+| A desk gets the state, and its trouble is its own | `Heals`, `Undisturbed`, `NeverWaits`, `Bounded` | Every stream is live within 5 s of clear time. Changes take 250 ms at most with no fault, `put` 100 ms, and snapshots take no room in the window |
 | Without the key nobody reads or forges; keys change live; buses do not mix | `Private` | No event crosses to or from a stranger. No message is legible on a tapped cable, where without a key they are |
 
 ## Not audited here
@@ -95,11 +102,13 @@ These rest on the tests that their documents name.
 | Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; that a light crowd stays on the lanes unless its hole grows, and that lanes drop their parity when most desks are behind a queue; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
+| State | Twins; two publishers of one topic; `forget`, `unwatch` and overlapping watches; `status`; `state_bytes`; that `Unsynced` comes; the C, Python and Java calls, which wrap the Rust ones that are audited |
+| Unicast | `unicast_budget` and `OverBudget`; NAT; names that change; several publishers on a host; that a tunnel costs only *half* a second |
 | Other ways in | Threads that share a publisher, or none that calls it; that a subscriber does no work unless polled; foreign event loops and limited batches; Python and Java; the freshness query in C; that `top`, `stat` and the metrics agree with `Behind`; other values of `behind_after`; the operator's tools; running as an ordinary user; the README's two commands |
 
 ## A run
 
-`make audit` runs five scenes, each without a key and with one, and then [the narrow family](#the-narrow-family), in about 13 minutes.
+`make audit` runs seven scenes, each without a key and with one, and then [the narrow family](#the-narrow-family), in about 17 minutes.
 `SCENE=slow` or `CASE=uplink` runs a part. The program needs only `ip`, `bridge`, `tc` and `nft` beside it, and keeps up to 0.6 GB of records for a narrow case that fails.
 
 **`medley`.** Ten feeds and 25 desks run for 65 s, in namespaces on four racks, with the real window of 10 s. The feeds publish
@@ -122,6 +131,12 @@ meant to be wider. Until c830ec3 `make audit` left it out. Its limits, timing an
 
 **`slow`.** Three feeds, of 2,500, 200 and 5 messages a second, start a second or two after 20 desks, and nothing is lost. For some seconds seven applications, one of them in C, take from 0.4 ms to 1 s
 over each message, with the usual socket, a small one or a small hold. Others are paused, cut off or congested, rewind, keep changing topics or have the wrong key. One feed is paused, killed, muted and closed.
+
+**`state`.** Four publishers make 7,500 changes a second to some 5,000 keys each, for 42 s, with the medley's losses. Two are paused, cut off, killed and closed, and one crashes in a loop. Each life loads
+other values, slowly, and has a topic of its own. Of 25 desks, 12 are paused, cut off, killed or lossy, six lose their uplink together and four start late. Three have only `peers`, and seven a live map.
+
+**`unicast`.** Four feeds with the same troubles publish 5,500 messages a second. Eight desks never have multicast, three lose it for 28 s, three are behind a tunnel for as long, and three are ordinary.
+Ten of the first fourteen are also paused or cut off, and those with `peers` killed.
 
 Clients write down every call and every event, and conclude nothing. A feed's record is on disk before each `publish`.
 A medley has some 1.4 million messages and 12 million deliveries. It passes only if the counters show that parity, resends,
@@ -169,7 +184,7 @@ and `roomy` was not proven: its two desks were never current, but 62% of the tim
 
 ## It can fail
 
-`make test` hands the judge a faultless record and tamperings of it, at least one for each rule. It does the same with a record that has a notice for `>`, and one behind a narrow link.
+`make test` hands the judge a faultless record and tamperings of it, at least one for each rule. It does the same with a record that has a notice for `>`, one behind a narrow link, one without multicast and one of keyed state.
 Four builds of the bus were also sabotaged, and run once each with seed 5. All exited with 1.
 
 | Sabotage | Breaches |
