@@ -36,6 +36,7 @@ local layouts = {
     Report = {
         "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "is_crowded_out flag",
         "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
+        "desk_name !text",
     },
     Needs = { "lacks_multicast flag", "has_small_mtu flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },

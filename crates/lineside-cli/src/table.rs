@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io::{self, Write};
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 /// A heading and rows. The first few columns hold names and are set left; the rest hold figures and are set right.
@@ -64,6 +65,11 @@ pub fn span(time: Duration) -> String {
         seconds if seconds < 7200.0 => format!("{:.0}min", seconds / 60.0),
         seconds => format!("{:.0}h", seconds / 3600.0),
     }
+}
+
+/// Names need not be unique, so the address is always there.
+pub fn desk_label(name: Option<impl fmt::Display>, address: SocketAddrV4) -> String {
+    name.map_or_else(|| address.to_string(), |name| format!("{name} ({address})"))
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@
 mod budget;
 mod counters;
 mod cover;
+mod desk_name;
 mod error;
 mod event;
 mod holdoff;
@@ -35,6 +36,7 @@ mod tuning;
 pub mod wire;
 
 pub use counters::{Counter, PublisherCounters, SubscriberCounters};
+pub use desk_name::DeskName;
 pub use error::Error;
 pub use event::{Behind, Cause, Current, Deafness, Event, Freshness, Loss, Message, Source};
 pub use ids::{Epoch, Group, Position, Seq, StreamId, SubscriptionId, TopicId, TopicKind};

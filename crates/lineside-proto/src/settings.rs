@@ -5,7 +5,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::time::ms;
-use crate::{Error, Group, topic};
+use crate::{DeskName, Error, Group, topic};
 
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -49,6 +49,8 @@ pub struct Settings {
     pub behind_after: Duration,
     /// How many bytes a second a publisher may spend on subscribers that multicast does not reach.
     pub unicast_budget: usize,
+    /// What a subscriber is called in its reports.
+    pub desk_name: Option<String>,
 }
 
 impl Default for Settings {
@@ -65,6 +67,7 @@ impl Default for Settings {
             close_linger: ms(500),
             behind_after: ms(250),
             unicast_budget: 32 << 20,
+            desk_name: None,
         }
     }
 }
@@ -86,6 +89,8 @@ impl Settings {
         require(self.window_bytes >= 1 << 20, "window_bytes", "at least 1 MiB")?;
         require(self.held_bytes >= 1 << 16, "held_bytes", "at least 64 KiB")?;
         require((ms(100)..=day).contains(&self.behind_after), "behind_after", "from 100 ms to a day")?;
+        let is_desk_name = self.desk_name.as_deref().is_none_or(|name| DeskName::new(name).is_some());
+        require(is_desk_name, "desk_name", "1 to 32 ASCII characters, with no space")?;
         require(self.close_linger <= day, "close_linger", "at most a day")
     }
 

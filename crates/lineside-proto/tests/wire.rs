@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use lineside_proto::wire::*;
-use lineside_proto::{Epoch, Group, Position, StreamId, TopicId, TopicKind};
+use lineside_proto::{DeskName, Epoch, Group, Position, StreamId, TopicId, TopicKind};
 
 const EPOCH: Epoch = Epoch(0x0807_0605_0403_0201);
 const TOKEN: Tag = Tag(0xa1a2_a3a4_a5a6_a7a8);
@@ -154,6 +154,7 @@ fn hello_and_welcome() {
         unheard_hosts: 3,
         has_other_groups: true,
         was_forgotten: false,
+        name: Rare(DeskName::new("d7")),
     };
     let (nonce, stamp, token, lanes) = (NONCE, STAMP, TOKEN, list(&[Group(5), Group(300)]));
     let needs = Needs { lacks_multicast: true, has_small_mtu: false };
@@ -161,7 +162,7 @@ fn hello_and_welcome() {
     is_written_as(
         Body::Hello(hello),
         17,
-        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  00  01 f4 03  02 03 01 00  01 00  01 05  05  ac 02",
+        "NONCE STAMP TOKEN  90 4e  c8 01  03  02  01  00  01 f4 03  02 03 01 00  02 02 64 37  01 00  01 05  05  ac 02",
     );
     let welcome = Welcome { nonce, stamp, token, uptime: us(500), service: Service::OverBudget };
     is_written_as(Body::Welcome(welcome), 18, "NONCE STAMP TOKEN  f4 03  02");
@@ -291,6 +292,7 @@ fn a_bad_datagram_is_refused_whole_and_with_a_reason() {
         ("4c 03 03 EPOCH 80 80 04  01  01", "Group out of range"),
         ("4c 03 22 EPOCH 06  28  03", "unknown kind of packet"),
         ("4c 03 11 EPOCH NONCE STAMP TOKEN 00 00 00 03 00 00  00", "Pressure out of range"),
+        ("4c 03 11 EPOCH NONCE STAMP TOKEN 00 00 00 00 00 00 00 00 00 00 00  02 01 1b", "not a desk's name"),
         ("4c 03 01 EPOCH LANE 02", "bool out of range"),
         ("4c 03 21 EPOCH 64 06 00  01 01 01 04 04 00", "piece beyond the end of its message"),
         ("4c 03 21 EPOCH 64 06 00  80 00 06 09 00", "record without a stamp"),

@@ -76,6 +76,9 @@ pub struct Config {
     /// lags by up to 50 ms and a round trip, so a distant subscriber needs more.
     #[serde(serialize_with = "duration_as_text")]
     pub behind_after: Duration,
+    /// What `lineside top` calls a subscriber, beside its address: up to 32 ASCII characters, with no space. It need
+    /// not be unique. By default it has none.
+    pub desk_name: Option<String>,
     /// The size asked of the kernel for each socket buffer. It is used only while datagrams wait.
     pub socket_buffer_bytes: usize,
 }
@@ -104,6 +107,7 @@ impl Default for Config {
             held_bytes: protocol.held_bytes,
             close_linger: protocol.close_linger,
             behind_after: protocol.behind_after,
+            desk_name: None,
             socket_buffer_bytes: 16 << 20,
         }
     }
@@ -132,6 +136,7 @@ impl Config {
         "held_bytes",
         "close_linger",
         "behind_after",
+        "desk_name",
         "socket_buffer_bytes",
     ];
 
@@ -181,6 +186,7 @@ impl Config {
             "held_bytes" => self.held_bytes = size()?,
             "close_linger" => self.close_linger = duration()?,
             "behind_after" => self.behind_after = duration()?,
+            "desk_name" => self.desk_name = Some(value.to_owned()),
             "socket_buffer_bytes" => self.socket_buffer_bytes = size()?,
             _ => {
                 let nearest = nearest(key, Self::KEYS.iter().map(|&key| key.to_owned()));
@@ -253,6 +259,7 @@ impl Config {
             close_linger: self.close_linger,
             behind_after: self.behind_after,
             unicast_budget: self.unicast_budget,
+            desk_name: self.desk_name.clone(),
         }
     }
 
@@ -337,6 +344,7 @@ mod tests {
             held_bytes: 7 << 20,
             close_linger: Duration::from_secs(2),
             behind_after: Duration::from_millis(400),
+            desk_name: Some("dispatch-17".into()),
             socket_buffer_bytes: 1 << 20,
         };
         let text = toml::to_string(&config).unwrap();
@@ -389,6 +397,8 @@ mod tests {
             ("peers = [':5000']", "`peers`"),
             ("unicast_ports = '6000-5000'", "`unicast_ports`"),
             ("unicast_ports = '1-60000'", "at most 256"),
+            ("desk_name = 'desk 17'", "`desk_name`"),
+            ("desk_name = 'a-name-of-thirty-three-characters'", "`desk_name`"),
             ("groups = 0", "groups"),
             ("first_group = '10.0.0.1'", "`first_group`"),
             ("first_group = '239.255.255.0'", "all 1024 groups"),

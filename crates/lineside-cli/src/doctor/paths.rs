@@ -8,6 +8,7 @@ use lineside::Config;
 use lineside::observer::{ListenerState, Observer, Sighting};
 
 use super::{Check, Finding, largest_packet};
+use crate::table::desk_label;
 
 /// A desk that has stopped reporting says nothing about the present.
 const REPORTS_LAST: Duration = Duration::from_millis(2500);
@@ -23,7 +24,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     };
     let desks = |is_so: fn(&ListenerState) -> bool| {
         let states = live().flat_map(|it| &it.worst_listeners).filter(|it| it.quiet_for < REPORTS_LAST);
-        some_of(states.filter(|it| is_so(it)).map(|it| it.address))
+        some_of(states.filter(|it| is_so(it)).map(|it| desk_label(it.report.name.0, it.address)))
     };
     let name = |it: &Sighting| it.name.clone();
     let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);

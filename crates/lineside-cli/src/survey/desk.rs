@@ -14,6 +14,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(2500);
 #[derive(Serialize)]
 pub struct Desk {
     pub address: SocketAddrV4,
+    /// Its setting of `desk_name`.
+    pub name: Option<String>,
     pub state: DeskState,
     /// The worst lag that its application has been told of.
     pub behind_s: Option<f64>,
@@ -67,6 +69,7 @@ impl Desk {
         };
         Self {
             address,
+            name: states().find_map(|it| it.report.name.0).map(|name| name.to_string()),
             state,
             behind_s: behind_by.map(|lag| lag.as_secs_f64()),
             backlog_messages: backlog,

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use super::desk::DeskState;
 use super::{Publisher, Rates, Survey, Topic};
 use crate::doctor::paths::NO_MULTICAST;
-use crate::table::{Table, short, span};
+use crate::table::{Table, desk_label, short, span};
 
 pub fn headline(bus: &str, survey: &Survey) -> String {
     if survey.publishers.is_empty() {
@@ -37,7 +37,7 @@ pub fn headline(bus: &str, survey: &Survey) -> String {
 pub fn desks(survey: &Survey) -> Table {
     let rows = survey.desks.iter().map(|desk| {
         vec![
-            desk.address.to_string(),
+            desk_label(desk.name.as_ref(), desk.address),
             state(&format!("{:?}", desk.state).to_lowercase()),
             or_dash(desk.behind_s.map(seconds)),
             short(desk.backlog_messages as f64),

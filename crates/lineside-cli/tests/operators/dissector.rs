@@ -50,7 +50,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
     let _small = start(network.host(0), "pub signal.17 aspect-{n} --name box --rate 500 --count 60000");
     let _large = start(network.host(0), &format!("pub plan {} --name office --rate 5 --count 600", "x".repeat(3000)));
     eventually("both are up", || (run(network.host(1), "ls --json").1.lines().count() == 2).then_some(()));
-    let mut desk = start(network.host(1), "sub > --json --rewind 1s --timeout 60s");
+    let mut desk = start(network.host(1), "sub > --json --rewind 1s --timeout 60s --set desk_name=d7");
     let mut events = follow(&mut desk);
     assert_eq!(events.by_ref().take(1500).count(), 1500);
     run(network.host(1), "ls");
@@ -63,6 +63,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
         "lineside.seq", "lineside.payload", "lineside.missing", "lineside.newest", "lineside.address",
         "lineside.published_ms", "lineside.lease",
     ]);
+    assert!(dissect(&file, ["lineside.desk_name"]).iter().any(|[name]| name == "d7"));
     let mut kinds = BTreeSet::new();
     for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps, lease] in &packets {
         let bytes: Vec<_> =

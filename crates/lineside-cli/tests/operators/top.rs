@@ -76,6 +76,19 @@ fn top_tells_a_congested_desk_a_lossy_one_and_a_hung_one_from_the_rest() {
 }
 
 #[test]
+fn top_shows_a_desk_by_its_name_if_it_has_one() {
+    let host = Namespace::new().unwrap();
+    let _publisher = start(&host, "pub signal.north --interface lo");
+    let _named = start(&host, "sub signal.north --interface lo --set desk_name=dispatch-17");
+    let _nameless = start(&host, "sub signal.north --interface lo");
+    eventually("both are listed", || {
+        let screen = run(&host, "top --interface lo --count 1").1;
+        let lists = |start| screen.lines().any(|line| line.starts_with(start));
+        (lists("dispatch-17 (127.0.0.1:") && lists("127.0.0.1:")).then_some(())
+    });
+}
+
+#[test]
 fn on_a_terminal_top_turns_pages_shows_a_publisher_die_and_quits() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let mut publisher = start(&host, "pub signal.north --name box --interface lo");

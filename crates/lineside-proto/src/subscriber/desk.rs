@@ -6,10 +6,11 @@ use super::catch_up::LoadMeter;
 use super::live::Ring;
 use super::mapping::Groups;
 use super::streams::{Hold, Inbox, Sink, Subscriptions};
-use crate::SubscriberCounters;
+use crate::{DeskName, SubscriberCounters};
 
 #[derive(Debug)]
 pub(super) struct Desk {
+    pub name: Option<DeskName>,
     pub subscriptions: Subscriptions,
     pub inbox: Inbox,
     pub hold: Hold,

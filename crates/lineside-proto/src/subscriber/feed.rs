@@ -17,7 +17,7 @@ use super::streams::{EpochNotices, GRACE, Locator, QueuedEvent, SnapshotRequests
 use crate::time::ms;
 use crate::tuning::{CROWD_SPAN, DEAF_AFTER, OUTAGE};
 use crate::wire::{
-    Body, Catalog, Heartbeat, LaneHeader, List, Needs, Reader, Record, Report, ShadowEcho, SizeProbe, Stamp,
+    Body, Catalog, Heartbeat, LaneHeader, List, Needs, Rare, Reader, Record, Report, ShadowEcho, SizeProbe, Stamp,
     StateSummary, Tag, Welcome, Writer,
 };
 use crate::{Epoch, Instant, Purpose, Source, TopicId, TopicKind, Transmit, peers};
@@ -744,6 +744,7 @@ impl Feed {
             unheard_hosts: desk.counters.unheard_hosts as u16,
             has_other_groups: self.has_other_groups,
             was_forgotten: desk.groups.was_forgotten(now),
+            name: Rare(desk.name),
         };
         let interests = self.streams.interests(buffer.len() / 4);
         let mut writer =

@@ -43,8 +43,8 @@ use crate::timers::Timers;
 use crate::tuning::STEP;
 use crate::wire::{self, Body, Heartbeat, Packet, Service, Tag};
 use crate::{
-    Deafness, Epoch, Error, Freshness, Instant, Loss, Membership, Settings, SubscriberCounters, SubscriptionId,
-    TopicId, Transmit, topic,
+    Deafness, DeskName, Epoch, Error, Freshness, Instant, Loss, Membership, Settings, SubscriberCounters,
+    SubscriptionId, TopicId, Transmit, topic,
 };
 
 /// Epochs known at once. When the table is nearly full, the one silent for longest is ended and forgotten.
@@ -105,6 +105,7 @@ impl Subscriber {
             roll_call: RollCall::default(),
             is_hurried: false,
             desk: Desk {
+                name: settings.desk_name.as_deref().and_then(DeskName::new),
                 subscriptions: Subscriptions::new(settings.window),
                 inbox: Inbox::default(),
                 hold: Hold::new(settings.held_bytes),

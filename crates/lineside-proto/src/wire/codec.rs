@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use super::{Malformed, Stamp};
-use crate::{Group, MAX_TOPICS, Position, StreamId};
+use crate::{DeskName, Group, MAX_TOPICS, Position, StreamId};
 
 /// Numbers on the wire stay below this, so adding two of them cannot overflow.
 const NUMBER_LIMIT: u64 = 1 << 62;
@@ -195,6 +195,17 @@ impl<'a> Field<'a> for &'a str {
     }
 }
 
+/// As text.
+impl Field<'_> for DeskName {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Self::new(reader.get()?).ok_or(Malformed::Invalid("not a desk's name"))
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&self.as_bytes());
+    }
+}
+
 /// 0, or 1 and the value.
 impl<'a, T: Field<'a>> Field<'a> for Option<T> {
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
@@ -212,6 +223,12 @@ impl<'a, T: Field<'a>> Field<'a> for Option<T> {
 /// A field that takes no room when it is absent: 2 and the value, or nothing. A flag must follow it, which is never 2.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Rare<T>(pub Option<T>);
+
+impl<T> Default for Rare<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
 
 impl<'a, T: Field<'a>> Field<'a> for Rare<T> {
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::codec::{as_number, layout};
 use super::{Field, List, Malformed, Needs, Rare, Reader, Service, StateSummary, Tag, Writer};
-use crate::{Group, StreamId, TopicKind};
+use crate::{DeskName, Group, StreamId, TopicKind};
 
 layout! {
     /// Sent to the control group for as long as the publisher lives, so that discovery never fades.
@@ -172,6 +172,8 @@ layout! {
         pub has_other_groups: bool,
         /// A switch has lately forgotten groups that it had joined.
         pub was_forgotten: bool,
+        /// Its setting of `desk_name`. Wherever there is a report, the flags of `Needs` follow.
+        pub name: Rare<DeskName>,
     }
 }
 
