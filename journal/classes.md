@@ -14,14 +14,12 @@ A socket's mark is changed when the class does, which costs a system call only i
 | Paused | Queues | The neighbour's p99.9 | Current after |
 |---|---|---|---|
 | Nobody | 2 | 1.08 ms | |
-| One desk | 1 | 36.9 ms | 1.04 s |
-| One desk | 2 | 1.10 ms | 1.03 s |
-| Eight | 1 | 22.4 ms | 1.15 s |
-| Eight | 2 | **1.30 ms** | 1.48 s |
+| One desk | 1 | 9.7 ms | 0.92 s |
+| One desk | 2 | 1.09 ms | 0.96 s |
+| Eight | 1 | 33.5 ms | 1.32 s |
+| Eight | 2 | 1.10 ms | 1.31 s |
 
-The aim is a tenth more than with nobody paused, which a crowd misses. One fault is known: a desk times shadows and lanes as one, so it does not see the lower queue until that overflows.
+The aim is at most a tenth more than with nobody paused. A crowd missed it, at 1.30 ms, before recovery was rewritten.
 
-**Real,** through a 20 Mbit/s port of Open vSwitch (`make test-networks CASES=classes`): 12.8 ms with two queues, 53 ms with one, and 56 ms with one and no marks. Nothing was lost, and each was current after 2.0 to 2.1 s.
-The machine was busy enough to give 21 ms with no pause at all, so this cannot show a tenth.
-
-The simulator must say when a packet will leave as it is queued, so a packet of the lower class waits as if the upper one kept its recent rate (`network/lower_class.rs`).
+**Real,** through a 20 Mbit/s port of Open vSwitch (`make test-networks CASES=classes`): 6.6 ms with two queues, 46 ms with one, and 77 ms with one and no marks. Nothing was lost, and the desk was current after 2.0, 2.7 and 2.0 s.
+The machine was busy enough to give 14 ms with no pause at all, so this cannot show a tenth.

@@ -30,6 +30,6 @@ The control group has no such witness, so each heartbeat names another host that
 - Unicast copies made lanes look heard, and copies stop only when a lane is heard by multicast. Each would have waited for the other.
 
 **Measured** on Open vSwitch 3.1 with no querier: 2 publishers, 6 desks, 2,000 messages a second, on a busy machine (`make test-networks CASES='forgotten switch-restart no-querier'`).
-Every desk was back on multicast within 0.7 to 1.6 s, as sampled four times a second, and nothing was lost. While lanes were looked at only twice a second, one took 2.3 s.
+Every desk was back on multicast within 0.7 to 1.9 s, as sampled four times a second, and nothing was lost. While lanes were looked at only twice a second, one took 2.3 s.
 
 **Simulated,** with `peak.toml` at `--rate-div 100` and a `forget` of 10 ms on every rack: all 1,080 subscribers were current 1.7 s later, and nothing was lost.

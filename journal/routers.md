@@ -45,13 +45,15 @@ opens a shadow only if copies for all its listeners would pass 16 KiB (`publishe
 
 ## Measured
 
-Real processes on a busy machine, one run each: 40 publishers, 2,000 topics, 5 desks, `groups` 1,024, and a crowd that catches up at the end (`make test-networks CASES='sparse ssm'`). Nothing was lost.
+Real processes on a busy machine: 40 publishers, 2,000 topics, 5 desks, `groups` 1,024, and a crowd that catches up at the end (`make test-networks CASES='sparse ssm'`).
+Each cell has one run before recovery was rewritten, and one after.
 
-| Case | Each publisher heard within | Latest message | Most (S,G) entries |
-|---|---|---|---|
-| `sparse-staggered` | 2.5 s | 2.4 s | 1,107 |
-| `sparse-together` | **5.3 s** | **9.6 s** | 1,049 |
-| `ssm-staggered` | 0.5 s | 0.8 s | 1,072 |
-| `ssm-together` | 0.3 s | 0.5 s | 1,084 |
+| Case | Each publisher heard within | Latest message | Lost | Most (S,G) entries |
+|---|---|---|---|---|
+| `sparse-staggered` | 2.5 s, 0.5 s | 2.4 s, 0.3 s | 0, 0 | 1,107, 488 |
+| `sparse-together` | **5.3 s, 13.2 s** | **9.6 s, never** | 0, **1,079 of 27,887** | 1,049, 661 |
+| `ssm-staggered` | 0.5 s, 1.2 s | 0.8 s, 1.6 s | 0, 0 | 1,072, 797 |
+| `ssm-together` | 0.3 s, 0.5 s | 0.5 s, 0.2 s | 0, 0 | 1,084, 492 |
 
-The limit for both times is 5 s, so `sparse-together` fails: 640 new pairs reach the rendezvous point at once.
+The limit for both times is 5 s, so **`sparse-together` fails.** Hundreds of new pairs reach the rendezvous point at once, and their heartbeats alone are ten times the registers that it handles. A publisher that is
+first heard after more than its window has lost messages, and the notices are late. Not tried: fewer heartbeats from a routed publisher until some desk has answered it.
