@@ -174,7 +174,31 @@ The same reader checked what follows, up to 090ce7e. Two changes were weaker, an
 
 | Change | Why | As strict? |
 |---|---|---|
-| `catch-up` replaces `rerun` | Its harms struck 1.2 to 2 s after a cut, which suited a mechanism that is gone. Three kinds of six never met a catch-up, so it proved nothing | The same cast, draws, cuts, rules and limits. Only the moment of each harm changes. `crowd` still strikes by the clock. **Not yet checked by anybody else** |
-| Its evidence of a catch-up is that half the desks lack old messages while the feed sends on shadows. It was that the feed sent more packets on shadows than live | One run whose feeds sent on shadows for 2 to 6 s after each cut had no such sample | Weaker in what it asks of the counters: two packets a sample. Stricter in asking the desks' records at all, and that a struck desk was itself behind. **Not yet checked by anybody else** |
+| `catch-up` replaces `rerun` | Its harms struck 1.2 to 2 s after a cut, which suited a mechanism that is gone. Three kinds of six never met a catch-up, so it proved nothing | The same cast, draws, cuts, rules and limits. Only the moment of each harm changes. `crowd` still strikes by the clock. |
+| Its evidence of a catch-up is that half the desks lack old messages while the feed sends on shadows. It was that the feed sent more packets on shadows than live | One run whose feeds sent on shadows for 2 to 6 s after each cut had no such sample | Weaker in what it asks of the counters: two packets a sample. Stricter in asking the desks' records at all, and that a struck desk was itself behind. |
 | Each run of a whole audit has a process of its own | Later runs started their clients seconds late, and a feed could begin after its fault. By inference, forking was slow once judging had made the process large | A run is now the same alone and among others |
 | A run whose stage starts a node over a second late is not proven | The judge had passed such a run | Stricter |
+
+A second reader checked those (c2213d2, 9f4c6ab), and the tests that 730de3b changed:
+
+| Change | Finding |
+|---|---|
+| `rerun` became `catch-up` | As strict. The cast, draws, seven groups, rules and limits are the same, and each of six kinds of harm must still be shown to have struck in a catch-up. A feed that dies sooner owes less, but five of its nine chances bring no death, and `crowd` keeps the old timing |
+| Its evidence | As strict. Two packets on shadows would prove little alone, but half the desks must also lack messages over a second old, by their own records. Each condition has a case that fails without it |
+| `jam` became `tight-crowd` | Only the name changed |
+| Forged fetches state an interval of 25 ms, which the publisher used to derive from the lease | The same for large leases, and for floods that renew theirs all the time. **Weaker** in `a_small_hole_does_not_wait_behind_history_on_the_same_lease`: its lease had lasted 225 ms, and now lapsed 125 ms before the small hole was asked for. It has 75 ms again, and passes |
+| New bytes in `wire.rs` and the dissector's test | As strict. They are still by hand, and a closed hole is added beside the open one |
+| A lease must grow fivefold in four steps, where it grew 32-fold in five | It demands less speed, but is no fault test: it restates the rule, exactly as before. The limits on catching up are elsewhere, and did not change |
+
+## Desks that join a running feed
+
+In the drawn narrow cases, 48 desks join within a second, and each begins with a debt that no fault caused. We asked whether the test was wrong to count what follows. **It is not, and it stays as it is.**
+The requirement exempts no desk for being new, a restart is a join, and the judge already leaves out each desk's first half second. Nor do the debts explain the delay (730de3b, seed 9291083, 15 to 36% excused):
+
+| Link | All the debts, about 0.75 s of feed, need | Desks were frozen for |
+|---|---|---|
+| 3x | 0.4 s | 1.6 s |
+| 2x | 0.75 s | 2.2 s, and so was one that had already been current |
+| 1.5x | 1.5 s | 4.5 s |
+
+For part of that time the publisher sent catch-up into a third of the spare room, or less.

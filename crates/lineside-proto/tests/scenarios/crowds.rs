@@ -242,7 +242,7 @@ fn a_small_hole_does_not_wait_behind_history_on_the_same_lease() {
         let fetch = Fetch {
             is_limit: true,
             is_congested: false,
-            interval: ms(25),
+            interval: ms(75),
             token,
             number: 1 << 30,
             lease: 16_000,
