@@ -61,11 +61,6 @@ pub(crate) const LONGEST_LINGER: Duration = ms(16);
 pub(crate) const BLOCK_TIME_DOUBLES_IN: RangeInclusive<Duration> = ms(10)..=ms(150);
 pub(crate) const BLOCK_TIME_HALVES_IN: Duration = ms(400);
 
-/// On a new bus with so many listeners, nobody knows what the network bears. Lanes begin cheap, and block time halves
-/// this quickly until the first strain.
-pub(crate) const WIDE_AUDIENCE: usize = 16;
-pub(crate) const FIRST_HALVES_IN: Duration = ms(150);
-
 /// A desk that lanes crowd out even when it has left them has no cure but block time. For this long after it found
 /// that, its vote counts so many times, and a quarter of the audience is enough.
 pub(crate) const CROWDED_OUT_FOR: Duration = ms(60_000);

@@ -35,7 +35,6 @@ use self::unicast::{Copies, Roster, Splitter};
 use self::window::Window;
 use crate::roll_call::RollCall;
 use crate::time::ms;
-use crate::tuning::{BLOCK_TIME_HALVES_IN, LONGEST_LINGER, WIDE_AUDIENCE};
 use crate::wire::{
     self, Body, Heartbeat, Knock, LaneCost, List, Packet, Pressure, Rare, Route, StreamState, Tag, Welcome,
 };
@@ -70,8 +69,6 @@ pub struct Publisher {
     map: Map,
     lanes: Lanes,
     block_time: BlockTime,
-    /// That of a publisher which has run for much longer than we have.
-    elders_block_time: Option<Duration>,
     heartbeat_timer: HeartbeatTimer,
     digest: Digest,
     audience: Audience,
@@ -122,7 +119,6 @@ impl Publisher {
             map: Map::new(now, name, &settings),
             lanes: Lanes::new(now, epoch, &settings),
             block_time: BlockTime::new(now),
-            elders_block_time: None,
             heartbeat_timer: HeartbeatTimer::new(now, &mut rng),
             digest: Digest::default(),
             audience: Audience::new(rng.random()),
@@ -504,9 +500,6 @@ impl Publisher {
             if beat.groups != self.settings.groups {
                 self.disagrees_until = now + DISAGREEMENT_LASTS;
             }
-            if beat.uptime > now - self.born_at + BLOCK_TIME_HALVES_IN * 4 {
-                self.elders_block_time = Some(beat.block_time);
-            }
             if beat.uptime < NEWCOMER {
                 self.heartbeat_timer.hurry();
             }
@@ -580,10 +573,6 @@ impl Publisher {
             self.load.pressure().max(self.audience.pressure()),
             self.lanes.are_trunks_copies(self.audience.size()),
         );
-        if self.counters.data_sent == 0 {
-            let guess = if self.audience.size() < WIDE_AUDIENCE { Duration::ZERO } else { LONGEST_LINGER };
-            self.block_time.begin_at(self.elders_block_time.unwrap_or(guess));
-        }
         if self.block_time.get() > before {
             self.lanes.adapt_to(now, &self.audience, self.block_time.get());
             // Desks that hear of it give it time to work before they leave the lanes.

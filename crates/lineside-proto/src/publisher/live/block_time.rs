@@ -7,12 +7,8 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::holdoff::Holdoff;
-use crate::tuning::{
-    BLOCK_TIME_DOUBLES_IN, BLOCK_TIME_HALVES_IN, BLOCK_TIMES, CROWDED_OUT_FOR, FIRST_HALVES_IN, LONGEST_LINGER,
-};
+use crate::tuning::{BLOCK_TIME_DOUBLES_IN, BLOCK_TIME_HALVES_IN, BLOCK_TIMES, LONGEST_LINGER};
 use crate::wire::Pressure;
-
-const TRUNKS_BELOW: Duration = LONGEST_LINGER.checked_div(4).unwrap();
 
 #[derive(Debug)]
 pub struct BlockTime {
@@ -22,30 +18,12 @@ pub struct BlockTime {
     strained_since: Option<Instant>,
     holdoff: Holdoff,
     has_trunks: bool,
-    /// When trunks last came back, or when they next may.
-    trunks_at: Instant,
-    is_untried: bool,
 }
 
 impl BlockTime {
     pub fn new(now: Instant) -> Self {
         let (time, holdoff) = (*BLOCK_TIMES.start(), Holdoff::default());
-        Self {
-            time,
-            reviewed_at: now,
-            doubled_at: now,
-            strained_since: None,
-            holdoff,
-            has_trunks: true,
-            trunks_at: Instant::default(),
-            is_untried: true,
-        }
-    }
-
-    /// Until something has been sent, there is nothing to follow but a guess.
-    pub fn begin_at(&mut self, time: Duration) {
-        self.time = time.clamp(*BLOCK_TIMES.start(), *BLOCK_TIMES.end());
-        self.has_trunks = self.time < TRUNKS_BELOW;
+        Self { time, reviewed_at: now, doubled_at: now, strained_since: None, holdoff, has_trunks: true }
     }
 
     pub fn get(&self) -> Duration {
@@ -80,24 +58,15 @@ impl BlockTime {
         self.strained_since = (pressure == Pressure::Strained).then(|| self.strained_since.unwrap_or(now));
         if let Some(since) = self.strained_since {
             self.holdoff.fail(now);
-            self.is_untried = false;
-            // Strain that follows their return is their doing.
-            if self.has_trunks && are_trunks_copies && now - self.trunks_at < BLOCK_TIME_HALVES_IN {
-                (self.has_trunks, self.trunks_at) = (false, now + CROWDED_OUT_FOR / 4);
-            }
             if now >= self.deadline() {
                 (self.time, self.doubled_at) = ((self.time * 2).min(*BLOCK_TIMES.end()), now);
             }
             // Moving off a trunk means hearing both routes for a moment, so it is the last resort.
             self.has_trunks &= now - since < *BLOCK_TIME_DOUBLES_IN.end() || !are_trunks_copies;
         } else if pressure == Pressure::Easy && self.holdoff.try_again(now) {
-            let kept =
-                (-elapsed.div_duration_f64(if self.is_untried { FIRST_HALVES_IN } else { BLOCK_TIME_HALVES_IN }))
-                    .exp2();
+            let kept = (-elapsed.div_duration_f64(BLOCK_TIME_HALVES_IN)).exp2();
             self.time = self.time.mul_f64(kept).max(*BLOCK_TIMES.start());
-            if !self.has_trunks && self.time < TRUNKS_BELOW && now >= self.trunks_at {
-                (self.has_trunks, self.trunks_at) = (true, now);
-            }
+            self.has_trunks |= self.time < LONGEST_LINGER / 4;
         }
     }
 }
