@@ -219,6 +219,10 @@ impl Congestion {
     pub fn hear(&mut self, now: Instant, sent_at: Duration, channel: Channel) {
         let echo = &mut self.echoes[channel as usize];
         self.overtaken_by = self.overtaken_by.max(echo.saturating_sub(sent_at));
+        // A straggler says nothing of the queue now, and may be all that a quiet step hears.
+        if sent_at + STEP * 4 < *echo {
+            return;
+        }
         *echo = sent_at.max(*echo);
         self.latest = (now.as_nanos() as i64).saturating_sub(nanos(sent_at));
         let before = std::mem::replace(&mut self.latest_of[channel as usize], self.latest);

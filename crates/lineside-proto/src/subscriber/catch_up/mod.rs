@@ -205,7 +205,7 @@ impl CatchUp {
     /// The streams to fetch now, each up to a position. Call it at the fetcher's deadline.
     pub fn poll(&mut self, now: Instant, streams: &[Stream], round_trip: Duration) -> Vec<(StreamId, Position)> {
         let patience = (LANES_FIRST + self.block_time + (round_trip + self.congestion.delay()) * 4)
-            .min(self.block_time + STEP * 2 + self.congestion.queue() * 2);
+            .min(self.block_time + STEP * 2 + (self.congestion.queue() * 2).min(self.debt.window / 8));
         // Until the switches have acted on its joins, a desk that is back on the lanes goes on fetching everything.
         let is_rejoining = self.placement.has_moved_within(now, STEP * 3 / 2);
         let lacking = self.fetcher.poll(now, streams, (self.is_on_lanes() && !is_rejoining).then_some(patience));
@@ -315,7 +315,9 @@ impl CatchUp {
         let floor = self.floor.bytes_per_second(now, self.debt, paths, can_make_room, &self.congestion);
         let (arrived, affordable) = (arrived / self.congestion.natural_yield(), room.load.affordable * share);
         self.lease.review(Step { signal, cuts, is_in_debt, arrived, affordable, floor });
-        self.hold.review(&room, share, self.debt, is_in_debt.then(|| self.lease.bytes_per_second()));
+        // A lease that is waiting for the lanes to make room says nothing of how fast the debt will be paid.
+        let is_paying = is_in_debt && self.lane_cost != LaneCost::Falling;
+        self.hold.review(&room, share, self.debt, is_paying.then(|| self.lease.bytes_per_second()));
 
         let is_paid = |debt: Debt| debt.bytes <= debt.bytes_per_second * (2 * STEP).as_secs_f64();
         let evidence = Evidence {
@@ -347,7 +349,7 @@ impl CatchUp {
         // One congested step may be chance, unless it is of a crowd's making.
         let is_habit = self.is_shared || now < self.congested_until;
         if self.congestion.cuts() > u8::from(!is_habit) || self.placement.get() == Place::Overloaded {
-            self.congested_until = now + *HOLDOFF.end();
+            self.congested_until = now + (self.debt.window / 4).min(*HOLDOFF.end());
         } else if signal == Signal::Tolerated {
             self.congested_until = now;
         }

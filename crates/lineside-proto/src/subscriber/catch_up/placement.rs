@@ -109,6 +109,10 @@ impl Placement {
             return if self.is_overloaded(now, evidence) { Place::Overloaded } else { Place::OnLanes };
         }
         let Evidence { debt_bytes, is_current, can_hold, lane_cost, congestion, .. } = evidence;
+        // All who have left hear this together, and what they left is about to change.
+        if lane_cost == LaneCost::Falling && self.place == Place::Overloaded && can_hold {
+            return Place::OnLanes;
+        }
         // It may be beside neighbours who are on the lanes, and then those cost its link nothing more.
         let is_losing_ground =
             has_struck(*HOLDOFF.end() / 4) && debt_bytes > std::mem::replace(&mut self.earlier_debt, debt_bytes) * 1.1;

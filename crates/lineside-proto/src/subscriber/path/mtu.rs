@@ -26,6 +26,9 @@ const ANSWER_WITHIN: Duration = ms(200);
 /// Probes are under no lease, so those that show nothing wrong grow rarer for as long as the backlog lasts.
 const INTERVALS: RangeInclusive<Duration> = ms(1000)..=ms(8000);
 
+/// One that is lost shows nothing, so the first few follow each other sooner.
+const FIRST_INTERVAL: Duration = ms(250);
+
 #[derive(Debug, Default)]
 pub struct PathMtu {
     least_backlog: Option<u64>,
@@ -90,7 +93,7 @@ impl PathMtu {
         self.next_probe_in = match self.evidence {
             0 if self.stuck_for < STUCK_AFTER * if self.short_for.is_some() { PATIENCE } else { 1 } => return,
             0 => {
-                self.interval = (self.interval * 2).clamp(*INTERVALS.start(), *INTERVALS.end());
+                self.interval = (self.interval * 2).clamp(FIRST_INTERVAL, *INTERVALS.end());
                 self.interval
             }
             ENOUGH_EVIDENCE => *INTERVALS.start(),
