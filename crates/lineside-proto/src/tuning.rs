@@ -148,9 +148,6 @@ pub(crate) const LANES_FIRST: Duration = ms(10);
 /// In bytes a second: more than a full packet for each linger, and so several packets for each parity.
 pub(crate) const THINNEST_LANE: f64 = 250_000.0;
 
-/// In bytes a second: about twice what a thin lane spends on framing and parity, and so would save by merging.
-pub(crate) const MOST_UNWANTED: f64 = 40_000.0;
-
 /// A desk stays in its crowd this long after it last seemed to be in one. One that is off the lanes will want as much more.
 pub(crate) const CROWD_SPAN: Duration = ms(500);
 
