@@ -191,7 +191,7 @@ impl Observer {
         self.watched.retain(|_, watch| now - watch.heard_at < FORGET_AFTER);
         if !self.peers.has_due() {
             let heard = self.watched.values().filter(|watch| now - watch.heard_at < EAGER_INTERVAL);
-            self.peers.review(now, heard.map(|watch| watch.sighting.address));
+            self.peers.review(now, heard.map(|watch| watch.sighting.address), false);
         }
         self.watched.values_mut().find_map(|watch| watch.ask(now, buffer)).or_else(|| self.peers.poll_transmit(buffer))
     }

@@ -1,8 +1,10 @@
 //! Finding publishers without multicast, by knocking at the addresses where they might be.
 //!
 //! A publisher takes the first free port of a range. So a new one is most likely at a port that has been in use, or at
-//! the next, and the rest of the range is tried only now and then.
+//! the next, and the rest of the range is tried only now and then. A desk that was given no addresses, and whose
+//! multicast has failed, knocks where it has known publishers to be.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -16,6 +18,10 @@ use crate::{Epoch, Instant, Purpose, Transmit};
 const LIKELY_INTERVAL: Duration = ms(100);
 const UNLIKELY_INTERVAL: Duration = ms(1000);
 
+/// Every desk may knock at these at once, after an outage. When there are too many, the longest empty is forgotten.
+const FORMER_INTERVAL: Duration = ms(250);
+const MAX_FORMER: usize = 256;
+
 #[derive(Debug, Clone, Copy)]
 struct Door {
     address: SocketAddrV4,
@@ -28,13 +34,15 @@ pub(crate) struct Peers {
     bus: Tag,
     /// Ascending.
     doors: Vec<Door>,
+    /// Where publishers have been: when each last was, and when it was last knocked at.
+    former: BTreeMap<SocketAddrV4, (Instant, Instant)>,
     due: Vec<SocketAddrV4>,
     reviewed_at: Instant,
 }
 
 impl Peers {
     pub fn new(bus: Tag) -> Self {
-        Self { bus, doors: Vec::new(), due: Vec::new(), reviewed_at: Instant::default() }
+        Self { bus, doors: Vec::new(), former: BTreeMap::new(), due: Vec::new(), reviewed_at: Instant::default() }
     }
 
     pub fn set(&mut self, addresses: &[SocketAddrV4]) {
@@ -46,17 +54,27 @@ impl Peers {
     }
 
     /// Plans the knocks that are due, except where a publisher is known to be.
-    pub fn review(&mut self, now: Instant, known: impl Iterator<Item = SocketAddrV4>) {
-        if self.doors.is_empty() {
-            return;
-        }
+    pub fn review(&mut self, now: Instant, known: impl Iterator<Item = SocketAddrV4>, doubts_multicast: bool) {
         for address in known {
             if let Ok(index) = self.doors.binary_search_by_key(&address, |door| door.address) {
                 self.doors[index] = Door { address, has_had_publisher: true, knocked_at: Some(now) };
+            } else {
+                self.former.insert(address, (now, now));
             }
+        }
+        let empty = || self.former.iter().filter(|(_, (known_at, _))| *known_at < now);
+        if empty().count() > MAX_FORMER {
+            let oldest = empty().min_by_key(|(_, (known_at, _))| *known_at).map(|(address, _)| *address);
+            self.former.retain(|address, _| Some(*address) != oldest);
         }
         self.due.clear();
         self.reviewed_at = now;
+        for (address, (_, knocked_at)) in self.former.iter_mut().filter(|_| doubts_multicast) {
+            if now - *knocked_at >= FORMER_INTERVAL {
+                *knocked_at = now;
+                self.due.push(*address);
+            }
+        }
         let mut before: Option<Door> = None;
         for door in &mut self.doors {
             let (ip, port) = (door.address.ip(), door.address.port());

@@ -428,7 +428,8 @@ impl Subscriber {
     fn review_paths(&mut self, now: Instant) {
         let present =
             || self.feeds.iter().flatten().filter(|feed| !feed.is_over() && feed.path.reception.is_answering());
-        self.peers.review(now, present().map(|feed| feed.contact.address));
+        let doubts_multicast = present().next().is_none() || present().any(|it| it.path.reception.lacks_multicast());
+        self.peers.review(now, present().map(|feed| feed.contact.address), doubts_multicast);
         let count = |holds: fn(&Path) -> bool| present().filter(|feed| holds(&feed.path)).count() as u64;
         let counters = &mut self.desk.counters;
         counters.without_multicast = count(|path| path.needs().lacks_multicast);

@@ -177,6 +177,23 @@ fn a_bus_with_no_multicast_finds_its_publishers_and_follows_a_restart_through_lo
     assert_eq!(notices(&bus, desk), told);
 }
 
+/// Its successor will take the same port, and a desk without multicast has no other way to hear of it.
+#[test]
+fn a_desk_whose_multicast_fails_knocks_where_a_publisher_has_closed() {
+    let mut bus = Bus::new();
+    let closed = bus.start_publisher("closed");
+    bus.declare(closed, "b", &["b"]);
+    crowd(&mut bus, 1);
+    bus.close(closed);
+    bus.run(ms(2000));
+    let knocks = bus.net.record(move |it| it.to == closed && matches!(it.body(), Body::Knock(_)));
+    bus.run(ms(2000));
+    assert_eq!(knocks.borrow().len(), 0);
+    bus.net.lose(|it| it.is_multicast);
+    bus.run(ms(20_000));
+    assert!((60..=80).contains(&knocks.borrow().len()), "{}", knocks.borrow().len());
+}
+
 #[test]
 fn a_desk_with_peers_that_hears_multicast_takes_no_copies() {
     let mut bus = Bus::new();
