@@ -24,8 +24,10 @@ pub(crate) const WIDEST_GAP: usize = 256;
 /// A desk may ask lanes for this share of what they bring it: twice the loss of the worst network called healthy.
 pub(crate) const NAK_SHARE: f32 = 0.1;
 
-/// It sends one publisher no more NAKs than this in a second, so that a few hundred desks cannot take its core.
+/// It sends one publisher no more NAKs than this in a second, so that so many desks cannot take its core. On a
+/// lane with more listeners than that, each NAK counts for more.
 pub(crate) const NAKS_PER_SECOND: u32 = 400;
+pub(crate) const NAKING_TOGETHER: u16 = 100;
 
 /// A lane may multicast this many repairs for each data packet, besides one for each block.
 pub(crate) const REPAIR_SHARE: f32 = 0.3;

@@ -75,6 +75,11 @@ impl Members {
         self.members.remove(&peer);
     }
 
+    /// The part of its lease that a member may have by unicast.
+    pub fn part_for_each(&self) -> f64 {
+        part_for_one_of(self.members.len())
+    }
+
     /// Returns the part of its lease that such a desk may have.
     pub fn set_apart(&mut self, peer: SocketAddrV4, terms: Terms) -> f64 {
         self.members.remove(&peer);

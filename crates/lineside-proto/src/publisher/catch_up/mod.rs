@@ -192,6 +192,8 @@ impl CatchUp {
                 shadows.retain(|shadow| needed.binary_search(&shadow.group).is_ok());
                 shadows.iter().for_each(|&shadow| self.share(now, shadow, speed, is_backlog, &mut holes, window));
                 self.members.renew(peer, terms, shadows.iter().map(|shadow| shadow.group).collect());
+                // When streams change shadows, every member has the same holes left over until it has heard of that.
+                lease *= self.members.part_for_each();
             }
             (true, false) if !holes.is_empty() => holes.clear(),
             (false, _) if is_in_crowd => lease *= self.members.set_apart(peer, terms),

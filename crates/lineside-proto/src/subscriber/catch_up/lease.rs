@@ -5,7 +5,7 @@
 //! arrives, nor beyond the feed's part of the core.
 
 use super::congestion::Signal;
-use crate::tuning::{CUT, FIRST_GROWTH, FIRST_LEASE, GROWTH, PLATEAU, SMALLEST_LEASE};
+use crate::tuning::{CUT, FIRST_GROWTH, FIRST_LEASE, FRUITLESS_CUTS, GROWTH, PLATEAU, SMALLEST_LEASE};
 
 /// What a step of catching up was like, in bytes a second.
 #[derive(Debug, Clone, Copy)]
@@ -100,6 +100,8 @@ impl Lease {
             Signal::Tolerated => (self.rate, self.clear_steps) = (self.rate.max(self.first * 4.0), None),
             Signal::Queued | Signal::Lossy if arrived > 0.0 => {
                 (self.rate, self.clear_steps) = (CUT * self.peak.clamp(self.rate / 4.0, self.rate), Some(0));
+                // Congestion that so many cuts have not ended was not of its making, and shows no limit.
+                self.clear_steps.take_if(|_| cuts > FRUITLESS_CUTS);
             }
             // A desk that has been paused finds its own socket full.
             Signal::Queued if cuts <= 1 => {}

@@ -18,7 +18,7 @@ pub(super) use self::recent::Ring;
 use super::mapping::Groups;
 use crate::budget::{Allowance, Budget};
 use crate::time::ms;
-use crate::tuning::{NAK_SHARE, NAKS_PER_SECOND, QUIET_REPAIRS, WIDEST_GAP};
+use crate::tuning::{NAK_SHARE, NAKING_TOGETHER, NAKS_PER_SECOND, QUIET_REPAIRS, WIDEST_GAP};
 use crate::wire::{Body, List, Nak, Tag};
 use crate::{Epoch, Group, Instant};
 
@@ -152,7 +152,9 @@ impl Lanes {
             };
             let mut writer = Body::Nak(nak).start(epoch, buffer);
             _ = request.missing.iter().all(|number| writer.try_put(number));
-            self.naks.spend(now);
+            // A crowd shares its losses, and the publisher's core.
+            let shares = lane.listeners() / NAKING_TOGETHER;
+            (0..shares.clamp(1, 16)).for_each(|_| self.naks.spend(now));
             return Some(writer.finish());
         }
         None
