@@ -172,11 +172,6 @@ impl Congestion {
         self.has_sample.then(|| self.delay.saturating_sub(self.disorder * 3 / 2))
     }
 
-    /// More than repairs could make up for.
-    pub fn is_losing_much(&self) -> bool {
-        self.recent_loss > 3.0 * HEALTHY_LOSS
-    }
-
     /// The share of what is sent that arrives, on a path that is lossy by nature.
     pub fn natural_yield(&self) -> f64 {
         f64::from(1.0 - self.tolerated_loss.min(self.recent_loss)).max(0.1)
@@ -220,10 +215,10 @@ impl Congestion {
         let echo = &mut self.echoes[channel as usize];
         self.overtaken_by = self.overtaken_by.max(echo.saturating_sub(sent_at));
         // A straggler says nothing of the queue now, and may be all that a quiet step hears.
-        if sent_at + STEP * 4 < *echo {
+        if sent_at < *echo {
             return;
         }
-        *echo = sent_at.max(*echo);
+        *echo = sent_at;
         self.latest = (now.as_nanos() as i64).saturating_sub(nanos(sent_at));
         let before = std::mem::replace(&mut self.latest_of[channel as usize], self.latest);
         if self.latest > before {

@@ -133,9 +133,8 @@ impl Placement {
     ) -> bool {
         let (cuts, is_cut) = (congestion.cuts(), matches!(signal, Signal::Queued | Signal::Lossy));
         match lane_cost {
-            LaneCost::Falling => false,
-            // Leaving makes no room, but what does fit then comes in order, and can be used.
-            LaneCost::Least => signal == Signal::Lossy && cuts >= 2 * FRUITLESS_CUTS && congestion.is_losing_much(),
+            // Leaving would make no room, and shadows would then compete with the neighbours' lanes.
+            LaneCost::Least | LaneCost::Falling => false,
             LaneCost::Dear => {
                 let is_on_trial = self.has_moved_within(now, TRIAL) && self.returning.wait() > *HOLDOFF.start();
                 let is_flooding = congestion.is_growing() && congestion.queue() > LONG_QUEUE;

@@ -26,7 +26,7 @@ const ANSWER_WITHIN: Duration = ms(200);
 /// Probes are under no lease, so those that show nothing wrong grow rarer for as long as the backlog lasts.
 const INTERVALS: RangeInclusive<Duration> = ms(1000)..=ms(8000);
 
-/// One that is lost shows nothing, so the first few follow each other sooner.
+/// One that is lost shows nothing, so the second follows the first sooner.
 const FIRST_INTERVAL: Duration = ms(250);
 
 #[derive(Debug, Default)]
@@ -93,7 +93,8 @@ impl PathMtu {
         self.next_probe_in = match self.evidence {
             0 if self.stuck_for < STUCK_AFTER * if self.short_for.is_some() { PATIENCE } else { 1 } => return,
             0 => {
-                self.interval = (self.interval * 2).clamp(FIRST_INTERVAL, *INTERVALS.end());
+                let longer = (self.interval * 2).clamp(*INTERVALS.start() * 2, *INTERVALS.end());
+                self.interval = if self.interval.is_zero() { FIRST_INTERVAL } else { longer };
                 self.interval
             }
             ENOUGH_EVIDENCE => *INTERVALS.start(),
