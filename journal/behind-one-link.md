@@ -1,0 +1,53 @@
+# Desks behind one link
+
+The [first version](one-recovery.md) of the new recovery still collapsed wherever many desks shared a link that was nearly full.
+This is what we found there. Figures are simulated unless they say otherwise. *Narrow* is `lineside-lab swarm --narrow --from 2000 --seeds 200`,
+and we quote how many of its worlds lose what could have been saved. We developed on those 200, so they flatter us.
+
+## What was wrong
+
+| What we saw | The invariant | The mend |
+|---|---|---|
+| Some desks left the lanes and some stayed, so the link carried lanes and shadows both | Once | They leave on evidence that all of them see, and return by the publisher's clock, when no backlog is left (`placement.rs`) |
+| Leaving cured nothing: all multicast goes up the publishers' own uplink, heard or not | Outvoted, too strictly | A desk that has left asks for nothing for a moment. If the queue stands, its vote counts three times |
+| Desks left lanes that were already as cheap as shadows | Cheaper under strain | Heartbeats say what lanes cost. Nobody leaves cheap ones, and those who left go back when they are about to be. Taking out the last rule for leaving cheap ones took narrow from 15 to 10 |
+| Shadows that had reached the present sent packets as empty as the lanes' | Cheaper under strain | Thin branches share a shadow, and at long block times a lane |
+| A full queue is level, so it was taken for a longer path | Bounded | Only delay that came in one jump is tolerated. On a slow link a few packets in a row are no queue |
+| Fetches, NAKs and size probes filled the link that the answers needed | Bounded | Each now slows as the crowd grows |
+| A crowd went at the speed of a member that had merely not tried more | Outvoted | A fetch says whether its lease is a limit. While some have backlogs, only they count |
+| When streams changed shadows, every member got its holes by unicast until it had heard | Once | Members share two leases for what is left over |
+| A lease that others' traffic had cut to nothing crept back at 3% a step, on an idle link | | Cuts that cured nothing show no limit, so it grows as at first |
+| On real processes, joining desks overloaded a lossless link with parity | Bounded | Each new desk guessed at 1% loss for 0.4 s, and their guesses kept parity on. The guess now goes after 128 packets |
+| One packet that came 2 s late set the wait for lanes at 4 s | | An overtaken packet says nothing of the queue. This was 24 of 31 failures in part of a small swarm |
+| A desk without multicast missed a publisher's successor, and nothing said so | Promise 2 | It knocks wherever it has known a publisher to be. The audit found this |
+
+Together they took narrow from 39 to 10.
+
+The eighth and ninth rows hid behind a test that passed. `desks_behind_a_nearly_full_link_get_over_a_stall` has one seed. On 16 others, 8 lost
+messages. The eighth mend left 4, the ninth alone left 7, and both left none. **Run a scene on other seeds before believing it.**
+
+## What we tried and took out
+
+- **Beginning a new bus with cheap lanes** (7c46eee, removed in 4434020). Seven of 16 large worlds were in trouble within a second of their feeds' start, before any fault. Starting at 16 or 64 ms
+  with no trunks kept one of the four that we tried both ways calm for half a second. Then block time came down, trunks came back, and it collapsed as before.
+- **Merging only branches with like listeners** (f736e03, removed in f3e6031). Merging can swamp the port of a desk with scattered interests, and in one large world we suspected that. It did not save that
+  world, and narrow went from 15 to about 20: most narrow links carry every branch anyway.
+- **A backlog is anything old.** Then 150 desks with a hole each outvoted the three with a real backlog.
+- **Stopping the first window at the first sign of a queue,** and **capping the floor at twice what arrives.** Neither changed anything that we could measure.
+- **Waiting three times as long before leaving.** It saved none of the five large worlds that we tried.
+
+## Wrong guesses
+
+- That `gigabit` had slowed because thin shadows merge. With no merging it was slower still, and a smaller copy of it never caught up. The lease was a saw with steep teeth, which spent
+  half its time at 70% of the port. It now stays longest just below its last cut, which gained 3 to 7% on two seeds of three and lost 7% on the other.
+- That the audit's narrow cases were unfair to start their feed while desks were joining. An independent look showed freezes of 2 s for debts of 50 ms, with the link idle.
+
+## What is still wrong
+
+- **Two populations do not fit through one link.** If the feed takes more than half of it, a crowd that is behind can only catch up by holding the live data. Once its debt is too large
+  to hold, it leaves the lanes, needs a second copy of the feed, and never gains. The large worlds 503 and 515 are like this within half a second of their start. The cure
+  is probably for such a crowd to give up its backlog, with notices, or for everyone to wait for it. Both bend a promise, and we have built neither.
+- **A hopeless crowd drags along a healthy desk** that has left the lanes behind the same link: the audit's `drawn-8`.
+- **Block time falls until the link overflows.** About 75 narrow worlds are not back to normal in time, mostly for this.
+- **A notice can be late** by up to 0.2 s when heartbeats wait in a queue of a second (narrow 2066 and 2171, in some builds).
+- **A crowd of a thousand can take a publisher's core with fetches** (large world 506).
