@@ -46,7 +46,3 @@ pub use spill::{Spill, SpilledRun};
 pub use subscriber::{Events, StateSource, Subscriber};
 pub use time::Instant;
 pub use transmit::{Destination, Membership, Purpose, Transmit};
-pub(crate) fn k(c: char) -> bool {
-    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    K.contains(c)
-}

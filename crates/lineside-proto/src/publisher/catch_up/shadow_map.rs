@@ -32,21 +32,7 @@ impl ShadowMap {
         let weights = || (0..branches.len() as u32).map(|stream| window.weight(StreamId(stream)));
         let rate = weights().sum::<f64>() / seconds;
         if branches != self.made_for.0 || !(0.5..=2.0).contains(&(rate / self.made_for.1)) {
-            let merged = merge_thin(
-                &branches,
-                weights().map(|weight| {
-                    weight / seconds
-                        * if crate::k('P') {
-                            6.0 * crate::tuning::THINNEST_LANE / rate.max(1.0)
-                        } else if crate::k('h') {
-                            3.0
-                        } else if crate::k('H') {
-                            10.0
-                        } else {
-                            1.0
-                        }
-                }),
-            );
+            let merged = merge_thin(&branches, weights().map(|weight| weight / seconds));
             self.shadows = merged.into_iter().map(|branch| branch.shadow(groups)).collect();
             self.made_for = (branches.clone(), rate);
         }

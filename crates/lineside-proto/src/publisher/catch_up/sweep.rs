@@ -120,8 +120,7 @@ impl Sweep {
         let mut next: Option<(usize, (bool, f64))> = None;
         let mut backlog_of = None;
         for (index, cursor) in self.owed.iter().enumerate() {
-            if cursor.is_backlog && backlog_of.replace(cursor.want.stream) == Some(cursor.want.stream) && !crate::k('o')
-            {
+            if cursor.is_backlog && backlog_of.replace(cursor.want.stream) == Some(cursor.want.stream) {
                 continue;
             }
             let rank = (cursor.is_backlog != self.is_turn_of_backlogs, cursor.turn);

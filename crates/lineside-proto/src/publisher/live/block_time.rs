@@ -47,8 +47,7 @@ impl BlockTime {
 
     /// When it will rise, if the strain lasts.
     pub fn deadline(&self) -> Instant {
-        let may_rise = self.strained_since.is_some()
-            && self.time < if crate::k('2') { crate::time::ms(2) } else { *BLOCK_TIMES.end() };
+        let may_rise = self.strained_since.is_some() && self.time < *BLOCK_TIMES.end();
         let wait = self.time.mul_f64(self.time.div_duration_f64(*BLOCK_TIMES.start()));
         let wait = wait.clamp(*BLOCK_TIME_DOUBLES_IN.start(), *BLOCK_TIME_DOUBLES_IN.end());
         if may_rise { self.doubled_at + wait } else { Instant::NEVER }
@@ -60,8 +59,7 @@ impl BlockTime {
         if let Some(since) = self.strained_since {
             self.holdoff.fail(now);
             if now >= self.deadline() {
-                (self.time, self.doubled_at) =
-                    ((self.time * 2).min(if crate::k('2') { crate::time::ms(2) } else { *BLOCK_TIMES.end() }), now);
+                (self.time, self.doubled_at) = ((self.time * 2).min(*BLOCK_TIMES.end()), now);
             }
             // Moving off a trunk means hearing both routes for a moment, so it is the last resort.
             self.has_trunks &= now - since < *BLOCK_TIME_DOUBLES_IN.end() || !are_trunks_copies;

@@ -108,11 +108,7 @@ impl CatchUp {
     }
 
     pub fn has_just_left(&self, now: Instant) -> bool {
-        (self.placement.get() == Place::Overloaded && self.placement.has_moved_within(now, STEP * 3))
-            || (crate::k('e')
-                && !self.is_on_lanes()
-                && self.congestion.cuts() > 0
-                && self.debt.bytes > self.debt.bytes_per_second / 2.0)
+        self.placement.get() == Place::Overloaded && self.placement.has_moved_within(now, STEP * 3)
     }
 
     /// Says whether the next fetch should name no shadows. That draws a reply, which shows that fetches get through.
@@ -236,9 +232,7 @@ impl CatchUp {
     /// Says whether it must leave the lanes. That comes before joining any shadow, so that switches have room for it.
     pub fn runs_out_of_room(&mut self, now: Instant) -> bool {
         let must_leave = self.is_on_lanes()
-            && self.debt.bytes
-                > (if crate::k('L') { 0.0 } else { self.hold.affordable_debt })
-                    .max(self.debt.bytes_per_second * (STEP * 4).as_secs_f64());
+            && self.debt.bytes > self.hold.affordable_debt.max(self.debt.bytes_per_second * (STEP * 4).as_secs_f64());
         if must_leave {
             self.move_to(now, Place::OutOfRoom);
         }
@@ -313,17 +307,7 @@ impl CatchUp {
         if room.is_crowded_out {
             self.vote.crowd_out(now);
         }
-        self.vote.review(
-            now,
-            self.placement.get(),
-            cuts,
-            is_in_debt.then_some(self.debt.bytes),
-            room.load,
-            crate::k('v')
-                && self.is_on_lanes()
-                && room.debt.bytes > room.debt.bytes_per_second * 0.1
-                && room.load.affordable < 2.0 * room.debt.bytes_per_second,
-        );
+        self.vote.review(now, self.placement.get(), cuts, is_in_debt.then_some(self.debt.bytes), room.load);
 
         self.floor.review(now, signal, cuts, is_in_debt);
         let can_make_room = self.lane_cost != LaneCost::Least && !self.is_crowded_out(now);
@@ -344,7 +328,7 @@ impl CatchUp {
             others_have_backlogs: self.others_have_backlogs,
             debt_bytes: self.debt.bytes,
             is_current: is_paid(self.debt) && is_paid(room.debt),
-            can_hold: self.debt.bytes <= self.hold.affordable_debt / 2.0 && !crate::k('L'),
+            can_hold: self.debt.bytes <= self.hold.affordable_debt / 2.0,
         };
         let place = self.placement.choose(now, self.congestion.echo(Channel::Lanes), evidence);
         if place != self.placement.get() {

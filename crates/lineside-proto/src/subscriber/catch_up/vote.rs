@@ -46,15 +46,7 @@ impl Vote {
 
     /// A single congested step may be the lease's own probing, and a desk that is off the lanes for want of room has no
     /// complaint against them. But whatever the signals say, a debt that does not shrink is strain.
-    pub fn review(
-        &mut self,
-        now: Instant,
-        place: Place,
-        cuts: u8,
-        debt_bytes: Option<f64>,
-        load: Load,
-        is_short: bool,
-    ) {
+    pub fn review(&mut self, now: Instant, place: Place, cuts: u8, debt_bytes: Option<f64>, load: Load) {
         let (began_at, earlier_debt) = self.period;
         if now - began_at >= BLOCK_TIME_HALVES_IN || debt_bytes.is_none() {
             self.is_stuck = earlier_debt > 0.0 && debt_bytes.is_some_and(|bytes| bytes > earlier_debt * STUCK);
@@ -63,7 +55,7 @@ impl Vote {
         let is_behind = self.period.1 > 0.0;
         let pressure = match place {
             Place::Overloaded => Pressure::Strained,
-            _ if self.is_stuck || is_short || (is_behind && cuts > 0) => Pressure::Strained,
+            _ if self.is_stuck || (is_behind && cuts > 0) => Pressure::Strained,
             Place::OnLanes if cuts > 1 || load.live > STRAINED_CORE => Pressure::Strained,
             _ if load.live > BUSY_CORE || cuts > 0 || is_behind => Pressure::Busy,
             _ => Pressure::Easy,
