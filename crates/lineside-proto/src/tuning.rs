@@ -1,4 +1,5 @@
-//! Every constant that recovery depends on, each with its reason. Bounds on memory stay beside their tables.
+//! The constants that set how recovery behaves, each with its reason. Bounds on memory, and the details of one
+//! estimate, stay beside their code.
 //!
 //! Recovery is stable because of five invariants, not because of these numbers:
 //!
@@ -124,6 +125,7 @@ pub(crate) const FIRST_LEASE: f64 = 100_000.0;
 
 /// A desk that is alone on a calm path may have this many bytes at once, and more as they arrive (RFC 6928).
 pub(crate) const FIRST_WINDOW: f64 = 16_000.0;
+pub(crate) const LARGEST_WINDOW: f64 = 16.0 * FIRST_WINDOW;
 
 /// A packet every tenth of a second, without which a publisher that answers could pass for silent.
 pub(crate) const SMALLEST_LEASE: f64 = 16_000.0;
@@ -149,6 +151,9 @@ pub(crate) const LANES_FIRST: Duration = ms(10);
 
 /// In bytes a second: more than a full packet for each linger, and so several packets for each parity.
 pub(crate) const THINNEST_LANE: f64 = 250_000.0;
+
+/// A desk that lacks more bytes than this has a backlog, until it lacks nothing old.
+pub(crate) const BACKLOG: f64 = 100_000.0;
 
 /// A desk stays in its crowd this long after it last seemed to be in one. One that is off the lanes will want as much more.
 pub(crate) const CROWD_SPAN: Duration = ms(500);

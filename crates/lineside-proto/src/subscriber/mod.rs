@@ -385,7 +385,7 @@ impl Subscriber {
         let read = self.reading.take();
         self.listened += read.length;
         let claims = self.feeds.iter_mut().flatten().map(Feed::reckon_debt).sum();
-        let is_overloaded = self.feeds.iter().flatten().any(|feed| feed.has_just_left_lanes(now));
+        let is_seconded = self.feeds.iter().flatten().any(|feed| feed.has_just_left_lanes(now));
         let is_crowded_out = self.feeds.iter().flatten().any(|feed| feed.has_just_found_no_cure(now));
         let debts = self.feeds.iter().flatten().filter(|feed| !feed.is_over()).map(Feed::debt);
         let debt = debts.fold(Debt::default(), |sum, debt| Debt {
@@ -398,7 +398,7 @@ impl Subscriber {
             free_hold_bytes: self.desk.hold.free_bytes() as f64,
             claims,
             debt,
-            is_overloaded,
+            is_seconded,
             is_crowded_out,
         };
         self.each_feed(|feed, desk| feed.review(now, listened, read, room, desk));

@@ -26,7 +26,7 @@ use super::live::Lanes;
 use super::window::Window;
 use crate::budget::{Budget, LATE_WAKE_UP};
 use crate::tuning::{
-    ANSWER_WITHIN, CROWD_SPAN, FETCH_INTERVALS, LEASE_TERM, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP,
+    ANSWER_WITHIN, BACKLOG, CROWD_SPAN, FETCH_INTERVALS, LEASE_TERM, SHADOW_PROBE_INTERVAL, SMALLEST_LEASE, STEP,
 };
 use crate::wire::{self, Body, Fetch, List, Replay, ShadowEcho, Want, Writer};
 use crate::{Destination, Epoch, Group, Instant, Position, Purpose, Settings, StreamId, Transmit};
@@ -39,9 +39,6 @@ const MOST_OVERTAKEN: u64 = 64;
 
 /// A sweep remembers what is on its way for this long after it was last asked for.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
-
-/// A desk that lacks more than this has a backlog, until it lacks nothing old.
-const SMALL_DEBT_BYTES: f64 = 100_000.0;
 
 /// About three quarters of a core, whatever the leases say.
 const PACKETS_PER_SECOND: u32 = 250_000;
@@ -177,7 +174,7 @@ impl CatchUp {
         let moment_bytes = if is_open { feed_rate * (STEP * 2).as_secs_f64() } else { 0.0 };
         let is_old =
             |hole: &Want| window.published_at(hole.stream, hole.from.seq).is_some_and(|at| now - at > CROWD_SPAN);
-        let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > SMALL_DEBT_BYTES + moment_bytes
+        let is_backlog = holes.iter().map(|&hole| window.bytes_in(hole)).sum::<f64>() > BACKLOG + moment_bytes
             || (self.outlets[own].is_backlog && holes.iter().any(is_old));
         let terms =
             Terms { lapses_at, speed, is_limit: fetch.is_limit, is_congested: fetch.is_congested, is_backlog, is_open };

@@ -26,7 +26,7 @@ pub struct Room {
     /// The sum of their debts.
     pub debt: Debt,
     /// Some feed has just found its lanes too much. Quieter ones would take longer to see it.
-    pub is_overloaded: bool,
+    pub is_seconded: bool,
     /// Some feed has just found that leaving them is no cure.
     pub is_crowded_out: bool,
 }

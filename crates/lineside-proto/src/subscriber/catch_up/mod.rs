@@ -31,7 +31,9 @@ use self::placement::{Evidence, Place, Placement};
 use self::vote::Vote;
 use super::streams::Stream;
 use crate::holdoff::Holdoff;
-use crate::tuning::{ANSWER_WITHIN, BLOCK_TIMES, CROWD_SPAN, FIRST_WINDOW, HOLDOFF, LANES_FIRST, LEASE_TERM, STEP};
+use crate::tuning::{
+    ANSWER_WITHIN, BLOCK_TIMES, CROWD_SPAN, FIRST_WINDOW, HOLDOFF, LANES_FIRST, LARGEST_WINDOW, LEASE_TERM, STEP,
+};
 use crate::wire::{Fetch, LaneCost, List, Pressure, Replay, Tag};
 use crate::{Instant, Position, StreamId};
 
@@ -273,9 +275,9 @@ impl CatchUp {
         // Most debts are small, and should not wait for steps to pass. This window is paced by its own arrival.
         let window = FIRST_WINDOW + self.paid_bytes as f64;
         // A busy feed's backlog would gain little, and others may be about to ask for the same.
-        let is_backlog = self.debt.bytes.min(self.debt.bytes_per_second / 4.0) > SMALL_DEBT;
+        let is_backlog = self.debt.bytes.min(self.debt.bytes_per_second / 4.0) > LARGEST_WINDOW;
         let is_calm = self.lease.is_untried() && now >= self.congested_until && self.block_time == *BLOCK_TIMES.start();
-        if is_calm && !is_backlog && !self.is_shared && window < SMALL_DEBT {
+        if is_calm && !is_backlog && !self.is_shared && window < LARGEST_WINDOW {
             (fetch.lease, credit) =
                 ((window / (STEP / 16).max(round_trip).as_secs_f64()).max(lease) as u64, window.max(credit));
         }
@@ -324,7 +326,7 @@ impl CatchUp {
             signal,
             congestion: &self.congestion,
             lane_cost: self.lane_cost,
-            is_seconded: room.is_overloaded,
+            is_seconded: room.is_seconded,
             others_have_backlogs: self.others_have_backlogs,
             debt_bytes: self.debt.bytes,
             is_current: is_paid(self.debt) && is_paid(room.debt),
@@ -366,6 +368,3 @@ impl CatchUp {
         self.fetcher.start_over(now);
     }
 }
-
-/// In bytes. The first window grows no further.
-const SMALL_DEBT: f64 = 16.0 * FIRST_WINDOW;
