@@ -23,6 +23,7 @@ use self::members::{Members, Terms};
 use self::shadow_map::ShadowMap;
 use self::sweep::Sweep;
 use super::live::Lanes;
+use super::mapping::Followers;
 use super::window::Window;
 use crate::budget::{Budget, LATE_WAKE_UP};
 use crate::tuning::{
@@ -126,9 +127,9 @@ impl CatchUp {
     }
 
     /// Takes in each stream's branch, and forgets the sweeps that nobody asks for.
-    pub fn tend(&mut self, now: Instant, branches: impl Iterator<Item = Group>, window: &Window) {
+    pub fn tend(&mut self, now: Instant, branches: impl Iterator<Item = (Group, Followers)>, window: &Window) {
         let seconds = (now - self.born_at).clamp(STEP, self.window_length).as_secs_f64();
-        self.shadows.tend(branches.collect(), window, seconds, self.groups);
+        self.shadows.tend(branches, window, seconds, self.groups);
         let before = self.outlets.len();
         self.outlets.retain(|outlet| now - outlet.asked_at < FORGET_AFTER);
         if self.outlets.len() < before {

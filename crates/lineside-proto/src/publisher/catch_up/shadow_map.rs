@@ -5,7 +5,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::publisher::mapping::merge_thin;
+use crate::publisher::mapping::{Cargo, Followers, merge_thin};
 use crate::publisher::window::Window;
 use crate::{Group, StreamId};
 
@@ -28,11 +28,21 @@ impl ShadowMap {
     }
 
     /// The window spans so many seconds. Members must follow a change, so it takes a large one in the rate to cause it.
-    pub fn tend(&mut self, branches: Vec<Group>, window: &Window, seconds: f64, groups: u16) {
+    pub fn tend(
+        &mut self,
+        streams: impl Iterator<Item = (Group, Followers)>,
+        window: &Window,
+        seconds: f64,
+        groups: u16,
+    ) {
+        let (branches, followers): (Vec<_>, Vec<_>) = streams.unzip();
         let weights = || (0..branches.len() as u32).map(|stream| window.weight(StreamId(stream)));
         let rate = weights().sum::<f64>() / seconds;
         if branches != self.made_for.0 || !(0.5..=2.0).contains(&(rate / self.made_for.1)) {
-            let merged = merge_thin(&branches, weights().map(|weight| weight / seconds));
+            let merged = merge_thin(
+                &branches,
+                weights().zip(followers).map(|(weight, followers)| Cargo { rate: weight / seconds, followers }),
+            );
             self.shadows = merged.into_iter().map(|branch| branch.shadow(groups)).collect();
             self.made_for = (branches.clone(), rate);
         }

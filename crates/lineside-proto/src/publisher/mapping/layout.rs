@@ -20,7 +20,7 @@ const MAX_FAMILIES: usize = 32;
 
 /// Which of a sample of subscribers want a stream.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Followers([u64; 8]);
+pub struct Followers([u64; 8]);
 
 impl Followers {
     pub const SAMPLE: usize = 512;
@@ -33,7 +33,11 @@ impl Followers {
         self.0.iter().map(|word| word.count_ones()).sum()
     }
 
-    fn kinship(&self, other: &Self) -> f64 {
+    pub fn with(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
+    pub fn kinship(&self, other: &Self) -> f64 {
         let common = Self(std::array::from_fn(|word| self.0[word] & other.0[word]));
         f64::from(common.count()) / f64::from(self.count().max(other.count()).max(1))
     }

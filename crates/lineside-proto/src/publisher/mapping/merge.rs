@@ -1,34 +1,65 @@
-//! Puts thin branches together. Their listeners get more that they do not want, but in full packets and long blocks.
+//! Puts thin branches together, so that they have full packets and long blocks.
+//!
+//! Their listeners then get more that they do not want, so each takes in those whose listeners are most like its own.
 
 use std::collections::BTreeMap;
 
+use super::layout::Followers;
 use crate::Group;
 use crate::tuning::THINNEST_LANE;
 
-/// Takes each stream's branch and its bytes a second, and gives each stream the branch that it merges into.
-pub fn merge_thin(branches: &[Group], rates: impl Iterator<Item = f64>) -> Vec<Group> {
-    let mut loads = BTreeMap::<Group, f64>::new();
-    branches.iter().zip(rates).for_each(|(&branch, rate)| *loads.entry(branch).or_default() += rate);
-    let mut filling = None;
-    let mut merge = |branch, load| {
-        if load >= THINNEST_LANE || branch == Group::CONTROL {
-            return branch;
+/// What a stream or a branch carries, in bytes a second, and for whom.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Cargo {
+    pub rate: f64,
+    pub followers: Followers,
+}
+
+impl Cargo {
+    fn add(&mut self, other: Self) {
+        (self.rate, self.followers) = (self.rate + other.rate, self.followers.with(&other.followers));
+    }
+}
+
+/// Takes each stream's branch and cargo, and gives each stream the branch that it merges into.
+pub fn merge_thin(branches: &[Group], cargoes: impl Iterator<Item = Cargo>) -> Vec<Group> {
+    let mut loads = BTreeMap::<Group, Cargo>::new();
+    branches.iter().zip(cargoes).for_each(|(&branch, cargo)| loads.entry(branch).or_default().add(cargo));
+    let is_thin = |(branch, load): &(Group, Cargo)| load.rate < THINNEST_LANE && *branch != Group::CONTROL;
+    let mut thin = Vec::from_iter(loads.into_iter().rev().filter(is_thin));
+    let mut merged = BTreeMap::new();
+    while let Some((first, mut cargo)) = thin.pop() {
+        while cargo.rate < THINNEST_LANE {
+            let kinship = |index: &usize| cargo.followers.kinship(&thin[*index].1.followers);
+            let Some(closest) = (0..thin.len()).max_by(|a, b| kinship(a).total_cmp(&kinship(b))) else { break };
+            let (branch, load) = thin.remove(closest);
+            merged.insert(branch, first);
+            cargo.add(load);
         }
-        let (first, so_far) = filling.take().unwrap_or((branch, 0.0));
-        filling = (so_far + load < THINNEST_LANE).then_some((first, so_far + load));
-        first
-    };
-    let merged: BTreeMap<_, _> = loads.into_iter().map(|(branch, load)| (branch, merge(branch, load))).collect();
-    branches.iter().map(|branch| merged[branch]).collect()
+    }
+    branches.iter().map(|branch| *merged.get(branch).unwrap_or(branch)).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn merged(parts: [f64; 5], followers: [usize; 5]) -> Vec<Group> {
+        let cargoes = parts.into_iter().zip(followers).map(|(part, follower)| {
+            let mut followers = Followers::default();
+            followers.add(follower);
+            Cargo { rate: part * THINNEST_LANE, followers }
+        });
+        merge_thin(&[1, 2, 3, 4, 5].map(Group), cargoes)
+    }
+
     #[test]
     fn thin_branches_merge_until_they_are_thin_no_longer() {
-        let rates = [0.4, 3.0, 0.4, 0.4, 0.4].into_iter().map(|part| part * THINNEST_LANE);
-        assert_eq!(merge_thin(&[1, 2, 3, 4, 5].map(Group), rates), [1, 2, 1, 1, 5].map(Group));
+        assert_eq!(merged([0.4, 3.0, 0.4, 0.4, 0.4], [0; 5]), [1, 2, 1, 1, 5].map(Group));
+    }
+
+    #[test]
+    fn those_with_the_same_listeners_merge_first() {
+        assert_eq!(merged([0.6; 5], [0, 1, 0, 2, 1]), [1, 2, 1, 4, 2].map(Group));
     }
 }

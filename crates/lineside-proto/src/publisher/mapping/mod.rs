@@ -13,8 +13,9 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use self::group_range::GroupRange;
-use self::layout::{Followers, Profile};
-pub(super) use self::merge::merge_thin;
+pub(super) use self::layout::Followers;
+use self::layout::Profile;
+pub(super) use self::merge::{Cargo, merge_thin};
 pub(super) use self::shadow_cost::is_worth_a_tree;
 use super::audience::{Audience, Listener, MAX_LANES};
 use super::live::Lanes;
@@ -54,6 +55,7 @@ struct Entry {
     route: Route,
     next_route: Option<Route>,
     rate: Rate,
+    followers: Followers,
     /// It is never sent live, and takes the route of the next stream, so that the two share a shadow.
     is_of_snapshots: bool,
 }
@@ -94,8 +96,8 @@ impl Map {
         self.streams.iter().map(|entry| entry.rate.per_second()).sum()
     }
 
-    pub fn branches(&self) -> impl Iterator<Item = Group> {
-        self.streams.iter().map(|entry| entry.route.branch)
+    pub fn branches(&self) -> impl Iterator<Item = (Group, Followers)> {
+        self.streams.iter().map(|entry| (entry.route.branch, entry.followers))
     }
 
     /// A stream's route, and the one that it is about to move to.
@@ -110,7 +112,13 @@ impl Map {
         self.live_streams += usize::from(!is_of_snapshots);
         let route = branch.map_or(Route::UNDECIDED, |&branch| Route { branch, trunk: None });
         lanes.set_route(StreamId(self.streams.len() as u32), route);
-        self.streams.push(Entry { route, next_route: None, rate: Rate::default(), is_of_snapshots });
+        self.streams.push(Entry {
+            route,
+            next_route: None,
+            rate: Rate::default(),
+            followers: Followers::default(),
+            is_of_snapshots,
+        });
     }
 
     /// Whether the first map has been made.
@@ -177,6 +185,7 @@ impl Map {
                 Profile { rate: entry.rate.per_second(), followers, route: entry.route }
             })
             .collect();
+        self.streams.iter_mut().zip(&profiles).for_each(|(entry, profile)| entry.followers = profile.followers);
         let judges: Vec<_> = sample.iter().step_by(sample.len().div_ceil(64).max(1)).map(|it| it.1).collect();
         let priced = |routes: Vec<Route>| (cost(&routes, &profiles, &judges, audience.size()), routes);
         let (current_cost, current) = priced(self.streams.iter().map(|entry| entry.route).collect());
@@ -192,7 +201,10 @@ impl Map {
         if let Some(bytes) = self.merging {
             proposed = if is_trespassing { proposed } else { current };
             let branches: Vec<_> = proposed.iter().map(|route| route.branch).collect();
-            let merged = merge_thin(&branches, profiles.iter().map(|profile| profile.rate * f64::from(bytes)));
+            let merged = merge_thin(
+                &branches,
+                profiles.iter().map(|it| Cargo { rate: it.rate * f64::from(bytes), followers: it.followers }),
+            );
             proposed.iter_mut().zip(merged).for_each(|(route, branch)| route.branch = branch);
         }
         if moves {
