@@ -190,6 +190,19 @@ A second reader checked those (c2213d2, 9f4c6ab), and the tests that 730de3b cha
 | New bytes in `wire.rs` and the dissector's test | As strict. They are still by hand, and a closed hole is added beside the open one |
 | A lease must grow fivefold in four steps, where it grew 32-fold in five | It demands less speed, but is no fault test: it restates the rule, exactly as before. The limits on catching up are elsewhere, and did not change |
 
+The tests that changed with unicast copies, switches and keyed state were checked by reading:
+
+| Change | Finding |
+|---|---|
+| The routed cases went from 2,000 to 400 messages a second, and their routers got priority, after they had failed (2acfb2e) | **Weaker, and nothing as strict replaces it.** The reason given is that an emulated router cannot forward so much, which we did not measure. They show nothing about routers above 400 a second |
+| The lab adds to an age the time between two readings of its clock (2acfb2e) | Sound. Only the time that the call itself took is allowed, and the audit's own rule is unchanged |
+| A network that passes only unicast must now lose copies too, to be silent; the forgotten subscriber's publisher has no `unicast_budget` (729a8b6, 2acfb2e) | As strict: the same times and stories. The old networks are now meant to carry on, and `unicast.rs` demands that |
+| The command's scenes pass over `Unicast` and `Multicast` (729a8b6) | As strict for every older event. But they would not notice a needless fallback |
+| With sources named, the joins are counted exactly (d1da33e) | Stricter |
+| The checker lets a topic's `Behind` take over from one for `>` (42603c9) | Sound. A poll made under a warning claims nothing, and a late `>` still fails |
+| A simulated screen is slow only while its fault lasts (7964ae5), and is judged after every batch (f624a48) | The first makes the fault what its file says. The second is stricter |
+| The swarm gives desks only `peers` where the budget suffices and every publisher lives half a second, after 14 seeds of 30,063 had failed | **Narrower.** Both are stated limits now, but no seed shows that a desk beyond them is told the truth |
+
 ## Desks that join a running feed
 
 In the drawn narrow cases, 48 desks join within a second, and each begins with a debt that no fault caused. We asked whether the test was wrong to count what follows. **It is not, and it stays as it is.**
