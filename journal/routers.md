@@ -55,5 +55,34 @@ Each cell has one run before recovery was rewritten, and one after.
 | `ssm-staggered` | 0.5 s, 1.2 s | 0.8 s, 1.6 s | 0, 0 | 1,072, 797 |
 | `ssm-together` | 0.3 s, 0.5 s | 0.5 s, 0.2 s | 0, 0 | 1,084, 492 |
 
-The limit for both times is 5 s, so **`sparse-together` fails.** Hundreds of new pairs reach the rendezvous point at once, and their heartbeats alone are ten times the registers that it handles. A publisher that is
-first heard after more than its window has lost messages, and the notices are late. Not tried: fewer heartbeats from a routed publisher until some desk has answered it.
+The limit for both times is 5 s, so `sparse-together` failed. A publisher that is first heard after more than its window has lost messages, and the notices are late.
+
+## A quiet start
+
+Captures on the routers' links showed what queued ahead of a publisher's first heartbeat. Each publisher began three trees at once (the control group, its shadow and the spare group), and then up to 13 for lanes. The first router
+took up to 2 s to send any register, and then sent some 900 a second. Registers for lanes kept both routers from the joins that would have ended them.
+
+Now a routed publisher begins with slow heartbeats and no lanes, and desks fetch. Those that started together open their lanes in turn (`publisher/quiet_start.rs`). Every run of `sparse-together`, with real processes on 8 cores of a busy machine:
+
+| Design | Each heard within | Latest message | Lost of 27,887 | Entries |
+|---|---|---|---|---|
+| Unchanged | 4.7 s | **5.04 s** | 0 | 661 |
+| Few heartbeats, and no lanes, until some desk answers. The near desk answers at once, so it spared nothing. Two runs, the second with a stall of the machine of 7 s | **never, 26 s** | **never, never** | **16,622, 10,132** | 677, 532 |
+| Slow beats and no lanes for 5 s, and then all open at once | 2.0 s | **never** | **390** | 205 |
+| Turns of 250 ms, from 1 s | **7.5 s** | **never** | **881** | 553 |
+| **Turns of 500 ms, after 1 s and 100 ms for each publisher.** Three runs | 1.7 s, 2.0 s, 1.2 s | 1.3 s, 3.7 s, 0.9 s | 0, 0, 0 | 354, 202, 357 |
+
+The second of those three shared its cores with a build and tests, as did all but the last run in each row below. Nothing was lost in any.
+
+| Case | Each heard within | Latest message | Entries |
+|---|---|---|---|
+| `sparse-staggered` | 0.7 s, 0.5 s | 4.1 s, 0.4 s | 573, 635 |
+| `ssm-together` | 0.5 s, 0.2 s | 3.9 s, 0.3 s | 196, 413 |
+| `ssm-staggered` | 1.7 s, 3.6 s, 0.2 s | **9.5 s, 8.1 s**, 0.5 s | 783, 581, 1,185 |
+
+A capture of the second late run showed the publishers themselves all but stopped for over a second, and the first router dropping packets. We take both for want of cores, but did not run the old code under that load.
+
+The `together` cases end before the last dozen publishers have had their turn, so only the `staggered` ones show a full table. A publisher that is too busy to wait has not been tried in a crowd.
+The spare group now comes after the quiet start, so a deaf desk may miss a routed publisher that crashes within it.
+
+Random faults among routed publishers (`scenarios/chaos.rs`) found a publisher that spun, when a shadow's probe fell due just before its lanes opened. The last run in each row came after that was mended.

@@ -4,6 +4,7 @@
 //! `mapping` puts streams onto groups, `live` sends and mends packets, and `window` keeps the messages. Beneath them,
 //! `audience` knows who is listening, and the `scheduler` says whose packet goes next. `unicast` passes finished
 //! datagrams on to those whom they would not reach. `snapshots` knows which messages make up a topic's state.
+//! `quiet_start` says how long a new publisher spares the routers.
 
 mod audience;
 mod catch_up;
@@ -12,6 +13,7 @@ mod load;
 mod mapping;
 mod median;
 mod presence;
+mod quiet_start;
 mod scheduler;
 mod snapshots;
 mod unicast;
@@ -29,6 +31,7 @@ use self::live::{BlockTime, Lanes};
 use self::load::Load;
 use self::mapping::Map;
 use self::presence::{Announcer, Catalog, Digest, HeartbeatTimer, RateLimiter, Replies, Reply, StatusCache};
+use self::quiet_start::QuietStart;
 use self::scheduler::{Answer, Scheduler};
 use self::snapshots::Snapshots;
 use self::unicast::{Copies, Roster, Splitter};
@@ -62,6 +65,7 @@ pub struct Publisher {
     /// Whatever was published before this has been added to the window.
     collected_until: Instant,
     life: Life,
+    quiet_start: Option<QuietStart>,
     catalog: Catalog,
     announcer: Announcer,
     window: Window,
@@ -106,6 +110,11 @@ impl Publisher {
         topic::check_name(name)?;
         let mut rng = ChaCha12Rng::from_seed(seed);
         let epoch = Epoch(rng.random());
+        let (quiet_start, mut lanes) = (QuietStart::begin(now, epoch, &settings), Lanes::new(now, epoch, &settings));
+        if quiet_start.is_some() {
+            // Heartbeats count only the messages that have been offered to the lanes.
+            lanes.open_at(now);
+        }
         Ok(Self {
             name: name.to_owned(),
             epoch,
@@ -117,9 +126,10 @@ impl Publisher {
             window: Window::new(now, &settings),
             snapshots: Snapshots::default(),
             map: Map::new(now, name, &settings),
-            lanes: Lanes::new(now, epoch, &settings),
+            lanes,
             block_time: BlockTime::new(now),
-            heartbeat_timer: HeartbeatTimer::new(now, &mut rng),
+            heartbeat_timer: HeartbeatTimer::new(now, quiet_start.is_some(), &mut rng),
+            quiet_start,
             digest: Digest::default(),
             audience: Audience::new(rng.random()),
             status: StatusCache::new(),
@@ -301,6 +311,7 @@ impl Publisher {
             self.counters.bytes_sent += fragment.len as u64;
             return Some(fragment);
         }
+        self.review_quiet_start(now);
         if now >= self.block_time.deadline() {
             self.review_block_time(now);
         }
@@ -327,6 +338,11 @@ impl Publisher {
     /// The next reminder for the switches of [the publishers' group](Settings::publishers_group), which the driver has joined.
     pub fn poll_membership(&mut self) -> Option<Membership> {
         self.reminders.pop()
+    }
+
+    /// Whether it is routed and new, and as yet multicasts only on the control group.
+    pub fn is_starting_quietly(&self) -> bool {
+        self.quiet_start.is_some()
     }
 
     /// This life's epoch.
@@ -404,6 +420,16 @@ impl Publisher {
         self.splitter.poll_transmit(self.epoch, buffer)
     }
 
+    #[inline]
+    fn review_quiet_start(&mut self, now: Instant) {
+        let is_over = |start: &mut QuietStart| {
+            self.life != Life::Open || start.is_over(now, self.counters.bytes_published, self.audience.size())
+        };
+        if self.quiet_start.take_if(is_over).is_some() {
+            self.heartbeat_timer.end_slow_beats(now);
+        }
+    }
+
     /// A greeting makes a desk say hello, and so learn how it is served now.
     #[inline]
     fn review_roster(&mut self, now: Instant) {
@@ -466,6 +492,7 @@ impl Publisher {
             Body::Fetch(fetch) if fetch.token == token => {
                 self.counters.fetches_received += 1;
                 let mut fetch = self.roster.restrict(now, from, fetch);
+                fetch.can_share &= self.quiet_start.is_none();
                 fetch.can_share &= !self.settings.is_routed()
                     || mapping::is_worth_a_tree(fetch.wants.clone(), self.mean_message_bytes(), self.audience.size());
                 self.catch_up.handle_fetch(now, from, &fetch, &self.window, &mut self.lanes)
@@ -497,6 +524,9 @@ impl Publisher {
             let routes = beat.streams.clone().map(|state| state.next_route.unwrap_or(state.route));
             self.map.group_range.overhear(now, (beat.name, beat.live_topics()), beat.first_stream.0 == 0, routes);
             self.roll_call.hear(now, *from.ip(), beat);
+            if let Some(start) = &mut self.quiet_start {
+                start.overhear(now, epoch, beat.uptime);
+            }
             if beat.groups != self.settings.groups {
                 self.disagrees_until = now + DISAGREEMENT_LASTS;
             }
@@ -549,6 +579,9 @@ impl Publisher {
         let live_topics = self.catalog.topic_count() - self.snapshots.count();
         self.load.review(now, self.counters.packets_sent, self.counters.catch_up_sent);
         self.map.set_merging(now, self.block_time.merges_branches().then(|| self.mean_message_bytes()));
+        if self.quiet_start.is_some() {
+            self.map.put_off(now);
+        }
         if self.map.tend(now, now - self.born_at, live_topics, &self.audience, &mut self.lanes) {
             self.heartbeat_timer.hurry();
         }

@@ -19,9 +19,10 @@ fn start_publisher(bus: &mut Bus, name: &str) -> Node {
     feed
 }
 
-fn trial(seed: u64) {
+fn trial(seed: u64, ttl: u8) {
     let (mut bus, mut rng) = (Bus::seeded(seed), ChaCha8Rng::seed_from_u64(seed));
     bus.settings.window = WINDOW;
+    bus.settings.ttl = ttl;
     bus.settings.held_bytes = *[1 << 16, 32 << 20].choose(&mut rng).unwrap();
     bus.settings.groups = *[2, 8, 1024].choose(&mut rng).unwrap();
     let desks = [">", ">", "b"].map(|pattern| bus.start_subscriber(pattern));
@@ -94,6 +95,15 @@ fn trial(seed: u64) {
 fn whatever_happens_no_gap_is_silent_and_calm_brings_every_living_publisher_back() {
     for seed in 0..300 {
         println!("seed {seed}");
-        trial(seed);
+        trial(seed, 1);
+    }
+}
+
+/// Many of these lives end within their quiet start.
+#[test]
+fn the_same_holds_for_routed_publishers() {
+    for seed in 0..100 {
+        println!("seed {seed}");
+        trial(seed, 3);
     }
 }

@@ -22,6 +22,7 @@ mod narrow;
 mod partings;
 mod recordings;
 mod right_of_way;
+mod routed;
 mod silence;
 mod subscriptions;
 mod unicast;

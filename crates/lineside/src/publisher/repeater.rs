@@ -12,8 +12,12 @@ use lineside_proto::{Destination, Group, Instant, Publisher, Purpose, Settings, 
 /// Once a subscriber has met an epoch, it tells of whatever it misses of it.
 const NEW_FOR: Duration = Duration::from_secs(3);
 
+/// Between copies that routers may have to handle in software. Slow beats this far apart do not yet pass for silence.
+const RARE_INTERVAL: Duration = Duration::from_millis(350);
+
 pub(super) struct Repeater {
     until: Instant,
+    rare_copy_at: Instant,
     publishers_group: Group,
     copy: Vec<u8>,
     /// Where the copy has yet to go.
@@ -22,7 +26,13 @@ pub(super) struct Repeater {
 
 impl Repeater {
     pub(super) fn new(now: Instant, settings: &Settings) -> Self {
-        Self { until: now + NEW_FOR, publishers_group: settings.publishers_group(), copy: Vec::new(), due: Vec::new() }
+        Self {
+            until: now + NEW_FOR,
+            rare_copy_at: now,
+            publishers_group: settings.publishers_group(),
+            copy: Vec::new(),
+            due: Vec::new(),
+        }
     }
 
     #[inline]
@@ -38,13 +48,28 @@ impl Repeater {
         }
         let transmit = protocol.poll_transmit(now, slot)?;
         if transmit.to == Destination::Group(Group::CONTROL) {
-            self.due.extend((now < self.until).then_some(Group::SPARE));
-            let is_heartbeat =
-                || matches!(Packet::parse(&slot[..transmit.len]), Ok(Packet { body: Body::Heartbeat(_), .. }));
-            self.due
-                .extend((self.publishers_group != Group::CONTROL && is_heartbeat()).then_some(self.publishers_group));
+            if self.publishers_group == Group::CONTROL {
+                self.due.extend((now < self.until).then_some(Group::SPARE));
+            } else if matches!(Packet::parse(&slot[..transmit.len]), Ok(Packet { body: Body::Heartbeat(_), .. })) {
+                self.repeat_routed_heartbeat(now, protocol.is_starting_quietly());
+            }
             slot[..transmit.len].clone_into(&mut self.copy);
         }
         Some(transmit)
+    }
+
+    /// The spare group is one more tree for routers to build, so its turn comes after the quiet start.
+    fn repeat_routed_heartbeat(&mut self, now: Instant, is_quiet: bool) {
+        let is_rare_copy_due = now >= self.rare_copy_at;
+        if is_rare_copy_due {
+            self.rare_copy_at = now + RARE_INTERVAL;
+        }
+        if is_quiet {
+            self.until = now + NEW_FOR;
+            self.due.extend(is_rare_copy_due.then_some(self.publishers_group));
+        } else {
+            self.due.extend((is_rare_copy_due && now < self.until).then_some(Group::SPARE));
+            self.due.push(self.publishers_group);
+        }
     }
 }

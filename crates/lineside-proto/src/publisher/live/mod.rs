@@ -252,7 +252,7 @@ impl Lanes {
         if !self.ready.is_empty() || !self.repairs.is_empty() || (self.flushing && self.playhead.is_drained()) {
             return self.opens_at;
         }
-        self.playhead.deadline().max(self.opens_at).min(self.timers.earliest())
+        self.playhead.deadline().min(self.timers.earliest()).max(self.opens_at)
     }
 
     pub fn poll_transmit(
@@ -354,6 +354,9 @@ impl Lanes {
             && let Some((stream, record)) = self.playhead.advance(now, window)
         {
             let Path { branch, trunk } = self.paths[stream.index()];
+            if self.lanes[branch].group == Route::UNDECIDED.branch {
+                continue;
+            }
             let trunk = trunk.filter(|&trunk| self.lanes[trunk].has_listeners());
             if let Some(trunk) = trunk {
                 self.push(now, trunk, &record);

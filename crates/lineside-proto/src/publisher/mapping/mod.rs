@@ -121,6 +121,11 @@ impl Map {
         });
     }
 
+    /// No map is made before the next heartbeat.
+    pub fn put_off(&mut self, now: Instant) {
+        self.review_at = self.review_at.max(now + Duration::from_nanos(1));
+    }
+
     /// Whether the first map has been made.
     fn is_ready(&self) -> bool {
         !self.groups.is_empty()

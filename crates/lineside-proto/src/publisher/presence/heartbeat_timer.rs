@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::Instant;
-use crate::settings::HEARTBEAT_INTERVAL;
+use crate::settings::{HEARTBEAT_INTERVAL, NAMES_AGAIN_AT};
 use crate::time::{ms, us};
 
 /// News is repeated quickly, so that one lost heartbeat does not cost a subscriber a whole interval.
@@ -14,6 +14,9 @@ const QUICK_BEATS: u8 = 4;
 
 /// The beats after the very first, by uptime. Each carries the names declared since, so that a short life is known by them.
 const EARLY_BEATS: [Duration; 4] = [us(100), ms(1), ms(3), QUICK_INTERVAL];
+
+/// In a quiet start one beat stands for this many. With any more, desks would take the gap for a fault.
+const SLOW_BEAT: u32 = 3;
 
 /// A publisher with more streams than this many packets can list takes several beats over them.
 const PAGES_PER_BEAT: u8 = 20;
@@ -24,6 +27,7 @@ pub struct HeartbeatTimer {
     born_at: Instant,
     last_at: Instant,
     next_at: Instant,
+    is_slow: bool,
     quick_beats_left: u8,
     pages_sent: u8,
     /// Whether a beat has ever ended before every stream was listed.
@@ -33,13 +37,14 @@ pub struct HeartbeatTimer {
 }
 
 impl HeartbeatTimer {
-    pub fn new(now: Instant, rng: &mut impl Rng) -> Self {
+    pub fn new(now: Instant, is_slow: bool, rng: &mut impl Rng) -> Self {
         Self {
             // Publishers that start together must drift apart, or their heartbeats would reach a full queue as one burst.
             interval: HEARTBEAT_INTERVAL.mul_f64(rng.random_range(0.9..1.0)),
             born_at: now,
             last_at: now - QUICK_INTERVAL,
             next_at: now,
+            is_slow,
             quick_beats_left: QUICK_BEATS,
             pages_sent: 0,
             is_outgrown: false,
@@ -58,8 +63,14 @@ impl HeartbeatTimer {
 
     /// There is news.
     pub fn hurry(&mut self) {
-        self.quick_beats_left = QUICK_BEATS;
-        self.next_at = self.next_at.min(self.last_at + QUICK_INTERVAL);
+        if !self.is_slow {
+            self.quick_beats_left = QUICK_BEATS;
+            self.next_at = self.next_at.min(self.last_at + QUICK_INTERVAL);
+        }
+    }
+
+    pub fn end_slow_beats(&mut self, now: Instant) {
+        (self.is_slow, self.next_at) = (false, self.next_at.min(now));
     }
 
     pub fn page_sent(&mut self, now: Instant, stream_count: usize) {
@@ -72,6 +83,11 @@ impl HeartbeatTimer {
         self.is_outgrown |= self.next_stream > 0;
         self.pages_sent = 0;
         self.last_at = now;
+        if self.is_slow {
+            let names_at = self.born_at + NAMES_AGAIN_AT;
+            self.next_at = if now < names_at { names_at } else { now + self.interval * SLOW_BEAT };
+            return;
+        }
         if let Some(at) = EARLY_BEATS.map(|uptime| self.born_at + uptime).into_iter().find(|&at| at > now) {
             (self.next_at, self.quick_beats_left) = (at, QUICK_BEATS - 1);
             return;
