@@ -2,7 +2,190 @@
 
 Newest first, with the failures. [audit.md](audit.md) says what a run is, and what *excused* means.
 
-## One by one
+## With the new recovery, keyed state and unicast
+
+Real processes on one shared machine of 32 cores. 118 runs: 33 kept, 5 not proven. The rest broke a rule. No run was repeated on the same commit and seed.
+On c8b4d2e and 05bf26e two runs went at once, on 16 cores each. Other work, and the hypervisor, often took much of the machine: **distrust figures of speed or loss with over 20% excused.**
+
+No run broke a rule on order, content, epochs' mixing, early expiry, ages, or a map's contents or staleness. These came nearest to a wrong answer:
+
+| Rule | What the record showed |
+|---|---|
+| None of that name, on f624a48 and 689b88d | A desk that had lost its multicast never heard of a publisher that closed and came back, and was not warned. `Repaired` caught it. 66b1799 cured it |
+| `NoSilentGap`, in both runs of `crowd` on c8b4d2e with seed 9291083 | A restarted desk took 7 to 11 s to find a live publisher, on a starved machine. In the records that we read, only rewound history went unnamed. `ExactNotice` and `Ended` broke in one of those runs too, and were not looked into |
+| `NoHistory` | Where we looked, in the crowds, the time between two joined subscriptions, which is a stated limit. The rule still counts it. Those of `medley` were not looked into |
+| `BehindTold` | Nearly all that were printed are of rare topics, declared during a cut, whose names came late. One other was 1 ms over |
+| `SyncedTrue`, once | A new topic's `Stale` came before `Synced`, and its first `InStep` 21 µs after |
+| `Heals`, on a quiet machine | A screen that asks a live map every 400 ms gets a few streams a call, so one waited over 5 s. It was called `Stale` meanwhile |
+
+### 2df124d, fresh seed 675338742, the narrow cases only
+
+12 runs: 5 kept, 0 not proven.
+
+| Run | Excused | Result |
+|---|---|---|
+| `uplink` | 5% | Kept |
+| `tight` | 4% | Kept |
+| `roomy` | 3% | Kept |
+| `stop` | 5% | Kept |
+| `drawn-1` | 4% | `Prompt` 17 |
+| `drawn-2` | 9% | `CaughtUp` 44, `Prompt` 44 |
+| `drawn-3` | 4% | `Repaired` 11,589, `Spared` 8, `CaughtUp` 24. Lost with no fault: 561 |
+| `drawn-4` | 5% | Kept |
+| `drawn-5` | 3% | `SilenceTrue` 12, `Repaired` 4,020,534, `CaughtUp` 48 |
+| `drawn-6` | 9% | `Prompt` 35 |
+| `drawn-7` | 7% | `CaughtUp` 48, `Prompt` 48 |
+| `drawn-8` | 1% | `SilenceTrue` 3, `Repaired` 2,157,227, `Spared` 23. Lost with no fault: 2,483,077 |
+
+### 05bf26e, seed 9291083
+
+26 runs: 8 kept, 3 not proven.
+
+| Run | Excused | Result |
+|---|---|---|
+| `catch-up` | 5% | Kept |
+| `catch-up`, with a key | 6% | Kept |
+| `crowd` | 18% | `Undisturbed` 694 |
+| `crowd`, with a key | 5% | Kept |
+| `medley` | 2% | Kept |
+| `medley`, with a key | 3% | `Undisturbed` 8 |
+| `uplink` | 51% | Not proven: a machine idle enough to judge speed by |
+| `tight` | 65% | `Repaired` 860,323, `Spared` 44, `Prompt` 44. Lost with no fault: 2,581,363 |
+| `roomy` | 51% | Not proven: a machine idle enough to judge speed by |
+| `stop` | 69% | `Repaired` 315, `Spared` 48. Lost with no fault: 42,749 |
+| `drawn-1` | 56% | `Repaired` 21,844, `Spared` 46, `Prompt` 47. Lost with no fault: 27,217 |
+| `drawn-2` | 31% | `Repaired` 15,281, `Spared` 21, `CaughtUp` 23. Lost with no fault: 40,289 |
+| `drawn-3` | 17% | Kept |
+| `drawn-4` | 20% | `Repaired` 991,904, `CaughtUp` 24 |
+| `drawn-5` | 39% | Not proven: a machine idle enough to judge speed by |
+| `drawn-6` | 30% | `Prompt` 17 |
+| `drawn-7` | 16% | `Prompt` 42 |
+| `drawn-8` | 18% | `SilenceTrue` 7, `Repaired` 101,922, `Spared` 1. Lost with no fault: 118,752 |
+| `slow` | 1% | Kept |
+| `slow`, with a key | 0% | Kept |
+| `state` | 3% | `Heals` 2 |
+| `state`, with a key | 26% | Kept |
+| `tight-crowd` | 38% | `Undisturbed` 7 |
+| `tight-crowd`, with a key | 32% | `NoHistory` 3, `SilenceTrue` 18, `Repaired` 31,570 |
+| `unicast` | 2% | `SilenceTrue` 1, `Undisturbed` 3, `BehindTold` 26 |
+| `unicast`, with a key | 1% | `SilenceTrue` 2, `NoStall` 1,102, `Undisturbed` 20, `BehindTold` 13, `DetourTold` 1 |
+
+### c8b4d2e, fresh seed 3881103248
+
+26 runs: 3 kept, 2 not proven.
+
+| Run | Excused | Result |
+|---|---|---|
+| `catch-up` | 36% | `Repaired` 10,751, `Undisturbed` 480 |
+| `catch-up`, with a key | 25% | `Undisturbed` 4, `BehindTold` 1 |
+| `crowd` | 18% | Kept |
+| `crowd`, with a key | 50% | `NoHistory` 301, `Repaired` 8,117, `Undisturbed` 1,233 |
+| `medley` | 47% | `NoHistory` 1,789, `SilenceTrue` 4, `Repaired` 1,761,129, `NeverWaits` 1, `Undisturbed` 922,336 |
+| `medley`, with a key | 49% | `NoHistory` 1,410, `SilenceTrue` 7, `Repaired` 978,062, `Undisturbed` 756,174 |
+| `uplink` | 62% | Not proven: a machine idle enough to judge speed by |
+| `tight` | 49% | `Repaired` 1,796,808, `Spared` 44, `Prompt` 44. Lost with no fault: 2,612,283 |
+| `roomy` | 59% | Not proven: a machine idle enough to judge speed by, enough clear time to catch up in |
+| `stop` | 47% | `Repaired` 6,133, `Spared` 48, `CaughtUp` 41. Lost with no fault: 10,478 |
+| `drawn-1` | 32% | `Prompt` 23 |
+| `drawn-2` | 36% | `Prompt` 23 |
+| `drawn-3` | 59% | `Repaired` 12,234, `Spared` 8, `Prompt` 18. Lost with no fault: 8,785 |
+| `drawn-4` | 62% | `Repaired` 1,841,810, `Spared` 14, `Prompt` 14. Lost with no fault: 95,164 |
+| `drawn-5` | 63% | `Repaired` 106,264, `CaughtUp` 8 |
+| `drawn-6` | 33% | `Repaired` 121,972, `Spared` 48, `CaughtUp` 27, `Prompt` 48. Lost with no fault: 508,927 |
+| `drawn-7` | 27% | `Repaired` 1,761,076, `Spared` 24, `CaughtUp` 21. Lost with no fault: 2,390,589 |
+| `drawn-8` | 50% | `Repaired` 3,589,330, `Spared` 25. Lost with no fault: 4,364,688 |
+| `slow` | 19% | Kept |
+| `slow`, with a key | 8% | Kept |
+| `state` | 45% | `Undisturbed` 1,127, `Heals` 107 |
+| `state`, with a key | 54% | `Undisturbed` 2,110 |
+| `tight-crowd` | 35% | `NoHistory` 6, `Repaired` 7,141, `Undisturbed` 234 |
+| `tight-crowd`, with a key | 22% | `SilenceTrue` 81 |
+| `unicast` | 29% | `Repaired` 91,083, `Undisturbed` 6,260 |
+| `unicast`, with a key | 28% | `SilenceTrue` 1, `Repaired` 23,156, `Undisturbed` 5,119, `BehindTold` 4 |
+
+### c8b4d2e, seed 9291083
+
+26 runs: 5 kept, 0 not proven.
+
+| Run | Excused | Result |
+|---|---|---|
+| `catch-up` | 36% | `NoHistory` 1, `Undisturbed` 456 |
+| `catch-up`, with a key | 24% | `Undisturbed` 639 |
+| `crowd` | 53% | `NoSilentGap` 189, `NoHistory` 1,221, `SilenceTrue` 8, `Repaired` 40,882, `NoStall` 145, `NeverWaits` 1, `Undisturbed` 4,814, `BehindTold` 1 |
+| `crowd`, with a key | 46% | `NoSilentGap` 133, `ExactNotice` 5, `NoHistory` 145, `SilenceTrue` 6, `Repaired` 34,576, `Undisturbed` 3,125, `Ended` 3, `BehindTold` 1 |
+| `medley` | 25% | `Repaired` 507,189, `NeverWaits` 1, `Undisturbed` 327,111 |
+| `medley`, with a key | 50% | `NoHistory` 937, `SilenceTrue` 17, `Repaired` 1,329,584, `NeverWaits` 1, `Undisturbed` 753,078 |
+| `uplink` | 24% | Kept |
+| `tight` | 30% | Kept |
+| `roomy` | 47% | Kept |
+| `stop` | 53% | `Repaired` 1,432,071, `Spared` 48, `CaughtUp` 26. Lost with no fault: 2,986,594 |
+| `drawn-1` | 64% | `Repaired` 390, `Spared` 47, `Prompt` 47. Lost with no fault: 121,918 |
+| `drawn-2` | 61% | `Repaired` 180,633, `Spared` 30. Lost with no fault: 189,431 |
+| `drawn-3` | 53% | `Repaired` 119,411, `Spared` 13, `CaughtUp` 37, `Prompt` 24. Lost with no fault: 7,921 |
+| `drawn-4` | 46% | `Repaired` 1,095,811 |
+| `drawn-5` | 63% | `Repaired` 128,189, `NeverWaits` 1 |
+| `drawn-6` | 56% | `Prompt` 48 |
+| `drawn-7` | 50% | `Repaired` 7,957, `Spared` 48, `CaughtUp` 40, `Prompt` 48. Lost with no fault: 125,170 |
+| `drawn-8` | 38% | `Repaired` 77,651, `Spared` 1. Lost with no fault: 99,635 |
+| `slow` | 8% | Kept |
+| `slow`, with a key | 3% | Kept |
+| `state` | 45% | `Undisturbed` 12,403, `Heals` 226 |
+| `state`, with a key | 34% | `Heals` 66 |
+| `tight-crowd` | 2% | `NoHistory` 86, `SilenceTrue` 27, `Undisturbed` 26 |
+| `tight-crowd`, with a key | 34% | `NoHistory` 57, `SilenceTrue` 35, `Repaired` 35,670 |
+| `unicast` | 4% | `Undisturbed` 685 |
+| `unicast`, with a key | 26% | `Repaired` 4,885, `Undisturbed` 2,550 |
+
+### 689b88d, seed 9291083, all but the narrow cases
+
+14 runs: 7 kept, 0 not proven.
+
+| Run | Excused | Result |
+|---|---|---|
+| `catch-up` | 2% | Kept |
+| `catch-up`, with a key | 2% | Kept |
+| `crowd` | 2% | Kept |
+| `crowd`, with a key | 2% | `NoHistory` 1 |
+| `medley` | 1% | Kept |
+| `medley`, with a key | 12% | Kept |
+| `slow` | 1% | Kept |
+| `slow`, with a key | 1% | Kept |
+| `state` | 2% | `Heals` 3 |
+| `state`, with a key | 8% | `SyncedTrue` 1 |
+| `tight-crowd` | 5% | `NoHistory` 66, `SilenceTrue` 37 |
+| `tight-crowd`, with a key | 6% | `NoHistory` 6, `SilenceTrue` 62, `Repaired` 7,151, `Undisturbed` 4 |
+| `unicast` | 7% | `SilenceTrue` 4, `Repaired` 2,145, `NoStall` 50,272, `Undisturbed` 3,368, `BehindTold` 44, `DeafTrue` 2, `DetourTold` 1 |
+| `unicast`, with a key | 1% | `SilenceTrue` 1, `Repaired` 3,855, `NoStall` 4,586, `Undisturbed` 4,637, `BehindTold` 9, `DetourTold` 1 |
+
+### 730de3b, seed 9291083, the narrow cases
+
+12 runs: 4 kept, 0 not proven.
+
+| Run | Excused | Result |
+|---|---|---|
+| `uplink` | 47% | Kept |
+| `tight` | 40% | Kept |
+| `roomy` | 41% | Kept |
+| `stop` | 56% | `Repaired` 19,193, `Spared` 48, `CaughtUp` 8. Lost with no fault: 98,216 |
+| `drawn-1` | 36% | `Prompt` 47 |
+| `drawn-2` | 42% | `Repaired` 24,930, `Spared` 21, `CaughtUp` 3. Lost with no fault: 104,757 |
+| `drawn-3` | 45% | `CaughtUp` 21, `Prompt` 2 |
+| `drawn-4` | 52% | `Repaired` 187,263, `CaughtUp` 6 |
+| `drawn-5` | 35% | Kept |
+| `drawn-6` | 25% | `Prompt` 31 |
+| `drawn-7` | 15% | `Prompt` 42 |
+| `drawn-8` | 3% | `Repaired` 56,199, `Spared` 1. Lost with no fault: 70,958 |
+
+### f624a48, seed 9291083, the first runs of two new scenes
+
+2 runs: 1 kept, 0 not proven.
+
+| Run | Excused | Result |
+|---|---|---|
+| `state` | 65% | Kept |
+| `unicast` | 58% | `SilenceTrue` 1, `Repaired` 306, `NoStall` 2,147, `Undisturbed` 2,907, `BehindTold` 39, `DeafTrue` 2 |
+
+## With the earlier recovery
 
 One at a time on 12 cores, while the other 20 were busy. From c16dce5 to d8b1a82, builds shared those 12 at times. The numbers after a rule count its breaches, which are mostly single messages at single desks.
 
