@@ -21,7 +21,7 @@ and we quote how many of its worlds lose what could have been saved. We develope
 | One packet that came 2 s late set the wait for lanes at 4 s | | An overtaken packet says nothing of the queue. This was 24 of 31 failures in part of a small swarm |
 | A desk without multicast missed a publisher's successor, and nothing said so | Promise 2 | It knocks wherever it has known a publisher to be. The audit found this |
 
-Together they took narrow from 39 to 10.
+Together they took narrow from 39 to 10, and the last change, below, to 18. The count moves by about five with any change at all. On 300 fresh seeds (from 70000), 17 lose and 122 are stable.
 
 The eighth and ninth rows hid behind a test that passed. `desks_behind_a_nearly_full_link_get_over_a_stall` has one seed. On 16 others, 8 lost
 messages. The eighth mend left 4, the ninth alone left 7, and both left none. **Run a scene on other seeds before believing it.**
@@ -36,10 +36,22 @@ messages. The eighth mend left 4, the ninth alone left 7, and both left none. **
 - **Stopping the first window at the first sign of a queue,** and **capping the floor at twice what arrives.** Neither changed anything that we could measure.
 - **Waiting three times as long before leaving.** It saved none of the five large worlds that we tried.
 
+## How far to merge shadows
+
+A shared link carries every shadow, and wants them merged. A desk's own port carries only those that it joins, and does not. At full size, on one seed:
+
+| Thin shadows are merged | `gigabit`: backlog paid, millions of messages a second | Narrow |
+|---|---|---|
+| In order, up to 250 kB/s | 1 to 2 | 10 (21 of the fresh 300) |
+| In order, up to 83 kB/s | 6.4 | 14, and two tests lost messages |
+| **By likeness of listeners, up to 250 kB/s** | 4.7 | 18 (17 of the fresh 300) |
+
+None brings `gigabit` back to the 4.7 s that it took with no merging and the older leases. **It now takes 7.7 s.**
+
 ## Wrong guesses
 
-- That `gigabit` had slowed because thin shadows merge. With no merging it was slower still, and a smaller copy of it never caught up. The lease was a saw with steep teeth, which spent
-  half its time at 70% of the port. It now stays longest just below its last cut, which gained 3 to 7% on two seeds of three and lost 7% on the other.
+- That a smaller copy of `gigabit`, with one rack cut off, would do for the real one. It caught up in 4.4 s, and was *slower* without merging. It did show that the lease spent
+  half its time at 70% of the port. A lease now stays longest just below its last cut, which gained 3 and 7% on two seeds and lost 7% on a third.
 - That the audit's narrow cases were unfair to start their feed while desks were joining. An independent look showed freezes of 2 s for debts of 50 ms, with the link idle.
 
 ## What is still wrong
@@ -48,6 +60,8 @@ messages. The eighth mend left 4, the ninth alone left 7, and both left none. **
   to hold, it leaves the lanes, needs a second copy of the feed, and never gains. The large worlds 503 and 515 are like this within half a second of their start. The cure
   is probably for such a crowd to give up its backlog, with notices, or for everyone to wait for it. Both bend a promise, and we have built neither.
 - **A hopeless crowd drags along a healthy desk** that has left the lanes behind the same link: the audit's `drawn-8`.
+- **Shadows flood a switch whose table is full,** and that now hurts. When half the desks start and fetch their state, the supervisors who did not have a p99.9 of 0.85 s, where it was 1.5 ms. We suspect
+  this cause there, and have seen it in `cheap-network`.
 - **Block time falls until the link overflows.** About 75 narrow worlds are not back to normal in time, mostly for this.
 - **A notice can be late** by up to 0.2 s when heartbeats wait in a queue of a second (narrow 2066 and 2171, in some builds).
 - **A crowd of a thousand can take a publisher's core with fetches** (large world 506).

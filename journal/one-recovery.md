@@ -25,14 +25,26 @@ So we wrote down five invariants first (they head `tuning.rs`), and kept only wh
 We began with one request for both jobs, on paper. We kept two. A NAK names packets of a lane and can be answered by parity
 within a millisecond; a fetch names messages and always works. The echo is what they share.
 
-## Choices that we did not measure both ways
+## Three choices, measured both ways
 
-Three trade-offs deserved two builds each, and got one. They are open.
+The other sides are in d8b74b4, and were taken out in 01b2f8b. Each figure is one run at full size, on seed 77, of a workload cut down to its first few seconds.
 
-- **Shadows, not a reserved pool of groups.** Shadows filter as well as lanes do. Their price showed on `cheap-network`: the
-  supervisors' rack has no free entries, so there every shadow floods a link that is already full.
-- **Stay on the lanes while the hold lasts.** A desk with a large debt leaves at once, and one with a small debt stays.
-- **Block time may reach 64 ms.** A healthy minority then waits up to 16 ms for a fuller packet.
+| | Chosen | The other side |
+|---|---|---|
+| | **A shadow for each branch,** thin ones merged | **A pool of six for each publisher** |
+| `half-away`, until current | 2.70 s | 3.95 s |
+| `core-blink` | 0.51 s | 0.57 s |
+| `all-pause` | 1.31 s | **0.78 s** |
+| | **Stay on the lanes while the hold lasts** | **Leave with a debt of 0.1 s** |
+| `half-away` | 2.70 s | 2.63 s |
+| `core-blink` | 0.51 s | 1.42 s |
+| `all-pause` | 1.31 s | 1.47 s |
+| | **Block time up to 64 ms** | **Up to 2 ms** |
+| `double`, worst p99.9 and freeze | 5.3 and 65 ms | 79 and 762 ms |
+| `peak --packet-cost 2` | 9.9 and 153 ms | 1,000 and 1,291 ms |
+
+The last two are clear. The first is not. A pool needs few switch entries, but brings each desk more that it does not want, and `gigabit`'s ports have no room for that.
+Our pool was made by merging shadows, so it did not charge the lanes for its groups. With `cheap-network`, where the supervisors' switch has no free entries, it fell behind more slowly, but still did.
 
 ## What failed on the way
 
@@ -75,7 +87,9 @@ the pace. Numbering the fetches lost 1.
 - **That the simulator's narrow links were hard enough.** The audit's, on real processes, broke the first version in twelve
   cases of twelve. One of them is now on the fake clock, in `tests/scenarios/narrow.rs`.
 
-## What is still wrong
+## What was still wrong at 44fa071
+
+[The next entry](behind-one-link.md) takes these up.
 
 - **It can still collapse behind a narrow link.** Of 200 seeds of `lineside-lab swarm --narrow --from 2000`, 120 fail a test of stability, and 39 of those lose
   messages that could have been saved. (At `round-1`, 156 of 200 failed.) Two causes are known. On a link that is always narrow, block time falls until the link
