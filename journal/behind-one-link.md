@@ -63,5 +63,8 @@ None brings `gigabit` back to the 4.7 s that it took with no merging and the old
 - **Shadows flood a switch whose table is full,** and that now hurts. When half the desks start and fetch their state, the supervisors who did not have a p99.9 of 0.85 s, where it was 1.5 ms. We suspect
   this cause there, and have seen it in `cheap-network`.
 - **Block time falls until the link overflows.** About 75 narrow worlds are not back to normal in time, mostly for this.
-- **A notice can be late** by up to 0.2 s when heartbeats wait in a queue of a second (narrow 2066 and 2171, in some builds).
+- **A notice can be late** by up to 0.2 s when heartbeats wait in a queue of a second (narrow 2066 and 2171, in some builds). Large world 6025838000007 had six late notices too.
+- **Small seeds that lose a few messages:** 6025838078495, 6025838428344, 6025838514449, 6025838590056, 6025838774382 and 6025838951810, and with state 1006025838080858 and 1006025838091502.
+  None has been traced. Earlier ones that still failed at c8b4d2e are 8800012665, 8800528224, 9900083122 and 9900139009.
+- **It is larger again.** `tuning.rs` has 54 constants, and the protocol crate 17,200 lines, with unicast, routers and state.
 - **A crowd of a thousand can take a publisher's core with fetches** (large world 506).
