@@ -215,3 +215,5 @@ The requirement exempts no desk for being new, a restart is a join, and the judg
 | 1.5x | 1.5 s | 4.5 s |
 
 For part of that time the publisher sent catch-up into a third of the spare room, or less.
+
+The longer lease in `a_small_hole_does_not_wait_behind_history_on_the_same_lease` (689b88d) was read by somebody else. It keeps the history waiting for longer, and so is the stricter.
