@@ -63,9 +63,10 @@ impl Peers {
             }
         }
         let empty = || self.former.iter().filter(|(_, (known_at, _))| *known_at < now);
-        if empty().count() > MAX_FORMER {
-            let oldest = empty().min_by_key(|(_, (known_at, _))| *known_at).map(|(address, _)| *address);
-            self.former.retain(|address, _| Some(*address) != oldest);
+        if empty().count() > MAX_FORMER
+            && let Some((&oldest, _)) = empty().min_by_key(|(_, (known_at, _))| *known_at)
+        {
+            self.former.remove(&oldest);
         }
         self.due.clear();
         self.reviewed_at = now;

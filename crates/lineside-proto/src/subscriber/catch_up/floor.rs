@@ -1,6 +1,6 @@
 //! The least that congestion may cut a lease to: what would pay the debt before the window takes it.
 //!
-//! A floor never holds against a queue that goes on overflowing, so it cannot keep a link in collapse.
+//! A floor holds against a queue that overflows only for a while, and is then tried ever more rarely.
 
 use super::congestion::{Congestion, Signal};
 use super::debt::Debt;

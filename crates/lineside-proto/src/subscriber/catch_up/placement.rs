@@ -82,9 +82,9 @@ impl Placement {
     /// A queue that stands though the desk asks for nothing is filled by lanes that it does not hear.
     pub fn watch_drain(&mut self, now: Instant, queue: Option<Duration>) {
         let (Some((looks, longest)), Some(queue)) = (self.draining, queue) else { return };
-        let is_draining = queue < STANDING_QUEUE || queue + STEP < longest;
-        self.draining = (!is_draining && looks < 2).then_some((looks + 1, longest.max(queue)));
-        if !is_draining && self.draining.is_none() {
+        let has_drained = queue < STANDING_QUEUE || queue + STEP < longest;
+        self.draining = (!has_drained && looks < 2).then_some((looks + 1, longest.max(queue)));
+        if !has_drained && self.draining.is_none() {
             self.no_cure_at = Some(now);
         }
     }
@@ -118,9 +118,10 @@ impl Placement {
             has_struck(*HOLDOFF.end() / 4) && debt_bytes > std::mem::replace(&mut self.earlier_debt, debt_bytes) * 1.1;
         let is_worth_trying = (is_current && congestion.cuts() <= 1) || (can_hold && lane_cost == LaneCost::Least);
         let wait = self.returning.wait();
-        let is_alone = self.place == Place::Overloaded && evidence.others_have_backlogs && lane_cost != LaneCost::Least;
+        let must_await_others =
+            self.place == Place::Overloaded && evidence.others_have_backlogs && lane_cost != LaneCost::Least;
         let is_time = is_worth_trying
-            && has_struck(if is_alone { *HOLDOFF.end() } else { wait })
+            && has_struck(if must_await_others { *HOLDOFF.end() } else { wait })
             && self.returning.try_again(now + wait / 2);
         if is_time || (can_hold && is_losing_ground && !is_current) { Place::OnLanes } else { self.place }
     }
@@ -137,8 +138,8 @@ impl Placement {
             LaneCost::Least | LaneCost::Falling => false,
             LaneCost::Dear => {
                 let is_on_trial = self.has_moved_within(now, TRIAL) && self.returning.wait() > *HOLDOFF.start();
-                let is_flooding = congestion.is_growing() && congestion.queue() > LONG_QUEUE;
-                let enough = if is_on_trial || is_flooding {
+                let is_piling_up = congestion.is_growing() && congestion.queue() > LONG_QUEUE;
+                let enough = if is_on_trial || is_piling_up {
                     3
                 } else if signal == Signal::Lossy {
                     FRUITLESS_CUTS
