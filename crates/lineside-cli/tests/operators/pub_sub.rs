@@ -47,8 +47,10 @@ fn ctrl_c_closes_the_stream_and_is_no_loss() {
     let mut publisher = publishing(&host, "pub a.b --name feed --set close_linger=3s", "whole\nhalf a li");
     let mut subscriber = host.spawn(&mut lineside("sub > --json --rewind 60s --timeout 60s")).unwrap();
     let mut events = follow(&mut subscriber).filter(|it| it["event"] != "silent" && it["event"] != "back");
-    assert_eq!(events.next().unwrap()["event"], "new_epoch");
-    assert_eq!(events.next().unwrap()["payload"], "whole");
+    let event = events.next().unwrap();
+    assert_eq!(event["event"], "new_epoch", "{event}");
+    let event = events.next().unwrap();
+    assert_eq!(event["payload"], "whole", "{event}");
     interrupt(&host, &publisher);
     assert_eq!(events.next().unwrap()["event"], "closed");
     interrupt(&host, &subscriber);
