@@ -1,0 +1,9 @@
+# Tests that changed as bugs were mended
+
+Each row is an existing test, judge or workload whose expectation changed. *Checked* is the verdict of someone who did not write the change.
+
+| Test | What changed | Why | Checked |
+|---|---|---|---|
+| `ctrl_c_closes_the_stream_and_is_no_loss`, `with_sources_named_the_switch_sends_…`, `ls_shows_publishers_and_topics_…` | They pass over the notices that come and go | On a starved machine those notices are true, and came where the test took the next event for another | |
+| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The same | The same. The bus was also late, which now has a test on the fake clock | |
+| `a_subscriber_that_its_switch_has_forgotten_joins_again` | It asks the switch whether the desk has joined again, and no longer waits for `Silent` | The cure can come before `Silent` is due | |
