@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use lineside_proto::Purpose;
+use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, ms};
@@ -51,5 +52,22 @@ fn a_routed_publisher_that_is_busy_or_closes_does_not_wait_for_its_lanes() {
         bus.run(ms(100));
         assert!(!bus.publisher(feed).0.is_starting_quietly());
         bus.assert_got_all(desk, feed, "a");
+    }
+}
+
+#[test]
+fn one_lost_heartbeat_does_not_put_a_new_publishers_topic_behind() {
+    for ttl in [1, 2] {
+        let mut bus = Bus::new();
+        bus.settings.ttl = ttl;
+        let (desk, feed) = (bus.start_subscriber(">"), bus.start_publisher("feed"));
+        bus.declare(feed, "a", &["a"]);
+        bus.keep_publishing(feed, "a", 10, ms(5));
+        bus.run(ms(400));
+        let mut is_first = true;
+        bus.net.lose(move |it| matches!(it.body(), Body::Heartbeat(_)) && std::mem::take(&mut is_first));
+        bus.run(ms(1000));
+        let (signs, latest) = (&bus.screen(desk).signs, bus.worst_latency(desk));
+        assert!(signs.is_empty(), "with a ttl of {ttl}: {signs:?}, and a message took {latest:?}");
     }
 }
