@@ -137,6 +137,7 @@ fn as_json(reading: &Reading) -> String {
     let counters: Map<_, _> = reading.values.iter().map(|it| (it.name.clone(), it.value.into())).collect();
     let line = json!({
         "pid": reading.pid,
+        "uid": reading.uid,
         "role": role(reading),
         "name": name(reading),
         "bus": reading.bus,
@@ -151,7 +152,8 @@ fn as_metrics(readings: &[Reading]) -> Metrics {
     let mut metrics = Metrics::default();
     for reading in readings {
         let (role, name, address) = (role(reading), name(reading), reading.address.to_string());
-        let labels = [("bus", reading.bus.as_str()), ("name", &name), ("address", &address)];
+        let uid = reading.uid.to_string();
+        let labels = [("bus", reading.bus.as_str()), ("name", &name), ("address", &address), ("uid", &uid)];
         let help = "Time since the process last wrote its counters.";
         metrics.add(&format!("{role}_idle_seconds"), help, true, &labels, reading.age.as_secs_f64());
         for it in &reading.values {

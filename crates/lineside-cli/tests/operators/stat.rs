@@ -1,8 +1,8 @@
 //! `lineside stat`
 
-use lineside_testnet::{Direction, Link, Namespace, Network, Process};
+use lineside_testnet::{Direction, Link, Namespace, Network, Process, mortal};
 
-use crate::shell::{counter, eventually, feed, listening, reading, run, start};
+use crate::shell::{LINESIDE, counter, eventually, feed, listening, reading, run, start};
 
 #[test]
 fn a_stopped_process_can_be_read_and_is_called_stalled() {
@@ -19,9 +19,21 @@ fn a_stopped_process_can_be_read_and_is_called_stalled() {
     let (_, metrics) = run(&host, &format!("stat --prometheus {}", publisher.id()));
     let sample = metrics.lines().find(|line| line.starts_with("lineside_publisher_messages_published_total{")).unwrap();
     assert!(sample.contains(r#"name="stopped-feed""#) && sample.ends_with(" 3"), "{sample}");
+    assert!(sample.contains(",uid=\""), "{sample}");
 
     publisher.crash().unwrap();
     assert_eq!(run(&host, &format!("stat {}", publisher.id())).0, 1);
+}
+
+/// Any user can give a file a page's name, or swap a page for it between a look and an opening. To open this one is to wait for ever.
+#[test]
+fn a_file_that_poses_as_a_page_is_not_opened() {
+    let script = format!(
+        "mount -t tmpfs none /mnt; name='/mnt/memfd:lineside-counters-1 (deleted)'; mkfifo \"$name\"
+         exec 4<>\"$name\" 3<\"$name\" 4>&-; umount -l /mnt; readlink /proc/$$/fd/3; timeout 30 {LINESIDE} stat $$ || echo $?"
+    );
+    let output = mortal("unshare").args(["--mount", "sh", "-ec", &script]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "/memfd:lineside-counters-1 (deleted)\n1\n");
 }
 
 /// A desk that starts far behind leaves the lanes to pull. Meanwhile it can neither miss their packets nor overflow.

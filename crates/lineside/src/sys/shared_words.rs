@@ -24,11 +24,14 @@ impl SharedWords {
     }
 
     /// Copies the words of another process's file, each one whole.
-    pub(crate) fn copy(file: File) -> io::Result<Vec<u64>> {
+    pub(crate) fn copy(file: File, max_bytes: usize) -> io::Result<Vec<u64>> {
         if !SealFlag::from_bits_retain(fcntl(&file, FcntlArg::F_GET_SEALS)?).contains(SealFlag::F_SEAL_SHRINK) {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let theirs = Self { mapping: MmapOptions::new().map_raw_read_only(&file)?, _file: file };
+        if theirs.mapping.len() > max_bytes {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
         // A relaxed load is the one atomic operation that read-only memory allows.
         Ok(theirs.words().iter().map(|word| word.load(std::sync::atomic::Ordering::Relaxed)).collect())
     }
