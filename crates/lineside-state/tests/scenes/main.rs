@@ -2,6 +2,8 @@
 
 mod bus;
 mod chaos;
+mod forged_names;
+mod recordings;
 mod screen;
 
 use lineside_proto::Error;

@@ -1,0 +1,79 @@
+//! Genuine heartbeats of dead publishers, played to a desk that never heard them. No key is needed for that, and the
+//! envelope lets each through once.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use lineside_proto::wire::{Body, Packet};
+use lineside_proto::{Destination, Instant, Publisher, Settings, Subscriber};
+use lineside_state::{Change, Keeper, Pace, Watches};
+
+const FEED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 4000);
+const DESK: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 2), 5000);
+const GONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 3), 4000);
+const TICK: Duration = Duration::from_millis(1);
+
+fn signal_box(name: &str, topic: &str, life: u8, now: Instant) -> (Publisher, Keeper) {
+    let mut publisher = Publisher::new(Settings::default(), name, [life; 32], now).unwrap();
+    let (mut keeper, mut payload) = (Keeper::new(1 << 20, Settings::default().window), Vec::new());
+    let id = keeper.declare(now, &mut publisher, topic).unwrap();
+    Change { key: "N17", value: Some(b"danger") }.write(&mut payload);
+    keeper.change((now, now), &mut publisher, id, &payload).unwrap();
+    publisher.mark_complete();
+    (publisher, keeper)
+}
+
+/// Five seconds of one life, of a publisher that has nothing to do with the watch.
+fn heartbeats_of(life: u8) -> Vec<Vec<u8>> {
+    let (mut now, mut tape, buffer) = (Instant::default(), Vec::new(), &mut [0; 1472]);
+    let (mut publisher, _) = signal_box("canteen", "menu", life, now);
+    for _ in 0..5000 {
+        now += TICK;
+        while let Some(sent) = publisher.poll_transmit(now, buffer) {
+            let is_beat = matches!(Packet::parse(&buffer[..sent.len]).unwrap().body, Body::Heartbeat(_));
+            tape.extend(is_beat.then(|| buffer[..sent.len].to_vec()));
+        }
+    }
+    tape
+}
+
+/// How long a new desk takes to be complete, if it is within a minute. It is played five heartbeats a second.
+fn time_to_sync(tapes: &[Vec<Vec<u8>>]) -> Option<usize> {
+    let (mut now, buffer) = (Instant::from_nanos(1 << 40), &mut [0; 1472]);
+    let (mut feed, mut keeper) = signal_box("box", "signal.north", 9, now);
+    let (mut desk, mut watches) =
+        (Subscriber::new(Settings::default(), [1; 32], now).unwrap(), Watches::new(Pace::Every));
+    let watch = watches.watch(now, &mut desk, "signal.>", &["box"]).unwrap();
+    (0..60_000).find(|millis| {
+        now += TICK;
+        if !tapes.is_empty() && millis % 200 == 0 {
+            desk.handle_datagram(now, GONE, &tapes[millis / 200 % tapes.len()][millis / 200 / tapes.len()]);
+        }
+        keeper.tend(now, &mut feed);
+        while let Some(sent) = feed.poll_transmit(now, buffer) {
+            desk.handle_datagram(now, FEED, &buffer[..sent.len]);
+        }
+        desk.note_drained(now);
+        while let Some(sent) = desk.poll_transmit(now, buffer) {
+            if sent.to == Destination::Peer(FEED) {
+                feed.handle_datagram(now, DESK, &buffer[..sent.len]);
+            }
+        }
+        while desk.poll_membership().is_some() {}
+        let events = desk.events(now).map(|event| watches.handle_event(now, event)).count();
+        desk.consume_events(events);
+        watches.tend(now, &mut desk);
+        watches.consume_updates(watches.updates().len());
+        watches.status(now, &desk, watch).unwrap().is_complete
+    })
+}
+
+#[test]
+fn recorded_heartbeats_do_not_keep_a_watch_from_being_complete() {
+    let (in_peace, played) = (time_to_sync(&[]), time_to_sync(&[1, 2, 3].map(heartbeats_of)));
+    assert!(in_peace.is_some_and(|millis| millis < 250), "{in_peace:?}");
+    assert!(
+        played.is_some_and(|millis| millis < 2000),
+        "complete after {played:?} ms, and in peace after {in_peace:?}"
+    );
+}
