@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use tiny_http::{Header, Method, Request, Response, Server};
 
 use crate::stage::Stage;
@@ -31,6 +31,9 @@ pub fn serve(stage: &mut Stage, port: u16, timeout: Duration) -> Result<()> {
 
 /// A media type and a body.
 fn answer(stage: &mut Stage, request: &Request) -> Result<(&'static str, String)> {
+    // Another site can point its own name at this address, and the browser then takes our pages for that site's.
+    let host = request.headers().iter().find(|header| header.field.equiv("Host")).map(|header| header.value.as_str());
+    ensure!(matches!(host.and_then(|it| it.split(':').next()), Some("127.0.0.1" | "localhost")), "ask for 127.0.0.1");
     // Another site's page cannot add a header without leave, and so cannot press the buttons.
     let is_ours = request.headers().iter().any(|header| header.field.equiv("Lineside-Screen"));
     Ok(match (request.method(), request.url()) {

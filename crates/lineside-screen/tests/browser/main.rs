@@ -4,7 +4,8 @@
 
 mod chromium;
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Stdio;
 
@@ -87,4 +88,18 @@ fn the_screen_is_whole_when_opened_in_mid_run_greys_what_is_stale_and_heals() {
 
     program.crash().unwrap();
     see(page, "grey grey grey", "The desk does not answer");
+}
+
+#[test]
+fn a_site_that_points_its_own_name_at_this_host_cannot_press_the_buttons() {
+    let host = Namespace::new().unwrap();
+    let mut program = host.spawn(mortal(env!("CARGO_BIN_EXE_lineside-screen")).stdout(Stdio::piped())).unwrap();
+    let greeting = BufReader::new(program.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let address = greeting.split('/').nth(2).unwrap();
+    for (name, code) in [("evil.example:7447", " 400 "), (address, " 200 ")] {
+        let mut line = host.run(|| TcpStream::connect(address)).unwrap();
+        write!(line, "POST /cut HTTP/1.1\r\nHost: {name}\r\nLineside-Screen: 1\r\n\r\n").unwrap();
+        let status = BufReader::new(line).lines().next().unwrap().unwrap();
+        assert!(status.contains(code), "{name}: {status}");
+    }
 }
