@@ -10,6 +10,7 @@ mod economy;
 mod epochs;
 mod fetching;
 mod floods;
+mod forged_sources;
 mod freshness;
 mod harness;
 mod herds;
