@@ -107,9 +107,13 @@ impl Header {
         Nonce::assume_unique_for_key(nonce)
     }
 
+    pub fn is_unicast(&self) -> bool {
+        self.channel >= THROUGH_NAT
+    }
+
     /// The route that the sender must have named, if this datagram was meant for the process at `here`.
     pub fn route(&self, here: SocketAddrV4) -> Route {
-        if self.channel >= THROUGH_NAT { Route::Peer(here) } else { Route::Group(self.channel) }
+        if self.is_unicast() { Route::Peer(here) } else { Route::Group(self.channel) }
     }
 }
 

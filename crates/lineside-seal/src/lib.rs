@@ -32,4 +32,13 @@ pub use sealer::Sealer;
 /// Fills `bytes` from the kernel each time. A generator in this process would be copied by a fork or a snapshot.
 fn fill_random(bytes: &mut [u8]) {
     getrandom::fill(bytes).expect("the operating system has a source of randomness");
+    #[cfg(test)]
+    if tests::IS_KERNEL_CLONED.get() {
+        bytes.fill(7);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    thread_local!(pub static IS_KERNEL_CLONED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
 }

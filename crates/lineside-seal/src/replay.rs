@@ -1,8 +1,37 @@
-//! Which counters of one channel have been seen: the sliding bitmap of RFC 6479.
+//! Which counters of one channel have been seen. One that 960 others have overtaken may be refused, and so repaired like
+//! any other loss.
+
+use std::collections::VecDeque;
 
 const WORDS: u32 = 16;
+const REMEMBERED: usize = 960;
 
-/// Remembers at least the last 960 counters. Anything older is refused, and so repaired like any other loss.
+/// For unicast, whose sender counts what it sends to everyone: the distance between two counters says nothing of how
+/// many came here between them. So this keeps the counters themselves.
+#[derive(Clone, Default)]
+pub(crate) struct SparseWindow {
+    /// The highest that has been forgotten. Counters begin at 1.
+    floor: u32,
+    /// Ascending.
+    seen: VecDeque<u32>,
+}
+
+impl SparseWindow {
+    /// Notes `counter`, and says whether it is new.
+    pub fn admit(&mut self, counter: u32) -> bool {
+        let is_newest = self.seen.back().is_none_or(|&newest| newest < counter);
+        match if is_newest { Err(self.seen.len()) } else { self.seen.binary_search(&counter) } {
+            Err(index) if counter > self.floor => self.seen.insert(index, counter),
+            _ => return false,
+        }
+        if self.seen.len() > REMEMBERED {
+            self.floor = self.seen.pop_front().unwrap_or(self.floor);
+        }
+        true
+    }
+}
+
+/// For a group, of which a member gets every datagram: the sliding bitmap of RFC 6479.
 #[derive(Default)]
 pub(crate) struct ReplayWindow {
     newest_word: u32,

@@ -1,6 +1,7 @@
 //! The sending side, whose one duty is never to use a nonce twice under one key.
 
 use std::net::SocketAddrV4;
+use std::time::UNIX_EPOCH;
 
 use aws_lc_rs::aead::LessSafeKey;
 use rustc_hash::FxHashMap;
@@ -16,7 +17,7 @@ const DATAGRAMS_PER_CIPHER: u32 = 1 << 28;
 /// Each sealer draws a random id and derives its own AES key from that and its address, so restarts and copied
 /// disks share no key and nothing needs saving. Counters then make nonces unique, resends and parity included,
 /// since each is sealed anew. A snapshot of a *running* machine would copy key and counters alike, so every nonce
-/// also has 48 bits fresh from the kernel, which reseeds when the hypervisor tells it that it was cloned.
+/// also has 48 bits of the time, mixed with as many fresh from the kernel, which reseeds if it is told that it was cloned.
 pub struct Sealer {
     key: Key,
     sender: Sender,
@@ -56,13 +57,8 @@ impl Sealer {
         self.datagrams_left -= 1;
         let counter = self.counters.entry(route.channel(self.sender.address)).or_default();
         *counter += 1;
-        let mut header = Header {
-            sender: self.sender,
-            channel: route.channel(self.sender.address),
-            counter: *counter,
-            random: [0; 6],
-        };
-        crate::fill_random(&mut header.random);
+        let channel = route.channel(self.sender.address);
+        let header = Header { sender: self.sender, channel, counter: *counter, random: unrepeatable() };
 
         buffer.copy_within(..len, HEADER_BYTES);
         let (front, rest) = buffer[..len + OVERHEAD_BYTES].split_at_mut(HEADER_BYTES);
@@ -79,6 +75,14 @@ impl Sealer {
         let cipher = key.cipher_for(&sender);
         Self { key, sender, cipher, counters: FxHashMap::default(), datagrams_left: DATAGRAMS_PER_CIPHER }
     }
+}
+
+/// Bits that two copies of a running machine share only if neither kernel has reseeded, and their clocks agree to the nanosecond.
+fn unrepeatable() -> [u8; 6] {
+    let mut random = [0; 6];
+    crate::fill_random(&mut random);
+    let time = UNIX_EPOCH.elapsed().unwrap_or_else(|before| before.duration()).as_nanos().to_le_bytes();
+    std::array::from_fn(|index| random[index] ^ time[index])
 }
 
 #[cfg(test)]
@@ -116,6 +120,17 @@ mod tests {
             let [a, b] = [&mut original, &mut clone].map(|sealer| sealed(sealer, Route::Group(1)));
             assert_ne!(a[..HEADER_BYTES], b[..HEADER_BYTES]);
         }
+    }
+
+    #[test]
+    fn so_does_one_whose_kernel_has_not_reseeded() {
+        let mut original = Sealer::new(&Keyring::generate(), HERE);
+        let cipher = original.key.cipher_for(&original.sender);
+        let mut clone = Sealer { key: original.key.clone(), cipher, counters: original.counters.clone(), ..original };
+        crate::tests::IS_KERNEL_CLONED.set(true);
+        let first = sealed(&mut original, Route::Group(1));
+        std::thread::sleep(Duration::from_millis(20));
+        assert_ne!(first[..HEADER_BYTES], sealed(&mut clone, Route::Group(1))[..HEADER_BYTES]);
     }
 
     #[test]

@@ -1,0 +1,19 @@
+# One without the key can cut off a desk with `peers`, and what is sealed for it opens at another
+
+Status: partly fixed
+
+**How it showed.** On `Opener` and `Sealer`. A copy of each request, sent from elsewhere so as to come first, used up its counter, and the desk's own was dropped as a replay.
+
+**Cause.** Such a desk may be behind NAT, so its address is in neither its key nor what is sealed for it.
+
+**Fix.** The address where it has settled has a window of its own, and is kept for as long as the desk is heard there. That costs up to 4 KiB more for each such desk.
+
+**What is left.**
+
+- One who outruns every request from the very first is to the publisher exactly what the desk's NAT would be. To open every copy instead would let one
+  recording draw welcomes to any number of addresses, and use up those of real newcomers.
+- What is sealed for one such desk opens at another. It is genuine, and welcomes carry nonces, so the worst seen is a brief `Behind`.
+  To seal for the desk's sender id would mend it, but a recorded request played from the desk's address would then cut the desk off, which is worse. That was reasoned, not tried.
+
+**Tests.** In `lineside-seal --test replays`: `copies_that_outrun_the_requests_...`, and, expected to fail, `nor_do_copies_that_have_outrun_them_from_the_first` and
+`what_is_sealed_for_one_desk_with_peers_opens_at_no_other`.
