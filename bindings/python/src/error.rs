@@ -17,6 +17,7 @@ pub fn exception(error: Error) -> PyErr {
             Some(errno) => PyOSError::new_err((errno, message)),
             None => PyOSError::new_err(message),
         },
+        Error::CannotSend { .. } => PyOSError::new_err(message),
         _ => PyValueError::new_err(message),
     }
 }

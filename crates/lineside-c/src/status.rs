@@ -20,7 +20,7 @@ pub enum Status {
     LINESIDE_TOO_LARGE = -3,
     /// The window has reached `window_bytes`. There will be room again as old messages leave it.
     LINESIDE_WINDOW_FULL = -4,
-    /// A system call failed.
+    /// A system call failed, or a publisher cannot send: close it, and open another.
     LINESIDE_SYSTEM_ERROR = -5,
     /// A bug in the library. Release the handle.
     LINESIDE_INTERNAL_ERROR = -6,
@@ -51,7 +51,7 @@ impl From<Error> for Failure {
             Error::Protocol(ProtocolError::StateFull { .. }) => Status::LINESIDE_STATE_FULL,
             Error::Protocol(ProtocolError::BadSetting { .. }) => Status::LINESIDE_BAD_SETTING,
             Error::Protocol(_) => Status::LINESIDE_BAD_ARGUMENT,
-            Error::Io { .. } => Status::LINESIDE_SYSTEM_ERROR,
+            Error::Io { .. } | Error::CannotSend { .. } => Status::LINESIDE_SYSTEM_ERROR,
             _ => Status::LINESIDE_BAD_SETTING,
         };
         Self(status, error.to_string())

@@ -156,7 +156,7 @@ impl Restaging {
 
     fn dismiss(&mut self, epoch: Epoch) {
         self.leaving.retain(|thread| !thread.is_finished());
-        self.leaving.extend(self.actors.remove(&epoch).map(|actor| thread::spawn(|| actor.publisher.close())));
+        self.leaving.extend(self.actors.remove(&epoch).map(|actor| thread::spawn(|| drop(actor))));
     }
 }
 

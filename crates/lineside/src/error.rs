@@ -55,6 +55,12 @@ pub enum Error {
         /// The interfaces that have an IPv4 address.
         available: Vec<String>,
     },
+    /// What a publisher accepts does not leave this host. Close it, and open another, which begins a new epoch.
+    #[error("the publisher cannot send: {problem}")]
+    CannotSend {
+        /// Why not.
+        problem: String,
+    },
     /// A system call failed.
     #[error("cannot {action}: {cause}")]
     Io {

@@ -117,7 +117,7 @@ impl Known {
             }
             Err(_) if was_failing => false,
             Err(error) => {
-                tracing::warn!("cannot find the peer `{}`: {error}; will keep trying", peer.host);
+                crate::log::warn(format!("cannot find the peer `{}`: {error}; will keep trying", peer.host));
                 false
             }
         }

@@ -1,4 +1,5 @@
-//! A process may be stopped at any instruction, such as between reading one socket and the other, or in a join.
+//! A process may be stopped at any instruction, such as between reading one socket and the other, or in a join. A
+//! thread may also be stopped for good.
 
 use std::io;
 use std::net::SocketAddrV4;
@@ -8,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lineside::transport::{Datagram, Group, Multicast, Transport};
-use lineside::{Config, Event, Publisher, Seq, Subscriber};
+use lineside::{Config, Error, Event, Publisher, Seq, Subscriber};
 use lineside_testnet::{HostPlan, Namespace, Network, Plan};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -130,4 +131,62 @@ fn a_subscriber_that_is_kept_out_of_the_control_group_still_meets_a_new_publishe
     let publisher = network.host(1).run(|| Publisher::open(&config, "box").unwrap());
     publisher.publish(publisher.declare("brief").unwrap(), b"owed").unwrap();
     while !poll("got the message") {}
+}
+
+/// Sockets whose `send` panics when told to, as a logger that cannot write does.
+struct Doomed {
+    sockets: Multicast,
+    is_time: Arc<AtomicBool>,
+}
+
+impl AsFd for Doomed {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.sockets.as_fd()
+    }
+}
+
+impl Transport for Doomed {
+    fn send(&mut self, batch: &[Datagram<'_>]) {
+        assert!(!self.is_time.swap(false, Relaxed), "the thread dies here, on purpose");
+        self.sockets.send(batch);
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+        self.sockets.receive(deliver)
+    }
+
+    fn local_address(&self) -> SocketAddrV4 {
+        self.sockets.local_address()
+    }
+
+    fn join(&mut self, group: Group) -> io::Result<()> {
+        self.sockets.join(group)
+    }
+
+    fn leave(&mut self, group: Group) -> io::Result<()> {
+        self.sockets.leave(group)
+    }
+}
+
+#[test]
+fn a_publisher_whose_thread_has_died_accepts_no_more_messages() {
+    Namespace::new().unwrap().run(|| {
+        let config = Config { interface: Some("lo".into()), ..Config::default() };
+        let is_time = Arc::new(AtomicBool::new(false));
+        let doomed = Doomed { sockets: Multicast::open(&config).unwrap(), is_time: is_time.clone() };
+        let publisher = Publisher::with_transport(&config, "box", doomed).unwrap();
+        let (topic, state) = (publisher.declare("signal").unwrap(), publisher.declare_state("points").unwrap());
+        is_time.store(true, Relaxed);
+        let (started, mut accepted) = (Instant::now(), 0);
+        while publisher.publish(topic, b"danger").is_ok() {
+            accepted += 1;
+            assert!(
+                started.elapsed() < PATIENCE / 2,
+                "{accepted} messages were accepted, and no thread will send them"
+            );
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert!(matches!(publisher.put(state, "17", b"normal"), Err(Error::CannotSend { .. })));
+        assert!(matches!(publisher.close(), Err(Error::CannotSend { .. })));
+    });
 }

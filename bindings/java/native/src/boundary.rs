@@ -24,8 +24,12 @@ impl<T: Send> Handle<T> {
     }
 
     pub fn close(self) {
+        drop(self.take());
+    }
+
+    pub fn take(self) -> T {
         // SAFETY: as in `get`, and Java has forgotten the address.
-        drop(unsafe { Box::from_raw(self.0 as *mut T) });
+        *unsafe { Box::from_raw(self.0 as *mut T) }
     }
 }
 
@@ -67,6 +71,7 @@ impl<T: Default> ErrorPolicy<T, Failure> for Throw {
             Error::Protocol(ProtocolError::WindowFull { .. }) => jni_str!("org/lineside/WindowFullException"),
             Error::Protocol(ProtocolError::StateFull { .. }) => jni_str!("org/lineside/StateFullException"),
             Error::Io { .. } => jni_str!("java/io/IOException"),
+            Error::CannotSend { .. } => jni_str!("java/lang/IllegalStateException"),
             _ => jni_str!("java/lang/IllegalArgumentException"),
         };
         let _exception_is_pending = env.throw_new(class, JNIString::new(error.to_string()));

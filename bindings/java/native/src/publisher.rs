@@ -122,8 +122,5 @@ extern "system" fn counters<'a>(env: EnvUnowned<'a>, _: JClass, mut open: Handle
 
 #[unsafe(export_name = "Java_org_lineside_Native_closePublisher")]
 extern "system" fn close(env: EnvUnowned, _: JClass, open: Handle<Open>) {
-    guard(env, |_| {
-        open.close();
-        Ok(())
-    });
+    guard(env, |_| Ok(open.take().publisher.close()?));
 }

@@ -78,7 +78,7 @@ pub(super) fn run(client: &mut Client, config: &Config, feed: &Feed) -> Result<(
     }
     client.note(Fact::Closing);
     client.recorder.flush();
-    publisher.close();
+    drop(publisher);
     Ok(())
 }
 

@@ -61,7 +61,7 @@ pub(super) fn run(client: &mut Client, config: &Config, keeper: &Keeper) -> Resu
     }
     client.note(Fact::Closing);
     client.recorder.flush();
-    publisher.close();
+    drop(publisher);
     Ok(())
 }
 

@@ -61,9 +61,10 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             apply(&publisher, topic, &line?).with_context(|| format!("line {number}"))?;
         }
     } else {
-        eprintln!("# keeping {} as {name}, until Ctrl-C", arguments.topic);
+        crate::say(format_args!("# keeping {} as {name}, until Ctrl-C", arguments.topic));
         interrupt.wait();
     }
+    publisher.close()?;
     Ok(ExitCode::SUCCESS)
 }
 

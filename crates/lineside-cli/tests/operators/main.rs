@@ -3,6 +3,7 @@
 mod dissector;
 mod doctor;
 mod freshness;
+mod logs;
 mod networks;
 mod pub_sub;
 mod recordings;

@@ -12,7 +12,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use super::memberships::{Channel, Memberships};
-use crate::sys;
+use crate::{log, sys};
 
 /// With this many changes waiting, the caller waits too.
 const MAX_WAITING: usize = 4096;
@@ -105,7 +105,9 @@ impl Joiner {
                 for change in changes {
                     let failure = shared.apply(change).err();
                     if let Some(error) = failure.as_ref().filter(|_| !was_failing) {
-                        tracing::warn!("cannot change multicast groups: {error}; check the interface and open files");
+                        log::warn(format!(
+                            "cannot change multicast groups: {error}; check the interface and open files"
+                        ));
                     }
                     was_failing = failure.is_some();
                 }

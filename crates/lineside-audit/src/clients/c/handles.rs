@@ -58,7 +58,7 @@ impl Publisher {
 
     pub fn close(self) {
         // SAFETY: the handle is given up.
-        unsafe { publisher::lineside_publisher_close(Some(self.0)) }
+        unsafe { publisher::lineside_publisher_close(Some(self.0)) };
     }
 }
 
