@@ -40,6 +40,16 @@ impl Interface {
         let index = if_nametoindex(chosen.name.as_str()).doing("look up the interface")?;
         Ok(Self { name: chosen.name.clone(), index, address: chosen.address })
     }
+
+    /// Another address of this interface, if the host no longer has ours.
+    pub(super) fn new_address(&self) -> Option<Ipv4Addr> {
+        // Listing addresses can wait for a lock that the whole machine shares, and this cannot.
+        if UdpSocket::bind((self.address, 0)).and_then(|probe| probe.connect((self.address, 9))).is_ok() {
+            return None;
+        }
+        let all = candidates().ok().filter(|all| all.iter().all(|it| it.address != self.address))?;
+        all.iter().find(|it| it.name == self.name).map(|it| it.address)
+    }
 }
 
 struct Candidate {

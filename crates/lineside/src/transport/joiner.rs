@@ -27,8 +27,8 @@ pub(super) enum Change {
     Remind(Ipv4Addr, Option<Ipv4Addr>),
     /// Ask again for the groups that were refused.
     Retry,
-    /// The interface has been replaced by the one with this index.
-    MoveTo(u32),
+    /// The interface now has this index and address.
+    MoveTo(u32, Ipv4Addr),
 }
 
 pub(super) struct Joiner {
@@ -87,7 +87,7 @@ impl Joiner {
             Change::Retry if self.held() >= self.wanted.len() as u64 => return Ok(()),
             // A reminder is repeated for as long as it is needed, and must not be what fills the queue.
             Change::Remind(..) if self.shared.waiting.load(Relaxed) > MAX_WAITING as u64 / 4 => return Ok(()),
-            Change::Retry | Change::MoveTo(_) | Change::Remind(..) => {}
+            Change::Retry | Change::MoveTo(..) | Change::Remind(..) => {}
         }
         self.shared.waiting.fetch_add(1, Relaxed);
         match &self.queue {
@@ -127,7 +127,7 @@ impl Shared {
             Change::StepOut(channel) => memberships.step_out(channel),
             Change::Remind(group, source) => memberships.remind(group, source),
             Change::Retry => memberships.retry(),
-            Change::MoveTo(index) => memberships.move_to(index),
+            Change::MoveTo(index, address) => memberships.move_to(index, address),
         };
         self.held.store(memberships.held() as u64, Relaxed);
         self.failures.fetch_add(u64::from(outcome.is_err() && !matches!(change, Change::Leave(_))), Relaxed);

@@ -30,6 +30,11 @@ impl Marking {
         Self { classes: Classes { groups: config.groups, live: config.dscp, catch_up }, in_force: [0; 2] }
     }
 
+    /// The socket for peers is a new one.
+    pub(super) fn forget_peers(&mut self) {
+        self.in_force[0] = 0;
+    }
+
     /// Makes a socket ready to send this datagram, and others of its class.
     pub(super) fn apply(&mut self, socket: &Socket, is_for_groups: bool, datagram: &Datagram<'_>) {
         let (dscp, in_force) = (self.classes.dscp(datagram), &mut self.in_force[usize::from(is_for_groups)]);

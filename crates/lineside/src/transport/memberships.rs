@@ -94,11 +94,13 @@ impl Memberships {
         refused.into_iter().try_for_each(|channel| self.join(channel))
     }
 
-    /// Lets go of every group, and joins them on another interface.
-    pub(super) fn move_to(&mut self, interface_index: u32) -> io::Result<()> {
-        self.holders.interface.index = interface_index;
-        self.holders.all.clear();
-        self.channels.values_mut().for_each(Vec::clear);
+    /// With another index it is another interface, on which every group must be joined again.
+    pub(super) fn move_to(&mut self, interface_index: u32, address: Ipv4Addr) -> io::Result<()> {
+        self.holders.interface.address = address;
+        if std::mem::replace(&mut self.holders.interface.index, interface_index) != interface_index {
+            self.holders.all.clear();
+            self.channels.values_mut().for_each(Vec::clear);
+        }
         self.retry()
     }
 }

@@ -19,6 +19,11 @@ pub(super) struct Overflow {
 }
 
 impl Overflow {
+    /// The next sample is of a new socket.
+    pub(super) fn start_again(&mut self) {
+        self.sampled = 0;
+    }
+
     pub(super) fn sample(&mut self, socket: &Socket) {
         let Ok(buffer) = sys::receive_buffer(socket) else { return };
         // The kernel frees a busy buffer a quarter at a time.
