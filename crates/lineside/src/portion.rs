@@ -1,5 +1,6 @@
 //! How many events to lend at once. No notice can reach an application in the middle of a batch, so batches must be short.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lineside_proto::Instant;
@@ -35,6 +36,37 @@ impl Portion {
         if messages > 0 {
             let affordable = BATCH_TIME.div_duration_f32(now - self.lent_at) * messages as f32;
             self.events = (affordable as usize).clamp(1, MOST_EVENTS.min(2 * self.events));
+        }
+    }
+}
+
+/// How far the application has read in what it was lent. It is atomic so that a batch can go to another thread.
+#[derive(Default)]
+pub(crate) struct Taken(AtomicUsize);
+
+impl Taken {
+    #[inline]
+    pub(crate) fn reach(&self, count: usize) {
+        self.0.store(self.0.load(Relaxed).max(count), Relaxed);
+    }
+
+    /// Counts these items as they are read, after so many others.
+    pub(crate) fn counting<I: ExactSizeIterator>(
+        &self,
+        before: usize,
+        items: I,
+    ) -> impl ExactSizeIterator<Item = I::Item> {
+        items.enumerate().map(move |(index, item)| {
+            self.reach(before + index + 1);
+            item
+        })
+    }
+
+    /// How many to discard, now that the application is back. One that reads none polls only to keep the bus going.
+    pub(crate) fn of(&mut self, lent: usize) -> usize {
+        match std::mem::take(self.0.get_mut()) {
+            0 => lent,
+            read => read,
         }
     }
 }

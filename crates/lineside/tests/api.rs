@@ -259,3 +259,21 @@ fn a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_ti
         }
     });
 }
+
+/// As `break` and `?` do.
+#[test]
+fn leaving_a_batch_early_loses_nothing() {
+    on_two_hosts(0.0, |publisher, mut desk| {
+        desk.subscribe("signal").unwrap();
+        let topic = publisher.declare("signal").unwrap();
+        (0..100).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
+        let (started, mut seen) = (Instant::now(), Vec::new());
+        while seen.last() != Some(&100) && started.elapsed() < PATIENCE / 4 {
+            let number = |event: Event<'_>| if let Event::Message(it) = event { Some(it.seq.0) } else { None };
+            let mut batch = desk.poll(Duration::from_millis(100)).unwrap();
+            let first = if seen.len() % 2 == 0 { batch.find_map(number) } else { batch.all_at_once().find_map(number) };
+            seen.extend(first);
+        }
+        assert_eq!(seen, Vec::from_iter(1..=100));
+    });
+}

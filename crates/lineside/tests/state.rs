@@ -153,3 +153,23 @@ fn refused_changes_say_why_and_use_no_number() {
     assert_eq!(publisher.delete(state, "49").unwrap(), Seq(52));
     assert_eq!(publisher.put(state, "50", &[0; 100]).unwrap(), Seq(53));
 }
+
+/// As `break` and `?` do.
+#[test]
+fn leaving_a_watchers_updates_early_loses_nothing() {
+    Namespace::new().unwrap().run(|| {
+        let config = Config { interface: Some("lo".into()), ..config() };
+        let publisher = Publisher::open(&config, "box").unwrap();
+        let topic = publisher.declare_state("signal").unwrap();
+        (0..100).for_each(|key| _ = publisher.put(topic, &key.to_string(), b"danger").unwrap());
+        publisher.mark_complete();
+        let mut watcher = Watcher::open(&config).unwrap();
+        watcher.watch("signal").unwrap();
+        let (started, mut puts) = (Instant::now(), 0);
+        while puts < 100 {
+            assert!(started.elapsed() < PATIENCE / 4, "only {puts} keys of 100 came");
+            puts +=
+                u32::from(watcher.poll(Duration::from_millis(100)).unwrap().any(|it| matches!(it, Update::Put { .. })));
+        }
+    });
+}
