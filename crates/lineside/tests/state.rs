@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use lineside::{Change, Config, Error, Event, LiveMap, ProtocolError, Publisher, Seq, Subscriber, Update, Watcher};
-use lineside_testnet::{Direction, Link, Network};
+use lineside_testnet::{Direction, Link, Namespace, Network};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 const PATIENCE: Duration = Duration::from_secs(60);

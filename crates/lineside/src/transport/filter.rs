@@ -1,6 +1,6 @@
-//! A socket filter that passes only the groups this process joined.
+//! A socket filter that passes only the groups this process joined, and only from its own interface.
 //!
-//! The receiving socket hears every group that anyone on the host has joined. Filtered in the kernel, a neighbour's
+//! The receiving socket hears every group that anyone on the host has joined, on any interface. Filtered in the kernel, a neighbour's
 //! traffic takes no room in our buffer and never wakes us. Classic BPF needs no privilege, but has no tables: the
 //! program is a binary search over the words of a bitmap, which are constants in it.
 
@@ -9,29 +9,39 @@ use std::net::Ipv4Addr;
 
 use libc::{
     BPF_ABS, BPF_ALU, BPF_AND, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_MISC, BPF_RET, BPF_RSH,
-    BPF_TAX, BPF_W, BPF_X, SKF_NET_OFF,
+    BPF_TAX, BPF_W, BPF_X, SKF_AD_IFINDEX, SKF_AD_OFF, SKF_NET_OFF,
 };
 use socket2::SockFilter;
 
 const DESTINATION_ADDRESS: u32 = (SKF_NET_OFF + 16) as u32;
+const INTERFACE_INDEX: u32 = (SKF_AD_OFF + SKF_AD_IFINDEX) as u32;
 const PASS: u32 = u32::MAX;
 const DROP: u32 = 0;
 
-/// The program that passes datagrams sent to these addresses, and no others.
-pub(super) fn passing(groups: impl Iterator<Item = Ipv4Addr>) -> Vec<SockFilter> {
+/// The program that passes whatever comes in by this interface.
+pub(super) fn passing_all(interface_index: u32) -> Vec<SockFilter> {
+    only_from(interface_index).chain([step(BPF_RET, PASS)]).collect()
+}
+
+/// The program that passes, of those, only datagrams sent to these addresses.
+pub(super) fn passing(interface_index: u32, groups: impl Iterator<Item = Ipv4Addr>) -> Vec<SockFilter> {
     let mut bitmap = BTreeMap::<u32, u32>::new();
     for address in groups.map(Ipv4Addr::to_bits) {
         *bitmap.entry(address / 32).or_default() |= 1 << (address % 32);
     }
-    let mut program = vec![
+    let address = [
         step(BPF_LD | BPF_W | BPF_ABS, DESTINATION_ADDRESS),
         step(BPF_ALU | BPF_AND | BPF_K, 31),
         step(BPF_MISC | BPF_TAX, 0),
         step(BPF_LD | BPF_W | BPF_ABS, DESTINATION_ADDRESS),
         step(BPF_ALU | BPF_RSH | BPF_K, 5),
     ];
-    program.extend(search(&Vec::from_iter(bitmap)));
-    program
+    only_from(interface_index).chain(address).chain(search(&Vec::from_iter(bitmap))).collect()
+}
+
+fn only_from(interface_index: u32) -> impl Iterator<Item = SockFilter> {
+    let load = step(BPF_LD | BPF_W | BPF_ABS, INTERFACE_INDEX);
+    [load, branch(BPF_JEQ, interface_index, 1, 0), step(BPF_RET, DROP)].into_iter()
 }
 
 /// With the word's number in A and the bit's in X, finds the word among `words` and returns the verdict.
@@ -81,7 +91,8 @@ mod tests {
         let wanted = |n: u32| (100..1124).contains(&n) && !(500..600).contains(&n) && n.count_ones() % 2 == 1;
         let receiver = UdpSocket::bind("0.0.0.0:0").unwrap();
         receiver.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
-        let program = passing((0..1200).filter(|&n| wanted(n)).map(address));
+        let program =
+            passing(nix::net::if_::if_nametoindex("lo").unwrap(), (0..1200).filter(|&n| wanted(n)).map(address));
         socket2::SockRef::from(&receiver).attach_filter(&program).unwrap();
 
         let (sender, port) = (UdpSocket::bind("127.0.0.1:0").unwrap(), receiver.local_addr().unwrap().port());
