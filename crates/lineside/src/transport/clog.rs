@@ -1,0 +1,47 @@
+//! Noticing that a socket's buffer is filling with datagrams for peers that cannot be reached.
+//!
+//! They wait for ARP for three seconds, and are charged to their socket meanwhile. The kernel bounds what waits for each
+//! address, so a fresh socket, with an empty buffer, is a safe cure. It is no cure for a network card that is too slow.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::time::Duration;
+
+use lineside_proto::Instant;
+use socket2::Socket;
+
+use super::Interface;
+use crate::{clock, sys};
+
+/// The answers to a thousand desks' hellos take several times as long to fill a stock buffer.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Reading a table of a thousand neighbours to its end is dear.
+const REST_AFTER_NOTHING: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Clog {
+    next_look: Instant,
+}
+
+impl Clog {
+    pub(super) fn is_in(&mut self, socket: &Socket, interface: &Interface) -> bool {
+        let now = clock::now();
+        if now < self.next_look {
+            return false;
+        }
+        let is_filling = sys::is_send_buffer_half_full(socket);
+        let is_clogged = is_filling && has_absent_neighbour(interface);
+        self.next_look = now + if is_filling && !is_clogged { REST_AFTER_NOTHING } else { LOOK_INTERVAL };
+        is_clogged
+    }
+}
+
+fn has_absent_neighbour(interface: &Interface) -> bool {
+    let is_absent = |row: String| {
+        let mut columns = row.split_whitespace();
+        columns.nth(2) == Some("0x0") && columns.last() == Some(&interface.name)
+    };
+    File::open("/proc/thread-self/net/arp")
+        .is_ok_and(|table| BufReader::new(table).lines().map_while(Result::ok).any(is_absent))
+}
