@@ -1,24 +1,21 @@
 //! Turns updates to keyed state into Python objects. Like `events`, it runs no Python code.
 
 use lineside::{Lapse, Origin, Update, WatchId};
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyModule, PyTuple};
 
 use crate::events::WithField;
+use crate::queue::Filler;
 
-pub struct UpdateMaker(Py<PyModule>);
+pub struct UpdateMaker(Py<PyModule>, Filler);
 
 impl UpdateMaker {
     pub fn new(py: Python<'_>) -> PyResult<Self> {
-        Ok(Self(py.import("lineside.updates")?.unbind()))
+        Ok(Self(py.import("lineside.updates")?.unbind(), Filler::new(py)?))
     }
 
-    /// They are added to `queue`, since a KeyboardInterrupt on the way out would discard a returned list.
     pub fn extend<'a>(&self, queue: &Bound<'_, PyAny>, updates: impl Iterator<Item = Update<'a>>) -> PyResult<()> {
-        let py = queue.py();
-        let made = updates.filter_map(|update| self.make(py, update)).collect::<PyResult<Vec<_>>>()?;
-        queue.call_method1(intern!(py, "extend"), (made,)).map(drop)
+        self.1.fill(queue, updates.filter_map(|update| self.make(queue.py(), update)))
     }
 
     fn make<'py>(&self, py: Python<'py>, update: Update<'_>) -> Option<PyResult<Bound<'py, PyAny>>> {
