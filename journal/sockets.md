@@ -38,6 +38,6 @@ incoming traffic. `datagrams_for_a_vanished_peer_do_not_crowd_out_multicast` fil
 
 ## Not done
 
-- Following a change of the interface's address. An epoch is bound to its address, so the process has to start again.
+- Following a change of a publisher's address. An epoch is bound to its address, so `publish` fails, and the application opens another.
 - GRO. On a veth pair it would only reassemble what the test network had just cut up, so we could not measure it honestly.
 - io_uring. The profiles show time inside the network stack and in wake-ups, which it would not remove.

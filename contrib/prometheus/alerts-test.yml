@@ -25,6 +25,8 @@ tests:
       - { series: 'lineside_publisher_data_sent_total{bus="lineside",name="north"}', values: 0+1000x41 }
       - { series: 'lineside_publisher_repairs_sent_total{bus="lineside",name="north"}', values: 0+100x41 }
       - { series: 'lineside_publisher_catch_up_sent_total{bus="lineside",name="north"}', values: 0x20 2000+2000x20 }
+      - { series: 'lineside_publisher_socket_datagrams_sent_total{bus="lineside",name="south"}', values: 0+1000x20 20000x20 }
+      - { series: 'lineside_publisher_socket_send_failures_total{bus="lineside",name="south"}', values: 0+1x20 1000+1000x20 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -45,6 +47,7 @@ tests:
           - { labels: '{alertname="GroupsDiffer"}', value: 1 }
           - { labels: '{alertname="PublisherGone"}', value: 1 }
           - { labels: '{alertname="PublisherRefusingMessages"}', value: 1 }
+          - { labels: '{alertname="PublisherCannotSend"}', value: 1 }
           - { labels: '{alertname="PublisherRepairingHeavily"}', value: 1 }
           - { labels: '{alertname="ProcessesDisagree"}', value: 1 }
 

@@ -98,6 +98,12 @@ groups:
         expr: increase(lineside_publisher_window_full_total[5m]) > 0
         labels: { severity: page }
         annotations: { summary: "the window of {{ $labels.name }} is at its cap" }
+      - alert: PublisherCannotSend
+        expr: >
+          rate(lineside_publisher_socket_send_failures_total[1m]) > 0
+          and rate(lineside_publisher_socket_datagrams_sent_total[1m]) == 0
+        labels: { severity: page }
+        annotations: { summary: "the kernel refuses all that {{ $labels.name }} sends" }
       - alert: PublisherRepairingHeavily
         expr: >
           (rate(lineside_publisher_repairs_sent_total[2m]) + rate(lineside_publisher_catch_up_sent_total[2m]))

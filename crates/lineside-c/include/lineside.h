@@ -51,7 +51,7 @@ typedef enum lineside_status {
      */
     LINESIDE_WINDOW_FULL = -4,
     /**
-     * A system call failed.
+     * A system call failed, or a publisher cannot send: close it, and open another.
      */
     LINESIDE_SYSTEM_ERROR = -5,
     /**
@@ -607,8 +607,10 @@ enum lineside_status lineside_publisher_counters(const struct lineside_publisher
 /**
  * Ends every stream exactly, waits for `close_linger` to repair the last messages, and releases the publisher.
  * NULL is allowed.
+ *
+ * It is released even if the call fails, which means that nothing left this host, so the last messages may be lost.
  */
-void lineside_publisher_close(struct lineside_publisher *publisher);
+enum lineside_status lineside_publisher_close(struct lineside_publisher *publisher);
 
 /**
  * Explains this thread's latest failure. The string is never NULL, and lasts until the thread's next failure.

@@ -75,7 +75,7 @@ fn stragglers_of_a_dead_epoch_neither_mix_in_nor_revive_it() {
         stragglers.iter().for_each(|packet| desk_tap.deliver(packet));
         exchange(&mut new, 10, &[&desk]);
     }
-    new.close().unwrap();
+    new.close();
     assert_eq!(desk.expect(&new, Kind::Closed), new_epoch);
 }
 

@@ -121,7 +121,7 @@ fn a_host_without_the_key_cannot_pose_as_a_publisher() {
         let mut impostor = scene.feed_with(2, "north", environment);
         impostor.send(100);
         log.expect(refusal);
-        impostor.close().unwrap();
+        impostor.close();
         assert!(impostor.process.wait().unwrap().success());
         exchange(&mut feed, 10, &[&desk]);
     }
@@ -195,7 +195,7 @@ fn a_recording_means_nothing_to_the_desk_that_heard_it_or_to_a_new_one() {
         exchange(&mut feed, 10, &[&desk, &newcomer]);
     }
     _ = [&mut desk, &mut newcomer].map(|desk| Log::of(&mut desk.process).expect("a copy of an earlier datagram"));
-    feed.close().unwrap();
+    feed.close();
     _ = [desk, newcomer].map(|desk| desk.expect(&feed, Kind::Closed));
 }
 

@@ -217,7 +217,7 @@ pub fn exchange(feed: &mut Feed, count: u64, desks: &[&Desk]) {
 /// Closes the feed. Nothing may come first, so no duplicate or notice is hiding behind what the test has seen.
 #[track_caller]
 pub fn finish(feed: &mut Feed, desks: &[&Desk]) {
-    feed.close().unwrap();
+    feed.close();
     for desk in desks {
         desk.expect(feed, Kind::Closed);
     }

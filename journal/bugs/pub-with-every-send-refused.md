@@ -1,0 +1,13 @@
+# `pub` gives 0 when a firewall refuses every datagram
+
+Status: fixed
+
+**How it showed.** With a rule that drops all outgoing UDP, `pub` said nothing and gave 0.
+
+**Cause.** Only two errors of a send were logged, and closing could not fail.
+
+**Fix.** Any refusal of multicast but a full buffer is logged. `close` fails, in every language, if the kernel refused all that was sent while it lasted.
+
+**Test.** `pub_fails_if_the_kernel_refuses_every_datagram`, and `test_a_close_that_sends_nothing_fails` in Python.
+
+**Cost.** `close` returns a result in Rust, and a status in C.

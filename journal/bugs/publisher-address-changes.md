@@ -1,0 +1,13 @@
+# After its address changes, a publisher accepts messages that it never sends
+
+Status: fixed
+
+**How it showed.** `pub` gave 0 with 101 of 600 messages delivered. It had warned once that it would keep trying, and no alert fired.
+
+**Cause.** An epoch is bound to its address. A send that failed was only counted.
+
+**Fix.** While the address is gone and the interface has another, `publish`, `put` and `close` fail with `CannotSend`, so that the application opens a new epoch. Desks are then told of the old one's tail as after a crash. If the old address comes back, the epoch goes on. The alert `PublisherCannotSend` is new.
+
+**Test.** `a_publisher_refuses_messages_for_as_long_as_its_host_has_another_address`.
+
+**Cost.** It takes up to a second to notice.
