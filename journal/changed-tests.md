@@ -7,3 +7,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `ctrl_c_closes_the_stream_and_is_no_loss`, `with_sources_named_the_switch_sends_…`, `ls_shows_publishers_and_topics_…` | They pass over the notices that come and go | On a starved machine those notices are true, and came where the test took the next event for another | |
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The same | The same. The bus was also late, which now has a test on the fake clock | |
 | `a_subscriber_that_its_switch_has_forgotten_joins_again` | It asks the switch whether the desk has joined again, and no longer waits for `Silent` | The cure can come before `Silent` is due | |
+| The harnesses of `lineside/tests/api.rs`, `lineside-cli/tests`, `bindings/tests/tests/state.rs` and the audit; the scenarios that need a publisher to be gone soon after its close | They set `close_linger` to 500 ms | That was the default, so each runs exactly as before. Their windows are minutes long, or they are about a publisher that has gone. The new default has tests of its own | |

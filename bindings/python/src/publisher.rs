@@ -83,8 +83,8 @@ impl Publisher {
         })
     }
 
-    fn close(&self, py: Python<'_>) {
-        self.0.close(py);
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.0.close_at_length(py)
     }
 }
 

@@ -127,3 +127,22 @@ def test_a_fork_leaves_the_publisher_alone_and_exit_closes_it(subscriber: Subscr
         os.write(program.stdin.fileno(), b"\n")
         assert isinstance(next(events), Closed)
     assert program.returncode == 0
+
+
+CLOSING_PROGRAM = """
+import lineside
+with lineside.Publisher("north") as publisher:
+    publisher.publish("signal.17", b"clear")
+"""
+
+
+def test_ctrl_c_ends_the_wait_of_a_close(subscriber: Subscriber) -> None:
+    environment = os.environ | {"LINESIDE_WINDOW": "1h"}
+    del environment["LINESIDE_CLOSE_LINGER"]
+    with subprocess.Popen([sys.executable, "-c", CLOSING_PROGRAM], env=environment) as program:
+        try:
+            next(event for event in subscriber if isinstance(event, Closed))
+            program.send_signal(signal.SIGINT)
+            assert program.wait(60) == -signal.SIGINT
+        finally:
+            program.kill()

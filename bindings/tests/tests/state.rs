@@ -22,7 +22,7 @@ fn peer(language: &str) -> Command {
         "python" => python("bindings/tests/peers/state_peer.py"),
         _ => java("StatePeer"),
     };
-    command.env("LINESIDE_WINDOW", "2m");
+    command.env("LINESIDE_WINDOW", "2m").env("LINESIDE_CLOSE_LINGER", "500ms");
     command
 }
 

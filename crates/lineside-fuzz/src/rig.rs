@@ -65,7 +65,7 @@ pub struct Rig {
 }
 
 fn settings() -> Settings {
-    let (window, close_linger) = (Duration::from_millis(400), Duration::from_millis(60));
+    let (window, close_linger) = (Duration::from_millis(400), Some(Duration::from_millis(60)));
     let (max_datagram, window_bytes, held_bytes) = (MAX_DATAGRAM, 1 << 20, HELD_BYTES);
     Settings { groups: GROUPS, max_datagram, window, window_bytes, held_bytes, close_linger, ..Settings::default() }
 }

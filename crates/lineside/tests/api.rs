@@ -5,14 +5,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lineside::{Config, Error, Event, MAX_MESSAGE_BYTES, ProtocolError, Publisher, Seq, Subscriber};
-use lineside_testnet::{Direction, Link, Namespace, Network};
+use lineside_testnet::{Direction, Link, Namespace, Network, Rate};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Long enough that a busy machine loses nothing.
+/// The window is long enough that a busy machine loses nothing, and too long to wait out at each close.
 fn config() -> Config {
-    Config { window: PATIENCE, ..Config::default() }
+    Config { window: PATIENCE, close_linger: Some(Duration::from_millis(500)), ..Config::default() }
 }
 
 /// Runs a test on host 1 of two, with a publisher on host 0.
@@ -275,5 +275,33 @@ fn leaving_a_batch_early_loses_nothing() {
             seen.extend(first);
         }
         assert_eq!(seen, Vec::from_iter(1..=100));
+    });
+}
+
+#[test]
+fn a_clean_close_does_not_cut_the_window_short_for_a_desk_that_is_fetching() {
+    const BURST: u64 = 50_000;
+    let (network, config) = (Network::with_hosts(2).unwrap(), Config::default());
+    let port = Rate { bits_per_s: 100_000_000, buffer_bytes: 1 << 20 };
+    network.set_rate(Link::Host(1), Direction::Down, Some(port)).unwrap();
+    let publisher = network.host(0).run(|| Publisher::open(&config, "timetable")).unwrap();
+    let topic = publisher.declare("timetable").unwrap();
+    network.host(1).run(|| {
+        let mut desk = Subscriber::open(&config).unwrap();
+        desk.subscribe("timetable").unwrap();
+        let started = Instant::now();
+        while !desk.poll(Duration::from_millis(100)).unwrap().any(|event| matches!(event, Event::NewEpoch(_))) {
+            assert!(started.elapsed() < PATIENCE);
+        }
+        let closing = thread::spawn(move || (0..BURST).for_each(|_| _ = publisher.publish(topic, &[0; 400]).unwrap()));
+        let (mut delivered, mut is_closed) = (0, false);
+        while !is_closed && started.elapsed() < PATIENCE {
+            for event in desk.poll(Duration::from_millis(100)).unwrap() {
+                delivered += u64::from(matches!(event, Event::Message(_)));
+                is_closed |= matches!(event, Event::Closed(_));
+            }
+        }
+        assert_eq!(delivered, BURST, "after {:?}", started.elapsed());
+        closing.join().unwrap();
     });
 }

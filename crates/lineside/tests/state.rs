@@ -12,7 +12,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Long enough that a busy machine loses nothing.
 fn config() -> Config {
-    Config { window: PATIENCE, close_linger: Duration::ZERO, ..Config::default() }
+    Config { window: PATIENCE, close_linger: Some(Duration::ZERO), ..Config::default() }
 }
 
 /// Starts a life of the publisher on host 0, with signals 0 up to `count` at danger.

@@ -9,7 +9,7 @@ use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Fact, Life, Line, MS, Micros, Run, SECOND, Source, WINDOW};
 
 const LONGEST_PUBLISH: Micros = 100 * MS;
-/// The default linger is half of this.
+/// The feeds' `close_linger` is half of this.
 const LONGEST_CLOSE: Micros = SECOND;
 /// What the guide says a message costs in the window, beside its bytes.
 const OVERHEAD_BYTES: usize = 24;

@@ -311,6 +311,8 @@ impl Stage<'_> {
             ("groups", self.cast.groups.to_string()),
             ("first_group", "239.193.0.0".into()),
             ("port", "24000".into()),
+            // A feed's next life starts only when the last has gone.
+            ("close_linger", "500ms".into()),
         ];
         let cap = if node.role.is_feed() { "window_bytes" } else { "held_bytes" };
         settings.extend(node.memory_cap.map(|bytes| (cap, bytes.to_string())));

@@ -61,6 +61,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         "topic": arguments.topic,
         "messages": feed.sent,
     });
+    interrupt.explain_close();
     publisher.close()?;
     if arguments.json {
         println!("{summary}");

@@ -64,6 +64,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         crate::say(format_args!("# keeping {} as {name}, until Ctrl-C", arguments.topic));
         interrupt.wait();
     }
+    interrupt.explain_close();
     publisher.close()?;
     Ok(ExitCode::SUCCESS)
 }

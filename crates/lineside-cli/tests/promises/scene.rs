@@ -72,6 +72,10 @@ impl Scene {
     fn lineside(&self, arguments: &[&str]) -> Command {
         let mut command = mortal(env!("CARGO_BIN_EXE_lineside"));
         command.env_clear().args(["--set", &format!("window={}ms", self.window.as_millis())]).args(arguments);
+        if self.window > PATIENCE {
+            // Too long to wait out.
+            command.env("LINESIDE_CLOSE_LINGER", "500ms");
+        }
         command.stderr(if self.keeps_logs { Stdio::piped() } else { Stdio::inherit() });
         command
     }

@@ -123,7 +123,7 @@ fn damaged_datagrams_are_counted_by_reason() {
 
 #[test]
 fn an_epoch_that_ends_with_topics_whose_names_never_arrived_says_so() {
-    let (mut bus, feed, desk) = Bus::pair();
+    let (mut bus, feed, desk) = Bus::closing_briefly().with_pair();
     bus.net.lose(|it| matches!(Packet::parse(&it.bytes), Ok(Packet { body: Body::Catalog(_), .. })));
     bus.publish(feed, "late", 1);
     bus.close(feed);

@@ -10,7 +10,7 @@ use crate::harness::{Bus, Datagram, Fate, Node, ms};
 
 /// A pair whose subscriber has had three messages.
 fn three_delivered() -> (Bus, Node, Node) {
-    let (mut bus, feed, desk) = Bus::pair();
+    let (mut bus, feed, desk) = Bus::closing_briefly().with_pair();
     bus.publish(feed, "a", 3);
     bus.run(ms(100));
     (bus, feed, desk)
@@ -394,7 +394,7 @@ fn a_successor_that_starts_while_its_predecessor_lingers_is_no_twin() {
 #[test]
 fn an_endless_run_of_short_lives_does_not_fill_the_table_of_epochs() {
     let (mut bus, _, desk) = Bus::pair();
-    bus.settings.close_linger = ms(100);
+    bus.settings.close_linger = Some(ms(100));
     for life in 0..1500 {
         let feed = bus.start_publisher(&format!("job{life}"));
         bus.publish(feed, "a", 1);

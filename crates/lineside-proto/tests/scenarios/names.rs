@@ -37,7 +37,7 @@ fn names_that_nobody_wants_do_not_shut_out_a_topic_that_is_wanted() {
 
 #[test]
 fn a_wanted_topic_that_cannot_fit_is_silence_until_there_is_room() {
-    let mut bus = Bus::new();
+    let mut bus = Bus::closing_briefly();
     let desk = bus.start_subscriber("a");
     let [first, ..] = fill_the_table(&mut bus, "a");
     let feed = bus.start_publisher("feed");
@@ -51,7 +51,7 @@ fn a_wanted_topic_that_cannot_fit_is_silence_until_there_is_room() {
 
 #[test]
 fn an_epoch_whose_wanted_topic_never_fitted_ends_with_a_notice() {
-    let mut bus = Bus::new();
+    let mut bus = Bus::closing_briefly();
     let desk = bus.start_subscriber("a");
     fill_the_table(&mut bus, "a");
     let feed = bus.start_publisher("feed");

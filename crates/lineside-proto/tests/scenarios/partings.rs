@@ -8,7 +8,7 @@ use crate::harness::{Bus, NOW, Node, ms};
 
 /// A desk that follows "a" and has had its first two messages.
 fn following() -> (Bus, Node, Node, SubscriptionId) {
-    let (mut bus, feed, _) = Bus::pair();
+    let (mut bus, feed, _) = Bus::closing_briefly().with_pair();
     let desk = bus.start_subscriber("nothing");
     let id = bus.subscribe(desk, "a", NOW);
     bus.publish(feed, "a", 2);

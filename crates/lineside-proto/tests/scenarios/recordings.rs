@@ -21,7 +21,7 @@ fn play(bus: &mut Bus, tape: &[Datagram], to: Node) {
 #[test]
 fn traffic_withheld_from_a_desk_is_not_live_when_played_after_its_publisher_died() {
     for delay in [ms(2500), ms(60_000)] {
-        let (mut bus, feed, desk) = Bus::pair();
+        let (mut bus, feed, desk) = Bus::closing_briefly().with_pair();
         let _keeps_the_lane_in_use = bus.start_subscriber(">");
         bus.publish(feed, "a", 5);
         bus.run(ms(100));

@@ -252,3 +252,52 @@ fn data_that_ends_a_silence_longer_than_a_short_window_expires_nothing() {
     bus.run(ms(250));
     bus.assert_got_all(desk, feed, "a");
 }
+
+#[test]
+fn a_message_stays_repairable_for_the_window_though_its_publisher_closes() {
+    for cut in [700, 9800] {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.net.cut(desk);
+        bus.publish(feed, "a", 2);
+        bus.close(feed);
+        bus.run(ms(cut));
+        bus.net.heal();
+        bus.run(ms(20_000));
+        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2)], "{:?}", bus.story(desk));
+        assert_eq!(bus.story(desk).last(), Some(&Closed(feed)));
+    }
+}
+
+#[test]
+fn a_publisher_that_opens_publishes_and_closes_during_a_pause_is_delivered() {
+    for pause in [700, 9000] {
+        let (mut bus, _, desk) = Bus::pair();
+        bus.pause(desk);
+        let job = bus.start_publisher("job");
+        bus.publish(job, "alarm", 1);
+        bus.close(job);
+        bus.run(ms(pause));
+        bus.resume(desk);
+        bus.run(ms(20_000));
+        assert_eq!(bus.account(desk, job, "alarm"), [Got(job, 1..=1)], "{:?}", bus.story(desk));
+    }
+}
+
+#[test]
+fn a_close_lasts_until_the_last_message_has_left_the_window_whatever_the_desks_do() {
+    for (idle, lasts) in [(0, 10_250), (4000, 6250), (20_000, 500)] {
+        let (mut bus, feed, _healthy) = Bus::pair();
+        let [paused, deaf] = [(); 2].map(|()| bus.start_subscriber(">"));
+        bus.run(ms(200));
+        bus.pause(paused);
+        bus.net.lose(move |packet| packet.to == deaf && packet.purpose != Purpose::Control);
+        bus.publish(feed, "a", 100);
+        bus.run(ms(idle));
+        bus.close(feed);
+        for (wait, is_finished) in [(lasts - 10, false), (70, true)] {
+            bus.run(ms(wait));
+            let (publisher, now) = bus.publisher(feed);
+            assert_eq!(publisher.is_finished(now), is_finished, "after {idle} ms with no message");
+        }
+    }
+}

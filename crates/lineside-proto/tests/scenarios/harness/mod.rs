@@ -69,11 +69,21 @@ impl Bus {
 
     /// A bus on which a publisher named "feed" and a subscriber to everything have found each other and topic "a".
     pub fn pair() -> (Self, Node, Node) {
+        Self::new().with_pair()
+    }
+
+    pub fn with_pair(mut self) -> (Self, Node, Node) {
+        let (feed, desk) = (self.start_publisher("feed"), self.start_subscriber(">"));
+        self.declare(feed, "a", &["a"]);
+        self.run(ms(250));
+        (self, feed, desk)
+    }
+
+    /// A bus whose publishers are gone half a second after they close.
+    pub fn closing_briefly() -> Self {
         let mut bus = Self::new();
-        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
-        bus.declare(feed, "a", &["a"]);
-        bus.run(ms(250));
-        (bus, feed, desk)
+        bus.settings.close_linger = Some(ms(500));
+        bus
     }
 
     pub fn now(&self) -> Duration {

@@ -123,7 +123,10 @@ public final class Publisher implements AutoCloseable {
         return Native.parseCounters(handle.call(Native::publisherCounters));
     }
 
-    /** Ends every stream exactly, and waits for {@code close_linger} to repair the last messages. It may be repeated. */
+    /**
+     * Ends every stream exactly, and stays to repair the last messages until they have left the window, or for
+     * {@code close_linger}. It may be repeated.
+     */
     @Override
     public void close() {
         handle.close();
