@@ -30,7 +30,7 @@ pub struct Arguments {
     /// A file of lines that make the state to begin with
     #[arg(long, value_name = "FILE")]
     load: Option<PathBuf>,
-    /// Then take each line of standard input as a change, and stop at its end
+    /// Then take each line of standard input as a change, and stop at its end. The last too needs its newline
     #[arg(long)]
     follow: bool,
     /// The publisher's name. Keep it across restarts, so that the new state replaces the old [default: HOST-PID]
@@ -53,12 +53,18 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
     publisher.mark_complete();
     if arguments.follow {
-        for (line, number) in BufReader::new(Input::standard(&interrupt)?).split(b'\n').zip(1..) {
+        let (mut input, mut line) = (BufReader::new(Input::standard(&interrupt)?), Vec::new());
+        for number in 1_u64.. {
+            line.clear();
             // An interrupted read may have returned part of a line.
-            if interrupt.is_requested() {
+            if input.read_until(b'\n', &mut line)? == 0 || interrupt.is_requested() {
                 break;
             }
-            apply(&publisher, topic, &line?).with_context(|| format!("line {number}"))?;
+            ensure!(
+                line.pop() == Some(b'\n'),
+                "line {number} has no newline, so it may be cut short, and was not applied"
+            );
+            apply(&publisher, topic, &line).with_context(|| format!("line {number}"))?;
         }
     } else {
         crate::say(format_args!("# keeping {} as {name}, until Ctrl-C", arguments.topic));

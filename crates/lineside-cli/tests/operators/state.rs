@@ -7,7 +7,7 @@ use std::fs;
 use lineside_testnet::{Direction, Link, Namespace, Network};
 use serde_json::{Value, json};
 
-use crate::shell::{eventually, feed, follow, parse_lines, run, start};
+use crate::shell::{eventually, feed, finish, follow, parse_lines, run, start};
 
 const PATIENT: &str = "--timeout 60s --expect box";
 
@@ -36,6 +36,19 @@ fn get_prints_a_whole_state_or_says_why_not() {
     assert_eq!(get(&format!("signal.north N23 {PATIENT}")), (1, String::new()));
     assert_eq!(get("signal.> --expect box,dead-box --timeout 500ms"), (1, String::new()));
     assert_eq!(get("points.> --timeout 500ms"), (1, String::new()));
+}
+
+#[test]
+fn a_line_that_its_feed_did_not_finish_deletes_no_key() {
+    let host = Namespace::new().unwrap();
+    let mut signal_box = start(&host, "put signal.north N17=danger --name box --follow --interface lo");
+    let mut desk = start(&host, &format!("watch signal.north --json --interface lo {PATIENT}"));
+    let (updates, keys) = (&mut follow(&mut desk), &mut BTreeMap::new());
+    until("synced", updates, keys);
+    feed(&mut signal_box, "N19=clear\nN17");
+    let (code, _) = finish(signal_box);
+    until("out_of_date", updates, keys);
+    assert_eq!((code, json!(keys)), (1, json!({"N17": "danger", "N19": "clear"})));
 }
 
 #[test]
