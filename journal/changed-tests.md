@@ -8,3 +8,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The same | The same. The bus was also late, which now has a test on the fake clock | |
 | `a_subscriber_that_its_switch_has_forgotten_joins_again` | It asks the switch whether the desk has joined again, and no longer waits for `Silent` | The cure can come before `Silent` is due | |
 | The harnesses of `lineside/tests/api.rs`, `lineside-cli/tests`, `bindings/tests/tests/state.rs` and the audit; the scenarios that need a publisher to be gone soon after its close | They set `close_linger` to 500 ms | That was the default, so each runs exactly as before. Their windows are minutes long, or they are about a publisher that has gone. The new default has tests of its own | |
+| All of `lineside-state/tests/scenes` | Their desks make calls in the order that `Watcher` does, a socket holds 2,000 datagrams (200 in `chaos`) whether or not it is paused, and freshness is judged after every batch | The old order hid a fault, and nothing judged `Stale`. No assertion or seed changed | |
+| `a_stream_that_waits_for_its_turn_on_a_slow_screen_is_stale_meanwhile`, `a_slow_screen_that_heard_only_of_a_streams_freshness_…` | Replaced by `a_slow_screen_is_given_every_stream_at_each_look_and_hears_of_every_removal` | Both demanded that a look leave streams out, which was the bug. The new one demands every stream, in step and fresh, and the same removals | |
+| The simulator's conflating screen | It is given all changes at each frame | So is a real one now. Its judge is unchanged | |

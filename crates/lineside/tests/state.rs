@@ -1,7 +1,8 @@
 //! Keyed state through the public API, on private networks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use lineside::{Change, Config, Error, Event, LiveMap, ProtocolError, Publisher, Seq, Subscriber, Update, Watcher};
@@ -10,14 +11,25 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Longer than `behind_after`.
+const PAUSE: Duration = Duration::from_millis(400);
+
 /// Long enough that a busy machine loses nothing.
 fn config() -> Config {
     Config { window: PATIENCE, close_linger: Some(Duration::ZERO), ..Config::default() }
 }
 
+fn open_box(network: &Network) -> Publisher {
+    network.host(0).run(|| Publisher::open(&config(), "box")).unwrap()
+}
+
+fn put(publisher: &Publisher, topic: &str, key: &str, value: &str) {
+    publisher.put(publisher.declare_state(topic).unwrap(), key, value.as_bytes()).unwrap();
+}
+
 /// Starts a life of the publisher on host 0, with signals 0 up to `count` at danger.
 fn signal_box(network: &Network, count: usize) -> Publisher {
-    let publisher = network.host(0).run(|| Publisher::open(&config(), "box")).unwrap();
+    let publisher = open_box(network);
     let topic = publisher.declare_state("signal.north").unwrap();
     (0..count).for_each(|n| _ = publisher.put(topic, &n.to_string(), b"danger").unwrap());
     publisher.mark_complete();
@@ -29,7 +41,23 @@ fn wait_until(mut holds: impl FnMut() -> bool) {
     let started = Instant::now();
     while !holds() {
         assert!(started.elapsed() < PATIENCE);
-        std::thread::sleep(Duration::from_millis(1));
+        sleep(Duration::from_millis(1));
+    }
+}
+
+/// Polls until an update passes the test, and to the end of its batch.
+#[track_caller]
+fn poll_until(watcher: &mut Watcher, mut test: impl FnMut(Update<'_>) -> bool) {
+    let started = Instant::now();
+    while watcher.poll(Duration::from_millis(10)).unwrap().filter(|update| test(*update)).count() == 0 {
+        assert!(started.elapsed() < PATIENCE);
+    }
+}
+
+fn poll_for(watcher: &mut Watcher, time: Duration, mut show: impl FnMut(Update<'_>)) {
+    let started = Instant::now();
+    while started.elapsed() < time {
+        watcher.poll(Duration::from_millis(10)).unwrap().for_each(&mut show);
     }
 }
 
@@ -172,4 +200,92 @@ fn leaving_a_watchers_updates_early_loses_nothing() {
                 u32::from(watcher.poll(Duration::from_millis(100)).unwrap().any(|it| matches!(it, Update::Put { .. })));
         }
     });
+}
+
+#[test]
+fn synced_does_not_come_between_a_new_streams_stale_and_its_first_in_step() {
+    let network = Network::with_hosts(2).unwrap();
+    let publisher = open_box(&network);
+    put(&publisher, "signal.north", "N1", "clear");
+    publisher.mark_complete();
+    let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
+    watcher.watch_expecting("signal.>", &["box"]).unwrap();
+    poll_until(&mut watcher, |update| matches!(update, Update::Synced { .. }));
+
+    put(&publisher, "signal.south", "S1", "danger");
+    sleep(PAUSE);
+    let second = watcher.watch_expecting("signal.>", &["box"]).unwrap();
+    let (mut known, mut in_step) = (BTreeSet::new(), BTreeSet::new());
+    poll_until(&mut watcher, |update| {
+        match update {
+            Update::Stale { origin } if origin.watch == second => _ = known.insert(origin.topic.to_owned()),
+            Update::InStep { origin, .. } if origin.watch == second => _ = in_step.insert(origin.topic.to_owned()),
+            Update::Synced { watch, .. } if watch == second => {
+                assert!(known.is_subset(&in_step), "synced, with {known:?} on the screen and {in_step:?} in step");
+                return true;
+            }
+            _ => {}
+        }
+        false
+    });
+}
+
+/// `Removed` takes a stream off the screen, and every stream begins fresh. So a `Stale` that overtakes it is lost.
+#[test]
+fn stale_does_not_overtake_the_removal_of_an_earlier_stream_of_its_name() {
+    let network = Network::with_hosts(2).unwrap();
+    let first = open_box(&network);
+    put(&first, "signal.north", "N1", "danger");
+    first.mark_complete();
+    let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
+    watcher.watch_expecting("signal.>", &["box"]).unwrap();
+    poll_until(&mut watcher, |update| matches!(update, Update::Synced { .. }));
+    drop(first);
+    let second = open_box(&network);
+    put(&second, "points.north", "P1", "normal");
+    poll_for(&mut watcher, PAUSE * 4, |_| {});
+
+    second.mark_complete();
+    sleep(Duration::from_millis(60));
+    assert_eq!(watcher.poll(Duration::ZERO).unwrap().len(), 0);
+    put(&second, "signal.north", "N1", "clear");
+    sleep(PAUSE);
+    put(&second, "signal.north", "N1", "danger");
+    sleep(PAUSE);
+    let (mut is_stale, mut told) = (true, Vec::new());
+    poll_until(&mut watcher, |update| {
+        told.extend(format!("{update:?}").split(' ').next().map(str::to_owned));
+        match update {
+            Update::Stale { .. } => is_stale = true,
+            Update::Fresh { .. } | Update::Removed { .. } => is_stale = false,
+            Update::Put { value: b"clear", .. } => assert!(is_stale, "N1 has been at danger for 400 ms: {told:?}"),
+            _ => {}
+        }
+        matches!(update, Update::Put { value: b"danger", .. })
+    });
+}
+
+#[test]
+fn a_screen_that_looks_seldom_is_given_every_stream_that_has_changed() {
+    let network = Network::with_hosts(2).unwrap();
+    let publisher = open_box(&network);
+    for topic in 0..20 {
+        (0..300).for_each(|key| put(&publisher, &format!("signal.{topic}"), &key.to_string(), "danger"));
+    }
+    publisher.mark_complete();
+    let map = network.host(1).run(|| LiveMap::open(&config())).unwrap();
+    assert!(map.wait_until_complete(map.watch_expecting("signal.>", &["box"]).unwrap(), PATIENCE));
+    let changes = map.changes(PATIENCE);
+    assert_eq!(changes.iter().filter(|update| matches!(update, Update::InStep { .. })).count(), 20);
+}
+
+#[test]
+fn a_wait_for_a_watch_ends_when_another_thread_ends_the_watch() {
+    let network = Network::with_hosts(1).unwrap();
+    let map = std::sync::Arc::new(network.host(0).run(|| LiveMap::open(&config())).unwrap());
+    let (watch, theirs) = (map.watch_expecting("signal.>", &["box"]).unwrap(), map.clone());
+    let waiter = std::thread::spawn(move || theirs.wait_until_complete(watch, Duration::MAX));
+    map.unwatch(watch);
+    wait_until(|| waiter.is_finished());
+    assert!(!waiter.join().unwrap());
 }

@@ -46,6 +46,7 @@ fn a_line_that_its_feed_did_not_finish_deletes_no_key() {
     let (updates, keys) = (&mut follow(&mut desk), &mut BTreeMap::new());
     until("synced", updates, keys);
     feed(&mut signal_box, "N19=clear\nN17");
+    drop(signal_box.stdin.take());
     let (code, _) = finish(signal_box);
     until("out_of_date", updates, keys);
     assert_eq!((code, json!(keys)), (1, json!({"N17": "danger", "N19": "clear"})));

@@ -11,9 +11,8 @@ use rustc_hash::FxHashMap;
 use super::cpu::Cpu;
 use super::io::Io;
 
-/// A screen that conflates asks this often, unless it is slow, and stops at the first whole stream after so many updates.
+/// A screen that conflates asks this often, unless it is slow.
 const FRAME: Nanos = 50 * MILLISECOND;
-const ENOUGH: usize = 256;
 
 pub(super) struct Watching {
     pub watches: Watches,
@@ -71,7 +70,7 @@ impl Watching {
         self.watches.tend(cpu.instant(), subscriber);
         let is_gathering = cpu.now >= self.gather_at;
         if is_gathering {
-            self.watches.gather(cpu.instant(), subscriber, ENOUGH);
+            self.watches.gather(cpu.instant(), subscriber);
         }
         let count = self.watches.updates().len();
         for update in self.watches.updates() {
@@ -108,7 +107,7 @@ impl Watching {
         if is_gathering {
             // A screen is slow only for as long as its fault lasts.
             let drawn_at = (cpu.now + count as Nanos * time_per_message).min(io.interrupt);
-            self.gather_at = drawn_at.max(cpu.now + if count < ENOUGH { FRAME } else { 0 });
+            self.gather_at = drawn_at.max(cpu.now + FRAME);
         }
         if !self.conflates() || is_gathering {
             self.checker.told_all(polled_at);

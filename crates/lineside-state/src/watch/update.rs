@@ -78,11 +78,11 @@ pub enum Pace {
 pub struct Status {
     /// As between `Synced` and `Unsynced`.
     pub is_complete: bool,
-    /// No stream of it lags by `behind_after` or more.
+    /// No stream of it lags by `behind_after` or more, nor does the list of its topics.
     pub is_fresh: bool,
-    /// The greatest lag of those whose publishers have not ended.
+    /// The greatest lag of those, but for streams whose publishers have ended.
     pub lag: Duration,
-    /// Those whose streams are all in step, and who are heard.
+    /// Those whose streams are all in step, and who are heard and have not closed.
     pub publishers: Vec<String>,
     /// Those that are expected or have a stream here, and are not among the others.
     pub waiting_for: Vec<String>,

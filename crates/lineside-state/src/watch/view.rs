@@ -33,10 +33,6 @@ impl View {
         Self { watch, told: None, told_standing: None, told_stale: None, changed: IndexMap::new() }
     }
 
-    pub fn told(&self) -> Option<Version> {
-        self.told
-    }
-
     pub fn is_in_step(&self) -> bool {
         self.told_standing == Some(Standing::InStep)
     }

@@ -1,17 +1,26 @@
-//! Publishers and desks under a fake clock, on a network that loses and reorders. Every update is checked.
+//! Publishers and desks under a fake clock, on a network that loses, delays and reorders. Every update is checked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use lineside_proto::{
-    Destination, Error, Group, Instant, Membership, Publisher, Settings, Subscriber, TopicId, Transmit,
-};
+use lineside_proto::{Destination, Error, Group, Instant, Membership, Publisher, Settings, Subscriber, TopicId};
 use lineside_state::{Change, Keeper, Pace, Status, WatchId, Watches};
 
+use crate::diary::{Diaries, Diary, check_screen};
 use crate::screen::{Histories, Pane, Screen};
 
-const TICK: Duration = Duration::from_millis(1);
+/// A slow link drops what would wait for longer than this.
+const QUEUE_MS: u64 = 50;
+
+/// How many datagrams a desk reads at a time.
+const BATCH: usize = 64;
+
+/// `SHOW=1` in the environment prints every update.
+pub static SHOWS_ALL: LazyLock<bool> = LazyLock::new(|| std::env::var_os("SHOW").is_some());
+
+type Sent = Vec<(Destination, Vec<u8>)>;
 
 pub struct Feed {
     pub name: String,
@@ -25,9 +34,15 @@ pub struct Desk {
     pub subscriber: Subscriber,
     pub watches: Watches,
     pub screen: Screen,
+    pub patterns: BTreeMap<WatchId, String>,
     pace: Pace,
     /// At `Pace::Latest`, how often the application asks.
     pub looks_every_ms: u64,
+    /// At `Pace::Every`, what the application spends on each update, and how many it is given at a time.
+    pub update_us: u64,
+    pub portion: usize,
+    busy_until_us: u64,
+    lent_events: usize,
 }
 
 #[derive(Default)]
@@ -37,10 +52,17 @@ pub struct Node {
     pub is_cut: bool,
     /// It can still send.
     pub is_deaf: bool,
+    /// It can still hear.
+    pub is_mute: bool,
     pub is_paused: bool,
+    pub lacks_multicast: bool,
+    /// The speed of the link towards it.
+    pub bytes_per_ms: Option<u64>,
+    link_free_at_us: u64,
     groups: BTreeSet<Group>,
-    /// When each arrives, and from which node.
-    socket: Vec<(u64, usize, Vec<u8>)>,
+    /// By the time at which they arrive. Each datagram goes with the node that sent it.
+    on_the_way: BTreeMap<u64, Vec<(usize, Vec<u8>)>>,
+    socket: VecDeque<(usize, Vec<u8>)>,
 }
 
 pub struct Bus {
@@ -50,25 +72,36 @@ pub struct Bus {
     /// The share of datagrams that have a byte changed. With any, no update is checked.
     pub forgery: f64,
     pub jitter_ms: u64,
+    /// The share of datagrams of which a copy comes up to 3 s late.
+    pub stragglers: f64,
+    pub socket_datagrams: usize,
     pub dice: fastrand::Rng,
     pub nodes: Vec<Node>,
     pub histories: Histories,
-    ms: u64,
+    pub diaries: Diaries,
+    pub ms: u64,
 }
 
 impl Bus {
+    /// With a short window.
     pub fn new(seed: u64) -> Self {
-        let (settings, dice) =
-            (Settings { window: Duration::from_secs(2), ..Settings::default() }, fastrand::Rng::with_seed(seed));
+        let settings = Settings { window: Duration::from_secs(2), ..Settings::default() };
+        Self { settings, state_bytes: 64 << 20, ..Self::with_defaults(seed) }
+    }
+
+    pub fn with_defaults(seed: u64) -> Self {
         Self {
-            settings,
-            state_bytes: 64 << 20,
+            settings: Settings::default(),
+            state_bytes: lineside_state::DEFAULT_STATE_BYTES,
             loss: 0.0,
             forgery: 0.0,
             jitter_ms: 0,
-            dice,
+            stragglers: 0.0,
+            socket_datagrams: 2000,
+            dice: fastrand::Rng::with_seed(seed),
             nodes: Vec::new(),
             histories: Histories::new(),
+            diaries: Diaries::new(),
             ms: 0,
         }
     }
@@ -79,6 +112,8 @@ impl Bus {
 
     pub fn start_feed(&mut self, name: &str) -> usize {
         let publisher = Publisher::new(self.settings.clone(), name, self.seed(), self.now()).unwrap();
+        let diary = Diary { name: name.to_owned(), open_until: self.ms, ..Diary::default() };
+        self.diaries.insert(publisher.epoch(), diary);
         let keeper = Keeper::new(self.state_bytes, self.settings.window);
         let feed = Feed { name: name.to_owned(), publisher, keeper, topics: BTreeMap::new(), is_complete: false };
         self.nodes.push(Node { feed: Some(feed), groups: [Group::CONTROL].into(), ..Node::default() });
@@ -86,14 +121,35 @@ impl Bus {
     }
 
     pub fn start_desk(&mut self, pace: Pace) -> usize {
-        let subscriber = Subscriber::new(self.settings.clone(), self.seed(), self.now()).unwrap();
-        let desk = Desk { subscriber, watches: Watches::new(pace), screen: Screen::default(), pace, looks_every_ms: 1 };
+        let desk = Desk {
+            subscriber: Subscriber::new(self.settings.clone(), self.seed(), self.now()).unwrap(),
+            watches: Watches::new(pace),
+            screen: Screen::default(),
+            pace,
+            patterns: BTreeMap::new(),
+            looks_every_ms: 1,
+            update_us: 0,
+            portion: 256,
+            busy_until_us: 0,
+            lent_events: 0,
+        };
         self.nodes.push(Node { desk: Some(desk), ..Node::default() });
         self.nodes.len() - 1
     }
 
     pub fn kill(&mut self, node: usize) {
         self.nodes[node] = Node::default();
+    }
+
+    pub fn close(&mut self, node: usize) {
+        let publisher = &mut self.nodes[node].feed.as_mut().unwrap().publisher;
+        publisher.close();
+        self.diaries.get_mut(&publisher.epoch()).unwrap().is_closed = true;
+    }
+
+    pub fn heal(&mut self, node: usize) {
+        let Node { is_cut, is_deaf, is_mute, is_paused, lacks_multicast, bytes_per_ms, .. } = &mut self.nodes[node];
+        (*is_cut, *is_deaf, *is_mute, *is_paused, *lacks_multicast, *bytes_per_ms) = Default::default();
     }
 
     pub fn feed(&mut self, node: usize) -> &mut Feed {
@@ -106,10 +162,10 @@ impl Bus {
 
     pub fn declare(&mut self, node: usize, topic: &str) -> TopicId {
         let (now, feed) = (self.now(), self.nodes[node].feed.as_mut().unwrap());
-        let id = feed.keeper.declare(now, &mut feed.publisher, topic).unwrap();
+        let (id, epoch) = (feed.keeper.declare(now, &mut feed.publisher, topic).unwrap(), feed.publisher.epoch());
         if feed.topics.insert(topic.to_owned(), id).is_none() {
-            self.histories.entry((feed.publisher.epoch(), topic.to_owned())).or_default().loaded =
-                feed.is_complete.then_some(0);
+            self.histories.entry((epoch, topic.to_owned())).or_default().loaded = feed.is_complete.then_some(0);
+            self.diaries.get_mut(&epoch).unwrap().topics.insert(topic.to_owned(), (self.ms, Vec::new()));
         }
         id
     }
@@ -122,6 +178,7 @@ impl Bus {
         let changes = &mut self.histories.get_mut(&(feed.publisher.epoch(), topic.to_owned())).unwrap().changes;
         changes.push((key.to_owned(), value.map(<[u8]>::to_vec)));
         assert_eq!(seq.0, changes.len() as u64);
+        self.diaries.get_mut(&feed.publisher.epoch()).unwrap().topics.get_mut(topic).unwrap().1.push(self.ms);
         Ok(())
     }
 
@@ -145,18 +202,30 @@ impl Bus {
 
     pub fn watch(&mut self, node: usize, pattern: &str, expected: &[&str]) -> WatchId {
         let (now, desk) = (self.now(), self.desk(node));
-        desk.watches.watch(now, &mut desk.subscriber, pattern, expected).unwrap()
+        desk.subscriber.consume_events(std::mem::take(&mut desk.lent_events));
+        let watch = desk.watches.watch(now, &mut desk.subscriber, pattern, expected).unwrap();
+        desk.patterns.insert(watch, pattern.to_owned());
+        watch
     }
 
     pub fn unwatch(&mut self, node: usize, watch: WatchId) {
         let (now, desk) = (self.now(), self.desk(node));
+        desk.subscriber.consume_events(std::mem::take(&mut desk.lent_events));
         assert!(desk.watches.unwatch(now, &mut desk.subscriber, watch));
         desk.screen.drop_watch(watch);
+        desk.patterns.remove(&watch);
     }
 
-    pub fn status(&mut self, node: usize, watch: WatchId) -> Status {
-        let (now, desk) = (self.now(), self.desk(node));
-        desk.watches.status(now, &desk.subscriber, watch).unwrap()
+    pub fn status(&self, node: usize, watch: WatchId) -> Status {
+        let desk = self.nodes[node].desk.as_ref().unwrap();
+        desk.watches.status(self.now(), &desk.subscriber, watch).unwrap()
+    }
+
+    /// A key's value, and whether it is live.
+    pub fn get(&self, node: usize, topic: &str, key: &str) -> Option<(String, bool)> {
+        let desk = self.nodes[node].desk.as_ref().unwrap();
+        let entry = desk.watches.get(self.now(), &desk.subscriber, topic, key)?;
+        Some((String::from_utf8_lossy(entry.value).into_owned(), entry.is_live))
     }
 
     pub fn synced(&mut self, node: usize, watch: WatchId) -> Option<String> {
@@ -168,6 +237,14 @@ impl Bus {
     }
 
     /// The watch shows what the publisher has now, and says so.
+    pub fn shows(&self, node: usize, watch: WatchId, feed: usize, topic: &str) -> bool {
+        let (feed, desk) = (self.nodes[feed].feed.as_ref().unwrap(), self.nodes[node].desk.as_ref().unwrap());
+        let epoch = feed.publisher.epoch();
+        let newest = self.histories[&(epoch, topic.to_owned())].changes.len() as u64;
+        let pane = desk.screen.panes.get(&(watch, feed.name.clone(), topic.to_owned()));
+        pane.is_some_and(|it| it.is_in_step && !it.is_stale && it.version == Some((epoch, newest)))
+    }
+
     #[track_caller]
     pub fn assert_shows(&mut self, node: usize, watch: WatchId, feed: usize, topic: &str) {
         let (name, epoch) = (self.feed(feed).name.clone(), self.feed(feed).publisher.epoch());
@@ -184,10 +261,16 @@ impl Bus {
 
     pub fn run(&mut self, millis: u64) {
         for _ in 0..millis {
-            self.ms += TICK.as_millis() as u64;
-            for node in 0..self.nodes.len() {
-                if !self.nodes[node].is_paused {
-                    self.turn(node).into_iter().for_each(|(transmit, bytes)| self.send(node, transmit.to, &bytes));
+            self.ms += 1;
+            for index in 0..self.nodes.len() {
+                let node = &mut self.nodes[index];
+                let room = self.socket_datagrams.saturating_sub(node.socket.len());
+                node.socket.extend(node.on_the_way.remove(&self.ms).into_iter().flatten().take(room));
+                if !node.is_paused {
+                    let mut sent = Vec::new();
+                    self.turn_of_feed(index, &mut sent);
+                    self.turn_of_desk(index, &mut sent);
+                    sent.into_iter().for_each(|(to, bytes)| self.send(index, to, bytes));
                 }
             }
         }
@@ -197,69 +280,122 @@ impl Bus {
         std::array::from_fn(|_| self.dice.u8(..))
     }
 
-    fn turn(&mut self, index: usize) -> Vec<(Transmit, Vec<u8>)> {
-        let (now, ms, node, mut sent) = (self.now(), self.ms, &mut self.nodes[index], Vec::new());
-        let arrived = Vec::from_iter(node.socket.extract_if(.., |it| it.0 <= ms));
-        let buffer = &mut [0; 1472];
-        if let Some(Feed { publisher, keeper, .. }) = &mut node.feed {
-            arrived.iter().for_each(|(_, from, bytes)| publisher.handle_datagram(now, address(*from), bytes));
-            keeper.tend(now, publisher);
-            while let Some(transmit) = publisher.poll_transmit(now, buffer) {
-                sent.push((transmit, buffer[..transmit.len].to_vec()));
-            }
+    fn turn_of_feed(&mut self, index: usize, sent: &mut Sent) {
+        let (now, node, buffer) = (self.now(), &mut self.nodes[index], &mut [0; 1472]);
+        let Some(Feed { publisher, keeper, .. }) = &mut node.feed else { return };
+        if let Some(diary) = self.diaries.get_mut(&publisher.epoch()).filter(|it| !it.is_closed) {
+            diary.open_until = self.ms;
+        }
+        node.socket.drain(..).for_each(|(from, bytes)| publisher.handle_datagram(now, address(from), &bytes));
+        keeper.tend(now, publisher);
+        while let Some(transmit) = publisher.poll_transmit(now, buffer) {
+            sent.push((transmit.to, buffer[..transmit.len].to_vec()));
         }
         node.feed.take_if(|feed| feed.publisher.is_finished(now));
-        let Some(Desk { subscriber, watches, screen, pace, looks_every_ms }) = &mut node.desk else { return sent };
-        arrived.iter().for_each(|(_, from, bytes)| subscriber.handle_datagram(now, address(*from), bytes));
-        subscriber.note_drained(now);
-        while let Some(transmit) = subscriber.poll_transmit(now, buffer) {
-            sent.push((transmit, buffer[..transmit.len].to_vec()));
-        }
-        while let Some(change) = subscriber.poll_membership() {
-            match change {
-                Membership::Join(group) => node.groups.insert(group),
-                Membership::Leave(group) | Membership::StepOut(group) => node.groups.remove(&group),
-                _ => false,
-            };
-        }
-        let events = subscriber.events(now).map(|event| watches.handle_event(now, event)).count();
-        subscriber.consume_events(events);
-        watches.tend(now, subscriber);
-        if *pace == Pace::Latest && ms.is_multiple_of(*looks_every_ms) {
-            watches.gather(now, subscriber, 50);
-        }
-        let updates = watches.updates().len();
-        watches
-            .updates()
-            .filter(|_| self.forgery == 0.0)
-            .for_each(|update| screen.show(update, *pace, &self.histories));
-        watches.consume_updates(updates);
-        sent
     }
 
-    fn send(&mut self, from: usize, to: Destination, bytes: &[u8]) {
-        let (is_cut, mut bytes) = (self.nodes[from].is_cut, bytes.to_vec());
+    /// As `Watcher::poll` or a `LiveMap`, for as long as the application has time in this millisecond.
+    fn turn_of_desk(&mut self, index: usize, sent: &mut Sent) {
+        let (now, ms, node) = (self.now(), self.ms, &mut self.nodes[index]);
+        let truth = (self.forgery == 0.0).then_some((&self.histories, &self.diaries));
+        while let Some(desk) = node.desk.as_mut().filter(|it| it.busy_until_us < (ms + 1) * 1000) {
+            let has_more = desk.watches.updates().len() > 0 || node.work(now, sent);
+            let desk = node.desk.as_mut().unwrap();
+            desk.watches.check_freshness(now, &desk.subscriber);
+            let shown = if desk.pace == Pace::Every { desk.show(desk.portion, ms, truth) } else { 0 };
+            desk.busy_until_us = desk.busy_until_us.max(ms * 1000) + shown as u64 * desk.update_us;
+            if !has_more && shown == 0 {
+                break;
+            }
+        }
+        if let Some(desk) =
+            node.desk.as_mut().filter(|it| it.pace == Pace::Latest && ms.is_multiple_of(it.looks_every_ms))
+        {
+            desk.watches.gather(now, &desk.subscriber);
+            desk.show(usize::MAX, ms, truth);
+        }
+    }
+
+    fn send(&mut self, from: usize, to: Destination, mut bytes: Vec<u8>) {
+        let is_mute = self.nodes[from].is_cut || self.nodes[from].is_mute;
         if self.forgery > 0.0 && self.dice.f64() < self.forgery {
             let at = self.dice.usize(..bytes.len());
             bytes[at] = if self.dice.bool() { self.dice.u8(..4) } else { self.dice.u8(..) };
         }
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let is_addressed = match to {
-                Destination::Group(group) => node.groups.contains(&group),
+                Destination::Group(group) => node.groups.contains(&group) && !node.lacks_multicast,
                 Destination::Peer(peer) => peer == address(index),
             };
-            let has_room = !node.is_paused || node.socket.len() < 200;
-            if is_addressed
-                && index != from
-                && !is_cut
-                && !node.is_cut
-                && !node.is_deaf
-                && has_room
-                && self.dice.f64() >= self.loss
-            {
-                node.socket.push((self.ms + 1 + self.dice.u64(0..=self.jitter_ms), from, bytes.clone()));
+            if !is_addressed || index == from || is_mute || node.is_cut || node.is_deaf || self.dice.f64() < self.loss {
+                continue;
+            }
+            let mut at = self.ms + 1 + self.dice.u64(0..=self.jitter_ms);
+            if let Some(speed) = node.bytes_per_ms {
+                let free_at_us = node.link_free_at_us.max(self.ms * 1000) + (bytes.len() as u64 + 66) * 1000 / speed;
+                if free_at_us / 1000 > self.ms + QUEUE_MS {
+                    continue;
+                }
+                (node.link_free_at_us, at) = (free_at_us, at + free_at_us / 1000 - self.ms);
+            }
+            node.on_the_way.entry(at).or_default().push((from, bytes.clone()));
+            if self.stragglers > 0.0 && self.dice.f64() < self.stragglers {
+                node.on_the_way.entry(at + self.dice.u64(..3000)).or_default().push((from, bytes.clone()));
             }
         }
+    }
+}
+
+impl Node {
+    /// As `Watcher::work`. Says whether there is more to do.
+    fn work(&mut self, now: Instant, sent: &mut Sent) -> bool {
+        let (Desk { subscriber, watches, portion, lent_events, .. }, buffer) =
+            (self.desk.as_mut().unwrap(), &mut [0; 1472]);
+        subscriber.consume_events(std::mem::take(lent_events));
+        watches.tend(now, subscriber);
+        if watches.updates().len() > 0 {
+            return true;
+        }
+        if subscriber.events(now).len() == 0 {
+            let batch = self.socket.drain(..self.socket.len().min(BATCH));
+            if batch.map(|(from, bytes)| subscriber.handle_datagram(now, address(from), &bytes)).count() < BATCH {
+                subscriber.note_drained(now);
+            }
+            while let Some(transmit) = subscriber.poll_transmit(now, buffer) {
+                sent.push((transmit.to, buffer[..transmit.len].to_vec()));
+            }
+            while let Some(change) = subscriber.poll_membership() {
+                match change {
+                    Membership::Join(group) => self.groups.insert(group),
+                    Membership::Leave(group) | Membership::StepOut(group) => self.groups.remove(&group),
+                    _ => false,
+                };
+            }
+        } else {
+            subscriber.check_freshness(now);
+        }
+        *lent_events = subscriber.events(now).take(*portion).map(|event| watches.handle_event(now, event)).count();
+        *lent_events > 0 || !self.socket.is_empty()
+    }
+}
+
+impl Desk {
+    /// Shows at most so many updates, and says how many that was.
+    fn show(&mut self, most: usize, ms: u64, truth: Option<(&Histories, &Diaries)>) -> usize {
+        let count = self.watches.updates().len().min(most);
+        if let Some((histories, diaries)) = truth {
+            for update in self.watches.updates().take(count) {
+                if *SHOWS_ALL {
+                    println!("{ms} {:p} {:.300}", self, format!("{update:?}"));
+                }
+                self.screen.show(update, self.pace, histories);
+            }
+            if count == self.watches.updates().len() {
+                check_screen(&self.screen, ms, diaries);
+            }
+        }
+        self.watches.consume_updates(count);
+        count
     }
 }
 

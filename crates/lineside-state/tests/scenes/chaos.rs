@@ -47,6 +47,7 @@ impl World {
     fn new(seed: u64) -> Self {
         let mut bus = Bus::new(seed);
         bus.settings.window = Duration::from_millis(bus.dice.u64(500..2000));
+        bus.socket_datagrams = 200;
         bus.settings.held_bytes = 1 << bus.dice.u32(16..24);
         (bus.loss, bus.jitter_ms) = (bus.dice.f64().powi(2) * 0.3, bus.dice.u64(..8));
         let (feeds, keys) = (NAMES.map(|name| bus.start_feed(name)), 1 << bus.dice.u32(1..10));
@@ -106,7 +107,7 @@ impl World {
             12..15 => {
                 match bus.dice.u8(..4) {
                     0 => self.twins.push(self.feeds[name]),
-                    1 => bus.feed(self.feeds[name]).publisher.close(),
+                    1 => bus.close(self.feeds[name]),
                     _ => bus.kill(self.feeds[name]),
                 }
                 self.feeds[name] = bus.start_feed(NAMES[name]);

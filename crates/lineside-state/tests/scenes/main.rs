@@ -2,9 +2,12 @@
 
 mod bus;
 mod chaos;
+mod diary;
 mod forged_names;
+mod liveness;
 mod recordings;
 mod screen;
+mod storms;
 
 use lineside_proto::Error;
 use lineside_state::{Pace, WatchId};
@@ -188,7 +191,7 @@ fn a_publisher_that_closes_at_once_still_leaves_its_state_marked_out_of_date() {
     let feed = bus.start_feed("brief");
     bus.put(feed, "a", "key", "value");
     bus.complete(feed);
-    bus.feed(feed).publisher.close();
+    bus.close(feed);
     bus.run(1000);
     let pane = bus.pane(desk, watch, "brief", "a");
     assert_eq!((pane.keys.len(), pane.is_in_step, pane.is_stale), (1, false, true));
@@ -211,37 +214,20 @@ fn a_slow_screen_that_asks_gets_only_the_latest_value_and_never_a_key_that_came_
 }
 
 #[test]
-fn a_slow_screen_that_heard_only_of_a_streams_freshness_still_hears_of_its_removal() {
+fn a_slow_screen_is_given_every_stream_at_each_look_and_hears_of_every_removal() {
     let (mut bus, feed, desk, watch) = mid_shift(Pace::Latest);
-    // Each look has room for one of these.
-    let topics = ["signal.a", "signal.b", "signal.c"];
-    topics.iter().for_each(|topic| (0..60).for_each(|n| bus.put(feed, topic, &n.to_string(), "")));
     bus.desk(desk).looks_every_ms = 1000;
-    bus.run(2100);
-    let pane = bus.pane(desk, watch, "box", "signal.c");
-    assert_eq!((pane.version, pane.is_stale), (None, true));
+    let topics = ["signal.a", "signal.b", "signal.c"];
+    for value in ["danger", "clear"] {
+        topics.iter().for_each(|topic| (0..300).for_each(|n| bus.put(feed, topic, &n.to_string(), value)));
+        bus.run(1000);
+        topics.iter().for_each(|topic| bus.assert_shows(desk, watch, feed, topic));
+    }
     bus.kill(feed);
     let empty = bus.start_feed("box");
     bus.complete(empty);
     bus.run(1000);
     assert!(bus.desk(desk).screen.panes.is_empty());
-}
-
-#[test]
-fn a_stream_that_waits_for_its_turn_on_a_slow_screen_is_stale_meanwhile() {
-    let (mut bus, feed, desk, watch) = mid_shift(Pace::Latest);
-    let topics = ["signal.a", "signal.b"];
-    let change_all =
-        |bus: &mut Bus| topics.iter().for_each(|it| (0..60).for_each(|n| bus.put(feed, it, &n.to_string(), "")));
-    change_all(&mut bus);
-    bus.run(1000);
-    bus.desk(desk).looks_every_ms = 1000;
-    change_all(&mut bus);
-    let stale_after_a_look = |bus: &mut Bus| {
-        bus.run(1000);
-        topics.iter().filter(|topic| bus.pane(desk, watch, "box", topic).is_stale).count()
-    };
-    assert_eq!([stale_after_a_look(&mut bus), stale_after_a_look(&mut bus)], [1, 0]);
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl Screen {
     }
 }
 
-fn apply(keys: &mut Keys, key: &str, value: Option<&[u8]>) {
+pub fn apply(keys: &mut Keys, key: &str, value: Option<&[u8]>) {
     match value {
         Some(value) => keys.insert(key.to_owned(), value.to_vec()),
         None => keys.remove(key),

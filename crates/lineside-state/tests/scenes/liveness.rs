@@ -1,0 +1,202 @@
+//! What may be called live, complete or fresh, through closes, twins and pauses.
+
+use std::time::Duration;
+
+use lineside_state::{Pace, WatchId};
+
+use crate::bus::Bus;
+
+/// A publisher with one signal, and a desk that has it.
+fn in_step(pattern: &str) -> (Bus, usize, usize, WatchId) {
+    let mut bus = Bus::with_defaults(1);
+    let feed = bus.start_feed("box");
+    bus.put(feed, "signal.north", "N1", "danger");
+    bus.complete(feed);
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, pattern, &["box"]);
+    bus.run(500);
+    assert!(bus.status(desk, watch).is_complete);
+    (bus, feed, desk, watch)
+}
+
+/// The desk needs 5 s for the old life's last timetable, and meanwhile the new life is not admitted.
+#[test]
+fn the_keys_of_a_publisher_that_has_closed_are_not_live_while_it_lingers() {
+    let mut bus = Bus::with_defaults(1);
+    bus.settings.close_linger = Some(Duration::from_secs(10));
+    let old = bus.start_feed("box");
+    bus.put(old, "signal.north", "N1", "clear");
+    bus.declare(old, "timetable");
+    bus.complete(old);
+    let desk = bus.start_desk(Pace::Latest);
+    // It only looks things up.
+    bus.desk(desk).looks_every_ms = u64::MAX;
+    bus.nodes[desk].bytes_per_ms = Some(1250);
+    let signals = bus.watch(desk, "signal.>", &["box"]);
+    bus.watch(desk, "timetable", &["box"]);
+    bus.run(500);
+    (0..25_000).for_each(|n| bus.put(old, "timetable", &n.to_string(), &"x".repeat(200)));
+    bus.close(old);
+    bus.run(100);
+    let new = bus.start_feed("box");
+    bus.put(new, "signal.north", "N1", "danger");
+    bus.complete(new);
+    bus.run(3000);
+    let status = bus.status(desk, signals);
+    assert_ne!(bus.get(desk, "signal.north", "N1"), Some(("clear".to_owned(), true)), "after 3 s, and {status:?}");
+}
+
+#[test]
+fn changes_that_were_waiting_when_a_watch_was_begun_again_are_not_called_live() {
+    let (mut bus, feed, desk, watch) = in_step("signal.>");
+    bus.declare(feed, "signal.south");
+    bus.run(500);
+    bus.nodes[desk].is_deaf = true;
+    (0..10).for_each(|n| bus.put(feed, "signal.north", "N2", &n.to_string()));
+    bus.put(feed, "signal.south", "S1", "clear");
+    bus.run(1000);
+    bus.put(feed, "signal.south", "S1", "danger");
+    bus.run(5000);
+    // The application takes 10 ms over each update. It changes its watches while it is catching up.
+    (bus.desk(desk).update_us, bus.desk(desk).portion, bus.nodes[desk].is_deaf) = (10_000, 1, false);
+    while bus.get(desk, "signal.north", "N2").is_none() {
+        bus.run(1);
+    }
+    bus.unwatch(desk, watch);
+    bus.watch(desk, "signal.south", &["box"]);
+    for _ in 0..1000 {
+        bus.run(1);
+        assert_ne!(bus.get(desk, "signal.south", "S1"), Some(("clear".to_owned(), true)), "it is 5 s old");
+    }
+    assert_eq!(bus.get(desk, "signal.south", "S1"), Some(("danger".to_owned(), true)));
+}
+
+#[test]
+fn a_watch_that_has_no_stream_yet_is_not_fresh_while_its_desk_is_not_reading() {
+    let (mut bus, feed, desk, watch) = in_step("restriction.>");
+    bus.nodes[desk].is_paused = true;
+    bus.put(feed, "restriction.north", "line 1", "blocked");
+    bus.run(5000);
+    let status = bus.status(desk, watch);
+    assert!(!(status.is_complete && status.is_fresh), "{status:?}, with no key, 5 s after box put one");
+}
+
+#[test]
+fn a_watch_that_is_begun_after_a_pause_is_not_synced_before_the_desk_has_read() {
+    let (mut bus, feed, desk, _) = in_step("signal.>");
+    (bus.nodes[desk].is_paused, bus.nodes[desk].is_deaf) = (true, true);
+    bus.put(feed, "restriction.north", "line 1", "blocked");
+    bus.run(5000);
+    (bus.nodes[desk].is_paused, bus.nodes[desk].is_deaf) = (false, false);
+    let watch = bus.watch(desk, "restriction.>", &["box"]);
+    while !bus.desk(desk).screen.synced.contains_key(&watch) {
+        bus.run(1);
+    }
+    assert!(bus.get(desk, "restriction.north", "line 1").is_some(), "{:?}", bus.status(desk, watch));
+}
+
+#[test]
+fn a_publisher_that_closes_leaves_its_keys_though_it_once_had_a_twin() {
+    let (mut bus, old, desk, _) = in_step("signal.north");
+    let new = bus.start_feed("box");
+    bus.put(new, "signal.north", "N1", "danger");
+    bus.put(new, "signal.south", "S1", "danger");
+    bus.complete(new);
+    bus.run(500);
+    bus.kill(old);
+    let watch = bus.watch(desk, "signal.south", &[]);
+    bus.run(60_000);
+    assert!(bus.shows(desk, watch, new, "signal.south"));
+    bus.close(new);
+    bus.run(1000);
+    let left = (bus.get(desk, "signal.south", "S1"), bus.status(desk, watch).is_complete);
+    assert_eq!(left, (Some(("danger".to_owned(), false)), false));
+}
+
+#[test]
+fn a_watch_is_not_made_complete_by_a_twin_that_lacks_its_topic() {
+    let (mut bus, _, desk, _) = in_step("points.>");
+    let watch = bus.watch(desk, "signal.>", &[]);
+    bus.run(500);
+    let twin = bus.start_feed("box");
+    bus.put(twin, "points.north", "P1", "normal");
+    bus.complete(twin);
+    bus.run(1000);
+    let status = bus.status(desk, watch);
+    assert!(!status.is_complete, "{status:?}, and N1 is {:?}", bus.get(desk, "signal.north", "N1"));
+}
+
+#[test]
+fn a_close_makes_a_watch_incomplete_and_its_keys_not_live_as_soon_as_it_is_heard() {
+    let (mut bus, feed, desk, watch) = in_step("signal.>");
+    bus.nodes[desk].bytes_per_ms = Some(1250);
+    bus.watch(desk, "timetable", &[]);
+    (0..5000).for_each(|n| bus.put(feed, "timetable", &n.to_string(), &"x".repeat(200)));
+    bus.run(200);
+    bus.close(feed);
+    bus.run(150);
+    assert_eq!((bus.get(desk, "signal.north", "N1"), bus.synced(desk, watch)), (Some(("danger".into(), false)), None));
+}
+
+#[test]
+fn a_watch_that_expects_nobody_is_not_fresh_or_newly_synced_while_its_desk_is_not_reading() {
+    for is_known in [true, false] {
+        let mut bus = Bus::with_defaults(1);
+        let known = is_known.then(|| bus.start_feed("box")).inspect(|&feed| bus.complete(feed));
+        let desk = bus.start_desk(Pace::Every);
+        let before = bus.watch(desk, "restriction.>", &[]);
+        bus.run(500);
+        assert!(bus.status(desk, before).is_complete && bus.status(desk, before).is_fresh);
+        bus.nodes[desk].is_paused = true;
+        let feed = known.unwrap_or_else(|| bus.start_feed("box"));
+        bus.put(feed, "restriction.north", "line 1", "blocked");
+        bus.complete(feed);
+        bus.run(5000);
+        assert!(!bus.status(desk, before).is_fresh);
+        bus.nodes[desk].is_paused = false;
+        let after = bus.watch(desk, "restriction.>", &[]);
+        while bus.synced(desk, after).is_none() {
+            bus.run(1);
+        }
+        assert_eq!(bus.synced(desk, after).as_deref(), Some("box"));
+    }
+}
+
+/// Each has a topic that the other lacks.
+fn twins() -> (Bus, usize, usize, WatchId) {
+    let (mut bus, elder, desk, watch) = in_step("signal.north");
+    bus.run(20);
+    let younger = bus.start_feed("box");
+    bus.put(younger, "points.north", "P1", "normal");
+    bus.complete(younger);
+    bus.run(1000);
+    (bus, elder, desk, watch)
+}
+
+#[test]
+fn a_watch_that_begins_among_twins_is_not_complete_without_the_elders_topics() {
+    let (mut bus, elder, _, _) = twins();
+    let desk = bus.start_desk(Pace::Every);
+    let (early, late) = (bus.watch(desk, "signal.>", &[]), bus.watch(desk, "track.>", &[]));
+    bus.run(1000);
+    bus.put(elder, "track.north", "T1", "occupied");
+    bus.run(200);
+    assert_eq!([early, late].map(|watch| bus.status(desk, watch).waiting_for), [["box"], ["box"]]);
+    assert_eq!([early, late].map(|watch| bus.synced(desk, watch)), [None, None]);
+    bus.kill(elder);
+    bus.run(1000);
+    assert!(bus.synced(desk, early).is_some() && bus.desk(desk).screen.panes.is_empty());
+}
+
+#[test]
+fn twins_that_are_lost_and_found_a_heartbeat_apart_delete_none_of_each_others_keys() {
+    for offset in (0..50).step_by(10) {
+        let (mut bus, _, desk, watch) = twins();
+        bus.run(offset);
+        for ms in 0..2000 {
+            bus.nodes[desk].is_cut = ms < 1000;
+            bus.run(1);
+            assert!(bus.get(desk, "signal.north", "N1").is_some() && !bus.status(desk, watch).is_complete, "{ms}");
+        }
+    }
+}
