@@ -27,7 +27,7 @@ local layouts = {
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
-        "lane_cost number", "has_backlogs flag", "is_hurried flag", "groups number", "ttl number", "neighbour ?address",
+        "lane_cost number", "closed_at !time", "has_backlogs flag", "is_hurried flag", "groups number", "ttl number", "neighbour ?address",
         "first_stream number", "stream_state *StreamState",
     },
     StateSummary = { "snapshot_topics number", "complete_topics ?number" },

@@ -1,10 +1,12 @@
 //! Finding the publishers of one's own bus with no server, and ignoring everything else.
 
+use std::time::Duration;
+
 use lineside_proto::wire::{Body, Packet};
 use lineside_proto::{Loss, MAX_TOPICS, Purpose};
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, NOW, ms};
+use crate::harness::{Bus, Fate, NOW, Node, ms};
 
 #[test]
 fn a_publisher_that_starts_later_is_heard_from_its_first_message() {
@@ -165,4 +167,69 @@ fn a_new_subscriber_needs_only_one_heartbeat_to_join_the_lanes() {
     });
     bus.run(ms(100));
     assert_eq!(bus.net.groups_of(desk).len(), 2);
+}
+
+/// The application polls until nothing is left, and is then busy for a frame.
+fn run_in_frames(bus: &mut Bus, desk: Node, frame: Duration, time: Duration) {
+    for _ in 0..time.as_micros() / frame.as_micros() {
+        bus.resume(desk);
+        bus.run(Duration::ZERO);
+        bus.pause(desk);
+        bus.run(frame);
+    }
+}
+
+/// A desk that has outlived so many lives of "feed", each of which was killed, and the life that it follows now.
+fn after_crashes(crashes: usize) -> (Bus, Node, Node) {
+    let (mut bus, mut feed, desk) = Bus::pair();
+    for _ in 0..crashes {
+        bus.crash(feed);
+        feed = bus.start_publisher("feed");
+        bus.publish(feed, "a", 1);
+        bus.run(ms(200));
+    }
+    bus.assert_got_all(desk, feed, "a");
+    (bus, feed, desk)
+}
+
+#[test]
+fn a_distant_desk_that_has_seen_nine_hundred_crashes_still_finds_a_new_epoch() {
+    for crashes in [800, 900] {
+        let (mut bus, old, desk) = after_crashes(crashes);
+        bus.net.filter(|_, _| Fate::Late(ms(30)));
+        bus.crash(old);
+        let new = bus.start_publisher("feed");
+        bus.publish(new, "a", 2);
+        bus.run(ms(60_000));
+        assert_eq!(bus.story_of(desk, new), [NewEpoch(new), Got(new, 1..=2)], "after {crashes} crashes");
+    }
+}
+
+#[test]
+fn a_desk_that_polls_once_a_frame_and_has_seen_nine_hundred_crashes_still_finds_a_new_epoch() {
+    for crashes in [800, 900] {
+        let (mut bus, old, desk) = after_crashes(crashes);
+        bus.net.cut(desk);
+        bus.crash(old);
+        let new = bus.start_publisher("feed");
+        bus.publish(new, "a", 2);
+        bus.run(ms(100));
+        bus.net.heal();
+        run_in_frames(&mut bus, desk, ms(33), ms(60_000));
+        assert_eq!(bus.story_of(desk, new), [NewEpoch(new), Got(new, 1..=2)], "after {crashes} crashes");
+    }
+}
+
+#[test]
+fn a_desk_that_polls_less_than_once_a_second_finds_a_new_epoch() {
+    for frame in [900, 1100] {
+        let (mut bus, old, desk) = Bus::pair();
+        bus.crash(old);
+        let new = bus.start_publisher("feed");
+        bus.publish(new, "a", 2);
+        bus.pause(desk);
+        bus.run(ms(10));
+        run_in_frames(&mut bus, desk, ms(frame), ms(60_000));
+        assert_eq!(bus.story_of(desk, new), [NewEpoch(new), Got(new, 1..=2)], "with a poll each {frame} ms");
+    }
 }

@@ -408,3 +408,227 @@ fn an_endless_run_of_short_lives_does_not_fill_the_table_of_epochs() {
     }
     assert_eq!(bus.subscriber(desk).0.counters().dropped_table_full, 0);
 }
+
+#[test]
+fn a_twin_that_is_killed_ends_and_leaves_the_survivors_topics_current() {
+    let kill = |place: usize| {
+        let (mut bus, elder, desk) = Bus::pair();
+        let twins = [elder, bus.start_publisher("feed")];
+        let (killed, survivor) = (twins[place], twins[1 - place]);
+        bus.publish(killed, "a", 3);
+        bus.keep_publishing(survivor, "a", 100, ms(1000));
+        bus.run(ms(5000));
+        bus.publish(killed, "a", 2);
+        bus.crash(killed);
+        bus.run(ms(3_600_000));
+        (bus.account(desk, killed, "a").last() == Some(&GoneFrom(killed, 4)), !bus.screen(desk).is_behind("a"))
+    };
+    assert_eq!([kill(0), kill(1)], [(true, true); 2], "whether there is an open notice, and the topic is current");
+}
+
+#[test]
+fn an_epoch_that_is_first_found_after_its_successor_is_delivered_or_named() {
+    let mut untold = Vec::new();
+    for seed in 0..20 {
+        let mut bus = Bus::seeded(seed);
+        let desk = bus.start_subscriber("a");
+        bus.net.cut(desk);
+        let old = bus.start_publisher("feed");
+        bus.publish(old, "a", 2);
+        bus.close(old);
+        bus.run(ms(100));
+        let new = bus.start_publisher("feed");
+        bus.publish(new, "a", 2);
+        bus.run(ms(100 + 3 * seed));
+        bus.net.heal();
+        bus.run(ms(20_000));
+        bus.assert_got_all(desk, new, "a");
+        untold.extend(bus.story_of(desk, old).is_empty().then_some(seed));
+    }
+    assert_eq!(untold, [0; 0], "nothing is said of the first life with these seeds of 20");
+}
+
+#[test]
+fn a_closed_epoch_that_is_never_told_does_not_hold_up_a_living_one() {
+    let mut bus = Bus::new();
+    bus.settings.close_linger = Some(ms(30_000));
+    let (desk, first) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
+    bus.net.lose(move |it| it.from == first);
+    bus.close(first);
+    bus.run(ms(100));
+    let second = bus.start_publisher("feed");
+    bus.publish(second, "a", 1);
+    bus.run(ms(500));
+    bus.net.heal();
+    bus.run(ms(500));
+    bus.close(second);
+    bus.run(ms(100));
+    let third = bus.start_publisher("feed");
+    bus.keep_publishing(third, "a", 100, ms(100));
+    bus.run(ms(1000));
+    let is_told = bus.screen(desk).is_warned("a") || bus.story(desk).contains(&NewEpoch(third));
+    bus.run(ms(39_050));
+    assert_eq!((bus.story_of(desk, third), is_told), (vec![NewEpoch(third), Got(third, 1..=400)], true));
+}
+
+#[test]
+fn an_epoch_is_not_delivered_twice_when_the_table_of_epochs_is_crowded() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.publish(feed, "a", 3);
+    bus.run(ms(100));
+    bus.net.cut(feed);
+    for life in 0..900 {
+        let job = bus.start_publisher(&format!("job{life}"));
+        bus.run(ms(5));
+        bus.crash(job);
+    }
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=3)]);
+}
+
+/// Timed by the real clock, so it takes the quickest of twelve reviews.
+#[test]
+fn epochs_that_are_over_cost_a_desk_little_time() {
+    let review_after = |lives: usize| {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber(">");
+        // Forty publishers with 2,000 topics between them, of which all but the last lives are killed.
+        for life in 0..lives {
+            let feed = bus.start_publisher(&format!("feed{}", life % 40));
+            (0..50).map(|n| format!("t.{}.{n}", life % 40)).for_each(|topic| bus.declare(feed, &topic, &[&topic]));
+            bus.run(ms(10));
+            if life + 40 < lives {
+                bus.crash(feed);
+            }
+        }
+        bus.run(ms(1000));
+        let ((subscriber, now), mut buffer) = (bus.subscriber(desk), [0; 1472]);
+        let review = |step: u64| {
+            let started = std::time::Instant::now();
+            while subscriber.poll_transmit(now + ms(25 * step), &mut buffer).is_some() {}
+            started.elapsed()
+        };
+        (1..=12).map(review).min().unwrap()
+    };
+    let (fresh, aged) = (review_after(40), review_after(880));
+    assert!(aged < fresh * 10, "a review, which comes every 25 ms, takes {fresh:?} at first and then {aged:?}");
+}
+
+/// The others are announced too, and go silent later, so it is the first to be forgotten.
+#[test]
+fn an_epoch_that_was_forgotten_goes_on_where_it_was() {
+    let mut bus = Bus::new();
+    bus.settings.window = ms(60_000);
+    let (desk, feed) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.run(ms(100));
+    bus.net.cut(feed);
+    bus.publish(feed, "a", 1);
+    for life in 0..900 {
+        let job = bus.start_publisher(&format!("job{life}"));
+        bus.declare(job, "a", &["a"]);
+        bus.run(ms(5));
+        bus.crash(job);
+    }
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    let story = [NewEpoch(feed), Got(feed, 1..=2), Silent(feed), GoneFrom(feed, 3), Back(feed), Got(feed, 3..=3)];
+    assert_eq!(bus.story_of(desk, feed), story);
+}
+
+/// A life that has published two messages and closed, and will linger for half a minute.
+fn lingering(bus: &mut Bus) -> Node {
+    bus.settings.close_linger = Some(ms(30_000));
+    let feed = start_again(bus);
+    bus.run(ms(30));
+    bus.close(feed);
+    bus.run(ms(30));
+    feed
+}
+
+#[test]
+fn lives_that_close_during_a_cut_or_a_pause_are_delivered_in_their_order() {
+    for (seed, is_paused) in (0..40).zip([false, true].into_iter().cycle()) {
+        let mut bus = Bus::seeded(seed);
+        let desk = bus.start_subscriber("a");
+        if is_paused {
+            bus.pause(desk)
+        } else {
+            bus.net.cut(desk)
+        }
+        let [first, second, new] = [lingering(&mut bus), lingering(&mut bus), start_again(&mut bus)];
+        bus.run(ms(100 + 3 * seed));
+        bus.net.heal();
+        bus.resume(desk);
+        bus.run(ms(400));
+        let mut story = [first, second, new].map(|life| [NewEpoch(life), Got(life, 1..=2), Closed(life)]).concat();
+        story.pop();
+        assert_eq!(bus.story(desk), story, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_life_that_has_missed_its_turn_is_named_and_mixes_nothing_in() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    bus.net.cut(desk);
+    let old = lingering(&mut bus);
+    bus.net.heal();
+    bus.net.cut(old);
+    let new = start_again(&mut bus);
+    bus.run(ms(500));
+    bus.net.heal();
+    bus.run(ms(500));
+    assert_eq!(bus.story(desk), [NewEpoch(new), Got(new, 1..=2), Gone(old, 1..=2)]);
+}
+
+#[test]
+fn lives_that_closed_before_a_subscription_are_not_told_and_hold_up_nobody() {
+    for seed in 0..20 {
+        let mut bus = Bus::seeded(seed);
+        (0..20).for_each(|_| _ = lingering(&mut bus));
+        let new = start_again(&mut bus);
+        bus.run(ms(100 + 3 * seed));
+        let desk = bus.start_subscriber("a");
+        bus.publish(new, "a", 1);
+        bus.run(ms(250));
+        assert_eq!(bus.story(desk), [NewEpoch(new), Got(new, 3..=3)], "seed {seed}");
+        bus.run(ms(1000));
+        assert_eq!(bus.story(desk).len(), 2);
+    }
+}
+
+#[test]
+fn a_rewind_reaches_a_life_that_lingers() {
+    for is_known in [false, true] {
+        let mut bus = Bus::new();
+        let early = is_known.then(|| bus.start_subscriber("other"));
+        let feed = lingering(&mut bus);
+        let desk = early.unwrap_or_else(|| bus.start_subscriber("other"));
+        bus.run(ms(1000));
+        bus.subscribe(desk, "a", ms(5000));
+        bus.run(ms(250));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=2), Closed(feed)]);
+    }
+}
+
+#[test]
+fn a_cut_does_not_end_a_life_that_lingers_while_its_successor_waits() {
+    for offset in (0..50).step_by(7) {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber("a");
+        bus.net.lose(|it| it.purpose != Purpose::Control);
+        let old = lingering(&mut bus);
+        bus.run(ms(offset));
+        let new = start_again(&mut bus);
+        bus.run(ms(100 + offset));
+        bus.net.cut(desk);
+        bus.run(ms(2000 + offset));
+        bus.net.heal();
+        bus.run(ms(1000));
+        let story = [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=2)];
+        assert_eq!(without_silences(bus.story(desk)), story, "{offset}");
+    }
+}

@@ -3,11 +3,13 @@
 use super::inbox::{Inbox, QueuedEvent};
 use crate::wire::Service;
 
-#[derive(Debug)]
+#[derive(Debug, Clone, Copy)]
 pub struct EpochNotices {
     slot: usize,
     /// Whether another epoch of its name has been alive at the same time.
     pub has_twin: bool,
+    /// Whether its messages have been named in notices, with no announcement, because a later epoch had begun.
+    pub has_missed_its_turn: bool,
     told_of_epoch: bool,
     told_of_twin: bool,
     told_of_silence: bool,
@@ -19,11 +21,28 @@ impl EpochNotices {
         Self {
             slot,
             has_twin: false,
+            has_missed_its_turn: false,
             told_of_epoch: false,
             told_of_twin: false,
             told_of_silence: false,
             told_of_service: Service::Multicast,
         }
+    }
+
+    pub fn resume(&mut self, former: &Self) {
+        *self = Self { slot: self.slot, ..*former };
+    }
+
+    pub fn is_announced(&self) -> bool {
+        self.told_of_epoch
+    }
+
+    pub fn is_untold(&self) -> bool {
+        !self.told_of_epoch && !self.has_missed_its_turn
+    }
+
+    pub fn tell_of_unnamed(&mut self, inbox: &mut Inbox) {
+        inbox.push(self.slot, QueuedEvent::LossOfUnnamed);
     }
 
     /// The application hears only of publishers that have, or have had, a topic that it wants.

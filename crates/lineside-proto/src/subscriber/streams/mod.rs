@@ -5,6 +5,7 @@
 //! and `snapshots` which messages make up a topic's state.
 
 mod epoch_notices;
+mod forgotten;
 mod hold;
 mod inbox;
 mod locator;
@@ -18,6 +19,7 @@ mod subscriptions;
 mod survey;
 
 pub(super) use self::epoch_notices::EpochNotices;
+pub(super) use self::forgotten::{Forgotten, Remains};
 pub(super) use self::hold::Hold;
 pub(super) use self::inbox::{Inbox, QueuedEvent};
 pub(super) use self::locator::Locator;

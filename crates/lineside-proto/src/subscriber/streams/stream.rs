@@ -77,6 +77,11 @@ impl Stream {
         }
     }
 
+    /// The same, but with everything before this message already told.
+    pub fn resumed_at(self, next: u64) -> Self {
+        Self { next: Position::start_of(next), known: Position::start_of(next), ..self }
+    }
+
     /// One that is owed these messages, which no lane will bring.
     pub fn lacking(id: StreamId, messages: Range<u64>) -> Self {
         let (next, known) = (Position::start_of(messages.start), Position::start_of(messages.end));
@@ -287,6 +292,16 @@ impl Stream {
         }
         // If the epoch was only cut off, it can still say where the subscription began.
         self.interest = interest;
+    }
+
+    /// Names all that is left, even what has arrived. Unless its end is known exactly, the notice is open.
+    pub fn forgo(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
+        if !is_exact {
+            self.report_loss(None, Cause::PublisherGone, outlet);
+        } else if self.next.seq < self.known.seq {
+            self.report_loss(Some(self.known.seq - 1), Cause::PublisherGone, outlet);
+            self.next = Position::start_of(self.known.seq);
+        }
     }
 
     pub fn drop_held(&mut self, hold: &mut Hold) {

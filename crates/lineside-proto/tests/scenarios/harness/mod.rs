@@ -192,6 +192,11 @@ impl Bus {
         self.processes[node.0].story().about(|_, _| true)
     }
 
+    /// The part of that which concerns one life.
+    pub fn story_of(&self, node: Node, life: Node) -> Vec<Told> {
+        self.processes[node.0].story().about(|from, _| from == life)
+    }
+
     pub fn screen(&self, node: Node) -> &Screen {
         &self.processes[node.0].story().screen
     }

@@ -41,10 +41,19 @@ impl Screen {
         self.signs.push(sign);
     }
 
+    pub fn is_behind(&self, topic: &str) -> bool {
+        self.behind.contains(topic)
+    }
+
+    /// Whether a topic is behind, by name or as one of those that could be any.
+    pub fn is_warned(&self, topic: &str) -> bool {
+        self.is_behind(topic) || self.is_behind(Loss::UNNAMED)
+    }
+
     pub fn see_message(&mut self, topic: &str, stated_age: Duration, true_age: Duration) {
         assert!(stated_age >= true_age - true_age / 2000, "{stated_age:?} is said of an age of {true_age:?}");
         self.worst_excess_age = self.worst_excess_age.max(stated_age.saturating_sub(true_age));
-        if !self.behind.contains(topic) && !self.behind.contains(Loss::UNNAMED) {
+        if !self.is_warned(topic) {
             self.oldest_unwarned = self.oldest_unwarned.max(true_age);
         }
     }

@@ -88,6 +88,7 @@ pub struct Story {
     settled: HashMap<(Node, String), u64>,
     /// The epochs that have been announced and have not closed.
     open: HashSet<Node>,
+    closed: HashSet<Node>,
 }
 
 impl Story {
@@ -114,8 +115,10 @@ impl Story {
         let node = ledger.lives[&source.epoch];
         let (told, stream) = (told(node), stream.map(str::to_owned));
         let is_in_place = match told {
-            Told::NewEpoch(_) => self.open.insert(node),
-            Told::Closed(_) => self.open.remove(&node),
+            Told::NewEpoch(_) => self.open.insert(node) && !self.closed.contains(&node),
+            Told::Closed(_) => self.open.remove(&node) && self.closed.insert(node),
+            // A life that is never announced can still have its losses named.
+            Told::Gone(..) | Told::GoneFrom(..) => !self.closed.contains(&node),
             _ => self.open.contains(&node),
         };
         assert!(is_in_place, "{told:?} comes outside its epoch's one NewEpoch and Closed");

@@ -1,0 +1,11 @@
+# Dead epochs take a quarter of a desk's core
+
+Status: fixed
+
+**How it showed.** With forty feeds of 50 topics, the review that comes every 25 ms took 0.08 ms at first, and 6 ms after 840 crashes (test profile, busy machine).
+
+**Cause.** Each review walked every stream of every dead epoch three times.
+
+**Fix.** It passes over the epochs that are over, and fewer of them are kept.
+
+**Test.** `epochs_that_are_over_cost_a_desk_little_time`, in `scenarios/epochs.rs`. It compares the quickest of twelve reviews, before and after, so other load does not move it.

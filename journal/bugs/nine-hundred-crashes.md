@@ -1,0 +1,11 @@
+# After 900 crashes a desk never finds a publisher again
+
+Status: fixed
+
+**How it showed.** A desk 60 ms away, or one that polled every 33 ms, admitted nobody once it had outlived 900 lives, and was told nothing (fake clock). That is a crash loop of three minutes.
+
+**Cause.** Dead epochs kept the table nearly full for good. In a full table an epoch has 25 ms to answer, which is meant for floods of forgeries.
+
+**Fix.** The dead may fill only half of the table. Beyond that they are forgotten, but for the little that keeps them from being [told twice](epoch-told-twice.md).
+
+**Test.** `a_distant_desk_that_has_seen_nine_hundred_crashes_still_finds_a_new_epoch` and `a_desk_that_polls_once_a_frame_and_has_seen_nine_hundred_crashes_still_finds_a_new_epoch`, in `scenarios/discovery.rs`.
