@@ -190,3 +190,65 @@ fn a_publisher_whose_thread_has_died_accepts_no_more_messages() {
         assert!(matches!(publisher.close(), Err(Error::CannotSend { .. })));
     });
 }
+
+#[test]
+fn an_application_that_polls_once_a_second_gets_its_messages() {
+    let network = Network::with_hosts(2).unwrap();
+    let publisher = network.host(0).run(|| Publisher::open(&closing_at_once(), "feed")).unwrap();
+    let topic = publisher.declare("signal").unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    network.host(1).run(|| {
+        let mut subscriber = Subscriber::open(&Config::default()).unwrap();
+        subscriber.subscribe("signal").unwrap();
+        let mut told = Vec::new();
+        for _ in 0..20 {
+            publisher.publish(topic, b"clear").unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+            for event in subscriber.poll(Duration::ZERO).unwrap() {
+                if matches!(event, Event::Message(_)) {
+                    return;
+                }
+                told.push(format!("{event:?}"));
+            }
+        }
+        panic!("no message in 20 s, only {told:?}");
+    });
+}
+
+/// Each read of 64 datagrams brings it more than a second's work, so it must go on reading and asking while events wait.
+#[test]
+fn an_application_that_is_slow_over_one_feed_still_finds_another() {
+    let network = Network::with_hosts(2).unwrap();
+    let open = |name| network.host(0).run(|| Publisher::open(&closing_at_once(), name)).unwrap();
+    let busy = open("positions");
+    let positions = busy.declare("position").unwrap();
+    let mut subscriber = network.host(1).run(|| Subscriber::open(&Config::default())).unwrap();
+    subscriber.subscribe("*").unwrap();
+    let (started, mut signals, mut published, mut told) = (Instant::now(), None, 0, Vec::new());
+    while started.elapsed() < Duration::from_secs(25) {
+        // 500 messages a second, in tens.
+        while published < started.elapsed().as_millis() / 20 * 10 {
+            busy.publish(positions, &[0; 100]).unwrap();
+            published += 1;
+        }
+        if signals.is_none() && started.elapsed() > Duration::from_secs(3) {
+            let publisher = signals.insert(open("signals"));
+            publisher.publish(publisher.declare("signal").unwrap(), b"danger").unwrap();
+        }
+        for event in subscriber.poll(Duration::from_millis(10)).unwrap() {
+            match event {
+                Event::Message(message) if message.topic == "signal" => return,
+                Event::Message(_) => std::thread::sleep(Duration::from_millis(10)),
+                Event::NewEpoch(source) => told.push(format!("NewEpoch {}", source.publisher)),
+                Event::Behind(behind) => told.push(format!("Behind {}", behind.topic)),
+                Event::Loss(loss) if loss.stream != "position" => told.push(format!("Loss {}", loss.stream)),
+                _ => {}
+            }
+        }
+    }
+    panic!("the signal has not come in 22 s, only {told:?}");
+}
+
+fn closing_at_once() -> Config {
+    Config { close_linger: Some(Duration::ZERO), ..Config::default() }
+}

@@ -116,3 +116,24 @@ fn large_messages_that_do_not_all_fit_take_turns() {
     bus.run(ms(2000));
     stuck.iter().for_each(|&feed| bus.assert_got_all(desk, feed, "a"));
 }
+
+#[test]
+fn events_that_are_never_all_taken_use_bounded_memory() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let tape = bus.net.record(move |it| it.to == desk && it.purpose == lineside_proto::Purpose::Data);
+    bus.pause(desk);
+    for round in 0..2000 {
+        (0..2).for_each(|_| _ = bus.try_publish(feed, "a", 1000 + round % 7).unwrap());
+        bus.run(ms(1));
+        let datagrams = tape.take();
+        let (subscriber, now) = bus.subscriber(desk);
+        datagrams.iter().for_each(|it| subscriber.handle_datagram(now, feed.address(), &it.bytes));
+        while subscriber.poll_transmit(now, &mut [0; 1472]).is_some() {}
+        subscriber.consume_events(subscriber.events(now).len().saturating_sub(10));
+    }
+    assert!(bus.subscriber(desk).0.memory_bytes() < 2 << 20);
+    // What is left is checked as it is taken.
+    bus.resume(desk);
+    bus.run(ms(100));
+    assert!(!bus.account(desk, feed, "a").is_empty());
+}
