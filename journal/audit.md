@@ -168,7 +168,7 @@ Widths go from 1.3x to 3x, and queues are 20 or 200 ms. Backlogs that need betwe
 | `Prompt` | From 1.5x, each desk with no fault has a p99.9 within 50 ms and the queue. What is published between a stop and the time to be current is left out |
 
 All other rules bind too, with three differences. `Prompt` takes the place of `Undisturbed`. A desk whose backlog cannot beat the window is let off `Repaired`. A subscription may start earlier, an age be older and `Deaf` come later, by the length of the queue.
-Limits count clear time, and each figure is also printed with nothing excused. A case is not proven if it passes only by its excuses while over a fifth of the time was excused.
+Limits count clear time, and each figure is also printed with nothing excused. A run of any scene is not proven if over a fifth of the time was excused.
 
 **`round-1` failed 11 cases of 12** (seed 9291083, real processes on 24 shared cores). Only a cut of all 48 desks passed. In this run the desks of the fixed cases too joined a running feed.
 

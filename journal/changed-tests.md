@@ -11,3 +11,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | All of `lineside-state/tests/scenes` | Their desks make calls in the order that `Watcher` does, a socket holds 2,000 datagrams (200 in `chaos`) whether or not it is paused, and freshness is judged after every batch | The old order hid a fault, and nothing judged `Stale`. No assertion or seed changed | |
 | `a_stream_that_waits_for_its_turn_on_a_slow_screen_is_stale_meanwhile`, `a_slow_screen_that_heard_only_of_a_streams_freshness_…` | Replaced by `a_slow_screen_is_given_every_stream_at_each_look_and_hears_of_every_removal` | Both demanded that a look leave streams out, which was the bug. The new one demands every stream, in step and fresh, and the same removals | |
 | The simulator's conflating screen | It is given all changes at each frame | So is a real one now. Its judge is unchanged | |
+| The checker: `a_healthy_desk_may_lose_only_on_an_overfull_path`, `assert_breaches`; a tunnel's impairment in FORMAT.md | A loss is excused above 1.0 full, not 0.65. A freeze is no pass. A tunnel impairs as a fault of one second | Stricter | |
+| `every_promise_is_kept_under_every_fault`, the tests of `fabric.rs`, `networks`' `expect_nothing_lost`, the swarm's `trial` | They accept the new verdict `LATE`, and the last two `NOT PROVEN` as far as they did | Each demands what it did before. `LATE` was a pass, and on real processes it measures the machine | |
+| The audit's `NOT PROVEN` | Any run with over a fifth of its time excused. Every pair is weighed, not only those with no fault | Stricter | |

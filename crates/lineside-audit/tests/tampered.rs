@@ -552,6 +552,15 @@ fn a_desk_that_was_starved_until_the_feed_ended_proves_nothing() {
     assert!(verdict.untested().contains(&"a machine idle enough to judge speed by".into()));
 }
 
+#[test]
+fn a_starved_run_proves_nothing_in_any_scene() {
+    let is_doubted = |records: Records| records.verdict().untested().iter().any(|it| it.contains("idle enough"));
+    assert!(!is_doubted(Records::honest()));
+    let mut records = Records::honest();
+    records.add(50 * SECOND, Fact::Starved { since: SECOND });
+    assert!(is_doubted(records));
+}
+
 fn assert_each_breaks_its_rule(tamperings: &[Tampering], honest: fn() -> Records) {
     for (rule, what, tamper) in tamperings {
         let mut records = honest();

@@ -59,6 +59,6 @@ impl Output {
             save(path, report.to_html())?;
             println!("The full report, with plots: {}", std::path::absolute(path)?.display());
         }
-        Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(ExitCode::from(report.verdict() as u8))
     }
 }

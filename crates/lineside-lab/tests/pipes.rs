@@ -20,3 +20,15 @@ fn a_reader_that_has_left_costs_neither_the_report_nor_the_verdict() {
     assert_eq!(lab.status().unwrap().code(), Some(0));
     assert!(folder.path().join("report.json").exists());
 }
+
+#[test]
+fn a_run_in_which_nothing_arrives_is_no_pass() {
+    let folder = tempfile::tempdir().unwrap();
+    let fault = "fault = [{ kind = 'link', on = 'desks', dir = 'down', mtu = 100 }]";
+    let workload = WORKLOAD.replace("rate = 100", "rate = 100, size = [1000, 1000]") + fault;
+    std::fs::write(folder.path().join("hollow.toml"), workload).unwrap();
+    let mut lab = mortal(env!("CARGO_BIN_EXE_lineside-lab"));
+    let output = lab.current_dir(&folder).args(["sim", "hollow.toml"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("NOT PROVEN"));
+}

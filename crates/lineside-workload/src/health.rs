@@ -9,6 +9,9 @@ use crate::time::{FOREVER, MILLISECOND, Nanos, SECOND, START, Span, Spans};
 /// before a fault its impairment begins.
 pub const MARGIN: Nanos = 250 * MILLISECOND;
 
+/// A bus must work on any path that carries packets of this size.
+const LEAST_MTU: usize = 1280;
+
 impl Plan {
     /// The lives of a process, between its crashes. The last may go on [`FOREVER`].
     pub fn lives(&self, process: Process) -> Vec<Span> {
@@ -44,7 +47,14 @@ impl Plan {
 
     /// When a fault impairs whatever it strikes, if it is of a kind that does.
     pub fn impairment_by(&self, fault: &Fault) -> Option<Span> {
-        let Span { from, until } = fault.span;
+        let Span { from, mut until } = fault.span;
+        // A bus has a second in which to get over a tunnel, however long that stays.
+        if let Effect::Link(link) = fault.effect
+            && link.mtu.is_some_and(|mtu| mtu >= LEAST_MTU)
+            && (link.gbit.is_none() && link.loss <= 0.05 && !link.drops_multicast)
+        {
+            until = until.min(from.max(0) + SECOND);
+        }
         let recovery = match fault.effect {
             Effect::Crash => MARGIN,
             Effect::Link(link) if link.gbit.is_none() && link.loss <= 0.05 && !fault.filters() => return None,

@@ -143,9 +143,7 @@ fn judge_desk<'a>(
         if let Some(link) = run.bottleneck {
             narrow::check(pair, link, &mut interest, verdict);
         }
-        if run.bottleneck.is_some() || pair.faulted.iter().next().is_none() {
-            let (from, until) = (began.max(pair.epoch.opened), desk_end.min(pair.epoch.life.ending));
-            verdict.weigh_starvation(pair.clear(from, until), pair.faulted.outside(from, until));
-        }
+        let (from, until) = (began.max(pair.epoch.opened), desk_end.min(pair.epoch.life.ending));
+        verdict.weigh_starvation(pair.clear(from, until), pair.faulted.outside(from, until));
     }
 }

@@ -6,7 +6,7 @@ use std::fmt;
 use crate::record::{MS, Micros, Scene};
 
 const EXAMPLES_KEPT: usize = 5;
-/// With more excused than this, a figure that only the excuses bring within its limit proves nothing.
+/// With more excused than this, a run proves nothing.
 const MOST_STARVED_PERCENT: Micros = 20;
 
 /// They bind a crowd too, but it has no twins, no full window and no fault that outlasts one.
@@ -97,7 +97,7 @@ pub struct Verdict {
     exercised: BTreeMap<&'static str, u64>,
     /// The nearest that the bus came to each limit on time.
     longest: BTreeMap<&'static str, Micros>,
-    /// Of the time that pairs with no faults shared, how much was not excused by starvation.
+    /// Of the time that pairs shared outside their faults, how much was not excused by starvation.
     counted: Micros,
     shared: Micros,
     /// The worst desk's.
@@ -143,11 +143,8 @@ impl Verdict {
             _ => !NOT_PROVOKED_BY_CROWD.contains(rule),
         });
         let was_starved = self.starved_percent() > MOST_STARVED_PERCENT;
-        let mut figures = self.figures.values();
-        let rests_on_excuses =
-            was_starved && figures.any(|figure| figure.limit.is_some_and(|limit| figure.by_the_clock > limit));
         let parts = self.exercised.iter().filter(|(_, count)| **count == 0).map(|(name, _)| name);
-        let parts = parts.chain(rests_on_excuses.then_some(&"a machine idle enough to judge speed by"));
+        let parts = parts.chain(was_starved.then_some(&"a machine idle enough to judge speed by"));
         rules.map(|rule| format!("{rule:?}")).chain(parts.chain(&self.doubts).map(|name| name.to_string())).collect()
     }
 

@@ -7,8 +7,8 @@ use crate::histogram::Histogram;
 use crate::physics::Physics;
 use crate::report::Latency;
 
-/// Only something fuller than this on its path excuses the loss of a healthy pair.
-const OVERFULL: f64 = 0.65;
+/// Only a path that the bare load does not fit excuses the loss or delay of a healthy pair.
+pub(super) const OVERFULL: f64 = 1.0;
 
 /// A set of healthy pairs.
 #[derive(Clone, Default)]

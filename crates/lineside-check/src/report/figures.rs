@@ -75,7 +75,7 @@ pub struct Report {
     pub healthy_pairs: u64,
     /// Those not delivered.
     pub healthy_lost: u64,
-    /// Those of them with nothing over 0.65 full on their path. Any fails the run.
+    /// Those of them whose path could carry the bare load. Any fails the run.
     #[serde(default)]
     pub healthy_lost_with_room: u64,
     /// Median latency of healthy pairs after the warm-up.
@@ -88,6 +88,9 @@ pub struct Report {
     pub worst_p999_ms: Option<f64>,
     /// The greatest latency of any healthy pair, the warm-up's included.
     pub freeze_ms: Option<f64>,
+    /// The healthy desk that was furthest over 250 ms and what its path adds, if any was. That is no pass.
+    #[serde(default)]
+    pub frozen: Option<String>,
     /// The subscriber with the worst 99.9th percentile.
     pub worst_subscriber: Option<Latency>,
     /// Latency by feed.
@@ -277,16 +280,41 @@ pub struct HostLoad {
     pub payload_bytes: u64,
 }
 
+/// What a run comes to. Its number is the lab's exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// None of the others.
+    Passed = 0,
+    /// A promise or a rule of stability was broken, a record is missing, or a healthy desk lost what its path had room for.
+    Failed = 1,
+    /// Nothing that was owed arrived, whatever the excuse.
+    NotProven = 2,
+    /// A healthy desk froze. On real processes the machine may be to blame.
+    Late = 3,
+}
+
 impl Report {
     /// Whether every promise was kept, with no record missing.
     pub fn kept_promises(&self) -> bool {
         self.violations == 0 && self.missing.is_empty()
     }
 
-    /// Whether every promise was kept, no healthy desk lost what its path had room for, and no rule of stability
-    /// was found broken.
+    /// What it all comes to.
+    pub fn verdict(&self) -> Verdict {
+        if !self.kept_promises() || self.healthy_lost_with_room > 0 || !self.instabilities().is_empty() {
+            Verdict::Failed
+        } else if self.frozen.is_some() {
+            Verdict::Late
+        } else if self.owed_lost == self.owed_pairs {
+            Verdict::NotProven
+        } else {
+            Verdict::Passed
+        }
+    }
+
+    /// Whether its [verdict](Self::verdict) is a pass.
     pub fn passed(&self) -> bool {
-        self.kept_promises() && self.healthy_lost_with_room == 0 && self.instabilities().is_empty()
+        self.verdict() == Verdict::Passed
     }
 
     /// The rules of stability that were found broken.

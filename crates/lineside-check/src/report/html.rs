@@ -10,7 +10,7 @@ impl Report {
     /// A self-contained page with the summary's tables, and plots.
     pub fn to_html(&self) -> String {
         let outcome = if self.passed() { "passed" } else { "failed" };
-        let (setting, verdict) = (escaped(&self.setting()), escaped(&self.verdict()));
+        let (setting, verdict) = (escaped(&self.setting()), escaped(&self.conclusion()));
         let headlines = [
             (latency(self.worst_p999_ms, self.healthy_lost), "ms, p99.9 at the worst healthy desk"),
             (latency(self.freeze_ms, self.healthy_lost), "ms, the longest freeze"),

@@ -9,5 +9,7 @@ mod summary;
 mod table;
 
 pub use self::comparison::Comparison;
-pub use self::figures::{FaultReport, HostLoad, Latency, Moment, ProcessReport, Rate, Report, Role, StateReport};
+pub use self::figures::{
+    FaultReport, HostLoad, Latency, Moment, ProcessReport, Rate, Report, Role, StateReport, Verdict,
+};
 pub use self::stability::{Instability, Rule, Stability};

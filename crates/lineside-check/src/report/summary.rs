@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::table::{Rows, Table, grouped, row};
-use super::{Latency, Rate, Report, Role, Stability, StateReport};
+use super::{Latency, Rate, Report, Role, Stability, StateReport, Verdict};
 use crate::usage::Purpose;
 use crate::violation::{PROMISES, STATE_PROMISE};
 
@@ -18,7 +18,7 @@ impl fmt::Display for Report {
             writeln!(f, "\n{heading}")?;
             items.iter().try_for_each(|item| writeln!(f, "  {item}"))?;
         }
-        write!(f, "\n{}", self.verdict())
+        write!(f, "\n{}", self.conclusion())
     }
 }
 
@@ -32,27 +32,31 @@ impl Report {
         )
     }
 
-    pub(super) fn verdict(&self) -> String {
+    pub(super) fn conclusion(&self) -> String {
         let checked = format!("{} deliveries and {} notices checked", grouped(self.delivered), grouped(self.notices));
         let lost = grouped(self.healthy_lost);
-        match (self.violations, self.missing.len()) {
-            (0, _) if self.gave_up => format!("FAILED: it had to be stopped at {:.1} s; {checked}", self.ended_s),
-            (0, _) if self.healthy_lost_with_room > 0 => {
+        let finding = match self.verdict() {
+            Verdict::Failed if self.violations > 0 => format!("FAILED: {} violations", grouped(self.violations)),
+            Verdict::Failed if self.gave_up => {
+                format!("FAILED: it had to be stopped at {:.1} s of {} s", self.ended_s, self.duration_s)
+            }
+            Verdict::Failed if self.healthy_lost_with_room > 0 => {
                 let with_room = grouped(self.healthy_lost_with_room);
-                format!("FAILED: healthy desks lost {lost} messages, {with_room} on paths with room; {checked}")
+                format!("FAILED: healthy desks lost {lost} messages, {with_room} on paths with room")
             }
-            (0, _) if !self.instabilities().is_empty() => {
-                format!("FAILED: no promise broken, but not stable; {checked}")
+            Verdict::Failed if !self.instabilities().is_empty() => "FAILED: no promise broken, but not stable".into(),
+            Verdict::Failed if self.ended_s < self.duration_s => {
+                format!("INCOMPLETE: it was stopped at {:.1} s of {} s", self.ended_s, self.duration_s)
             }
-            (0, 0) if self.healthy_lost > 0 => {
-                format!(
-                    "PASSED: every promise kept, but healthy desks lost {lost} messages on overfull paths; {checked}"
-                )
+            Verdict::Failed => "INCOMPLETE: no promise broken, but records are missing".into(),
+            Verdict::Late => format!("LATE: healthy desks froze. {}", self.frozen.as_deref().unwrap_or_default()),
+            Verdict::NotProven => format!("NOT PROVEN: none of {} owed messages arrived", grouped(self.owed_pairs)),
+            Verdict::Passed if self.fullest > 1.0 => {
+                format!("PASSED, except on paths that no bus could fit, where healthy desks lost {lost} messages")
             }
-            (0, 0) => format!("PASSED: every promise kept; {checked}"),
-            (0, _) => format!("INCOMPLETE: no promise broken, but records are missing; {checked}"),
-            (violations, _) => format!("FAILED: {} violations; {checked}", grouped(violations)),
-        }
+            Verdict::Passed => "PASSED: every promise kept".into(),
+        };
+        format!("{finding}; {checked}")
     }
 
     pub(super) fn tables(&self) -> Vec<Table> {

@@ -20,7 +20,7 @@ fn assert_breaches(bus: &Bus, expected: &[Breach]) {
     let report = bus.report();
     assert_eq!(report.violations_by_kind.keys().copied().collect::<Vec<_>>(), expected, "{report}");
     assert_eq!(report.kept_promises(), expected.is_empty(), "{report}");
-    assert_eq!(report.passed(), expected.is_empty() && report.healthy_lost == 0, "{report}");
+    assert_eq!(report.passed(), expected.is_empty() && report.freeze_ms.is_some_and(|ms| ms < 250.0), "{report}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The figures of a report, against sums done the slow way.
 
-use lineside_check::{Comparison, CpuCosts, Flow, HostTraffic, Purpose, Run, Usage, judge};
+use lineside_check::{Comparison, CpuCosts, Flow, HostTraffic, Purpose, Run, Usage, Verdict, judge};
 use lineside_workload::{DeskGroup, MARGIN, Process, SECOND, nanos};
 
 use crate::bus::{Bus, Event};
@@ -57,7 +57,7 @@ fn a_healthy_desk_may_lose_only_on_an_overfull_path() {
         let cpu_costs = CpuCosts { receive_ns: 0.0, send_ns: 0.0, message_ns: fullness * 1e9 / 400.0 };
         judge(&bus.plan, &Run { cpu_costs, ..bus.run() })
     };
-    let (roomy, overfull) = (with_core_at(0.64), with_core_at(0.66));
+    let (roomy, overfull) = (with_core_at(0.99), with_core_at(1.01));
     assert_eq!((roomy.healthy_lost_with_room, roomy.kept_promises(), roomy.passed()), (lost, true, false));
     assert!(roomy.to_string().contains("FAILED: healthy desks lost"));
     assert_eq!((overfull.healthy_lost, overfull.passed(), overfull.feasible), (lost, true, false));
@@ -73,6 +73,28 @@ fn a_healthy_desk_may_lose_only_on_an_overfull_path() {
     let cpu_costs = CpuCosts { receive_ns: 0.0, send_ns: 0.0, message_ns: 1e9 / 400.0 };
     let report = judge(&bus.plan, &Run { cpu_costs, ..bus.run() });
     assert!(report.fullest > 0.99 && report.kept_promises() && !report.passed(), "{report}");
+}
+
+#[test]
+fn a_healthy_desk_that_freezes_is_no_pass() {
+    for (stall_s, verdict) in [(0.2, Verdict::Passed), (0.3, Verdict::Late)] {
+        let mut bus = Bus::with(&[]);
+        bus.stall(4.0, 4.0 + stall_s);
+        let report = bus.report();
+        assert_eq!((report.kept_promises(), report.verdict()), (true, verdict), "{report}");
+        assert_eq!(report.to_string().contains("every promise kept"), verdict == Verdict::Passed, "{report}");
+    }
+}
+
+#[test]
+fn a_tunnel_excuses_only_its_first_second_and_the_recovery_from_it() {
+    for (mtu, at_s, verdict) in
+        [(1280, 3.5, Verdict::Passed), (1280, 8.0, Verdict::Failed), (1279, 8.0, Verdict::Passed)]
+    {
+        let mut bus = Bus::with(&[&format!("kind = 'link', on = 'desk', mtu = {mtu}, at_s = 3")]);
+        bus.lose(at_s, at_s + 0.5, at_s + 2.6);
+        assert_eq!(bus.report().verdict(), verdict, "{mtu} at {at_s}");
+    }
 }
 
 #[test]

@@ -39,7 +39,7 @@ impl Bench {
 
     pub fn expect_nothing_lost(&self, report: &Report) {
         let Report { owed_lost, owed_pairs, violations, .. } = report;
-        let holds = report.passed() && *owed_lost == 0 && *owed_pairs > 0;
+        let holds = report.kept_promises() && *owed_lost == 0 && *owed_pairs > 0;
         self.expect(holds, format!("{violations} promises broken, and {owed_lost} of {owed_pairs} messages lost"));
         if !holds {
             println!("{report}");

@@ -4,7 +4,7 @@ use std::fmt;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 
-use lineside_check::Report;
+use lineside_check::{Report, Verdict};
 use lineside_workload::{Effect, FOREVER, Fault, Feed, Nanos, Plan, SECOND, START, Scale, Workload, seconds};
 
 use super::world::World;
@@ -83,7 +83,7 @@ pub fn trial(text: &str) -> Result<Report, Failure> {
         if report.kept_promises() && !lost_nothing(&report) && options.held_bytes.is_some_and(|bytes| bytes < enough) {
             report = judged(Options { held_bytes: Some(enough), ..options })?;
         }
-        let passed = report.passed() && lost_nothing(&report);
+        let passed = report.kept_promises() && lost_nothing(&report);
         Ok((report, passed))
     };
     let (report, passed) = catching_panics(run)?;
@@ -149,10 +149,12 @@ pub fn shrink(text: &str, demands: Demands) -> String {
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Unstable(_, report) if report.verdict() == Verdict::NotProven => f.write_str("nothing owed arrived"),
             Self::Unstable(_, report) if report.kept_promises() => {
                 let failures = report.stability.iter().flat_map(|stability| &stability.failures);
                 let lost = format!("healthy desks lost {} messages", report.healthy_lost);
                 let all = failures.map(ToString::to_string).chain((report.healthy_lost_with_room > 0).then_some(lost));
+                let all = all.chain(report.frozen.clone().filter(|_| report.instabilities().is_empty()));
                 f.write_str(&Vec::from_iter(all).join("; "))
             }
             Self::Judged(report) | Self::Unstable(_, report) => match report.examples.first() {

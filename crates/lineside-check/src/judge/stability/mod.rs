@@ -6,12 +6,13 @@ mod offer;
 mod spells;
 mod terms;
 
-use lineside_workload::{Nanos, nanos, seconds};
+use lineside_workload::{Nanos, Plan, nanos, seconds};
 
 use self::spells::Recoveries;
 use self::terms::Terms;
 pub use self::terms::{Hold, verdict_time_s};
 use super::audit::Audit;
+use super::score::OVERFULL;
 use super::world::World;
 use crate::path::Path;
 use crate::physics::{FEASIBLE_FULLNESS, Physics};
@@ -44,13 +45,14 @@ pub(super) fn judge(
 
     let mut unjudged = beyond_judging(&terms, report);
     let recoveries = Recoveries::new(&terms, audits);
+    let slowest = |bound_ms, figure| slowest_healthy(&terms, report, FEASIBLE_FULLNESS, bound_ms, figure);
     let findings = [
         (Rule::NothingSavableLost, recoveries.needless_loss(&terms)),
         (Rule::CurrentInTime, recoveries.lateness(&terms)),
         (Rule::BackToNormal, normal::judge(&terms, world, audits, run, &mut unjudged)),
         (Rule::NoCollapse, collapse::judge(&terms, world, audits)),
-        (Rule::HealthyTail, slowest_healthy(&terms, report, HEALTHY_TAIL_MS, |latency| latency.p999_ms)),
-        (Rule::HealthyFreeze, slowest_healthy(&terms, report, HEALTHY_FREEZE_MS, |latency| latency.freeze_ms)),
+        (Rule::HealthyTail, slowest(HEALTHY_TAIL_MS, |latency| latency.p999_ms)),
+        (Rule::HealthyFreeze, slowest(HEALTHY_FREEZE_MS, |latency| latency.freeze_ms)),
     ];
     Stability {
         failures: findings
@@ -71,15 +73,22 @@ fn is_within_par(terms: &Terms, recoveries: &Recoveries, fault: &FaultReport) ->
     fault.catch_up_s.is_some_and(is_quick) || !recoveries.over_par.contains(&fault.entry)
 }
 
-/// The desk that is furthest over a bound on its healthy pairs, if any is.
+/// The healthy desk that froze for longest, if any did whose path could carry its load. Every run is held to this.
+pub(super) fn frozen(plan: &Plan, physics: &Physics, report: &Report) -> Option<String> {
+    let terms = Terms::new(plan, physics, Hold::Default);
+    slowest_healthy(&terms, report, OVERFULL, HEALTHY_FREEZE_MS, |latency| latency.freeze_ms)
+}
+
+/// The desk that is furthest over a bound on its healthy pairs, if any is, among those with paths no fuller than that.
 fn slowest_healthy(
     terms: &Terms,
     report: &Report,
+    fullest: f64,
     bound_ms: f64,
     figure: fn(&Latency) -> Option<f64>,
 ) -> Option<String> {
     let desks = report.processes.iter().filter_map(|process| process.latency.as_ref()).enumerate();
-    let over = desks.filter(|&(desk, _)| !is_overfull(terms, desk)).filter_map(|(desk, latency)| {
+    let over = desks.filter(|&(desk, _)| !is_fuller(terms, desk, fullest)).filter_map(|(desk, latency)| {
         let Path { round_trip, queues, outage } = terms.paths[desk];
         let allowed_ms = bound_ms + seconds(round_trip + queues + outage) * 1e3;
         let found_ms = figure(latency).or((latency.healthy_lost > 0).then_some(f64::INFINITY))?;
@@ -90,8 +99,8 @@ fn slowest_healthy(
     Some(format!("{} desks were over; {name} had {found_ms:.1} ms, and was allowed {allowed_ms:.1}", over.len()))
 }
 
-fn is_overfull(terms: &Terms, desk: usize) -> bool {
-    (0..terms.plan.publishers.len()).any(|publisher| terms.physics.fullest_between(publisher, desk) > FEASIBLE_FULLNESS)
+fn is_fuller(terms: &Terms, desk: usize, than: f64) -> bool {
+    (0..terms.plan.publishers.len()).any(|publisher| terms.physics.fullest_between(publisher, desk) > than)
 }
 
 /// What the workload itself keeps from being judged.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use lineside_check::Report;
+use lineside_check::{Report, Verdict};
 use lineside_sim::Limit;
 use lineside_sim::swarm::{Class, Size, World};
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,10 @@ impl Row {
         report.examples.iter().for_each(|example| fail(format!("broken: {:?}", example.breach), example.to_string()));
         if report.healthy_lost_with_room > 0 {
             fail("HealthyLost".to_owned(), format!("{} messages, on paths with room", report.healthy_lost_with_room));
+        }
+        report.frozen.iter().for_each(|frozen| fail("HealthyFreeze".to_owned(), frozen.clone()));
+        if report.verdict() == Verdict::NotProven {
+            fail("nothing arrived".to_owned(), format!("of {} owed", report.owed_pairs));
         }
         if let Some(stability) = &report.stability {
             stability.failures.iter().for_each(|failure| fail(format!("{:?}", failure.rule), failure.detail.clone()));
