@@ -4,13 +4,20 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 
 | Test | What changed | Why | Checked |
 |---|---|---|---|
-| `ctrl_c_closes_the_stream_and_is_no_loss`, `with_sources_named_the_switch_sends_…`, `ls_shows_publishers_and_topics_…` | They pass over the notices that come and go | On a starved machine those notices are true, and came where the test took the next event for another | |
-| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The same | The same. The bus was also late, which now has a test on the fake clock | |
-| `a_subscriber_that_its_switch_has_forgotten_joins_again` | It asks the switch whether the desk has joined again, and no longer waits for `Silent` | The cure can come before `Silent` is due | |
-| The harnesses of `lineside/tests/api.rs`, `lineside-cli/tests`, `bindings/tests/tests/state.rs` and the audit; the scenarios that need a publisher to be gone soon after its close | They set `close_linger` to 500 ms | That was the default, so each runs exactly as before. Their windows are minutes long, or they are about a publisher that has gone. The new default has tests of its own | |
+| `ctrl_c_closes_the_stream_and_is_no_loss`, `with_sources_named_the_switch_sends_…`, `ls_shows_publishers_and_topics_…` | They pass over the notices that come and go | On a starved machine those notices are true, and came where the test took the next event for another | As strict in what each is named for. The 150 events must now all be messages or the epoch, which is stricter |
+| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The same | The same. The bus was also late, which now has a test on the fake clock | **Not as strict.** It now passes over `unicast`, so it would pass if multicast stopped crossing the router and copies did. It should end by showing that the desk is not on copies. `Behind` is covered on the fake clock |
+| `a_subscriber_that_its_switch_has_forgotten_joins_again` | It asks the switch whether the desk has joined again, and no longer waits for `Silent` | The cure can come before `Silent` is due | As strict: with `Memberships::remind` made to do nothing, it fails |
+| The harnesses of `lineside/tests/api.rs`, `lineside-cli/tests`, `bindings/tests/tests/state.rs` and the audit; the scenarios that need a publisher to be gone soon after its close | They set `close_linger` to 500 ms | That was the default, so each runs exactly as before. Their windows are minutes long, or they are about a publisher that has gone. The new default has tests of its own | As strict: only the setting was added. `outside/` runs on the default |
 | All of `lineside-state/tests/scenes` | Their desks make calls in the order that `Watcher` does, a socket holds 2,000 datagrams (200 in `chaos`) whether or not it is paused, and freshness is judged after every batch | The old order hid a fault, and nothing judged `Stale`. No assertion or seed changed | |
 | `a_stream_that_waits_for_its_turn_on_a_slow_screen_is_stale_meanwhile`, `a_slow_screen_that_heard_only_of_a_streams_freshness_…` | Replaced by `a_slow_screen_is_given_every_stream_at_each_look_and_hears_of_every_removal` | Both demanded that a look leave streams out, which was the bug. The new one demands every stream, in step and fresh, and the same removals | |
 | The simulator's conflating screen | It is given all changes at each frame | So is a real one now. Its judge is unchanged | |
 | The checker: `a_healthy_desk_may_lose_only_on_an_overfull_path`, `assert_breaches`; a tunnel's impairment in FORMAT.md | A loss is excused above 1.0 full, not 0.65. A freeze is no pass. A tunnel impairs as a fault of one second | Stricter | |
 | `every_promise_is_kept_under_every_fault`, the tests of `fabric.rs`, `networks`' `expect_nothing_lost`, the swarm's `trial` | They accept the new verdict `LATE`, and the last two `NOT PROVEN` as far as they did | Each demands what it did before. `LATE` was a pass, and on real processes it measures the machine | |
 | The audit's `NOT PROVEN` | Any run with over a fifth of its time excused. Every pair is weighed, not only those with no fault | Stricter | |
+| `outside/`: the end of every scene | A desk stays until every epoch has ended, for 2 to 12 s after the close, where it stayed for 2 s. Lingering publishers are then ended | A close no longer ends what is owed after 500 ms. Lateness is judged as before, and the new `end-untold` wants `Closed` within a second. No scene's load, faults, times or seed changed | |
+| `outside/`: loss and lateness around a close | A close excuses neither. New: `close-short`, and `publisher-waited` for a close that lasts half a second too long | Stricter. No desk may change how long a close takes | |
+| `outside/`: `epoch`, `order`, `behind-unnamed` | A living epoch may have an open notice if a fault has kept it unheard for a window. It may then resume, and what it skips must have expired. Until then that notice covers topics that the desk has not heard of | The tail of a dead publisher must be named, and a cut cannot be told from a crash. Its known topics must still be `Behind` | |
+| `outside/`: `epoch` | A loss notice may be of an epoch that has had no `NewEpoch` | It mixes no message in. The loss is still judged, as `life-untold` or `note:named-only` | |
+| `outside/`: `order` | A notice with the cause *overtaken* may come out of order, after a rewind | It names what used to be skipped in silence. It may name nothing that was delivered, and excuses nothing that was owed | |
+| `outside/`: the notice for `>`, and `Behind` of `>` | The notice covers only topics of which nothing came, and is judged as a loss. `Behind` must end within 1.5 s of its cause | Stricter. Both were rare, and excused everything | |
+| `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
