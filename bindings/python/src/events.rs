@@ -84,6 +84,7 @@ impl EventMaker {
         let cause = match loss.cause {
             Cause::Expired => "expired",
             Cause::PublisherGone => "publisher_gone",
+            Cause::Overtaken => "overtaken",
             _ => "unknown",
         };
         let notice = self.about(py, "Loss", loss.source).with("stream", loss.stream).with("cause", cause);

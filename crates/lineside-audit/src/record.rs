@@ -104,6 +104,13 @@ pub enum Fact<'a> {
         last: Option<u64>,
         is_expired: bool,
     },
+    /// A notice of what a rewind asked for too late to have it in order.
+    Overtaken {
+        source: Source<'a>,
+        stream: &'a str,
+        first: u64,
+        last: u64,
+    },
     Told(News, Source<'a>),
 
     /// One of the process's threads could have run since then, and was not let.

@@ -359,6 +359,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_CAUSE_OTHER_KEY 4
 
 /**
+ * A rewind asked for the messages after their stream had delivered later ones.
+ */
+#define LINESIDE_CAUSE_OVERTAKEN 5
+
+/**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
  */
 #define LINESIDE_PUT 1

@@ -115,6 +115,9 @@ pub enum Cause {
     Expired,
     /// The epoch ended, and took its window with it.
     PublisherGone,
+    /// A rewind asked for them after their stream had delivered later ones. This notice alone comes out of its place.
+    /// If the stream has several topics, its range may include messages of the others that were delivered.
+    Overtaken,
 }
 
 /// A topic whose picture may be out of date.

@@ -102,6 +102,7 @@ impl BatchWriter {
         self.sized(match loss.cause {
             Cause::Expired => b"EXPIRED",
             Cause::PublisherGone => b"PUBLISHER_GONE",
+            Cause::Overtaken => b"OVERTAKEN",
             _ => b"UNKNOWN",
         });
     }

@@ -39,7 +39,8 @@ class Loss(PublisherNotice):
     last: int | None
     """None if the publisher died, and anything from `first` on may have existed."""
     cause: str
-    """Why: "expired" from the publisher's window, or "publisher_gone" with it. Later versions add causes."""
+    """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
+    rewind asked for them. Later versions add causes."""
 
 
 @dataclass(frozen=True, slots=True)

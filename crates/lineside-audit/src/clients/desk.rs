@@ -71,6 +71,12 @@ fn fact_of(event: Event<'_>) -> Option<Fact<'_>> {
             digest: xxh3_64(message.payload),
             age: Some(message.age.as_micros() as Micros),
         },
+        Event::Loss(loss) if loss.cause == Cause::Overtaken => Fact::Overtaken {
+            source: source(loss.source),
+            stream: loss.stream,
+            first: loss.first.0,
+            last: loss.last.map_or(u64::MAX, |last| last.0),
+        },
         Event::Loss(loss) => Fact::Loss {
             source: source(loss.source),
             stream: loss.stream,

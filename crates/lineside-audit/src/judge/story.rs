@@ -73,7 +73,11 @@ pub(super) struct Reader<'a, 'b> {
 
 impl<'a> Reader<'a, '_> {
     pub fn read(&mut self, line: Line<'a>) {
-        let (Fact::Message { source, .. } | Fact::Loss { source, .. } | Fact::Told(_, source)) = line.fact else {
+        let (Fact::Message { source, .. }
+        | Fact::Loss { source, .. }
+        | Fact::Overtaken { source, .. }
+        | Fact::Told(_, source)) = line.fact
+        else {
             return;
         };
         let desk = self.desk;
@@ -93,6 +97,18 @@ impl<'a> Reader<'a, '_> {
             Fact::Told(news, _) => self.read_news(epoch, line.at, news, event),
             Fact::Loss { stream: Loss::UNNAMED, first: 1, last: None, is_expired: false, .. } => {
                 self.read_unnamed(epoch, line.at, event)
+            }
+            // It names what the stream has passed, and its ends at least were never told.
+            Fact::Overtaken { stream, first, last, .. } => {
+                let is_exact = story.streams.get(stream).is_some_and(|it| {
+                    let is_untold = |seq: u64| it.fates.get(seq as usize - 1).is_none_or(Option::is_none);
+                    0 < first
+                        && first <= last
+                        && (last < it.reached || it.is_left_open)
+                        && is_untold(first)
+                        && is_untold(last)
+                });
+                self.verdict.check(Rule::ExactNotice, is_exact, event);
             }
             _ => self.read_stream(epoch, line, event),
         }

@@ -247,3 +247,126 @@ fn what_waited_in_the_socket_from_before_a_subscription_is_not_delivered_when_it
         assert!(!account.iter().any(|told| matches!(told, Got(..))), "{account:?}");
     }
 }
+
+#[test]
+fn messages_that_a_drop_withdrew_are_not_skipped_by_a_rewind() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("nothing");
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(500));
+    // The application is part of the way through a batch when it swaps one pattern for another.
+    bus.slow_down(desk, ms(1));
+    bus.publish(feed, "a", 10);
+    bus.run(ms(3));
+    bus.unsubscribe(desk, id);
+    bus.subscribe(desk, "*", ms(1000));
+    bus.run(ms(100));
+    bus.publish(feed, "a", 2);
+    bus.run(ms(1000));
+    assert_eq!(bus.settled(desk, feed, "a"), 1..=12);
+}
+
+#[test]
+fn a_rewind_that_expires_while_the_publisher_is_sought_is_named() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.keep_publishing(feed, "a", 100, ms(100));
+    bus.run(ms(20_050));
+    let desk = bus.start_subscriber("nothing");
+    bus.net.cut(desk);
+    bus.subscribe(desk, "a", ms(5000));
+    bus.run(ms(8000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    // Messages 151 to 200 were in the window at the call.
+    let account = bus.account(desk, feed, "a");
+    assert!(matches!(&account[0], Got(_, range) | Expired(_, range) if *range.start() <= 151), "{account:?}");
+}
+
+#[test]
+fn a_rewind_on_a_second_topic_of_a_stream_is_delivered_or_named() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.declare(feed, "route", &["route.set", "route.clear"]);
+    let desk = bus.start_subscriber("route.set");
+    bus.run(ms(250));
+    bus.publish(feed, "route.clear", 3);
+    bus.run(ms(1000));
+    bus.subscribe(desk, "route.clear", ms(5000));
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "route"), [Got(feed, 1..=3)]);
+}
+
+#[test]
+fn what_a_rewind_could_only_deliver_out_of_order_is_named_once() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.declare(feed, "route", &["route.set", "route.clear"]);
+    let desk = bus.start_subscriber("route.set");
+    bus.run(ms(250));
+    for topic in ["route.clear", "route.set", "route.clear"] {
+        bus.publish(feed, topic, 2);
+    }
+    bus.run(ms(1000));
+    for pattern in ["route.clear", "route.*"] {
+        bus.subscribe(desk, pattern, ms(5000));
+        bus.run(ms(1000));
+    }
+    assert_eq!(bus.account(desk, feed, "route"), [Got(feed, 3..=4), Overtaken(feed, 1..=2), Got(feed, 5..=6)]);
+}
+
+#[test]
+fn a_rewind_to_before_an_earlier_subscription_names_exactly_what_that_left_out() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.keep_publishing(feed, "a", 100, ms(1000));
+    bus.run(ms(5500));
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(2000));
+    bus.subscribe(desk, "*", ms(1000));
+    bus.run(ms(100));
+    bus.subscribe(desk, ">", ms(5000));
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 6..=7), Overtaken(feed, 3..=5), Got(feed, 8..=8)]);
+}
+
+#[test]
+fn a_rewind_is_named_though_its_publisher_dies_before_saying_how_far_it_reaches() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("nothing");
+    bus.publish(feed, "a", 3);
+    bus.run(ms(1000));
+    bus.net.lose(move |it| it.from == desk && it.to == feed);
+    bus.subscribe(desk, "a", ms(5000));
+    bus.run(ms(100));
+    bus.crash(feed);
+    bus.start_publisher("feed");
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Gone(feed, 1..=3), GoneFrom(feed, 4)]);
+}
+
+#[test]
+fn a_second_topic_of_a_stream_that_is_behind_begins_at_its_own_call() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.declare(feed, "route", &["route.set", "route.clear"]);
+    let desk = bus.start_subscriber("route.set");
+    bus.run(ms(250));
+    bus.net.cut(desk);
+    bus.publish(feed, "route.clear", 2);
+    bus.publish(feed, "route.set", 1);
+    bus.run(ms(1000));
+    bus.subscribe(desk, "route.clear", NOW);
+    bus.publish(feed, "route.clear", 1);
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "route"), [Got(feed, 3..=4)]);
+}
+
+#[test]
+fn one_topics_rewind_brings_no_history_of_another() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.declare(feed, "route", &["route.set", "route.clear"]);
+    bus.publish(feed, "route.set", 2);
+    bus.publish(feed, "route.clear", 1);
+    bus.run(ms(1000));
+    let desk = bus.start_subscriber("route.set");
+    bus.subscribe(desk, "route.clear", ms(5000));
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "route"), [Got(feed, 3..=3)]);
+}

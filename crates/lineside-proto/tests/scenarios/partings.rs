@@ -4,7 +4,7 @@ use lineside_proto::wire::Body;
 use lineside_proto::{Purpose, SubscriptionId};
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, NOW, Node, ms};
+use crate::harness::{Bus, Fate, NOW, Node, ms};
 
 /// A desk that follows "a" and has had its first two messages.
 fn following() -> (Bus, Node, Node, SubscriptionId) {
@@ -74,7 +74,7 @@ fn what_a_dropped_topic_was_owed_is_named_when_its_publisher_dies() {
 }
 
 #[test]
-fn a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered() {
+fn a_message_that_is_newer_than_the_drop_is_not_delivered_though_the_publisher_cannot_be_asked() {
     let (mut bus, feed, desk, id) = following();
     drop_during_a_cut(&mut bus, feed, desk, id);
     bus.net.heal();
@@ -83,7 +83,24 @@ fn a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered() {
     bus.run(ms(100));
     bus.close(feed);
     bus.run(ms(2000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Gone(feed, 3..=8)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Gone(feed, 3..=7)]);
+}
+
+#[test]
+fn nothing_is_named_beyond_a_message_that_is_newer_than_the_drop() {
+    let (mut bus, feed, desk, id) = following();
+    drop_during_a_cut(&mut bus, feed, desk, id);
+    for is_lost in [false, true, false] {
+        bus.net.heal();
+        bus.net.lose(move |it| it.from == desk || (is_lost && it.purpose != Purpose::Control));
+        bus.publish(feed, "a", 1);
+        bus.run(ms(100));
+    }
+    bus.crash(feed);
+    bus.net.heal();
+    bus.start_publisher("feed");
+    bus.run(ms(2000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Gone(feed, 3..=7)]);
 }
 
 #[test]
@@ -167,4 +184,152 @@ fn an_epoch_that_was_taken_for_dead_and_comes_back_pays_what_a_dropped_topic_was
     bus.run(ms(1000));
     assert!(bus.story(desk).contains(&NameConflict(old)));
     assert_eq!(bus.account(desk, old, "a"), [Got(old, 3..=5)]);
+}
+
+#[test]
+fn a_topic_dropped_by_a_desk_that_then_stops_for_a_window_has_all_that_it_was_owed_named() {
+    let (mut bus, feed, _) = Bus::pair();
+    let (busy, desk) = (bus.start_publisher("busy"), bus.start_subscriber("busy"));
+    let id = bus.subscribe(desk, "a", NOW);
+    // It fills the socket of the stopped desk.
+    bus.keep_publishing(busy, "busy", 100, ms(5));
+    bus.publish(feed, "a", 2);
+    bus.run(ms(500));
+    bus.net.lose(move |it| it.from == feed && it.to == desk && it.purpose != Purpose::Control);
+    bus.publish(feed, "a", 3);
+    bus.run(ms(300));
+    bus.unsubscribe(desk, id);
+    bus.pause(desk);
+    bus.run(ms(10));
+    bus.publish(feed, "b", 1);
+    bus.run(ms(11_000));
+    bus.net.heal();
+    bus.resume(desk);
+    bus.run(ms(2000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Expired(feed, 3..=5)]);
+}
+
+#[test]
+fn a_subscription_that_begins_and_ends_within_a_long_cut_has_all_that_it_was_owed_named() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("nothing");
+    bus.run(ms(500));
+    bus.net.cut(desk);
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.keep_publishing(feed, "a", 100, ms(100));
+    bus.run(ms(5250));
+    bus.unsubscribe(desk, id);
+    bus.run(ms(20_000));
+    bus.net.heal();
+    bus.run(ms(2000));
+    // The first 50 were published 250 ms or more before the drop.
+    assert!(*bus.settled(desk, feed, "a").end() >= 50, "{:?}", bus.story(desk));
+}
+
+#[test]
+fn dropping_many_topics_of_a_stream_does_not_hold_up_the_one_that_is_kept() {
+    let (mut bus, feed, _) = Bus::pair();
+    let names = Vec::from_iter((0..1000).map(|train| format!("train.{train}")));
+    bus.declare(feed, "trains", &Vec::from_iter(names.iter().map(String::as_str)));
+    bus.net.filter(|_, _| Fate::Late(ms(10)));
+    let desk = bus.start_subscriber("train.7");
+    let id = bus.subscribe(desk, "train.*", NOW);
+    bus.run(ms(1000));
+    bus.keep_publishing(feed, "train.7", 100, ms(10));
+    bus.pause(desk);
+    bus.run(ms(300));
+    bus.resume(desk);
+    bus.unsubscribe(desk, id);
+    bus.run(ms(30_000));
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    let found = (bus.account(desk, feed, "trains"), bus.worst_latency(desk));
+    assert!(matches!(found.0[..], [Got(..)]) && found.1 < ms(1000), "{found:?}");
+}
+
+#[test]
+fn a_dropped_topic_whose_name_comes_a_window_late_is_named() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("a");
+    let (id, other) = (bus.subscribe(desk, "alarm.>", NOW), bus.subscribe(desk, "b", NOW));
+    bus.run(ms(250));
+    bus.net.cut(desk);
+    bus.publish(feed, "alarm.fire", 1);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, id);
+    bus.run(ms(11_000));
+    bus.unsubscribe(desk, other);
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "alarm.fire"), [Expired(feed, 1..=1)]);
+}
+
+#[test]
+fn a_rewind_is_still_owed_when_its_topic_is_dropped_at_once() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("nothing");
+    bus.publish(feed, "a", 5);
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    let id = bus.subscribe(desk, "a", ms(3000));
+    bus.run(ms(100));
+    bus.unsubscribe(desk, id);
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn nor_does_dropping_them_one_by_one() {
+    let (mut bus, feed, _) = Bus::pair();
+    let names = Vec::from_iter((0..1000).map(|train| format!("train.{train}")));
+    bus.declare(feed, "trains", &Vec::from_iter(names.iter().map(String::as_str)));
+    bus.net.filter(|_, _| Fate::Late(ms(10)));
+    let desk = bus.start_subscriber("train.7");
+    let ids = Vec::from_iter(names.iter().map(|name| bus.subscribe(desk, name, NOW)));
+    bus.run(ms(1000));
+    bus.keep_publishing(feed, "train.7", 100, ms(10));
+    bus.pause(desk);
+    bus.run(ms(300));
+    for id in ids {
+        bus.unsubscribe(desk, id);
+        bus.run(ms(1) / 100);
+    }
+    bus.resume(desk);
+    bus.run(ms(30_000));
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "trains");
+    assert!(bus.worst_latency(desk) < ms(400), "{:?}", bus.worst_latency(desk));
+}
+
+#[test]
+fn a_dropped_topic_whose_name_comes_late_is_named_however_many_have_been_dropped_since() {
+    let (mut bus, feed, desk, _) = following();
+    let id = bus.subscribe(desk, "alarm.>", NOW);
+    bus.net.cut(desk);
+    bus.publish(feed, "alarm.fire", 1);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, id);
+    for train in 0..3000 {
+        let id = bus.subscribe(desk, &format!("train.{train}"), ms(1000));
+        bus.run(ms(10));
+        bus.unsubscribe(desk, id);
+    }
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "alarm.fire"), [Expired(feed, 1..=1)]);
+}
+
+#[test]
+fn a_dropped_topic_that_cannot_be_fetched_gets_no_notices_once_its_drop_has_left_the_window() {
+    let (mut bus, feed, desk, id) = following();
+    drop_during_a_cut(&mut bus, feed, desk, id);
+    bus.net.heal();
+    bus.net.lose(move |it| it.from == desk);
+    bus.run(ms(500));
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.net.lose(|it| it.purpose != Purpose::Control);
+    bus.run(ms(20_000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Expired(feed, 3..=7)]);
 }

@@ -137,6 +137,9 @@ unsafe fn fact_of(event: &Event) -> Fact<'_> {
             digest: xxh3_64(payload),
             age: Some(event::lineside_age_ns(Some(event)) as Micros / 1_000),
         },
+        event::LINESIDE_LOSS if event.cause == event::LINESIDE_CAUSE_OVERTAKEN => {
+            Fact::Overtaken { source, stream, first: event.seq, last: event.last_seq }
+        }
         event::LINESIDE_LOSS => Fact::Loss {
             source,
             stream,

@@ -1,23 +1,25 @@
 //! Order and notices, which are the first two promises.
 //!
 //! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
-//! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin and end,
-//! and `snapshots` which messages make up a topic's state.
+//! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
+//! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
 
+mod bounds;
 mod epoch_notices;
 mod forgotten;
 mod hold;
 mod inbox;
 mod locator;
-mod parting;
 mod reorder_buffer;
 mod set;
 mod sink;
+mod skips;
 mod snapshots;
 mod stream;
 mod subscriptions;
 mod survey;
 
+pub(super) use self::bounds::Clocks;
 pub(super) use self::epoch_notices::EpochNotices;
 pub(super) use self::forgotten::{Forgotten, Remains};
 pub(super) use self::hold::Hold;

@@ -1,9 +1,9 @@
 //! Where streams put what they deliver, and what they cannot deliver yet.
 
 use super::{Hold, Inbox};
-use crate::SubscriberCounters;
 use crate::subscriber::presence::Directory;
 use crate::wire::Record;
+use crate::{StreamId, SubscriberCounters};
 
 /// Lent by the subscriber, for one call.
 pub struct Sink<'a> {
@@ -29,13 +29,19 @@ impl Sink<'_> {
 }
 
 impl Outlet<'_> {
-    /// A stream of several topics is followed whole, and only the wanted ones are passed on.
+    pub fn wanted_topics(&self, stream: StreamId) -> usize {
+        self.directory.wanted_topics(stream)
+    }
+
+    /// A stream of several topics is followed whole, and only the wanted ones are passed on. Says whether this was.
     #[inline]
-    pub fn message(&mut self, record: &Record<'_>, payload: &[u8]) {
-        if self.directory.is_wanted(record.topic) {
+    pub fn message(&mut self, record: &Record<'_>, payload: &[u8]) -> bool {
+        let is_wanted = self.directory.is_wanted(record.topic);
+        if is_wanted {
             self.counters.messages_delivered += 1;
             self.counters.bytes_delivered += payload.len() as u64;
             self.inbox.push_message(self.slot, record, payload);
         }
+        is_wanted
     }
 }

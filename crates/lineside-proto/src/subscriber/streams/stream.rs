@@ -1,7 +1,7 @@
 //! One stream at the subscriber. This is where the first two promises are kept.
 //!
-//! `next` only moves forward, and only by delivering the record there or by reporting a loss. So whatever arrives,
-//! by whatever path and however often, each message comes out once, in order, or is named in a notice.
+//! `told_until` only moves forward, and only by delivering the record at `next` or by reporting a loss. So whatever
+//! arrives, by whatever path and however often, each message comes out once, in order, or is named in a notice.
 
 #[cfg(test)]
 mod model;
@@ -9,13 +9,14 @@ mod model;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::parting::Partings;
+use super::bounds::Bounds;
 use super::reorder_buffer::ReorderBuffer;
 use super::sink::Outlet;
+use super::skips::Skips;
 use super::{Hold, JoinPoint, QueuedEvent};
 use crate::subscriber::freshness::Progress;
-use crate::wire::Record;
-use crate::{Cause, Instant, Position, StreamId};
+use crate::wire::{Record, Stamp};
+use crate::{Cause, Instant, Position, StreamId, TopicId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -24,6 +25,15 @@ pub enum Interest {
     /// Wanted, but the publisher has yet to say where the subscription begins. Records are held until then.
     Locating(JoinPoint),
     Following,
+}
+
+/// A subscription that may reach behind `next`, until the publisher has said how far.
+#[derive(Debug)]
+struct Rewind {
+    join: JoinPoint,
+    start: Stamp,
+    /// The most that it can be owed of what the stream has passed.
+    within: Range<u64>,
 }
 
 /// What every record needs comes first, to share a cache line.
@@ -37,9 +47,15 @@ pub struct Stream {
     held: ReorderBuffer,
     interest: Interest,
     pub progress: Progress,
-    /// It goes no further than this for now, because a topic has been dropped there.
+    /// The end of a snapshot. It goes no further.
     stop: u64,
-    partings: Partings,
+    /// The application has been told nothing of this message or any later, so a rewind may bring `next` back here.
+    told_until: u64,
+    pub bounds: Bounds,
+    skips: Skips,
+    rewind: Option<Box<Rewind>>,
+    /// The first message that was in the window at the latest heartbeat.
+    oldest: u64,
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
     /// Messages from here on were published after we met the epoch, so no old recording has them.
@@ -64,7 +80,11 @@ impl Stream {
             interest: Interest::None,
             progress: Progress::new(born_after.unwrap_or_default()),
             stop: u64::MAX,
-            partings: Partings::default(),
+            told_until: 1,
+            bounds: Bounds::default(),
+            skips: Skips::default(),
+            rewind: None,
+            oldest: 1,
             next: start,
             known: start,
             owed_from: 1,
@@ -79,13 +99,14 @@ impl Stream {
 
     /// The same, but with everything before this message already told.
     pub fn resumed_at(self, next: u64) -> Self {
-        Self { next: Position::start_of(next), known: Position::start_of(next), ..self }
+        Self { next: Position::start_of(next), known: Position::start_of(next), told_until: next, ..self }
     }
 
-    /// One that is owed these messages, which no lane will bring.
-    pub fn lacking(id: StreamId, messages: Range<u64>) -> Self {
+    /// One that is owed these messages, which no lane will bring, as if its topic had been dropped after the last.
+    pub fn for_snapshot(id: StreamId, topic: TopicId, messages: Range<u64>) -> Self {
         let (next, known) = (Position::start_of(messages.start), Position::start_of(messages.end));
-        Self { next, known, dropped_until: known, interest: Interest::Following, ..Self::new(id, None) }
+        let (stop, bounds, interest) = (messages.end, Bounds::parting(topic), Interest::Following);
+        Self { next, known, stop, bounds, dropped_until: known, interest, ..Self::new(id, None) }
     }
 
     pub fn interest(&self) -> Interest {
@@ -119,7 +140,20 @@ impl Stream {
 
     /// Whether everything known to be owed has been delivered or reported lost.
     pub fn is_settled(&self) -> bool {
-        self.next >= self.known && self.interest == Interest::Following
+        self.next >= self.known && self.interest == Interest::Following && self.rewind.is_none()
+    }
+
+    /// The dropped topics that are owed nothing more.
+    pub fn parted(&mut self) -> Vec<TopicId> {
+        if self.bounds.parting_count() == 0 || self.is_rewinding() {
+            return Vec::new();
+        }
+        let has_stopped = self.next.seq >= self.stop;
+        self.bounds.parted_by(if has_stopped { Duration::MAX } else { self.progress.settled(self.next.seq) })
+    }
+
+    pub fn is_rewinding(&self) -> bool {
+        self.rewind.is_some()
     }
 
     /// About how many messages are owed and have not arrived.
@@ -153,51 +187,56 @@ impl Stream {
         }
     }
 
-    /// The moment that the publisher must turn into a message number: where to start, or else where to stop.
-    pub fn question(&self) -> Option<JoinPoint> {
-        match self.interest {
-            Interest::None => None,
-            Interest::Locating(join) => Some(join),
-            Interest::Following => self.partings.question(),
+    /// A new subscription, which `want` has been told of, is owed what was published from `start` on.
+    pub fn rewind(&mut self, join: JoinPoint, start: Stamp) {
+        let is_following = self.interest == Interest::Following;
+        if is_following && self.skips.is_empty() {
+            return;
         }
+        let within = self.oldest..if is_following { self.next.seq } else { u64::MAX };
+        self.rewind = Some(Box::new(match self.rewind.take() {
+            Some(earlier) => Rewind {
+                join: earlier.join.earliest(join),
+                start: earlier.start.min(start),
+                within: earlier.within.start..within.end.max(earlier.within.end),
+            },
+            None => Rewind { join, start, within },
+        }));
     }
 
-    pub fn answer(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
-        if self.interest == Interest::Following {
-            self.change_partings(|partings| partings.answer(seq));
-            self.run_on(outlet);
-        } else {
+    /// The moment that the publisher must turn into a message number.
+    pub fn question(&self) -> Option<JoinPoint> {
+        let start = if let Interest::Locating(join) = self.interest { Some(join) } else { None };
+        self.rewind.as_ref().map(|rewind| rewind.join).or(start)
+    }
+
+    /// An answer about a moment that no longer holds does nothing.
+    pub fn answer(&mut self, asked: JoinPoint, seq: u64, outlet: &mut Outlet<'_>) {
+        if let Some(rewind) = self.rewind.take_if(|rewind| rewind.join == asked) {
+            self.go_back(seq, &rewind, outlet);
+        }
+        if self.interest == Interest::Locating(asked) && self.rewind.is_none() {
             self.start_at(seq, outlet);
         }
     }
 
-    pub fn partings(&self) -> &Partings {
-        &self.partings
-    }
-
-    /// If this moves the stop on, `run_on` must follow.
-    pub fn change_partings<T>(&mut self, change: impl FnOnce(&mut Partings) -> T) -> T {
-        let result = change(&mut self.partings);
-        self.stop = self.partings.stop();
-        result
-    }
-
-    /// Delivers what has waited at a stop.
-    pub fn run_on(&mut self, outlet: &mut Outlet<'_>) {
-        if self.interest == Interest::Following {
-            self.deliver_held(outlet);
+    /// The publisher was gone by this uptime, and cannot say how far a rewind reaches. It may be all of the window.
+    pub fn assume_whole_rewind(&mut self, gone_by: Duration, outlet: &mut Outlet<'_>) {
+        if let Some(rewind) = self.rewind.take_if(|rewind| rewind.start.uptime() <= gone_by) {
+            self.owed_from = self.owed_from.min(rewind.within.start);
+            self.go_back(rewind.within.start, &rewind, outlet);
         }
     }
 
-    /// The publisher can no longer say where a topic was dropped, so what is held from there on may be too new to
-    /// deliver. It is named in a notice instead, which errs wide.
-    pub fn settle_past_stop(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
-        self.settle_before(seq, cause, outlet);
-        if self.interest == Interest::Following && self.next.seq < seq {
-            self.report_loss(Some(seq - 1), cause, outlet);
-            self.abandon_assembly(outlet.hold);
-            self.next = Position::start_of(seq);
-        }
+    /// A message that was waiting for the application has been withdrawn. Each that stays must be shown to `keep`.
+    pub fn withdraw(&mut self, seq: u64) {
+        self.told_until = self.told_until.min(seq);
+        self.skips.add(seq..seq + 1);
+    }
+
+    /// The application will be told of the messages before this.
+    pub fn keep(&mut self, until: u64) {
+        self.told_until = self.told_until.max(until);
     }
 
     /// Every message up to `newest` is of a topic whose name we know, and none was wanted when it was published.
@@ -208,13 +247,13 @@ impl Stream {
     /// A wanted topic has been added. However old its subscription, it has no message among those passed over.
     pub fn skip_passed_over(&mut self) {
         if self.interest == Interest::None {
-            self.next = self.next.max(Position::start_of(self.owed_from));
+            self.skip_to(self.owed_from);
         }
     }
 
     /// `next` is remembered, so that subscribing again cannot deliver anything twice.
     pub fn ignore(&mut self, hold: &mut Hold) {
-        self.interest = Interest::None;
+        (self.interest, self.rewind) = (Interest::None, None);
         self.drop_held(hold);
         self.abandon_assembly(hold);
     }
@@ -222,7 +261,8 @@ impl Stream {
     pub fn start_at(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
         if let Interest::Locating(_) = self.interest {
             self.interest = Interest::Following;
-            self.next = self.next.max(Position::start_of(seq));
+            self.skip_to(seq);
+            self.rewind.take_if(|_| self.skips.is_empty());
             self.deliver_held(outlet);
         }
     }
@@ -231,6 +271,15 @@ impl Stream {
     pub fn learn_of(&mut self, newest: u64) {
         self.fresh_from.get_or_insert(newest + 1);
         self.known = self.known.max(Position::start_of(newest + 1));
+    }
+
+    /// By a heartbeat, the window begins with message `oldest` and at this uptime.
+    pub fn learn_of_window(&mut self, oldest: u64, uptime: Duration, outlet: &mut Outlet<'_>) {
+        self.oldest = oldest;
+        self.settle_before(oldest, Cause::Expired, outlet);
+        if self.interest == Interest::Following {
+            self.progress.note_expiry(uptime);
+        }
     }
 
     #[inline]
@@ -257,10 +306,10 @@ impl Stream {
     /// Gives up on whatever is missing before message `seq`, and delivers what did arrive, with notices in between.
     pub fn settle_before(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
         let seq = seq.min(self.stop);
-        while self.interest == Interest::Following && self.next.seq < seq {
+        while self.interest == Interest::Following && self.next.seq < seq && !self.has_parted(outlet) {
             let resume = self.held.first_message_from(self.next.seq + 1).map_or(seq, |first| first.min(seq));
             self.abandon_assembly(outlet.hold);
-            self.report_loss(Some(resume - 1), cause, outlet);
+            self.report_loss(self.next.seq, Some(resume - 1), cause, outlet);
             self.next = Position::start_of(resume);
             self.deliver_held(outlet);
         }
@@ -283,11 +332,11 @@ impl Stream {
         self.forget_what_may_be_recorded(outlet.hold);
         self.start_at(self.owed_from, outlet);
         if self.interest == Interest::Following {
-            self.settle_past_stop(self.known.seq, Cause::PublisherGone, outlet);
+            self.settle_before(self.known.seq, Cause::PublisherGone, outlet);
             self.abandon_assembly(outlet.hold);
             self.drop_held(outlet.hold);
-            if !is_exact {
-                self.report_loss(None, Cause::PublisherGone, outlet);
+            if !is_exact && !self.has_parted(outlet) {
+                self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet);
             }
         }
         // If the epoch was only cut off, it can still say where the subscription began.
@@ -297,9 +346,9 @@ impl Stream {
     /// Names all that is left, even what has arrived. Unless its end is known exactly, the notice is open.
     pub fn forgo(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
         if !is_exact {
-            self.report_loss(None, Cause::PublisherGone, outlet);
+            self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet);
         } else if self.next.seq < self.known.seq {
-            self.report_loss(Some(self.known.seq - 1), Cause::PublisherGone, outlet);
+            self.report_loss(self.next.seq, Some(self.known.seq - 1), Cause::PublisherGone, outlet);
             self.next = Position::start_of(self.known.seq);
         }
     }
@@ -325,6 +374,32 @@ impl Stream {
         self.parked_for.is_some()
     }
 
+    /// Whether it is owed nothing more on any topic, and only waits to be let go.
+    fn has_parted(&mut self, outlet: &Outlet<'_>) -> bool {
+        self.bounds.parting_count() == outlet.wanted_topics(self.id)
+            && self.parted().len() == self.bounds.parting_count()
+    }
+
+    fn skip_to(&mut self, seq: u64) {
+        self.skips.add(self.next.seq..seq);
+        self.next = self.next.max(Position::start_of(seq));
+    }
+
+    /// Makes holes of what it has skipped from message `seq` on, and names whatever would now be out of order.
+    fn go_back(&mut self, seq: u64, rewind: &Rewind, outlet: &mut Outlet<'_>) {
+        let until = rewind.within.end.min(self.next.seq);
+        for overtaken in self.skips.take(seq..until.min(self.told_until)) {
+            self.report_loss(overtaken.start, Some(overtaken.end - 1), Cause::Overtaken, outlet);
+        }
+        let first = seq.max(self.told_until);
+        if first < until {
+            self.abandon_assembly(outlet.hold);
+            self.skips.take(first..u64::MAX);
+            (self.next, self.dropped_until) = (Position::start_of(first), self.known);
+            self.progress.go_back(rewind.join.since, rewind.join.rewind, rewind.start);
+        }
+    }
+
     /// For a stream that must start without the publisher's word. It errs early, since a notice too wide is better than
     /// a silent gap. But what it delivers must be live, and only the publisher could have vouched for older records.
     fn forget_what_may_be_recorded(&mut self, hold: &mut Hold) {
@@ -341,9 +416,7 @@ impl Stream {
             && let Some(run) = self.held.take_due(self.next)
         {
             run.for_each(|record| {
-                if self.next.seq >= self.stop {
-                    self.held.put(&record, outlet.hold);
-                } else if record.position == self.next {
+                if record.position == self.next && self.next.seq < self.stop {
                     self.deliver(&record, outlet);
                 }
             });
@@ -355,7 +428,8 @@ impl Stream {
     fn deliver(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
         self.progress.note_delivery(record.stamp);
         if record.pieces == 1 {
-            outlet.message(record, record.bytes);
+            let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(record, record.bytes);
+            self.note_passed(record.position.seq, is_told);
             self.next = record.end();
         } else {
             self.assemble(record, outlet);
@@ -383,13 +457,24 @@ impl Stream {
         message.extend_from_slice(piece.bytes);
         self.next = piece.end();
         if self.next.piece == 0 {
-            outlet.message(piece, message);
+            let is_told = self.bounds.admit(piece.topic, piece.stamp) && outlet.message(piece, message);
+            self.note_passed(piece.position.seq, is_told);
             self.abandon_assembly(outlet.hold);
         }
     }
 
-    fn report_loss(&self, last: Option<u64>, cause: Cause, outlet: &mut Outlet<'_>) {
-        let (first, counters) = (self.next.seq, &mut *outlet.counters);
+    #[inline]
+    fn note_passed(&mut self, seq: u64, is_told: bool) {
+        if is_told {
+            self.told_until = seq + 1;
+        } else {
+            self.skips.add(seq..seq + 1);
+        }
+    }
+
+    fn report_loss(&mut self, first: u64, last: Option<u64>, cause: Cause, outlet: &mut Outlet<'_>) {
+        self.keep(last.map_or(first, |last| last + 1));
+        let counters = &mut *outlet.counters;
         counters.loss_notices += 1;
         counters.messages_lost = counters.messages_lost.saturating_add(last.map_or(0, |last| last + 1 - first));
         outlet.inbox.push(outlet.slot, QueuedEvent::Loss { stream: self.id, first, last, cause });

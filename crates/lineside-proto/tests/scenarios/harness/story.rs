@@ -18,6 +18,8 @@ pub enum Told {
     Gone(Node, RangeInclusive<u64>),
     /// The open notice: anything from this message on may be lost.
     GoneFrom(Node, u64),
+    /// Asked for by a rewind, after later ones were told.
+    Overtaken(Node, RangeInclusive<u64>),
     NewEpoch(Node),
     Silent(Node),
     Back(Node),
@@ -99,6 +101,7 @@ impl Story {
             Event::Loss(it) => (it.source, Some(it.stream), &move |node| match (it.last, it.cause) {
                 (Some(last), Cause::Expired) => Told::Expired(node, it.first.0..=last.0),
                 (Some(last), Cause::PublisherGone) => Told::Gone(node, it.first.0..=last.0),
+                (Some(last), Cause::Overtaken) => Told::Overtaken(node, it.first.0..=last.0),
                 (None, Cause::PublisherGone) => Told::GoneFrom(node, it.first.0),
                 _ => panic!("only a publisher's death leaves a range open"),
             }),

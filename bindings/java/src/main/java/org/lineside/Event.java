@@ -43,6 +43,8 @@ public interface Event {
         public static final Cause EXPIRED = new Cause("EXPIRED");
         /** The epoch ended, and took its window with it. */
         public static final Cause PUBLISHER_GONE = new Cause("PUBLISHER_GONE");
+        /** A rewind asked for them after their stream had delivered later ones. */
+        public static final Cause OVERTAKEN = new Cause("OVERTAKEN");
         /** Nothing is heard, or no publisher that answers. */
         public static final Cause NO_PUBLISHER = new Cause("NO_PUBLISHER");
         /** Only traffic under another key is heard. To have no key is to have another. */
@@ -50,7 +52,7 @@ public interface Event {
 
         /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
         static Cause named(String name) {
-            Stream<Cause> known = Stream.of(EXPIRED, PUBLISHER_GONE, NO_PUBLISHER, OTHER_KEY);
+            Stream<Cause> known = Stream.of(EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_PUBLISHER, OTHER_KEY);
             return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
         }
 
