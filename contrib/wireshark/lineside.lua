@@ -6,7 +6,7 @@
 -- envelope is shown. Topics are named if the capture holds their catalog, which `lineside ls` makes publishers send.
 
 local lineside = Proto("lineside", "Lineside")
-local MAGIC, VERSION, SEALED = 0x4c, 3, 0xe5
+local MAGIC, VERSION, SEALED = 0x4c, 4, 0xe5
 -- Added to the kind of a packet that goes by unicast in place of multicast.
 local COPY = 0x80
 
@@ -22,12 +22,12 @@ local layouts = {
         "missing *number",
     },
 
-    Route = { "branch number", "trunk ?number" },
-    StreamState = { "newest number", "repairable number", "route Route", "next_route ?Route", "shadow_group number" },
+    StreamState = { "newest number", "repairable number", "route number", "next_route ?number", "shadow_group number" },
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
-        "lane_cost number", "closed_at !time", "has_backlogs flag", "is_hurried flag", "groups number", "ttl number", "neighbour ?address",
+        "lane_cost number", "closed_at !time", "has_backlogs flag", "needs_cheap_lanes flag", "needs_right_of_way flag", "is_urgent flag",
+        "is_hurried flag", "groups number", "ttl number", "neighbour ?address",
         "first_stream number", "stream_state *StreamState",
     },
     StateSummary = { "snapshot_topics number", "complete_topics ?number" },
@@ -62,7 +62,8 @@ local layouts = {
     Want = { "stream number", "from Position", "messages number", "until_piece number" },
     ShadowEcho = { "group number", "echo time" },
     Fetch = { "token tag", "number number", "lease number", "is_limit flag", "credit number", "interval time", "echo time",
-              "can_share flag", "is_congested flag", "shadow #ShadowEcho", "want *Want" },
+              "can_share flag", "is_congested flag", "is_queued flag", "patience time", "is_backlog flag",
+              "shadow #ShadowEcho", "want *Want" },
     Replay = { "sent_at time", "number number", "is_shared flag", "record *record" },
 
     Inquiry = { "token tag", "nonce tag" },

@@ -1,8 +1,9 @@
 //! Many desks in trouble at once, where what helps each of them would swamp what they share.
 
-use std::sync::Arc;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, LazyLock};
 
-use lineside_check::{Report, judge};
+use lineside_check::{Report, Verdict, judge};
 use lineside_sim::{Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
 
@@ -25,7 +26,28 @@ fn assert_current_within(report: &Report, fault: usize, limit_s: f64) {
 
 #[track_caller]
 fn assert_freeze_below(report: &Report, limit_ms: f64) {
-    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < limit_ms), "{report}");
+    assert!(
+        report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < limit_ms),
+        "froze for {limit_ms} ms or more: {report}"
+    );
+}
+
+#[track_caller]
+fn assert_of_draws(text: &str, seeds: RangeInclusive<u64>, held_kib: Option<usize>, holds: fn(&Report) -> bool) {
+    let options = Options { held_bytes: held_kib.map(|kib| kib << 10), ..Options::default() };
+    let failure = |seed| {
+        let plan = Arc::new(Plan::new(&Workload { seed, ..Workload::parse(text).unwrap() }, Scale::default()));
+        let report = simulate(&plan, &options, |_| {}).unwrap().report(&plan);
+        let Report { violations, owed_lost, freeze_ms, .. } = report;
+        (!matches!(report.verdict(), Verdict::Passed | Verdict::Late) || !holds(&report))
+            .then(|| format!("--seed {seed}: {violations} violations, {owed_lost} lost, freeze {freeze_ms:.0?} ms"))
+    };
+    let failures: Vec<_> = seeds.filter_map(failure).collect();
+    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+}
+
+fn loses_nothing(report: &Report) -> bool {
+    report.owed_lost == 0
 }
 
 const CROWD_BEHIND_ONE_LINK: &str = r#"
@@ -153,11 +175,10 @@ fn slow_ports_do_not_hold_back_a_desk_that_was_paused() {
     assert_current_within(&report, 1, 1.5);
 }
 
-/// A third of the desks are behind a link with little room to spare, which stalls for a moment. The repairs of what
-/// they missed kept it full, and so caused more loss than they mended, for as long as the feeds ran.
-#[test]
-fn desks_behind_a_nearly_full_link_get_over_a_stall() {
-    let text = r#"
+/// A third of the desks are behind a link with little room to spare, which stalls for a moment.
+static STALL_BEHIND_A_NEARLY_FULL_LINK: LazyLock<Report> = LazyLock::new(|| {
+    judged(
+        r#"
         duration_s = 3
         warmup_s = 0.5
         window_s = 2
@@ -172,9 +193,23 @@ fn desks_behind_a_nearly_full_link_get_over_a_stall() {
             { kind = "link", on = "racks", pick = [1, 1], gbit = 0.3 },
             { kind = "link", on = "racks", pick = [1, 1], loss = 1, at_s = 0.6, for_s = 0.15 },
         ]
-    "#;
-    let report = run(text);
-    assert_freeze_below(&report, 50.0);
+        "#,
+    )
+});
+
+/// The repairs of what they missed kept it full, and so caused more loss than they mended, for as long as the feeds ran.
+#[test]
+fn desks_behind_a_nearly_full_link_get_over_a_stall() {
+    let report = &*STALL_BEHIND_A_NEARLY_FULL_LINK;
+    assert!(report.passed() && report.owed_lost == 0, "{report}");
+    assert_freeze_below(report, 250.0);
+}
+
+/// A strained minority lengthens everybody's blocks, and a lost packet then waits for its parity.
+#[test]
+#[should_panic(expected = "froze for 50 ms or more")]
+fn desks_on_other_links_hardly_notice_that_stall() {
+    assert_freeze_below(&STALL_BEHIND_A_NEARLY_FULL_LINK, 50.0);
 }
 
 /// The publisher's link has little more room than its lanes need, and a queue that hides that for a quarter of a second.
@@ -348,4 +383,17 @@ fn lanes_make_room_on_a_publishers_own_full_link() {
         ]
     "#;
     assert_current_within(&run(text), 0, 5.0);
+}
+
+#[test]
+fn a_lossy_path_that_becomes_longer_is_not_taken_for_a_full_queue() {
+    let freezes_under_a_second = |report: &Report| report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 1000.0);
+    assert_of_draws(include_str!("found/lossy_path_becomes_longer.toml"), 1..=10, None, freezes_under_a_second);
+    let text = include_str!("found/lossy_path_becomes_longer_with_a_short_window.toml");
+    assert_of_draws(text, 1..=5, None, loses_nothing);
+}
+
+#[test]
+fn a_member_of_a_crowd_whose_hold_is_full_still_gains() {
+    assert_of_draws(include_str!("found/crowd_with_full_holds.toml"), 1..=4, Some(508), loses_nothing);
 }

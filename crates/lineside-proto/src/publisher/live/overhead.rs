@@ -13,7 +13,6 @@ pub(super) struct Overhead {
 }
 
 impl Overhead {
-    /// Once, on however many lanes it goes.
     #[inline]
     pub fn count_record(&mut self, bytes: usize) {
         self.record_bytes += bytes as f64;

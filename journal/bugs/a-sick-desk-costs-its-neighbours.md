@@ -1,0 +1,22 @@
+# One slow or cut desk makes its healthy neighbours lose messages
+
+Status: partly fixed
+
+**How it showed.** On real processes, behind a rack's uplink with 1.3 times the room that it needed, one desk was cut off for 2 s. Its 15 neighbours lost 1.4 to 1.9 million
+messages, and never recovered. In the simulator, a desk with no fault lost messages in 59 of 160 narrow worlds.
+
+**Causes.**
+
+1. A lease had a floor that would beat the window, whatever the link had to spare. The link overflowed, and the neighbours got holes.
+2. Those holes went into the same sweep as the backlog, where only the oldest cursor moves.
+3. A sweep at the window's edge sent messages that heartbeats had already called lost.
+4. Desks with small debts left the lanes for want of room, and so asked a full link for a second copy of the feed.
+5. A small debt's first window doubled each round trip, up to 256 kB, with no regard for the queue.
+
+**Fix.** Loss outranks speed. A debt that comes of an absence is a backlog, with crowds and sweeps of its own. There is a floor only under delay that grew while next to nothing
+was leased. When a healthy desk's holes grow old, backlogs wait and lanes are made cheap, at neighbouring publishers too. Only a backlog leaves the lanes for room. Nothing is sent
+that has been called lost. The first window ends with the first late packet.
+
+**Tests.** `lineside-sim/tests/bystanders.rs`.
+
+**Cost.** Wire format 4. A desk whose debt the spare room cannot pay now loses it, with notices, where it used to take its neighbours' room.
