@@ -31,3 +31,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `only_a_majority_raises_the_block_time` | It is now `it_takes_three_desks_to_raise_the_block_time`: one or two desks change nothing, and three do | A minority behind a full link lost messages because it could not make the lanes cheap | |
 | `desks_behind_a_nearly_full_link_get_over_a_stall` | It keeps its workload and its checks on loss, and allows a freeze of 250 ms. Its limit of 50 ms is in `desks_on_other_links_hardly_notice_that_stall`, which is expected to fail | Loss outranks speed: the strained rack now lengthens everybody's blocks | |
 | `cover.rs`'s test; the trunks in `layout.rs`'s tests and in `wire.rs` | Gone, with trunks. The literal bytes are those of wire format 4 | Each stream is on one lane | |
+| `a_replay_prints_every_event_again_and_no_sooner_than_it_came`, and the recording that it shares | The last line must be `end`, which is not an event. The file is cut in the line before | Recordings now say how they ended. The same events are compared, and the cut is at the same place | |
+| `a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment` | `stale`, `behind` and `silent` are taken out of the recording before it is played | They used to have no effect on a replay. A starved recorder notes them at any moment, and `get` then rightly prints nothing | |

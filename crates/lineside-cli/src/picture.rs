@@ -57,6 +57,10 @@ impl Picture {
         self.streams.get(&place_of(stream)).into_iter().flat_map(|held| &held.values)
     }
 
+    pub fn is_stale(&self, stream: &Stream) -> bool {
+        self.streams.get(&place_of(stream)).is_some_and(|held| held.stale.is_some())
+    }
+
     /// Lines that add up to the same.
     pub fn into_lines(self) -> Vec<StateLine> {
         let (mut lines, mut notices) = (Vec::new(), Vec::new());

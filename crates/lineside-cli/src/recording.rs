@@ -1,7 +1,8 @@
 //! The file that `record` writes and `replay` reads: JSON lines, so that `jq` and `grep` can read it too.
 //!
 //! The first line is a [`Header`]. Each of the rest is an event as `sub --json` prints it, or an update as
-//! `watch --json` does, with `at_us`, the microseconds from the start to its delivery.
+//! `watch --json` does, with `at_us`, the microseconds from the start to its delivery. The last is the event `end`,
+//! which says whether the recorder was `behind`. A file without one was cut short.
 
 use std::borrow::Cow;
 use std::fs::File;
@@ -57,6 +58,18 @@ pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::
     out.write_all(b"\n")
 }
 
+pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool) -> io::Result<()> {
+    writeln!(out, r#"{{"at_us":{},"event":"end","behind":{is_behind}}}"#, at.as_micros())
+}
+
+/// How a recording ends.
+pub enum End {
+    /// Or the reader stopped before it.
+    Whole,
+    Behind(Duration),
+    CutShort,
+}
+
 /// A recording, open at its next event.
 pub struct Recording {
     pub header: Header,
@@ -76,7 +89,7 @@ impl Recording {
     }
 
     /// Hands over each line, for as long as `visit` returns true.
-    pub fn each(mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<()> {
+    pub fn each(mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<End> {
         let (mut text, mut payload) = (Vec::new(), Vec::new());
         // A last line without its end is what a recorder leaves when it is killed.
         while self.file.read_until(b'\n', &mut text)? > 0 && text.ends_with(b"\n") {
@@ -84,17 +97,20 @@ impl Recording {
             let damaged = || format!("line {} of the recording is damaged", self.line_number);
             let line: Line<'_> = serde_json::from_slice(&text).with_context(damaged)?;
             let cue = Cue { at: Duration::from_micros(line.at_us), line: self.line_number };
+            if line.event == "end" {
+                return Ok(if line.behind { End::Behind(cue.at) } else { End::Whole });
+            }
             let goes_on = if StateLine::EVENTS.contains(&line.event) {
                 visit(cue, Recorded::State(&serde_json::from_slice(&text).with_context(damaged)?))?
             } else {
                 visit(cue, Recorded::Event(line.event(&mut payload).with_context(damaged)?))?
             };
             if !goes_on {
-                break;
+                return Ok(End::Whole);
             }
             text.clear();
         }
-        Ok(())
+        Ok(End::CutShort)
     }
 }
 
@@ -119,6 +135,8 @@ struct Line<'a> {
     age_us: u64,
     last: Option<u64>,
     cause: Option<&'a str>,
+    #[serde(default)]
+    behind: bool,
 }
 
 impl Line<'_> {

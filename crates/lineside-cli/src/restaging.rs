@@ -4,13 +4,14 @@ use std::collections::{HashMap, HashSet};
 use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
-use lineside::{Config, Epoch, Event, Publisher, Source, TopicId};
+use lineside::{Behind, Config, Current, Epoch, Event, Loss, Publisher, Source};
 
+use crate::actor::{Actor, Doubt};
 use crate::picture::Picture;
 use crate::recording::{self, Cue, Recorded, Recording};
 use crate::state_output::{Cause, StateLine, Stream};
 
-/// No publisher can make a subscriber lose messages or think it silent, so notices travel as messages.
+/// Some notices are of the recorder's own path, which no publisher can bring about. So all also travel as messages.
 const NOTICE_TOPIC: &str = "replay.notice";
 
 pub struct Restaging {
@@ -19,6 +20,9 @@ pub struct Restaging {
     busy_until: HashMap<Epoch, u64>,
     /// The topics on which each epoch had state from the first. It is not complete without them.
     to_load: HashMap<Epoch, HashSet<String>>,
+    /// Each stream's first topic to have a message, or `None` if it keeps state.
+    first_topics: HashMap<(Epoch, String), Option<String>>,
+    closed: HashSet<Epoch>,
     picture: Picture,
     actors: HashMap<Epoch, Actor>,
     /// Messages and state are recorded side by side, so the end of an epoch may be told before the last of either.
@@ -26,13 +30,6 @@ pub struct Restaging {
     narrator: Publisher,
     /// Closing a publisher takes a while, which the others must not wait for.
     leaving: Vec<JoinHandle<()>>,
-}
-
-struct Actor {
-    name: String,
-    publisher: Publisher,
-    topics: HashMap<String, TopicId>,
-    to_load: HashSet<String>,
 }
 
 impl Restaging {
@@ -43,12 +40,19 @@ impl Restaging {
         // Once every pattern is complete with an epoch, any other topic of it was declared later.
         let mut unsynced = HashSet::<_>::from_iter(recording.header.patterns.clone());
         let (mut epochs, mut whole) = (HashMap::new(), HashSet::<Epoch>::new());
+        let (mut first_topics, mut closed) = (HashMap::new(), HashSet::new());
         recording.each(|cue, recorded| {
             match recorded {
-                Recorded::Event(Event::Message(message)) => _ = busy_until.insert(message.source.epoch, cue.line),
+                Recorded::Event(Event::Message(message)) => {
+                    busy_until.insert(message.source.epoch, cue.line);
+                    let stream = (message.source.epoch, message.stream.to_owned());
+                    first_topics.entry(stream).or_insert_with(|| Some(message.topic.to_owned()));
+                }
+                Recorded::Event(Event::Closed(source)) => _ = closed.insert(source.epoch),
                 Recorded::State(StateLine::InStep { stream, seq }) => {
                     let epoch = stream.epoch()?;
                     busy_until.insert(epoch, cue.line);
+                    first_topics.insert((epoch, stream.topic.clone()), None);
                     epochs.insert(stream.publisher.clone(), epoch);
                     if seen.insert((epoch, stream.topic.clone())) && *seq > 0 && !whole.contains(&epoch) {
                         to_load.entry(epoch).or_default().insert(stream.topic.clone());
@@ -68,7 +72,7 @@ impl Restaging {
         })?;
         let narrator = Publisher::open(&config, &format!("replay-{}", std::process::id()))?;
         let (picture, actors, ending, leaving) = Default::default();
-        Ok(Self { config, busy_until, to_load, picture, actors, ending, narrator, leaving })
+        Ok(Self { config, busy_until, to_load, first_topics, closed, picture, actors, ending, narrator, leaving })
     }
 
     pub fn play(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
@@ -90,15 +94,22 @@ impl Restaging {
     fn play_event(&mut self, cue: Cue, event: Event<'_>) -> Result<bool> {
         match event {
             Event::Message(message) => {
-                let Actor { publisher, topics, .. } = self.actor(cue, message.source)?;
-                if !topics.contains_key(message.topic) {
-                    topics.insert(message.topic.into(), publisher.declare_stream(message.stream, &[message.topic])?[0]);
-                }
-                publisher.publish(topics[message.topic], message.payload)?;
+                let actor = self.actor(cue, message.source)?;
+                let topic = actor.declare(message.stream, message.topic)?;
+                actor.publisher.publish(topic, message.payload)?;
+                actor.note_busy(message.stream);
                 return Ok(false);
             }
+            Event::Loss(loss) => self.play_loss(cue, loss)?,
             Event::NewEpoch(source) => _ = self.actor(cue, source)?,
             Event::Closed(source) => self.ending.push(source.epoch),
+            Event::Silent(source) => self.set_doubt(source.epoch, Doubt::Silent, true),
+            Event::Back(source) => self.set_doubt(source.epoch, Doubt::Silent, false),
+            Event::Behind(Behind { topic, .. }) | Event::Current(Current { topic, .. }) => {
+                for actor in self.actors.values_mut().filter(|it| it.topics.contains_key(topic)) {
+                    actor.set_doubt(Doubt::Behind(topic.to_owned()), matches!(event, Event::Behind(_)));
+                }
+            }
             _ => {}
         }
         Ok(true)
@@ -109,30 +120,82 @@ impl Restaging {
         self.picture.apply(line);
         let Some(stream) = line.stream() else { return Ok(true) };
         let epoch = stream.epoch()?;
-        let loaded = self.actors.get(&epoch).and_then(|it| Some((&it.publisher, *it.topics.get(&stream.topic)?)));
-        match (line, loaded) {
-            (StateLine::Put { key, value, .. }, Some((actor, topic))) => _ = actor.put(topic, key, &value.bytes()?)?,
-            (StateLine::Delete { key, .. }, Some((actor, topic))) => _ = actor.delete(topic, key)?,
-            (StateLine::InStep { .. }, None) => self.load(cue, stream)?,
-            (StateLine::Put { .. } | StateLine::Delete { .. } | StateLine::InStep { .. }, _) => {}
-            (notice, _) => {
-                let has_ended = matches!(notice, StateLine::OutOfDate { cause: Cause::EpochEnded, .. });
-                self.ending.extend(has_ended.then_some(epoch));
-                return Ok(true);
+        let topic = || stream.topic.clone();
+        match line {
+            StateLine::Put { .. } | StateLine::Delete { .. } | StateLine::InStep { .. } => {
+                return self.play_change(cue, stream, line).map(|()| false);
+            }
+            StateLine::OutOfDate { cause, .. } => {
+                self.set_doubt(epoch, Doubt::OutOfDate(topic()), true);
+                self.ending.extend((*cause == Cause::EpochEnded).then_some(epoch));
+            }
+            StateLine::Stale(_) => self.set_doubt(epoch, Doubt::Stale(topic()), true),
+            _ => {
+                // Keys outlive an epoch, and so does their being stale.
+                let lives = self.actors.values_mut().filter(|it| it.name == stream.publisher);
+                lives.for_each(|actor| actor.set_doubt(Doubt::Stale(topic()), false));
             }
         }
-        Ok(false)
+        Ok(true)
+    }
+
+    fn play_change(&mut self, cue: Cue, stream: &Stream, line: &StateLine) -> Result<()> {
+        let loaded = self.actors.get_mut(&stream.epoch()?).and_then(|it| Some((*it.topics.get(&stream.topic)?, it)));
+        let Some((topic, actor)) = loaded else {
+            return if matches!(line, StateLine::InStep { .. }) { self.load(cue, stream) } else { Ok(()) };
+        };
+        match line {
+            StateLine::Put { key, value, .. } => _ = actor.publisher.put(topic, key, &value.bytes()?)?,
+            StateLine::Delete { key, .. } => _ = actor.publisher.delete(topic, key)?,
+            _ => actor.set_doubt(Doubt::OutOfDate(stream.topic.clone()), false),
+        }
+        actor.note_busy(&stream.topic);
+        Ok(())
+    }
+
+    fn play_loss(&mut self, cue: Cue, loss: Loss<'_>) -> Result<()> {
+        let epoch = loss.source.epoch;
+        let has_more = self.busy_until.get(&epoch).is_some_and(|until| *until > cue.line);
+        let Some(last) = loss.last else {
+            self.set_doubt(epoch, Doubt::Silent, true);
+            self.ending.extend((!has_more).then_some(epoch));
+            return Ok(());
+        };
+        if !has_more && !self.actors.contains_key(&epoch) {
+            return Ok(());
+        }
+        // A stream may begin with a loss. One of state begins with its snapshot, whatever went before.
+        let first_topic = self.first_topics.get(&(epoch, loss.stream.to_owned())).cloned();
+        let first_topic = first_topic.unwrap_or_else(|| Some(loss.stream.to_owned()));
+        let actor = self.actor(cue, loss.source)?;
+        if let Some(topic) =
+            first_topic.filter(|_| loss.stream != Loss::UNNAMED && !actor.streams.contains_key(loss.stream))
+        {
+            actor.declare(loss.stream, &topic)?;
+        }
+        let is_hit = |stream: &str| loss.stream == stream || loss.stream == Loss::UNNAMED;
+        let streams = Vec::from_iter(actor.streams.iter().filter(|it| is_hit(it.0)).map(|it| *it.1));
+        streams.into_iter().try_for_each(|stream| actor.lose(stream, last.0.saturating_sub(loss.first.0) + 1))
+    }
+
+    fn set_doubt(&mut self, epoch: Epoch, doubt: Doubt, holds: bool) {
+        if let Some(actor) = self.actors.get_mut(&epoch) {
+            actor.set_doubt(doubt, holds);
+        }
     }
 
     /// Gives an actor a topic's whole state, of which a restart recorded only the differences.
     fn load(&mut self, cue: Cue, stream: &Stream) -> Result<()> {
         let values = Vec::from_iter(self.picture.values(stream).map(|(key, value)| (key.clone(), value.bytes())));
+        let is_stale = self.picture.is_stale(stream);
         let actor = self.actor(cue, Source { publisher: &stream.publisher, epoch: stream.epoch()? })?;
         let topic = actor.publisher.declare_state(&stream.topic)?;
-        actor.topics.insert(stream.topic.clone(), topic);
+        actor.add(&stream.topic, &stream.topic, topic);
+        actor.set_doubt(Doubt::Stale(stream.topic.clone()), is_stale);
         for (key, value) in values {
             actor.publisher.put(topic, &key, &value?)?;
         }
+        actor.note_busy(&stream.topic);
         if actor.to_load.remove(&stream.topic) && actor.to_load.is_empty() {
             actor.publisher.mark_complete();
         }
@@ -144,25 +207,34 @@ impl Restaging {
             let is_done = |epoch| self.busy_until.get(epoch).is_none_or(|until| *until < cue.line);
             let former = self.actors.iter().filter(|(epoch, actor)| actor.name == source.publisher && is_done(*epoch));
             former.map(|(epoch, _)| *epoch).collect::<Vec<_>>().into_iter().for_each(|epoch| self.dismiss(epoch));
-            let (name, publisher) = (source.publisher.to_owned(), Publisher::open(&self.config, source.publisher)?);
             let to_load = self.to_load.get(&source.epoch).cloned().unwrap_or_default();
-            if to_load.is_empty() {
-                publisher.mark_complete();
-            }
-            self.actors.insert(source.epoch, Actor { name, publisher, topics: HashMap::new(), to_load });
+            self.actors.insert(source.epoch, Actor::open(&self.config, source.publisher, to_load)?);
         }
         Ok(self.actors.get_mut(&source.epoch).expect("inserted above"))
     }
 
+    /// An epoch that has ended in the recording ends as it did there.
     fn dismiss(&mut self, epoch: Epoch) {
+        match self.actors.remove(&epoch) {
+            Some(actor) if self.closed.contains(&epoch) => self.close(actor),
+            Some(actor) => actor.crash(),
+            None => {}
+        }
+    }
+
+    fn close(&mut self, actor: Actor) {
+        actor.publisher.stage_stall(false);
         self.leaving.retain(|thread| !thread.is_finished());
-        self.leaving.extend(self.actors.remove(&epoch).map(|actor| thread::spawn(|| drop(actor))));
+        self.leaving.push(thread::spawn(|| drop(actor)));
     }
 }
 
 impl Drop for Restaging {
     fn drop(&mut self) {
-        self.actors.keys().copied().collect::<Vec<_>>().into_iter().for_each(|epoch| self.dismiss(epoch));
+        for actor in std::mem::take(&mut self.actors).into_values() {
+            // `Closed` would say that every message is accounted for.
+            if actor.is_in_doubt() { actor.crash() } else { self.close(actor) }
+        }
         self.leaving.drain(..).for_each(|thread| _ = thread.join());
     }
 }

@@ -11,16 +11,19 @@ use lineside::{Config, Event};
 use crate::event_output::Format;
 use crate::interrupt::Interrupt;
 use crate::picture::Picture;
-use crate::recording::{Cue, Recorded, Recording};
+use crate::recording::{Cue, End, Recorded, Recording};
 use crate::restaging::Restaging;
+use crate::stopping::STOPPED_BEHIND;
 
 #[derive(clap::Args)]
 #[command(
     after_help = "It prints what `sub` and `watch` would have printed, at the same pace, and its exit code is 3 if that \
-includes a loss notice. With --from it begins with the state as it was then.
+includes a loss notice, or the end of a recording that stopped while behind or was cut short. \
+With --from it begins with the state as it was then.
 
 With --onto it publishes instead, for real desks to show. Each recorded epoch becomes a new epoch of the same publisher, \
-whose streams count from 1. Each recorded notice becomes a message, in JSON, on the topic replay.notice.
+whose streams count from 1. Desks are told of its losses, its stale spells and its crash as of real ones. Each recorded \
+notice also becomes a message, in JSON, on the topic replay.notice.
 
 Examples:
   lineside replay incident.jsonl --from 4min --until 5min
@@ -98,18 +101,27 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         saw_loss |= matches!(recorded, Recorded::Event(Event::Loss(_)));
         play(cue, recorded, &mut out).map(|()| true)
     });
+    let flaw = match outcome {
+        Ok(End::Behind(at)) if at <= until => Some(STOPPED_BEHIND),
+        Ok(End::CutShort) => Some("was CUT SHORT, so the last messages may be missing"),
+        _ => None,
+    };
     // If nothing happened between `from` and `until`, the state still stood.
-    let outcome = outcome.and_then(|()| {
+    let outcome = outcome.and_then(|_| {
         past.into_lines().iter().try_for_each(|line| play(last_skipped, Recorded::State(line), &mut out))
     });
+    let outcome = outcome.and_then(|()| Ok(out.flush()?));
+    if let Some(flaw) = flaw {
+        crate::say(format_args!("# the recording {flaw}"));
+    }
     if arguments.hold && outcome.is_ok() {
         interrupt.wait();
     }
-    match outcome.and_then(|()| Ok(out.flush()?)) {
+    match outcome {
         Err(error) if error.downcast_ref::<io::Error>().is_none_or(|it| it.kind() != ErrorKind::BrokenPipe) => {
             Err(error)
         }
-        _ => Ok(if saw_loss { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS }),
+        _ => Ok(if saw_loss || flaw.is_some() { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS }),
     }
 }
 

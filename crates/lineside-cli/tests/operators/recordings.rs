@@ -4,10 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use lineside_testnet::Namespace;
-use serde_json::Value;
+use lineside_testnet::{Direction, Link, Namespace, Network};
+use serde_json::{Value, json};
 
-use crate::shell::{eventually, feed, finish, follow, parse_lines, reading, run, start};
+use crate::shell::{counter, eventually, feed, finish, follow, parse_lines, reading, run, start};
 
 /// A publisher sends text and bytes, falls quiet, is killed, starts again and closes. Returns the recorded events.
 fn record_an_incident(host: &Namespace, file: &Path) -> Vec<Value> {
@@ -28,7 +28,9 @@ fn record_an_incident(host: &Namespace, file: &Path) -> Vec<Value> {
     recorded("closed");
     recorder.terminate().unwrap();
     assert_eq!(finish(recorder).0, 3, "the crash was a possible loss");
-    parse_lines(&fs::read_to_string(file).unwrap()).split_off(1)
+    let mut events = parse_lines(&fs::read_to_string(file).unwrap()).split_off(1);
+    assert_eq!(events.pop().unwrap()["event"], "end");
+    events
 }
 
 const QUIET: Duration = Duration::from_millis(700);
@@ -61,8 +63,8 @@ fn a_replay_prints_every_event_again_and_no_sooner_than_it_came() {
     assert_eq!((code, parse_lines(&out)), (0, vec![events[after_quiet].clone()]));
 
     // As a recorder that was killed would leave it.
-    let whole = fs::read(&file).unwrap();
-    fs::write(&file, &whole[..whole.len() - 9]).unwrap();
+    let whole = fs::read_to_string(&file).unwrap();
+    fs::write(&file, &whole[..whole.trim_end().rfind('\n').unwrap() - 8]).unwrap();
     let (code, out) = run(&host, &format!("{replay} --speed max"));
     assert_eq!((code, &parse_lines(&out)[..]), (3, &events[..events.len() - 1]));
 }
@@ -94,4 +96,161 @@ fn a_replay_onto_another_bus_keeps_epochs_apart_and_passes_notices_on() {
     assert!(signals[0]["epoch"] == signals[2]["epoch"] && signals[2]["epoch"] != signals[3]["epoch"]);
     let notices = on(&seen, "replay.notice").into_iter().flat_map(|it| parse_lines(it["payload"].as_str().unwrap()));
     assert_eq!(Vec::from_iter(notices), Vec::from_iter(recorded.into_iter().filter(|it| it["event"] != "message")));
+}
+
+/// The desk has message 3, and knows that it lacks 2, of a publisher that is dead. Returns its exit code.
+fn stop_with_a_known_gap(arguments: &str) -> i32 {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "udp length > 600").unwrap();
+    let mut publisher = start(network.host(0), "pub a --name box");
+    let mut desk = start(network.host(1), &format!("{arguments} --rewind 60s"));
+    let pid = desk.id().to_string();
+    let most = |name: &str| {
+        let readings = parse_lines(&run(network.host(1), &format!("stat --json {pid}")).1);
+        readings.iter().filter_map(|it| it["counters"][name].as_u64()).max().unwrap_or(0)
+    };
+    feed(&mut publisher, "one\n");
+    eventually("the first comes", || (most("messages_delivered") > 0).then_some(()));
+    feed(&mut publisher, format!("{}\n", "x".repeat(700)));
+    eventually("the second is sent", || (counter(&publisher, "messages_published") == 2).then_some(()));
+    feed(&mut publisher, "three\n");
+    eventually("the third is held", || (most("held_bytes") > 0).then_some(()));
+    publisher.crash().unwrap();
+    eventually("the publisher is silent", || (most("publishers") == 0).then_some(()));
+    desk.terminate().unwrap();
+    finish(desk).0
+}
+
+#[test]
+fn record_does_not_end_well_with_a_gap_that_it_knows_of() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = directory.path().join("incident");
+    let code = stop_with_a_known_gap(&format!("record {} a", file.display()));
+    assert_eq!(code, 3, "{}", fs::read_to_string(&file).unwrap());
+    assert_eq!(run(&Namespace::new().unwrap(), &format!("replay {} --speed max", file.display())).0, 3);
+}
+
+#[test]
+fn sub_does_not_end_well_with_a_gap_that_it_knows_of() {
+    assert_eq!(stop_with_a_known_gap("sub a"), 3);
+}
+
+#[test]
+fn a_recording_that_was_cut_short_does_not_replay_as_a_whole_one() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let mut publisher = start(&host, "pub a --interface lo");
+    feed(&mut publisher, "one\n");
+    for (name, expected) in [("ended", 0), ("killed", 3)] {
+        let file = directory.path().join(name);
+        let mut recorder = start(&host, &format!("record {} a --rewind 60s --interface lo", file.display()));
+        eventually("it has the message", || fs::read_to_string(&file).ok()?.contains("\"one\"").then_some(()));
+        if expected == 0 {
+            recorder.terminate().unwrap();
+            assert_eq!(finish(recorder).0, 0);
+        } else {
+            recorder.crash().unwrap();
+        }
+        assert_eq!(run(&host, &format!("replay {} --speed max", file.display())), (expected, "a one\n".into()));
+    }
+}
+
+#[test]
+fn a_replay_onto_a_bus_does_not_turn_a_gap_into_none() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("incident");
+    let of_box = |mut line: Value| {
+        let rest = json!({"at_us": 1, "publisher": "box", "epoch": "01", "stream": "a"});
+        line.as_object_mut().unwrap().extend(rest.as_object().unwrap().clone());
+        line
+    };
+    let lines = [
+        json!({"format": "lineside-recording-1", "bus": "live", "patterns": ["a"], "started": ""}),
+        of_box(json!({"event": "message", "topic": "a", "seq": 1, "payload": "one"})),
+        of_box(json!({"event": "loss", "first": 2, "last": 9, "cause": "expired"})),
+        of_box(json!({"event": "message", "topic": "a", "seq": 10, "payload": "ten"})),
+    ];
+    fs::write(&file, String::from_iter(lines.map(|line| format!("{line}\n")))).unwrap();
+    let desk = start(&host, "sub a --json --bus training --interface lo --count 2 --timeout 60s --rewind 60s");
+    eventually("the desk is up", || reading(&desk));
+    let _replay = start(&host, &format!("replay {} --interface lo --onto training --hold", file.display()));
+    let (code, seen) = finish(desk);
+    assert_eq!(code, 3, "{seen}");
+}
+
+/// Plays these lines of one epoch onto the bus `training`, for a desk that is already there and runs this command.
+fn rehearse(command: &str, lines: &[Value], watch: impl FnOnce(&mut dyn Iterator<Item = Value>)) {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("incident");
+    let mut text =
+        format!("{}\n", json!({"format": "lineside-recording-1", "bus": "live", "patterns": ["a"], "started": ""}));
+    for line in lines {
+        let mut whole = json!({"at_us": 1, "publisher": "box", "epoch": "01", "stream": "a", "topic": "a"});
+        whole.as_object_mut().unwrap().extend(line.as_object().unwrap().clone());
+        text += &format!("{whole}\n");
+    }
+    fs::write(&file, text).unwrap();
+    let mut desk = start(&host, &format!("{command} a --json --bus training --interface lo --timeout 60s"));
+    eventually("the desk is up", || reading(&desk));
+    let options = "--interface lo --onto training --hold --set close_linger=2s";
+    let _replay = start(&host, &format!("replay {} {options}", file.display()));
+    watch(&mut follow(&mut desk));
+}
+
+#[test]
+fn a_replay_onto_a_bus_loses_what_was_lost_and_crashes_where_its_publisher_did() {
+    let lines = [
+        json!({"event": "loss", "first": 1, "last": 2, "cause": "expired"}),
+        json!({"event": "message", "seq": 3, "payload": "three"}),
+        json!({"event": "loss", "first": 4, "last": 9, "cause": "expired"}),
+        json!({"event": "message", "seq": 10, "payload": "ten"}),
+        json!({"event": "loss", "first": 11, "last": null, "cause": "publisher_gone"}),
+        json!({"event": "message", "epoch": "02", "seq": 1, "payload": "again"}),
+    ];
+    rehearse("sub --rewind 60s", &lines, |events| {
+        let gist = |it: &Value| json!([it["event"], it["seq"], it["first"], it["last"]]);
+        let told = events.filter(|it| it["stream"] == "a" || it["event"] == "closed").take(lines.len());
+        assert_eq!(Vec::from_iter(told.map(|it| gist(&it))), Vec::from_iter(lines.iter().map(gist)));
+    });
+}
+
+#[test]
+fn a_replay_onto_a_bus_does_not_show_a_dead_publishers_state_as_live() {
+    let lines = [
+        json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
+        json!({"event": "in_step", "seq": 5}),
+        json!({"event": "stale"}),
+    ];
+    rehearse("watch", &lines, |updates| {
+        let told = updates.filter(|it| it["event"] == "stale" || it["event"] == "put");
+        let mut told = Vec::from_iter(told.take(2).map(|it| it["event"].to_string()));
+        told.sort();
+        assert_eq!(told, ["\"put\"", "\"stale\""]);
+    });
+}
+
+#[test]
+fn a_replay_onto_a_bus_shows_state_as_out_of_date_after_a_loss_and_then_as_live_again() {
+    let lines = [
+        json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
+        json!({"event": "in_step", "seq": 5}),
+        json!({"event": "loss", "first": 6, "last": 9, "cause": "expired"}),
+        json!({"event": "out_of_date", "cause": "loss"}),
+        json!({"event": "put", "key": "N17", "seq": null, "value": "danger", "at_us": 4_000_000}),
+        json!({"event": "in_step", "seq": 10, "at_us": 4_000_000}),
+    ];
+    rehearse("watch", &lines, |updates| {
+        let (mut has_lapsed, mut is_stale, mut value) = (false, false, Value::Null);
+        for update in updates {
+            match update["event"].as_str().unwrap() {
+                "out_of_date" => has_lapsed = true,
+                event @ ("stale" | "fresh") => is_stale = event == "stale",
+                "put" => value = update["value"].clone(),
+                _ => {}
+            }
+            if value == "danger" && !is_stale {
+                return assert!(has_lapsed);
+            }
+        }
+        panic!("it ended with {value}, and stale is {is_stale}");
+    });
 }

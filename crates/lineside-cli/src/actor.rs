@@ -1,0 +1,88 @@
+//! The publisher that plays one recorded epoch, with its losses, its stale spells and its end.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use lineside::{Config, Publisher, TopicId};
+
+/// Unless `close_linger` is given.
+const SETTLING_TIME: Duration = Duration::from_millis(500);
+
+pub struct Actor {
+    pub name: String,
+    pub publisher: Publisher,
+    pub topics: HashMap<String, TopicId>,
+    /// A topic of each stream.
+    pub streams: HashMap<String, TopicId>,
+    pub to_load: HashSet<String>,
+    doubts: HashSet<Doubt>,
+    /// When each stream last had something new. Desks get this long to fetch that, before a fault takes it away.
+    busy_at: HashMap<TopicId, Instant>,
+    settling_time: Duration,
+}
+
+/// A reason why the recorder could not take an epoch, or one of its topics, for live.
+#[derive(PartialEq, Eq, Hash)]
+pub enum Doubt {
+    Silent,
+    Behind(String),
+    Stale(String),
+    OutOfDate(String),
+}
+
+impl Actor {
+    pub fn open(config: &Config, name: &str, to_load: HashSet<String>) -> Result<Self> {
+        let (publisher, settling_time) = (Publisher::open(config, name)?, config.close_linger.unwrap_or(SETTLING_TIME));
+        if to_load.is_empty() {
+            publisher.mark_complete();
+        }
+        let (topics, streams, doubts, busy_at) = Default::default();
+        Ok(Self { name: name.to_owned(), publisher, topics, streams, to_load, doubts, busy_at, settling_time })
+    }
+
+    pub fn declare(&mut self, stream: &str, topic: &str) -> Result<TopicId> {
+        if let Some(&id) = self.topics.get(topic) {
+            return Ok(id);
+        }
+        let id = self.publisher.declare_stream(stream, &[topic])?[0];
+        self.add(stream, topic, id);
+        Ok(id)
+    }
+
+    pub fn add(&mut self, stream: &str, topic: &str, id: TopicId) {
+        self.topics.insert(topic.to_owned(), id);
+        self.streams.entry(stream.to_owned()).or_insert(id);
+    }
+
+    pub fn note_busy(&mut self, stream: &str) {
+        self.busy_at.extend(self.streams.get(stream).map(|&id| (id, Instant::now())));
+    }
+
+    /// While it has any doubt, it vouches for nothing, and desks fall behind.
+    pub fn set_doubt(&mut self, doubt: Doubt, holds: bool) {
+        let is_news = if holds { self.doubts.insert(doubt) } else { self.doubts.remove(&doubt) };
+        if is_news {
+            self.publisher.stage_stall(self.is_in_doubt());
+        }
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        !self.doubts.is_empty()
+    }
+
+    /// `stream` is one of the values of `streams`.
+    pub fn lose(&mut self, stream: TopicId, count: u64) -> Result<()> {
+        self.settle(self.busy_at.get(&stream).copied());
+        Ok(self.publisher.stage_loss(stream, count.try_into().unwrap_or(u32::MAX))?)
+    }
+
+    pub fn crash(self) {
+        self.settle(self.busy_at.values().max().copied());
+        self.publisher.stage_crash();
+    }
+
+    fn settle(&self, busy_at: Option<Instant>) {
+        std::thread::sleep(busy_at.map_or(Duration::ZERO, |at| self.settling_time.saturating_sub(at.elapsed())));
+    }
+}

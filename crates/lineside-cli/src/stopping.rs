@@ -1,0 +1,53 @@
+//! Stopping a subscriber with the truth. A gap gets its notice only after a window, and a command may be gone by then.
+
+use std::time::{Duration, Instant};
+
+use lineside::Subscriber;
+
+use crate::interrupt::Interrupt;
+
+/// How long a command that has been told to stop goes on, for what was published before that.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The heartbeat that says that nothing is missing makes no event.
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+pub const STOPPED_BEHIND: &str = "stopped while BEHIND, so the last messages may be missing";
+
+/// Says when to stop, after Ctrl-C or a timeout.
+pub struct Stopping {
+    interrupt: Interrupt,
+    started: Instant,
+    timeout: Duration,
+    asked_at: Option<Instant>,
+    has_given_up: bool,
+}
+
+impl Stopping {
+    pub fn new(interrupt: Interrupt, timeout: Option<Duration>) -> Self {
+        let timeout = timeout.unwrap_or(Duration::MAX);
+        Self { interrupt, started: Instant::now(), timeout, asked_at: None, has_given_up: false }
+    }
+
+    /// How long the next poll may wait, or `None` if it is time to stop.
+    pub fn next_wait(&mut self, subscriber: &Subscriber) -> Option<Duration> {
+        if let Some(left) = self.timeout.checked_sub(self.started.elapsed())
+            && !self.interrupt.is_requested()
+        {
+            return Some(left.min(Interrupt::CHECK_INTERVAL));
+        }
+        let waited = self.asked_at.get_or_insert_with(Instant::now).elapsed();
+        subscriber.freshness(">").filter(|it| it.lag > waited)?;
+        self.has_given_up = waited >= PATIENCE;
+        (!self.has_given_up).then_some(LOOK_INTERVAL)
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.asked_at.is_some() && !self.interrupt.is_requested()
+    }
+
+    /// Whether it stopped without something that may have been published before it was told to.
+    pub fn has_given_up(&self) -> bool {
+        self.has_given_up
+    }
+}

@@ -1,0 +1,41 @@
+//! Faults on purpose, for `lineside replay`. They are no part of the API.
+
+use std::thread::{self, JoinHandle};
+
+use lineside_proto::{Instant, TopicId};
+
+use super::Publisher;
+use super::rhythm::ROUND;
+use crate::{Result, clock};
+
+#[derive(Default)]
+pub(super) struct Staged {
+    /// Heartbeats vouch for no later time.
+    pub(super) stalled_at: Option<Instant>,
+    pub(super) has_crashed: bool,
+}
+
+#[doc(hidden)]
+impl Publisher {
+    /// Makes subscribers lose so many messages of a topic's stream, and any earlier ones that they still lack.
+    pub fn stage_loss(&self, topic: TopicId, count: u32) -> Result<()> {
+        while !self.engine.change(|protocol, intake, now| {
+            Ok(protocol.skip(now, topic, count)?.inspect(|&last| intake.bypassed(topic, last)).is_some())
+        })? {
+            self.engine.check()?;
+            thread::sleep(ROUND);
+        }
+        Ok(())
+    }
+
+    /// While it is stalled its topics fall behind at every subscriber, though it goes on serving what it has.
+    pub fn stage_stall(&self, is_stalled: bool) {
+        self.engine.stage(|it| it.stalled_at = is_stalled.then(|| it.stalled_at.unwrap_or_else(clock::now)));
+    }
+
+    /// Ends it without a word.
+    pub fn stage_crash(mut self) {
+        self.engine.stage(|it| it.has_crashed = true);
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
