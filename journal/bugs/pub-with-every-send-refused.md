@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Any refusal of multicast but a full buffer is logged. `close` fails, in every language, if the kernel refused all that was sent while it lasted.
 
-**Test.** `pub_fails_if_the_kernel_refuses_every_datagram`, and `test_a_close_that_sends_nothing_fails` in Python.
+**Test.** `pub_fails_if_the_kernel_refuses_every_datagram`, and `every_language_outlives_a_full_log_and_fails_a_close_that_sends_nothing`.
 
 **Cost.** `close` returns a result in Rust, and a status in C.

@@ -84,7 +84,7 @@ impl Publisher {
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        self.0.close_at_length(py)
+        self.0.close_at_length(py, |open| open.publisher.close())
     }
 }
 

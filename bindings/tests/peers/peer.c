@@ -34,7 +34,7 @@ static void publish(const char *name) {
         check(lineside_publish(publisher, topics[count % 2], line, size, NULL));
     }
     free(line);
-    lineside_publisher_close(publisher);
+    check(lineside_publisher_close(publisher));
 }
 
 static void show(const lineside_event *event) {

@@ -24,7 +24,7 @@ fn publish(name: &str) -> Result<(), Box<dyn Error>> {
     for (line, &topic) in io::stdin().lines().zip(topics.iter().cycle()) {
         publisher.publish(topic, &hex::decode(line?)?)?;
     }
-    Ok(())
+    Ok(publisher.close()?)
 }
 
 fn subscribe() -> Result<(), Box<dyn Error>> {

@@ -239,3 +239,32 @@ fn a_slow_application_in_any_language_sees_true_ages_and_is_told_that_it_is_behi
         }
     }
 }
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_language_outlives_a_full_log_and_fails_a_close_that_sends_nothing() {
+    let network = Network::with_hosts(2).unwrap();
+    let subscriber = Program::start(network.host(1), peer("rust").arg("subscribe"));
+    assert_eq!(subscriber.next_line(), "ready");
+    let mut publishers = LANGUAGES.map(|language| {
+        let mut command = peer(language);
+        command.args(["publish", language]).env("LINESIDE_WINDOW", "5m").env("LINESIDE_CLOSE_LINGER", "500ms");
+        command.stderr(std::fs::File::options().write(true).open("/dev/full").unwrap());
+        Program::start(network.host(0), &mut command)
+    });
+    publishers.iter().for_each(|publisher| _ = publisher.next_line());
+    // Each has something to warn of.
+    network.host(0).set_interface_up(false).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    network.host(0).set_interface_up(true).unwrap();
+    for (publisher, language) in publishers.iter_mut().zip(LANGUAGES) {
+        publisher.tell("c0ffee");
+        subscriber.first_line(|line| line.starts_with(language) && line.ends_with(" c0ffee"));
+    }
+
+    let chain = "add table ip t; add chain ip t c { type filter hook output priority 0; }";
+    network.host(0).shell(&format!("nft '{chain}; add rule ip t c ip protocol udp drop'")).unwrap();
+    for mut publisher in publishers {
+        assert!(!publisher.process.wait().unwrap().success(), "{publisher}");
+    }
+}

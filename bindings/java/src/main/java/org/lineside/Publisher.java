@@ -126,6 +126,8 @@ public final class Publisher implements AutoCloseable {
     /**
      * Ends every stream exactly, and stays to repair the last messages until they have left the window, or for
      * {@code close_linger}. It may be repeated.
+     *
+     * @throws IllegalStateException if nothing left this host meanwhile, so that the last messages may be lost
      */
     @Override
     public void close() {
