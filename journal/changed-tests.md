@@ -20,7 +20,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `outside/`: `epoch` | A loss notice may be of an epoch that has had no `NewEpoch` | It mixes no message in. The loss is still judged, as `life-untold` or `note:named-only` | |
 | `outside/`: `order` | A notice with the cause *overtaken* may come out of order, after a rewind | It names what used to be skipped in silence. It may name nothing that was delivered, and excuses nothing that was owed | |
 | `outside/`: the notice for `>`, and `Behind` of `>` | The notice covers only topics of which nothing came, and is judged as a loss. `Behind` must end within 1.5 s of its cause | Stricter. Both were rare, and excused everything | |
-| `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
+| `outside/`: `joined`, and `life-unseen` for a life that begins and is gone wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
 | `a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered`, now `a_message_that_is_newer_than_the_drop_is_not_delivered_…` | The notice ends at 7, not 8 | Message 8 arrived, and its stamp now shows that it is newer than the drop. It is still not delivered, and the notice is narrower | |
 | `a_subscription_starts_when_it_began_and_never_later` | A rewind of a minute, asked about 5 s late, starts by 15,250 and not at 20,000. Asked in time it still starts at 20,000 | The old answer skipped five seconds that were in the window at the call | |
 | The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and begin and end with messages that were never told | The cause is new | |
