@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use indexmap::IndexMap;
-use lineside_proto::{Error, Instant, Publisher, Seq, TopicId};
+use lineside_proto::{Error, Instant, Publisher, SHORTEST_SNAPSHOT_LIFE, Seq, TopicId};
 
 use crate::change::{Change, overwrite};
 
@@ -18,8 +18,8 @@ pub const DEFAULT_STATE_BYTES: usize = 256 << 20;
 /// Desks that ask within this time of one snapshot all share the next.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A large state is written less often, so that a window's worth of snapshots takes about this many times the cap.
-/// At twice that, writing waits.
+/// A large state is written less often, so that the snapshots that are kept take about this many times the cap.
+/// None is begun unless it would fit in twice that.
 const SNAPSHOTS_KEPT: usize = 4;
 
 /// A slice holds up the live packets for some microseconds, and writing takes a small part of a core.
@@ -36,7 +36,8 @@ struct Table {
     /// The next snapshot is not begun before this.
     rests_until: Instant,
     /// While a snapshot is being written, the entries from here on are in it. It goes from the last entry to the first,
-    /// because a delete moves only the last, and only towards the first: none can slip past.
+    /// because a delete moves only the last, and only towards the first: none can slip past. Nor does any get
+    /// further from the end of a later snapshot, which lets a desk go on with that one where an earlier left off.
     written_from: Option<usize>,
 }
 
@@ -47,7 +48,7 @@ pub struct Keeper {
     tables: Vec<Option<Table>>,
     bytes: usize,
     cap_bytes: usize,
-    window: Duration,
+    snapshot_life: Duration,
     writing: VecDeque<TopicId>,
     admit_at: Instant,
     write_at: Instant,
@@ -60,7 +61,8 @@ impl Keeper {
     /// `window` is the publisher's.
     pub fn new(cap_bytes: usize, window: Duration) -> Self {
         let (admit_at, write_at) = Default::default();
-        Self { tables: Vec::new(), bytes: 0, cap_bytes, window, writing: VecDeque::new(), admit_at, write_at }
+        let snapshot_life = window.max(SHORTEST_SNAPSHOT_LIFE);
+        Self { tables: Vec::new(), bytes: 0, cap_bytes, snapshot_life, writing: VecDeque::new(), admit_at, write_at }
     }
 
     /// Declares a topic that keeps state, or finds one that is already declared.
@@ -138,14 +140,16 @@ impl Keeper {
             return 0;
         }
         self.write_at = now + SLICE_INTERVAL;
-        let is_full = publisher.snapshot_bytes() > self.cap_bytes.saturating_mul(2 * SNAPSHOTS_KEPT).max(1 << 20);
-        if is_full { 0 } else { self.write_slice(now, publisher) }
+        self.write_slice(now, publisher)
     }
 
     fn admit(&mut self, now: Instant, publisher: &mut Publisher) {
         self.admit_at = now + ADMISSION_INTERVAL;
+        if publisher.snapshot_bytes() > self.cap_bytes.saturating_mul(2 * SNAPSHOTS_KEPT - 1).max(1 << 20) {
+            return;
+        }
         let fullness = self.bytes as f64 / self.cap_bytes.max(1) as f64;
-        let rest = SNAPSHOT_INTERVAL.max(self.window.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
+        let rest = SNAPSHOT_INTERVAL.max(self.snapshot_life.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
         for topic in Vec::from_iter(publisher.wanted_snapshots()) {
             let table = self.tables[topic.0 as usize].as_mut().expect("only declared topics are wanted");
             if table.written_from.is_none() && now >= table.rests_until {

@@ -7,21 +7,27 @@ use std::time::Duration;
 
 use super::window::Window;
 use crate::wire::{Snapshot, SnapshotRequest, StateSummary};
-use crate::{StreamId, TopicId};
+use crate::{Instant, StreamId, TopicId};
+
+/// However short the window, a snapshot is kept for this long once it is written. The request that has one written is
+/// not answered, so it must still be offered when the next comes, and then leave time to be fetched.
+pub const SHORTEST_SNAPSHOT_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 struct Shelf {
     topic: TopicId,
     /// With the uptime until which it is offered. After that an asker would have too little time to fetch it.
     latest: Option<(Snapshot, Duration)>,
-    /// `until` and `through` are not known yet.
-    unfinished: Option<Snapshot>,
+    /// With the time at which it was begun. `until`, `through` and `expires_at` are not known yet.
+    unfinished: Option<(Snapshot, Instant)>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Snapshots {
     shelves: BTreeMap<StreamId, Shelf>,
     wanted: BTreeSet<TopicId>,
+    /// By when each was begun, when it expires.
+    lives: BTreeMap<(Instant, StreamId), Instant>,
     complete_topics: Option<u32>,
 }
 
@@ -50,7 +56,7 @@ impl Snapshots {
             let shelf = self.shelves.get(&need.stream)?;
             let will_do = |snapshot: &Snapshot| snapshot.since >= need.since;
             let ready = shelf.latest.filter(|(it, offered_until)| will_do(it) && uptime < *offered_until);
-            if ready.is_none() && !shelf.unfinished.as_ref().is_some_and(will_do) {
+            if ready.is_none() && !shelf.unfinished.is_some_and(|(it, _)| will_do(&it)) {
                 self.wanted.insert(shelf.topic);
             }
             ready.map(|(snapshot, _)| snapshot)
@@ -62,17 +68,32 @@ impl Snapshots {
         self.wanted.iter().copied()
     }
 
-    pub fn begin(&mut self, stream: StreamId, expires_at: Duration, window: &Window) {
+    pub fn begin(&mut self, now: Instant, stream: StreamId, window: &Window) {
         let shelf = self.shelves.get_mut(&stream).expect("it is a stream of snapshots");
         let (first, since) = (window.newest(stream) + 1, window.newest(stream.changes()));
-        shelf.unfinished = Some(Snapshot { stream, first, until: first, since, through: since, expires_at });
+        let snapshot = Snapshot { stream, first, until: first, since, through: since, expires_at: Duration::ZERO };
+        shelf.unfinished = Some((snapshot, now));
+        self.lives.insert((now, stream), Instant::NEVER);
         self.wanted.remove(&shelf.topic);
     }
 
-    pub fn finish(&mut self, stream: StreamId, uptime: Duration, window: &Window) {
+    /// Its life begins only now, however long it took to write.
+    pub fn finish(&mut self, (now, uptime): (Instant, Duration), stream: StreamId, life: Duration, window: &Window) {
         let shelf = self.shelves.get_mut(&stream).expect("it is a stream of snapshots");
-        let begun = shelf.unfinished.take().expect("a snapshot is begun before it is finished");
-        let snapshot = Snapshot { until: window.newest(stream) + 1, through: window.newest(stream.changes()), ..begun };
-        shelf.latest = Some((snapshot, (uptime + snapshot.expires_at) / 2));
+        let (begun, begun_at) = shelf.unfinished.take().expect("a snapshot is begun before it is finished");
+        let (until, through) = (window.newest(stream) + 1, window.newest(stream.changes()));
+        shelf.latest = Some((Snapshot { until, through, expires_at: uptime + life, ..begun }, uptime + life / 2));
+        self.lives.insert((begun_at, stream), now + life);
+    }
+
+    /// When the oldest snapshot was begun that had not expired by `time`, or else `time`.
+    pub fn needed_from(&mut self, time: Instant) -> Instant {
+        while let Some(oldest) = self.lives.first_entry() {
+            if *oldest.get() >= time {
+                return oldest.key().0;
+            }
+            oldest.remove();
+        }
+        time
     }
 }

@@ -7,6 +7,7 @@ mod forged_names;
 mod liveness;
 mod recordings;
 mod screen;
+mod snapshots;
 mod storms;
 
 use lineside_proto::Error;

@@ -1,0 +1,168 @@
+//! Snapshots over slow links and in short windows.
+
+use std::time::Duration;
+
+use lineside_state::Pace;
+
+use crate::bus::Bus;
+
+/// Each of the 100 topics has 200 KB, which the link carries in 0.16 s. All of them take it 17 s.
+#[test]
+fn a_desk_that_cannot_fetch_every_snapshot_in_one_window_gets_them_one_after_another() {
+    let mut bus = Bus::with_defaults(1);
+    let feed = bus.start_feed("box");
+    let topics = Vec::from_iter((0..100).map(|n| format!("signal.{n}")));
+    topics.iter().for_each(|topic| (0..1000).for_each(|n| bus.put(feed, topic, &n.to_string(), &"x".repeat(200))));
+    bus.complete(feed);
+    bus.run(11_000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(1250);
+    let watch = bus.watch(desk, "signal.>", &["box"]);
+    bus.run(120_000);
+    let shown = topics.iter().filter(|topic| bus.shows(desk, watch, feed, topic)).count();
+    let fetched = bus.desk(desk).subscriber.counters().messages_delivered;
+    assert_eq!(shown, 100, "after two minutes, in which it fetched {fetched} keys of a state that has 100,000");
+}
+
+/// Each desk has a link of its own, on which it gets the state in 3.5 s if it is alone. One starts every second.
+#[test]
+fn desks_that_start_one_after_another_do_not_keep_each_other_from_their_snapshots() {
+    let mut bus = Bus::with_defaults(1);
+    let feed = bus.start_feed("box");
+    (0..15_000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(200)));
+    bus.complete(feed);
+    bus.run(11_000);
+    let mut desks = Vec::new();
+    for _ in 0..30 {
+        let desk = bus.start_desk(Pace::Every);
+        bus.nodes[desk].bytes_per_ms = Some(1250);
+        desks.push((desk, bus.watch(desk, "track", &["box"])));
+        for n in 0..10 {
+            bus.put(feed, "track", "0", &n.to_string());
+            bus.run(100);
+        }
+    }
+    let waiting = desks[..20].iter().filter(|&&(desk, watch)| !bus.shows(desk, watch, feed, "track"));
+    assert_eq!(waiting.count(), 0, "of the 20 desks that have had more than a window");
+}
+
+#[test]
+fn with_a_short_window_a_desk_whose_first_requests_were_lost_still_gets_a_snapshot() {
+    let mut bus = Bus::with_defaults(1);
+    bus.settings.window = Duration::from_millis(200);
+    let feed = bus.start_feed("box");
+    bus.put(feed, "signal.north", "N1", "danger");
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, "signal.>", &["box"]);
+    bus.run(500);
+    bus.nodes[desk].is_mute = true;
+    bus.complete(feed);
+    bus.run(300);
+    bus.nodes[desk].is_mute = false;
+    bus.run(60_000);
+    let written = bus.feed(feed).publisher.counters().snapshot_messages;
+    assert!(bus.shows(desk, watch, feed, "signal.north"), "after a minute, and {written} snapshots");
+}
+
+/// The link needs over three windows for it. Deletes move keys about in the publisher's table all the while.
+#[test]
+fn a_snapshot_that_takes_many_windows_to_fetch_is_put_together_from_several() {
+    for seed in 0..4 {
+        let mut bus = Bus::new(seed);
+        let feed = bus.start_feed("box");
+        (0..4000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(200)));
+        bus.complete(feed);
+        bus.run(3000);
+        let desk = bus.start_desk(Pace::Every);
+        bus.nodes[desk].bytes_per_ms = Some(125);
+        let watch = bus.watch(desk, "track", &["box"]);
+        for _ in 0..1500 {
+            let [gone, set] = [(); 2].map(|()| bus.dice.u32(..5000).to_string());
+            bus.delete(feed, "track", &gone);
+            if seed % 2 == 0 {
+                bus.put(feed, "track", &set, "occupied");
+            }
+            bus.run(20);
+        }
+        bus.run(200);
+        bus.assert_shows(desk, watch, feed, "track");
+    }
+}
+
+/// Each value takes the link 0.4 s alone. Side by side, none would be whole before it expired.
+#[test]
+fn large_values_of_many_publishers_are_fetched_in_turn_over_a_slow_link() {
+    let mut bus = Bus::new(1);
+    let feeds = Vec::from_iter((0..16).map(|n| bus.start_feed(&format!("box{n}"))));
+    for &feed in &feeds {
+        bus.put(feed, "diagram", "whole", &"x".repeat(500_000));
+        bus.complete(feed);
+    }
+    bus.run(3000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(1250);
+    let watch = bus.watch(desk, "diagram", &[]);
+    bus.run(30_000);
+    feeds.into_iter().for_each(|feed| bus.assert_shows(desk, watch, feed, "diagram"));
+}
+
+/// Under this clock a publisher writes 32 KiB in a millisecond, so this takes it 2.2 s.
+#[test]
+fn a_state_that_takes_longer_than_a_window_to_write_is_still_offered() {
+    let mut bus = Bus::new(1);
+    bus.state_bytes = 128 << 20;
+    let feed = bus.start_feed("box");
+    (0..2200).for_each(|n| bus.put(feed, "diagram", &n.to_string(), &"x".repeat(32 << 10)));
+    bus.complete(feed);
+    bus.run(3000);
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, "diagram", &["box"]);
+    bus.run(20_000);
+    bus.assert_shows(desk, watch, feed, "diagram");
+}
+
+#[test]
+fn a_snapshot_of_a_life_that_has_closed_does_not_hold_up_the_next() {
+    let mut bus = Bus::with_defaults(1);
+    let old = bus.start_feed("box");
+    (0..25_000).for_each(|n| bus.put(old, "track", &n.to_string(), &"x".repeat(200)));
+    bus.complete(old);
+    bus.run(1000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(1250);
+    let watch = bus.watch(desk, "track", &["box"]);
+    bus.run(500);
+    bus.close(old);
+    bus.run(100);
+    let new = bus.start_feed("box");
+    bus.put(new, "track", "0", "occupied");
+    bus.complete(new);
+    bus.run(1000);
+    bus.assert_shows(desk, watch, new, "track");
+}
+
+/// Each desk has a link of its own. Three start together every 400 ms, and so each three are a crowd with its own snapshot.
+#[test]
+#[should_panic(expected = "crowds waited for each other")]
+fn crowds_that_fetch_different_snapshots_do_not_wait_for_each_other() {
+    let mut bus = Bus::with_defaults(1);
+    let feed = bus.start_feed("box");
+    (0..2000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+    bus.complete(feed);
+    bus.run(11_000);
+    let (mut desks, mut waits_ms) = (Vec::new(), [0; 24]);
+    for round in 0..250 {
+        for _ in 0..if round % 4 == 0 && desks.len() < waits_ms.len() { 3 } else { 0 } {
+            let desk = bus.start_desk(Pace::Every);
+            bus.nodes[desk].bytes_per_ms = Some(1250);
+            desks.push((desk, bus.watch(desk, "track", &["box"])));
+        }
+        bus.put(feed, "track", "0", &round.to_string());
+        bus.run(100);
+        for (&(desk, watch), wait) in desks.iter().zip(&mut waits_ms) {
+            *wait += if bus.synced(desk, watch).is_none() { 100 } else { 0 };
+        }
+    }
+    desks.into_iter().for_each(|(desk, watch)| bus.assert_shows(desk, watch, feed, "track"));
+    assert!(waits_ms.iter().all(|&it| it < 5000), "crowds waited for each other: {waits_ms:?}, where 2.5 s would do");
+}
