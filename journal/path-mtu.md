@@ -20,4 +20,4 @@ On real processes it lost nothing at a quarter of the rate. At the full rate, on
   a link that was already full. A tunnel never drops the short filler and a queue mostly does, so an unanswered probe now counts against, and probes that show nothing grow rarer. That world then had no copies.
   Of the first 40 narrow worlds, 22 were unstable before there were probes, 25 with the first kind, and 22 with these, though not all the same ones.
 
-The cost is that a tunnel is not found while a third or more of the round trips are lost.
+The cost was that a tunnel was not found while a third or more of the round trips were lost. That has [since been mended](bugs/tunnel-found-late.md).

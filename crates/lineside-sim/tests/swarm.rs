@@ -66,6 +66,8 @@ found! {
     a_topic_dropped_during_an_outage_is_still_owed,
     a_late_desk_that_drops_a_topic_is_still_owed,
     a_topic_named_late_is_never_taken_for_current,
+    a_desk_on_copies_finds_a_restarted_publisher,
+    a_small_mtu_is_found_in_time_through_loss,
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Telling a frozen screen from a quiet one.
 
+use std::time::Duration;
+
 use lineside_proto::Purpose;
+use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, ms};
+use crate::harness::{Bus, Node, Told, ms};
 
 #[test]
 fn a_quiet_publisher_is_not_silent_and_costs_little() {
@@ -71,4 +74,106 @@ fn news_of_other_topics_does_not_pass_for_an_answer() {
     bus.net.heal();
     bus.run(ms(250));
     assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Back(feed), Got(feed, 1..=1)]);
+}
+
+/// A desk whose application takes exactly as long over "busy" as that takes to publish, and is two seconds behind.
+fn two_seconds_behind() -> (Bus, Node, Node) {
+    behind_by(Bus::pair(), ms(2000))
+}
+
+fn behind_by((mut bus, feed, desk): (Bus, Node, Node), backlog: Duration) -> (Bus, Node, Node) {
+    let busy = bus.start_publisher("busy");
+    bus.keep_publishing(busy, "busy", 1300, ms(10));
+    bus.run(ms(500));
+    bus.slow_down(desk, ms(20));
+    bus.run(backlog * 2);
+    bus.slow_down(desk, ms(10));
+    bus.run(ms(2000));
+    (bus, feed, desk)
+}
+
+#[test]
+fn a_desk_that_stays_two_seconds_behind_still_repairs_a_lost_last_message() {
+    let (mut bus, feed, desk) = two_seconds_behind();
+    bus.net.lose(move |it| it.from == feed && it.is_multicast && it.purpose != Purpose::Control);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.run(ms(60_000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=1)]);
+}
+
+#[test]
+fn a_desk_that_stays_two_seconds_behind_still_finds_a_topic_whose_name_was_lost() {
+    let (mut bus, feed, desk) = two_seconds_behind();
+    bus.net.lose(move |it| it.is_multicast && matches!(it.body(), Body::Catalog(_)));
+    bus.keep_publishing(feed, "new", 100, ms(1000));
+    bus.run(ms(60_000));
+    let found = bus.account(desk, feed, "new");
+    assert!(matches!(found[..], [Got(..)]), "{found:?}");
+}
+
+#[test]
+fn a_desk_that_stays_two_seconds_behind_is_still_told_of_a_close() {
+    let is_untold = |wait: &u64| {
+        let (mut bus, feed, desk) = two_seconds_behind();
+        bus.run(ms(*wait));
+        bus.close(feed);
+        bus.run(ms(5000));
+        !bus.story(desk).contains(&Closed(feed))
+    };
+    assert_eq!(Vec::from_iter((0..1200).step_by(10).filter(is_untold)), [0; 0], "after these waits, in ms");
+}
+
+/// A welcome can come just before the last heartbeat of a short linger, and be read before the first.
+#[test]
+fn a_desk_that_stays_under_a_second_behind_is_told_of_a_brief_close() {
+    let is_untold = |wait: &u64| {
+        let mut bus = Bus::new();
+        bus.settings.close_linger = Some(ms(100));
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+        bus.declare(feed, "a", &["a"]);
+        let (mut bus, feed, desk) = behind_by((bus, feed, desk), ms(600));
+        bus.run(ms(*wait));
+        bus.close(feed);
+        bus.run(ms(2000));
+        !bus.story(desk).contains(&Closed(feed))
+    };
+    assert_eq!(Vec::from_iter((0..1200).step_by(10).filter(is_untold)), [0; 0], "after these waits, in ms");
+}
+
+#[test]
+fn a_desk_whose_own_socket_overflows_between_polls_calls_nobody_silent() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let busy = bus.start_publisher("busy");
+    bus.keep_publishing(busy, "busy", 1300, Duration::from_micros(50));
+    bus.run(ms(500));
+    for pause in 0..60 {
+        bus.pause(desk);
+        bus.run(ms(200 + pause));
+        bus.resume(desk);
+        bus.run(ms(26));
+    }
+    let is_of_feed = |told: &Told| match told {
+        Got(it, _) | Expired(it, _) | Gone(it, _) | GoneFrom(it, _) => *it == feed,
+        NewEpoch(it) | Silent(it) | Back(it) | Closed(it) | NameConflict(it) => *it == feed,
+        Unicast(it) | OverBudget(it) | Multicast(it) | Overtaken(it, _) => *it == feed,
+    };
+    assert_eq!(Vec::from_iter(bus.story(desk).into_iter().filter(is_of_feed)), [NewEpoch(feed)]);
+}
+
+#[test]
+fn a_desk_whose_socket_overflows_before_every_poll_still_finds_out_that_a_publisher_has_died() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let busy = bus.start_publisher("busy");
+    bus.keep_publishing(busy, "busy", 1300, Duration::from_micros(250));
+    bus.run(ms(500));
+    bus.crash(feed);
+    for _ in 0..60 {
+        bus.pause(desk);
+        bus.run(ms(200));
+        bus.resume(desk);
+        bus.run(Duration::ZERO);
+    }
+    assert!(bus.story(desk).contains(&Silent(feed)));
 }

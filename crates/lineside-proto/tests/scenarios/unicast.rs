@@ -8,7 +8,7 @@ use rand::Rng;
 
 use crate::harness::Told::*;
 use crate::harness::siege::Siege;
-use crate::harness::{Bus, Datagram, Fate, Node, Told, ms};
+use crate::harness::{Bus, Datagram, Fate, Node, Sign, Told, ms};
 
 const TUNNEL_BYTES: usize = 1400 - 28;
 
@@ -330,4 +330,280 @@ fn heavy_loss_is_not_taken_for_a_small_mtu() {
     bus.run(ms(8000));
     assert!((desks.len()..20 * desks.len()).contains(&probes.borrow().len()));
     assert_eq!(bus.publisher(feed).0.counters().packets_split, 0);
+}
+
+fn busy_pair(has_copies: bool) -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget *= usize::from(has_copies);
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(1000));
+    (bus, feed, desk)
+}
+
+/// A switch or router has lost the control group and kept the lanes. Two seconds later, 100 ms of a lane is lost.
+fn without_heartbeats_for_20_s(has_copies: bool) -> (Bus, Node, Node) {
+    let (mut bus, feed, desk) = busy_pair(has_copies);
+    let lose_heartbeats = |bus: &mut Bus| bus.net.lose(|it| it.is_multicast && it.purpose == Purpose::Control);
+    lose_heartbeats(&mut bus);
+    bus.run(ms(2000));
+    bus.net.lose(|it| it.is_multicast);
+    bus.run(ms(100));
+    bus.net.heal();
+    lose_heartbeats(&mut bus);
+    bus.run(ms(17_900));
+    (bus, feed, desk)
+}
+
+#[test]
+fn a_gap_holds_its_stream_for_the_window_at_most_though_only_heartbeats_are_lost() {
+    for has_copies in [true, false] {
+        let (bus, feed, desk) = without_heartbeats_for_20_s(has_copies);
+        let (settled, published) = (*bus.settled(desk, feed, "a").end(), *bus.published(feed, "a").end());
+        assert!(published - settled <= 1100, "at {settled} of {published}, a hundred a second: {:?}", bus.story(desk));
+    }
+}
+
+/// With no multicast at all, it would have been sent copies and lost nothing.
+#[test]
+fn a_desk_that_lacks_only_heartbeats_loses_nothing() {
+    let (mut bus, feed, desk) = without_heartbeats_for_20_s(true);
+    bus.net.heal();
+    bus.stop_publishing();
+    bus.run(ms(2000));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_gap_is_repaired_or_named_though_only_the_heartbeats_are_lost() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(1000));
+    bus.net.lose(|it| it.is_multicast && matches!(it.body(), Body::Heartbeat(_)));
+    bus.run(ms(1000));
+    bus.net.lose_next(1, Purpose::Data);
+    bus.run(ms(60_000));
+    assert!(*bus.settled(desk, feed, "a").end() > 5000, "{:?}", bus.story(desk));
+}
+
+#[test]
+fn a_desk_that_lacks_only_heartbeats_loses_nothing_though_there_is_no_room_for_copies() {
+    let (mut bus, feed, desk) = without_heartbeats_for_20_s(false);
+    bus.stop_publishing();
+    bus.run(ms(10));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+/// One gap is shown by the messages after it, and the other by a last heartbeat.
+#[test]
+fn gaps_that_cannot_be_repaired_are_named_in_time_though_only_heartbeats_are_lost() {
+    let (mut bus, feed, desk) = busy_pair(false);
+    bus.declare(feed, "b", &["b"]);
+    bus.run(ms(1008));
+    let lose_repairs = |bus: &mut Bus| {
+        bus.net.lose(|it| matches!(it.purpose, Purpose::Repair | Purpose::Parity | Purpose::CatchUp));
+    };
+    let lose_data_for_100_ms = |bus: &mut Bus, has_heartbeats: bool| {
+        bus.net.lose(move |it| it.is_multicast && (it.purpose != Purpose::Control || !has_heartbeats));
+        bus.run(ms(100));
+        bus.net.heal();
+        lose_repairs(bus);
+        bus.net.lose(|it| it.is_multicast && matches!(it.body(), Body::Heartbeat(_)));
+    };
+    lose_repairs(&mut bus);
+    bus.publish(feed, "b", 1);
+    lose_data_for_100_ms(&mut bus, true);
+    bus.run(ms(2900));
+    lose_data_for_100_ms(&mut bus, false);
+    // The last messages before a gap may have waited for their packet, and be part of it.
+    for (time, of_a, of_b) in [(6890, 200, 0), (200, 500, 1), (2800, 500, 1), (200, 1519, 1)] {
+        bus.run(ms(time));
+        let [a, b] = ["a", "b"].map(|topic| *bus.settled(desk, feed, topic).end());
+        assert!((of_a - 2..=of_a).contains(&a) && b == of_b, "{:?}", bus.story(desk));
+    }
+}
+
+#[test]
+fn a_desk_on_copies_is_not_current_while_it_misses_a_new_publisher_of_its_topic() {
+    let (mut bus, feed, desk) = busy_pair(true);
+    bus.net.lose(move |it| it.is_multicast && it.to == desk);
+    bus.run(ms(1000));
+    assert!(bus.story(desk).contains(&Unicast(feed)));
+    let signs = bus.screen(desk).signs.len();
+
+    let second = bus.start_publisher("second");
+    bus.keep_publishing(second, "a", 100, ms(10));
+    bus.run(ms(15_000));
+    let (subscriber, now) = bus.subscriber(desk);
+    let freshness = subscriber.freshness(now, "a").unwrap();
+    let is_warned = freshness.is_behind || bus.screen(desk).signs.len() > signs;
+    assert!(bus.story(desk).contains(&NewEpoch(second)) || is_warned, "{freshness:?}, {:?}", bus.story(desk));
+}
+
+#[test]
+fn a_desk_with_no_peers_is_behind_on_what_it_cannot_know_for_as_long_as_it_lacks_multicast() {
+    let (mut bus, feed, desk) = busy_pair(true);
+    let peer = start_peer(&mut bus, &[feed]);
+    bus.run(ms(500));
+    let unknown = |bus: &Bus, desk| {
+        let is_of_unknown = |sign: &&Sign| matches!(sign, Sign::Behind(it) | Sign::Current(it) if it == ">");
+        bus.screen(desk).signs.iter().rfind(is_of_unknown).is_some_and(|sign| matches!(sign, Sign::Behind(_)))
+    };
+    bus.net.lose(|it| it.is_multicast);
+    for time in [550, 20_000] {
+        bus.run(ms(time));
+        assert_eq!([desk, peer].map(|it| unknown(&bus, it)), [true, false]);
+    }
+    bus.net.heal();
+    bus.run(ms(500));
+    assert!(!unknown(&bus, desk));
+}
+
+#[test]
+fn a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows() {
+    for ports_in_use in [0, 12] {
+        let (mut bus, _, desk) = busy_pair(true);
+        bus.subscriber(desk).0.set_publisher_ports(0..=15);
+        bus.net.lose(|it| it.is_multicast);
+        bus.run(ms(1000));
+        (0..ports_in_use).for_each(|_| _ = bus.start_subscriber("other"));
+        let second = bus.start_publisher("second");
+        bus.keep_publishing(second, "a", 100, ms(10));
+        bus.run(ms(8000));
+        finish(&mut bus, second, &[desk]);
+    }
+}
+
+#[test]
+fn a_desk_on_copies_is_back_at_once_after_a_cut_of_any_length() {
+    for cut in [3000, 5000, 14_000, 17_000] {
+        let (mut bus, feed, desk) = busy_pair(true);
+        bus.start_publisher("near");
+        for (is_cut, time) in [(false, 1000), (true, cut), (false, 350)] {
+            bus.net.heal();
+            bus.net.lose(move |it| it.from == feed && (it.is_multicast || is_cut));
+            bus.run(ms(time));
+        }
+        assert!(bus.story(desk).contains(&Back(feed)), "after {cut} ms");
+    }
+}
+
+#[test]
+fn a_desk_on_copies_loses_nothing_in_a_cut_well_short_of_the_window() {
+    let mut bus = Bus::new();
+    let (feed, near, desk) = (bus.start_publisher("feed"), bus.start_publisher("near"), bus.start_subscriber(">"));
+    bus.declare(near, "b", &["b"]);
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(1000));
+    let lose_multicast = |bus: &mut Bus| bus.net.lose(move |it| it.is_multicast && it.from == feed);
+    lose_multicast(&mut bus);
+    bus.run(ms(2000));
+    assert!(bus.story(desk).contains(&Unicast(feed)));
+    bus.net.cut(desk);
+    bus.run(ms(8000));
+    bus.net.heal();
+    lose_multicast(&mut bus);
+    bus.run(ms(1000));
+    let is_back = bus.story(desk).contains(&Back(feed));
+    bus.run(ms(5000));
+    bus.stop_publishing();
+    bus.run(ms(500));
+    assert_eq!((bus.account(desk, feed, "a"), is_back), (vec![Got(feed, bus.published(feed, "a"))], true));
+}
+
+#[test]
+fn a_cut_short_of_the_window_loses_nothing_though_multicast_does_not_come_back_with_it() {
+    for cut in (5000..9200).step_by(500) {
+        let (mut bus, feed, desk) = busy_pair(true);
+        bus.start_publisher("near");
+        bus.run(ms(500));
+        bus.net.cut(feed);
+        bus.run(ms(cut));
+        bus.net.heal();
+        bus.net.lose(move |it| it.is_multicast && it.from == feed);
+        bus.run(ms(5000));
+        finish(&mut bus, feed, &[desk]);
+    }
+}
+
+#[test]
+fn a_lost_hello_does_not_keep_a_desk_from_its_copies_after_a_cut() {
+    let (mut bus, feed, desk) = busy_pair(true);
+    bus.net.lose(|it| it.is_multicast);
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    bus.run(ms(8000));
+    bus.net.heal();
+    let mut is_first = true;
+    bus.net.lose(move |it| it.is_multicast || (matches!(it.body(), Body::Hello(_)) && std::mem::take(&mut is_first)));
+    bus.run(ms(500));
+    assert_eq!(notices(&bus, desk).last(), Some(&Back(feed)));
+}
+
+#[test]
+fn a_hello_that_comes_late_does_not_stop_a_desks_copies() {
+    let (mut bus, feed, desk) = busy_pair(true);
+    let hellos = bus.net.record(|it| matches!(it.body(), Body::Hello(_)));
+    bus.run(ms(1500));
+    let old = hellos.take().pop().unwrap();
+    bus.net.lose(|it| it.is_multicast);
+    bus.run(ms(1000));
+    let copies = bus.net.record(|it| it.purpose == Purpose::Copy);
+    let mut is_next = true;
+    bus.net.lose(move |it| matches!(it.body(), Body::Greeting(_)) && std::mem::take(&mut is_next));
+    bus.net.inject(bus.now(), old);
+    for _ in 0..10 {
+        bus.run(ms(30));
+        assert!(!copies.take().is_empty());
+    }
+    assert_eq!(notices(&bus, desk), [NewEpoch(feed), Unicast(feed)]);
+}
+
+#[test]
+fn a_recording_of_a_dead_publishers_copies_does_not_hide_its_successor() {
+    let mut bus = Bus::new();
+    bus.net.lose(|it| it.is_multicast);
+    let old = bus.start_publisher("feed");
+    let desk = start_peer(&mut bus, &[old]);
+    let copies = bus.net.record(|it| it.purpose == Purpose::Copy);
+    bus.run(ms(1000));
+    bus.crash(old);
+    let knocks = bus.net.record(|it| matches!(it.body(), Body::Knock(_)));
+    let last = copies.take().pop().unwrap();
+    (0..50).for_each(|turn| bus.net.inject(bus.now() + ms(20 * turn), last.clone()));
+    bus.run(ms(300));
+    assert!(knocks.borrow().iter().any(|it| (it.from, it.to) == (desk, old)));
+}
+
+#[test]
+fn a_small_mtu_is_found_soon_after_a_desks_requests_get_through_again() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let narrow = |bus: &mut Bus| bus.net.lose(move |it| it.to == desk && it.bytes.len() > 1252);
+    narrow(&mut bus);
+    bus.net.lose(move |it| it.from == desk);
+    bus.keep_publishing(feed, "a", 1400, ms(100));
+    bus.run(ms(7000));
+    bus.net.heal();
+    narrow(&mut bus);
+    bus.run(ms(12_050));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=190)]);
+}
+
+#[test]
+fn a_small_mtu_is_found_though_half_the_round_trips_are_lost() {
+    for seed in 0..10 {
+        let mut bus = Bus::seeded(seed);
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+        bus.declare(feed, "a", &["a"]);
+        bus.run(ms(250));
+        bus.net.lose(|it| it.bytes.len() > TUNNEL_BYTES);
+        bus.net.lose_at_random(0.3);
+        bus.keep_publishing(feed, "a", 1400, ms(100));
+        bus.run(ms(12_000));
+        bus.stop_publishing();
+        bus.run(ms(3000));
+        bus.assert_got_all(desk, feed, "a");
+    }
 }

@@ -7,7 +7,7 @@ use crate::Deafness;
 use crate::time::ms;
 
 /// Ten heartbeats, which leaves a distant publisher time to answer as well.
-const DEAF_AFTER: Duration = ms(500);
+pub const DEAF_AFTER: Duration = ms(500);
 
 #[derive(Debug, Default)]
 pub struct Hearing {

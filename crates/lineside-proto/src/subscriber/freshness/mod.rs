@@ -12,7 +12,7 @@ mod notices;
 mod progress;
 
 pub(super) use self::clock::PublisherClock;
-pub(super) use self::hearing::Hearing;
+pub(super) use self::hearing::{DEAF_AFTER, Hearing};
 pub(super) use self::monitor::Monitor;
 pub(super) use self::notices::{Notice, Notices};
 pub(super) use self::progress::Progress;

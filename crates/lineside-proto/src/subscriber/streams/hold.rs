@@ -24,6 +24,7 @@ pub struct Run {
     store: Store,
     room_bytes: u32,
     used_bytes: u32,
+    pub first_stamp: Stamp,
     last_stamp: Stamp,
 }
 
@@ -106,7 +107,8 @@ impl Hold {
             _ => Store::Own(self.spare.pop_if(|_| size == SMALL_BYTES).unwrap_or_else(|| vec![0; size].into())),
         };
         let span = record.position..record.position;
-        let mut run = Run { span, store, room_bytes: size as u32, used_bytes: 0, last_stamp: Stamp::default() };
+        let (first_stamp, last_stamp) = (record.stamp, Stamp::default());
+        let mut run = Run { span, store, room_bytes: size as u32, used_bytes: 0, first_stamp, last_stamp };
         assert!(run.try_push(record), "a run has room for its first record");
         self.held_bytes += run.cost_bytes();
         run

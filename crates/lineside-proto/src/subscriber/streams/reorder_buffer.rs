@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::hold::{Hold, Run};
 use crate::Position;
-use crate::wire::Record;
+use crate::wire::{Record, Stamp};
 
 /// A stream may take this many times the room that is still free. One alone gets nearly all of it, several end up with
 /// equal parts, and some is always left for the next: the dynamic thresholds of Choudhury and Hahne's switch buffers.
@@ -49,6 +49,11 @@ impl ReorderBuffer {
             let first = (span.start.seq + u64::from(span.start.piece > 0)).max(seq);
             (Position::start_of(first) < span.end).then_some(first)
         })
+    }
+
+    /// The message after the first of the last run that begins with a record older than this stamp.
+    pub fn last_run_before(&self, stamp: Stamp) -> Option<u64> {
+        self.runs.iter().take_while(|run| run.first_stamp < stamp).last().map(|run| run.span.start.seq + 1)
     }
 
     /// Keeps a record that is not here yet, in place of farther ones if need be. Returns how many records were dropped.

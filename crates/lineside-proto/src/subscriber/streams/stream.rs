@@ -326,6 +326,15 @@ impl Stream {
         self.settle_before(self.known.seq, Cause::Expired, outlet);
     }
 
+    /// Gives up on what was published before this uptime, as the last heartbeat or a record that is held shows.
+    pub fn expire_before(&mut self, edge: Duration, outlet: &mut Outlet<'_>) {
+        if self.interest == Interest::Following && self.next < self.known {
+            let claimed = self.progress.newest_before(edge).map(|newest| newest + 1);
+            let held = self.held.last_run_before(Stamp::at(edge));
+            self.settle_before(claimed.max(held).unwrap_or_default(), Cause::Expired, outlet);
+        }
+    }
+
     /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
     pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
         let interest = self.interest;

@@ -29,6 +29,7 @@ pub struct Process {
     busy_until: Duration,
     node: Node,
     socket: VecDeque<Datagram>,
+    overflowed: u64,
     buffer: Vec<u8>,
     /// Its clock read `.1` at `.0` of the bus's time.
     origin: (Duration, Instant),
@@ -48,6 +49,7 @@ impl Process {
             busy_until,
             node,
             socket,
+            overflowed: 0,
             buffer,
             origin: (now, origin),
             ticks_per_million: MILLION,
@@ -75,6 +77,8 @@ impl Process {
             self.socket.insert(self.socket.iter().take_while(|it| !it.is_multicast).count(), datagram);
         } else if self.is_running || self.socket.len() < SOCKET_DATAGRAMS {
             self.socket.push_back(datagram);
+        } else {
+            self.overflowed += 1;
         }
     }
 
@@ -115,6 +119,7 @@ impl Process {
             }
             Role::Subscriber(subscriber, story) => {
                 batch.for_each(|datagram| subscriber.handle_datagram(now, datagram.from.address(), &datagram.bytes));
+                subscriber.note_overflow(std::mem::take(&mut self.overflowed));
                 if self.socket.is_empty() {
                     subscriber.note_drained(now);
                 }

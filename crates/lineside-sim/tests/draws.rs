@@ -1,0 +1,80 @@
+//! Small seeds that lost messages. Each workload is run on many draws, since one seed can pass by luck.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use lineside_check::Report;
+use lineside_sim::swarm::{scenario, trial};
+use lineside_sim::{Options, simulate};
+use lineside_workload::{Plan, Scale, Workload};
+
+#[track_caller]
+fn assert_of_draws(text: &str, seeds: RangeInclusive<u64>, held_kib: Option<usize>, holds: fn(&Report) -> bool) {
+    let options = Options { held_bytes: held_kib.map(|kib| kib << 10), ..Options::default() };
+    let failure = |seed| {
+        let plan = Arc::new(Plan::new(&Workload { seed, ..Workload::parse(text).unwrap() }, Scale::default()));
+        let report = simulate(&plan, &options, |_| {}).unwrap().report(&plan);
+        let Report { violations, owed_lost, freeze_ms, .. } = report;
+        (!report.passed() || !holds(&report))
+            .then(|| format!("--seed {seed}: {violations} violations, {owed_lost} lost, freeze {freeze_ms:.0?} ms"))
+    };
+    let failures: Vec<_> = seeds.filter_map(failure).collect();
+    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+}
+
+fn loses_nothing(report: &Report) -> bool {
+    report.owed_lost == 0
+}
+
+fn freezes_under_a_second(report: &Report) -> bool {
+    report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 1000.0)
+}
+
+#[test]
+fn a_tunnel_is_found_though_some_probes_are_lost() {
+    assert_of_draws(include_str!("found/tunnel_with_loss.toml"), 1..=20, None, loses_nothing);
+}
+
+#[test]
+fn a_tunnel_is_found_though_congestion_has_made_probes_rare() {
+    assert_of_draws(include_str!("found/tunnel_after_congestion.toml"), 1..=20, None, loses_nothing);
+}
+
+#[test]
+fn desks_that_hear_multicast_again_are_not_held_to_the_unicast_budget() {
+    assert_of_draws(include_str!("found/forgotten_for_4_ms.toml"), 1..=20, None, loses_nothing);
+}
+
+#[test]
+fn stragglers_do_not_hide_a_restart_from_a_desk_with_peers() {
+    assert_of_draws(include_str!("found/stragglers_at_a_desk_with_peers.toml"), 1..=12, None, freezes_under_a_second);
+}
+
+#[track_caller]
+fn assert_of_seeds(seeds: &[u64]) {
+    let failure = |&seed| Some(format!("swarm --promises-only --replay {seed}  # {}", trial(&scenario(seed)).err()?));
+    let failures: Vec<_> = seeds.iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+}
+
+#[test]
+fn the_seeds_that_the_journal_lists_lose_nothing() {
+    assert_of_seeds(&[
+        6_025_838_428_344,
+        6_025_838_514_449,
+        6_025_838_590_056,
+        6_025_838_774_382,
+        6_025_838_951_810,
+        8_800_528_224,
+        9_900_139_009,
+        555_000_158_943,
+        555_000_192_613,
+    ]);
+}
+
+/// A seed that has been mended belongs in the list above.
+#[test]
+#[should_panic(expected = "healthy desks lost")]
+fn nor_do_those_with_a_small_hold_or_a_lossy_path_that_becomes_longer() {
+    assert_of_seeds(&[6_025_838_078_495, 8_800_012_665, 9_900_083_122, 7_413_319_221_367, 9_800_710, 24_127_031]);
+}

@@ -1,0 +1,11 @@
+# Desks that hear multicast again stay within the unicast budget, and lose messages
+
+Status: fixed
+
+**How it showed.** A switch forgot its groups for 4 ms, on an idle network. Two seconds later 287 of 544 deliveries expired (simulated).
+
+**Cause.** Once a lane had come as a copy, multicast counted as missing until a lane came by multicast. If the feed had gone quiet, none did. The desk was kept off the shadows, on the smallest lease.
+
+**Fix.** Copies that stopped 250 ms ago no longer count. And as soon as a desk finds that only multicast is missing, it reminds the switch of the control group and its lanes together.
+
+**Test.** `desks_that_hear_multicast_again_are_not_held_to_the_unicast_budget`, in the simulator.

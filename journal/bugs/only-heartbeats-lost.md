@@ -1,0 +1,13 @@
+# With only the heartbeats lost, one lost packet stops a stream for ever
+
+Status: fixed
+
+**How it showed.** A switch lost the control group and kept the lanes. The desk was told `Silent`, got messages up to the first gap, and then nothing, with no notice.
+
+**Cause.** Three rules met. Nothing was asked of a silent publisher. Any lane packet passed for working multicast, so no copies were asked for. And gaps expired only when nothing at all had come for a window.
+
+**Fix.** A desk goes on asking while records come. A second after the last heartbeat, lanes alone no longer count as multicast, so copies begin. And a silent feed gives up on a gap once the record behind it, or the heartbeat that showed it, is a window old.
+
+**Test.** In `scenarios/unicast.rs`: the three whose names end in `only_heartbeats_are_lost` or `only_the_heartbeats_are_lost`, and the two that begin `a_desk_that_lacks_only_heartbeats`.
+
+**Cost.** Such a desk gets its lanes twice, out of `unicast_budget`.

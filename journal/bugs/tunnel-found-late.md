@@ -1,0 +1,13 @@
+# A tunnel is found seconds late, or never, if the path also loses packets
+
+Status: fixed
+
+**How it showed.** With a fifth of round trips lost, or just after congestion, desks behind a tunnel lost hundreds of messages. With a third lost, the tunnel was never found.
+
+**Cause.** Each lost probe took back some of the evidence, and whenever none was left the wait for the next doubled, up to 8 s.
+
+**Fix.** Only a long filler, which shows that nothing is wrong, puts off the next probe. A lost one is soon repeated, and once a short filler has come alone they go three at a time. It still asks for more evidence, since a full queue loses probes too, but never for more than 32 short fillers running. Once the tunnel is found, the lease starts afresh: its losses had been taken for congestion.
+
+**Test.** In `scenarios/unicast.rs`, `a_small_mtu_is_found_soon_after_a_desks_requests_get_through_again` and `a_small_mtu_is_found_though_half_the_round_trips_are_lost`. In the simulator, the two `a_tunnel_is_found_though_…` and `a_small_mtu_is_found_in_time_through_loss`.
+
+**Cost.** A desk that is stuck behind a full link probes each publisher every 3 s or so, where it had slowed to every 8 s.
