@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use lineside_proto::Purpose;
-use lineside_proto::wire::{Body, List, Locate, Tag};
+use lineside_proto::wire::{Body, List, Locate, Packet, Pressure, Tag};
 
 use crate::harness::ms;
 use crate::harness::siege::{Siege, stranger};
@@ -80,6 +80,32 @@ fn one_desk_does_not_decide_the_backoff_of_all() {
         _ => None,
     });
     assert!(spreads.min().unwrap() >= 50);
+}
+
+/// A desk has no identity but its address, and a host can have as many of those as it likes.
+#[test]
+#[should_panic(expected = "the posers have set the block time")]
+fn one_host_that_poses_as_many_desks_does_not_decide_the_block_time_of_all() {
+    let [peace, war] = [Pressure::Easy, Pressure::Strained].map(|pressure| {
+        let mut siege = Siege::new(40);
+        for _ in 0..20 {
+            for (poser, token) in siege.mad.clone() {
+                let genuine = siege.hello(token);
+                let Body::Hello(mut hello) = Packet::parse(&genuine).unwrap().body else { unreachable!() };
+                (hello.report.pressure, hello.interests) = (pressure, &[1]);
+                let bytes = siege.encode(Body::Hello(hello), 0..0u64);
+                let (publisher, now) = siege.bus.publisher(siege.feed);
+                publisher.handle_datagram(now, poser.address(), &bytes);
+            }
+            siege.bus.run(ms(100));
+        }
+        let times = siege.sent.take().into_iter().filter_map(|it| match it.body() {
+            Body::Heartbeat(beat) => Some(beat.block_time),
+            _ => None,
+        });
+        times.max().unwrap()
+    });
+    assert!(war <= peace, "the posers have set the block time: {war:?} against {peace:?}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use lineside_proto::wire::Body;
 use lineside_proto::{Deafness, Purpose};
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, NOW, Node, Sign, ms};
+use crate::harness::{Bus, Fate, NOW, Node, Sign, ms};
 
 const LIMIT: Duration = ms(250);
 
@@ -144,6 +144,26 @@ fn a_cut_is_told_within_the_limit_though_nothing_is_delivered() {
         bus.net.heal();
         bus.run(ms(80));
         assert_eq!(bus.screen(desk).signs, [behind("a"), current("a")]);
+    }
+}
+
+/// A host in the path passes everything on, ever later, and never leaves a silence.
+#[test]
+fn a_feed_that_is_delayed_little_by_little_is_told_behind() {
+    for (delays_answers, step) in [(true, ms(1)), (false, ms(1)), (true, ms(1) / 30)] {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.keep_publishing(feed, "a", 100, ms(10));
+        let mut delay = Duration::ZERO;
+        while delay < ms(3000) {
+            delay += step * 10;
+            bus.net.heal();
+            bus.net.filter(move |it, _| {
+                if it.from == feed && (it.is_multicast || delays_answers) { Fate::Late(delay) } else { Fate::Arrives }
+            });
+            bus.run(ms(100));
+        }
+        assert!(bus.screen(desk).signs.contains(&behind("a")));
+        assert!(bus.screen(desk).oldest_unwarned <= LIMIT, "{:?}", bus.screen(desk).oldest_unwarned);
     }
 }
 

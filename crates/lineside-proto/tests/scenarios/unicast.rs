@@ -128,6 +128,24 @@ fn when_multicast_fails_for_all_the_budget_holds_and_those_left_out_are_told() {
 }
 
 #[test]
+#[should_panic(expected = "the modest desk is left out")]
+fn one_desk_that_takes_everything_does_not_keep_a_modest_one_without_copies() {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = 4 << 20;
+    bus.net.lose(|it| it.is_multicast);
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 1000, Duration::from_micros(600));
+    bus.keep_publishing(feed, "b", 1000, Duration::from_micros(800));
+    let greedy = start_peer(&mut bus, &[feed]);
+    bus.run(ms(3000));
+    assert_eq!(notices(&bus, greedy), [NewEpoch(feed), Unicast(feed)]);
+    let modest = bus.start_subscriber("b");
+    bus.subscriber(modest).0.set_peers(&[feed.address()]);
+    bus.run(ms(3000));
+    assert!(!notices(&bus, modest).contains(&OverBudget(feed)), "the modest desk is left out");
+}
+
+#[test]
 fn a_feed_that_grows_lets_its_newest_desks_go_and_keeps_the_rest_whole() {
     let mut bus = Bus::new();
     bus.settings.unicast_budget = 8 << 20;
@@ -267,6 +285,20 @@ fn one_desks_tunnel_loses_nothing_and_shrinks_nobody_elses_packets() {
     assert_eq!(Vec::from_iter(of_path), [Unicast(feed), Multicast(feed)]);
     assert!(bus.net.groups_of(desk).len() > 1);
     assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
+}
+
+#[test]
+#[should_panic(expected = "the others' packets are split")]
+fn nor_does_it_when_its_copies_would_exceed_the_budget() {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = 1 << 20;
+    let (feed, desks) = crowd(&mut bus, 3);
+    let desk = desks[0];
+    bus.net.lose(move |it| it.to == desk && it.bytes.len() > TUNNEL_BYTES);
+    let split_for_others = bus.net.record(move |it| it.to != desk && is_fragment(it));
+    bus.keep_publishing(feed, "a", 20_000, ms(20));
+    bus.run(ms(3000));
+    assert!(split_for_others.borrow().is_empty(), "the others' packets are split");
 }
 
 #[test]
