@@ -1,12 +1,12 @@
 # Fuzzing and other checks against hostile input: docs/security.md.
 
-FUZZ_TARGETS := parser envelope decoder publisher subscriber
+FUZZ_TARGETS := parser envelope decoder publisher subscriber watcher
 FUZZ_SECONDS ?= 3600
 
 .PHONY: fuzz fuzz-build fuzz-corpus test-valgrind
 test: test-valgrind
 
-fuzz: $(FUZZ_TARGETS:%=fuzz-run-%) ## Fuzz each target for FUZZ_SECONDS (an hour); -j5 runs them together
+fuzz: $(FUZZ_TARGETS:%=fuzz-run-%) ## Fuzz each target for FUZZ_SECONDS (an hour); -j6 runs them together
 
 fuzz-run-%: fuzz-build
 	nice -n 19 crates/lineside-fuzz/fuzz $* $(FUZZ_SECONDS)

@@ -34,7 +34,7 @@ impl Chorus {
                 Body::Fetch(fetch) => fetch.token = token,
                 _ => return None,
             }
-            let mut bytes = vec![0; 2 * MAX_DATAGRAM];
+            let mut bytes = vec![0; request.len() + MAX_DATAGRAM];
             let len = packet.body.start(packet.epoch, &mut bytes).finish();
             bytes.truncate(len);
             Some((address(host), bytes))

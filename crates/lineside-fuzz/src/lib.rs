@@ -10,6 +10,7 @@ mod network;
 mod rig;
 mod script;
 mod sealed;
+mod wide;
 mod witness;
 
 use lineside_proto::trace;
@@ -44,4 +45,9 @@ pub fn publisher(input: &[u8]) {
 /// A subscriber survives anything from a publisher that it has admitted, in bounded memory.
 pub fn subscriber(input: &[u8]) {
     script::run(input, Victim::Subscriber);
+}
+
+/// So does one that watches state, has `peers` and no multicast, and is behind a tunnel. So does its publisher.
+pub fn watcher(input: &[u8]) {
+    script::run(input, Victim::Watcher);
 }

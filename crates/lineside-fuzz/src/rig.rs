@@ -1,18 +1,22 @@
 //! A publisher, two subscribers and an observer on a network with no delay, which keeps a tape of what it carries.
 //!
 //! The limits are small, so that a short script reaches them. Every step checks that nothing spins or grows.
+//! The *wide* rig also has keyed state, and its first desk has `peers`, no multicast and a small MTU.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use lineside_proto::observer::Observer;
+use lineside_proto::wire::BASE_DATAGRAM;
 use lineside_proto::{
     Destination, Group, Instant, Membership, Publisher, Purpose, Settings, Subscriber, SubscriptionId, Transmit,
 };
+use lineside_state::{Change, Keeper, Pace};
 
 use crate::chorus::Chorus;
 use crate::network::{MAX_DATAGRAM, address};
+use crate::wide::{LONG_DATAGRAM, STATE_TOPICS, Watcher, digest_after};
 use crate::witness::{Witness, payload};
 
 /// Their shadows are as many again.
@@ -20,6 +24,7 @@ const GROUPS: u16 = 16;
 const HELD_BYTES: usize = 1 << 16;
 /// The hold, one largest message being assembled, and the event queue's resting size.
 const MAX_DESK_BYTES: usize = 2 * HELD_BYTES + (3 << 20);
+const STATE_BYTES: usize = 1 << 16;
 const TAPE_LENGTH: usize = 256;
 /// More than any burst that the budgets allow at one instant.
 const SPIN: u32 = 20_000;
@@ -46,6 +51,7 @@ pub struct Desk {
     pub is_cut_off: bool,
     subscriber: Subscriber,
     subscription: SubscriptionId,
+    watcher: Option<Watcher>,
     groups: BTreeSet<Group>,
 }
 
@@ -53,8 +59,11 @@ pub struct Rig {
     pub desks: [Desk; 2],
     /// Newest first, and with what was lost.
     pub tape: VecDeque<Datagram>,
+    pub settings: Settings,
     now: Instant,
     publisher: Publisher,
+    /// Only in the wide rig.
+    keeper: Option<Keeper>,
     /// At the first desk's address, so that it hears the same lies.
     observer: Observer,
     chorus: Chorus,
@@ -64,27 +73,45 @@ pub struct Rig {
     fuel: u32,
 }
 
-fn settings() -> Settings {
+fn settings(max_datagram: usize) -> Settings {
     let (window, close_linger) = (Duration::from_millis(400), Some(Duration::from_millis(60)));
-    let (max_datagram, window_bytes, held_bytes) = (MAX_DATAGRAM, 1 << 20, HELD_BYTES);
+    let (window_bytes, held_bytes) = (1 << 20, HELD_BYTES);
     Settings { groups: GROUPS, max_datagram, window, window_bytes, held_bytes, close_linger, ..Settings::default() }
 }
 
 impl Rig {
     /// Everyone has been introduced, and knows of three topics.
-    pub fn new() -> Self {
+    pub fn new(is_wide: bool) -> Self {
+        let settings = settings(if is_wide { LONG_DATAGRAM } else { MAX_DATAGRAM });
         let now = Instant::from_nanos(1 << 40);
-        let desks = [100, 101].map(|seed| {
-            let mut subscriber = Subscriber::new(settings(), [seed; 32], now).unwrap();
+        let desks = [(100, Pace::Every), (101, Pace::Latest)].map(|(seed, pace)| {
+            let mut subscriber = Subscriber::new(settings.clone(), [seed; 32], now).unwrap();
             let subscription = subscriber.subscribe(now, ">", Duration::ZERO).unwrap();
             let (witness, groups) = (Witness::default(), BTreeSet::from([Group::CONTROL]));
-            Desk { witness, losses: 0, is_cut_off: false, subscriber, subscription, groups }
+            let watcher = is_wide.then(|| Watcher::new(now, &mut subscriber, pace));
+            if is_wide && seed == 100 {
+                subscriber.set_peers(&[100, 101, 102].map(address));
+            }
+            Desk { witness, losses: 0, is_cut_off: false, subscriber, subscription, watcher, groups }
         });
-        let publisher = Publisher::new(settings(), "feed", [0; 32], now).unwrap();
-        let observer = Observer::new(&settings(), [102; 32]).unwrap();
+        let publisher = Publisher::new(settings.clone(), "feed", [0; 32], now).unwrap();
+        let keeper = is_wide.then(|| Keeper::new(STATE_BYTES, settings.window));
+        let observer = Observer::new(&settings, [102; 32]).unwrap();
         let (tape, chorus, in_flight) = Default::default();
-        let mut rig =
-            Self { desks, tape, now, publisher, observer, chorus, lives: 0, published: [0; 5], in_flight, fuel: FUEL };
+        let mut rig = Self {
+            desks,
+            tape,
+            settings,
+            now,
+            publisher,
+            keeper,
+            observer,
+            chorus,
+            lives: 0,
+            published: [0; 5],
+            in_flight,
+            fuel: FUEL,
+        };
         (0..3).for_each(|topic| rig.publish(topic, 10));
         rig.run(Duration::from_millis(70));
         rig.join_in(Purpose::Control, 0, 0);
@@ -98,6 +125,14 @@ impl Rig {
 
     pub fn publish(&mut self, topic: u8, len: usize) {
         self.fuel = self.fuel.saturating_sub(1 + (len / MAX_DATAGRAM) as u32);
+        if let Some(keeper) = self.keeper.as_mut().filter(|_| topic >= 128) {
+            let (key, value, mut put) = ((topic / 4 % 8).to_string(), vec![topic; len], Vec::new());
+            Change { key: &key, value: (len > 0).then_some(&value) }.write(&mut put);
+            let id =
+                keeper.declare(self.now, &mut self.publisher, STATE_TOPICS[usize::from(topic) % STATE_TOPICS.len()]);
+            _ = id.and_then(|id| keeper.change((self.now, self.now), &mut self.publisher, id, &put));
+            return self.publisher.mark_complete();
+        }
         let (stream, topic) = TOPICS[usize::from(topic) % TOPICS.len()];
         let Ok(ids) = self.publisher.declare_stream(self.now, stream, &[topic]) else { return };
         let newest = &mut self.published[usize::from(stream.as_bytes()[0] - b'a')];
@@ -116,10 +151,14 @@ impl Rig {
     pub fn restart(&mut self) {
         (self.lives, self.published) = ((self.lives + 1).min(99), [0; 5]);
         self.fuel = if self.lives == 99 { 0 } else { self.fuel };
-        self.publisher = Publisher::new(settings(), "feed", [self.lives; 32], self.now).unwrap();
+        self.publisher = Publisher::new(self.settings.clone(), "feed", [self.lives; 32], self.now).unwrap();
+        self.keeper = self.keeper.take().map(|_| Keeper::new(STATE_BYTES, self.settings.window));
     }
 
     pub fn resubscribe(&mut self, desk: usize, pattern: u8, rewind: Duration) {
+        if let (Desk { watcher: Some(watcher), subscriber, .. }, 128..) = (&mut self.desks[desk], pattern) {
+            return watcher.watch_again(self.now, subscriber, pattern);
+        }
         let (desk, pattern) = (&mut self.desks[desk], PATTERNS[usize::from(pattern) % PATTERNS.len()]);
         desk.subscriber.unsubscribe(self.now, desk.subscription);
         desk.subscription = desk.subscriber.subscribe(self.now, pattern, rewind).unwrap();
@@ -163,6 +202,8 @@ impl Rig {
                 if !datagram.to.is_some_and(|desk| self.desks[desk].loses_next()) {
                     self.deliver(&datagram);
                 }
+                let digest = self.is_narrowed(datagram.to).then(|| digest_after(&datagram.bytes)).flatten();
+                digest.into_iter().for_each(|bytes| self.tape.push_front(Datagram { bytes, ..datagram }));
                 self.tape.truncate(TAPE_LENGTH - 1);
                 self.tape.push_front(datagram);
             }
@@ -177,9 +218,16 @@ impl Rig {
         }
     }
 
+    /// Whether this is the desk without multicast or long datagrams.
+    fn is_narrowed(&self, desk: Option<usize>) -> bool {
+        self.keeper.is_some() && desk == Some(0)
+    }
+
     /// Takes whatever anyone has to send.
     fn collect(&mut self) {
-        let (mut buffer, mut sent) = ([0; MAX_DATAGRAM], 0);
+        let (mut buffer, mut sent) = (vec![0; self.settings.max_datagram], 0);
+        let is_narrowed = [0, 1].map(|desk| self.is_narrowed(Some(desk)));
+        self.keeper.iter_mut().for_each(|keeper| _ = keeper.tend(self.now, &mut self.publisher));
         let mut launch = |from, to, transmit: &Transmit, buffer: &[u8]| {
             sent += 1;
             assert!(sent < SPIN, "it never stops sending");
@@ -193,10 +241,10 @@ impl Rig {
             }
             for (index, desk) in self.desks.iter().enumerate() {
                 let hears = match transmit.to {
-                    Destination::Group(group) => desk.groups.contains(&group),
+                    Destination::Group(group) => desk.groups.contains(&group) && !is_narrowed[index],
                     Destination::Peer(peer) => peer == address(index as u8),
                 };
-                if hears {
+                if hears && !(is_narrowed[index] && transmit.len > BASE_DATAGRAM) {
                     launch(publisher, Some(index), &transmit, &buffer);
                 }
             }
@@ -231,8 +279,10 @@ impl Desk {
             };
         }
         assert!(self.groups.last().is_some_and(|group| group.0 < 2 * GROUPS), "{:?} is outside the bus", self.groups);
-        self.subscriber.events(now).for_each(|event| self.witness.see(event));
+        let is_plain = |event: &_| !self.watcher.as_mut().is_some_and(|watcher| watcher.takes(now, *event));
+        self.subscriber.events(now).filter(is_plain).for_each(|event| self.witness.see(event));
         self.subscriber.consume_events(usize::MAX);
+        self.watcher.iter_mut().for_each(|watcher| watcher.tend(now, &mut self.subscriber));
         assert!(self.subscriber.memory_bytes() < MAX_DESK_BYTES);
     }
 }

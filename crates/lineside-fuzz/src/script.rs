@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use arbitrary::{Arbitrary, Unstructured};
 use lineside_proto::Purpose;
+use lineside_proto::wire::{Body, Packet};
 
 use crate::edit::Edit;
-use crate::network::{MAX_DATAGRAM, address};
+use crate::network::address;
 use crate::rig::{Datagram, Rig};
 
 /// Who is sent forgeries. The second desk never is, so its events are checked to the end.
@@ -15,6 +16,8 @@ pub enum Victim {
     Decoder,
     Publisher,
     Subscriber,
+    /// The first desk of the wide rig, and its publisher.
+    Watcher,
 }
 
 #[derive(Arbitrary, Debug)]
@@ -69,9 +72,11 @@ enum Step {
 }
 
 pub fn run(input: &[u8], victim: Victim) {
-    let (mut rig, mut input) = (Rig::new(), Unstructured::new(input));
-    if let Victim::Decoder = victim {
-        call_for_parity(&mut rig);
+    let (mut rig, mut input) = (Rig::new(matches!(victim, Victim::Watcher)), Unstructured::new(input));
+    match victim {
+        Victim::Decoder => call_for_parity(&mut rig),
+        Victim::Watcher => call_for_the_rare_kinds(&mut rig),
+        Victim::Publisher | Victim::Subscriber => {}
     }
     while let (true, Ok(step)) = (rig.has_fuel() && !input.is_empty(), input.arbitrary()) {
         take(step, victim, &mut rig);
@@ -85,6 +90,24 @@ fn call_for_parity(rig: &mut Rig) {
     rig.publish(0, 10);
     rig.run(Duration::from_millis(5));
     assert!(rig.tape.iter().any(|datagram| datagram.purpose == Purpose::Parity), "the decoder would go untested");
+}
+
+fn call_for_the_rare_kinds(rig: &mut Rig) {
+    (128..140).for_each(|topic| rig.publish(topic, 300));
+    let has = |rig: &Rig, is_it: fn(&Body<'_>) -> bool| {
+        rig.tape.iter().any(|datagram| Packet::parse(&datagram.bytes).is_ok_and(|packet| is_it(&packet.body)))
+    };
+    while !has(rig, |it| matches!(it, Body::Fragment(_))) {
+        assert!(rig.has_fuel(), "fragments would go untested");
+        rig.publish(0, 1300);
+        rig.run(Duration::from_millis(100));
+    }
+    rig.resubscribe(0, 128, Duration::ZERO);
+    rig.publish(128, 10);
+    rig.run(Duration::from_millis(250));
+    assert!(has(rig, |it| matches!(it, Body::SnapshotOffer(_))), "snapshots would go untested");
+    assert!(has(rig, |it| matches!(it, Body::Digest(_))), "digests would go untested");
+    assert!(has(rig, |it| matches!(it, Body::Knock(_))), "`peers` would go untested");
 }
 
 fn take(step: Step, victim: Victim, rig: &mut Rig) {
@@ -104,12 +127,12 @@ fn take(step: Step, victim: Victim, rig: &mut Rig) {
         Step::Replay { age } => _ = rig.tape.get(age.into()).cloned().map(|datagram| rig.deliver(&datagram)),
         Step::Forge { age, kind, edits, from } => {
             // Choosing by the packet's kind lets a script reach the rare ones.
-            let is_chosen = |it: &&Datagram| victim.gets(it) && kind.is_none_or(|kind| it.bytes[2] == kind % 64);
+            let is_chosen = |it: &&Datagram| victim.gets(it) && kind.is_none_or(|kind| it.bytes[2] % 64 == kind % 64);
             let Some(mut forgery) = rig.tape.iter().filter(is_chosen).nth(usize::from(age % 16)).cloned() else {
                 return;
             };
             [Some(edits.0), edits.1, edits.2].iter().flatten().for_each(|edit| edit.apply(&mut forgery.bytes));
-            forgery.bytes.truncate(MAX_DATAGRAM);
+            forgery.bytes.truncate(rig.settings.max_datagram);
             forgery.from = from.map_or(forgery.from, address);
             rig.desks[0].witness.was_lied_to |= forgery.to.is_some();
             // A forged question about where to start gets an answer that its desk cannot tell from its own.
@@ -135,6 +158,7 @@ impl Victim {
             Self::Decoder => datagram.to == Some(0) && is_on_a_lane,
             Self::Publisher => datagram.to.is_none(),
             Self::Subscriber => datagram.to == Some(0),
+            Self::Watcher => datagram.to != Some(1),
         }
     }
 }
