@@ -8,6 +8,8 @@ use lineside_state::{Pace, WatchId, Watches};
 pub const LONG_DATAGRAM: usize = 1400;
 
 pub const STATE_TOPICS: [&str; 3] = ["s.1", "s.2", "s.3"];
+/// Less than the publisher may have.
+const WATCHED_BYTES: usize = 1 << 15;
 const PATTERNS: [&str; 2] = ["s.>", "s.1"];
 
 pub struct Watcher {
@@ -18,7 +20,7 @@ pub struct Watcher {
 
 impl Watcher {
     pub fn new(now: Instant, subscriber: &mut Subscriber, pace: Pace) -> Self {
-        let mut watches = Watches::new(pace);
+        let mut watches = Watches::with_cap(pace, WATCHED_BYTES);
         Self { watch: watches.watch(now, subscriber, PATTERNS[0], &[]).unwrap(), watches, pace }
     }
 
@@ -43,7 +45,7 @@ impl Watcher {
     pub fn tend(&mut self, now: Instant, subscriber: &mut Subscriber) {
         self.watches.tend(now, subscriber);
         if self.pace == Pace::Latest {
-            self.watches.gather(now, subscriber, 10);
+            self.watches.gather(now, subscriber);
         }
         self.watches.consume_updates(self.watches.updates().count());
         _ = (self.watches.status(now, subscriber, self.watch), self.watches.get(now, subscriber, "s.1", "0"));

@@ -11,4 +11,6 @@ mod watch;
 
 pub use change::{Change, MAX_KEY_BYTES};
 pub use keeper::{DEFAULT_STATE_BYTES, Keeper};
-pub use watch::{Changes, Entry, Lapse, Origin, Pace, Status, Update, Updates, WatchId, Watches};
+pub use watch::{
+    Changes, DEFAULT_WATCHED_BYTES, Entry, Lapse, Origin, Pace, Status, Update, Updates, WatchId, Watches,
+};

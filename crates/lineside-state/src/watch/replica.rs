@@ -7,6 +7,7 @@ use compact_str::CompactString;
 use indexmap::IndexMap;
 use lineside_proto::Epoch;
 
+use crate::Keeper;
 use crate::change::{Change, overwrite};
 
 /// A join that has had to remember this many deletes is begun again.
@@ -14,6 +15,12 @@ const MOST_DELETES: usize = 1 << 20;
 
 /// An epoch, and the number of a change in it.
 pub(super) type Version = (Epoch, u64);
+
+/// What a key counts for, which is no more than at its publisher.
+#[inline]
+fn cost(key: &str, value: Option<&[u8]>) -> usize {
+    key.len() + value.map_or(0, <[u8]>::len) + Keeper::KEY_OVERHEAD_BYTES
+}
 
 /// Puts a snapshot together with the changes that come meanwhile.
 ///
@@ -28,11 +35,12 @@ pub(super) struct Join {
     /// `None` keeps the snapshot from bringing back a deleted key.
     values: IndexMap<CompactString, Option<Vec<u8>>>,
     deletes: usize,
+    bytes: usize,
 }
 
 impl Join {
     pub fn new(version: Version) -> Self {
-        Self { version, through: None, values: IndexMap::new(), deletes: 0 }
+        Self { version, through: None, values: IndexMap::new(), deletes: 0, bytes: 0 }
     }
 
     /// For a stream that is known to have been empty at this version.
@@ -44,7 +52,9 @@ impl Join {
     pub fn change(&mut self, Change { key, value }: Change<'_>) -> bool {
         self.version.1 += 1;
         self.deletes += usize::from(value.is_none());
-        match (self.values.get_mut(key), value) {
+        let stored = self.values.get_mut(key);
+        self.bytes = self.bytes + cost(key, value) - stored.as_ref().map_or(0, |stored| cost(key, stored.as_deref()));
+        match (stored, value) {
             (Some(Some(stored)), Some(value)) => overwrite(stored, value),
             _ => _ = self.values.insert(key.into(), value.map(<[u8]>::to_vec)),
         }
@@ -52,7 +62,19 @@ impl Join {
     }
 
     pub fn fill(&mut self, Change { key, value }: Change<'_>) {
-        self.values.entry(key.into()).or_insert_with(|| value.map(<[u8]>::to_vec));
+        self.values.entry(key.into()).or_insert_with(|| {
+            self.bytes += cost(key, value);
+            value.map(<[u8]>::to_vec)
+        });
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Without the keys that were deleted.
+    pub fn bytes_to_keep(&self) -> usize {
+        self.values.iter().filter_map(|(key, value)| Some(cost(key, Some(value.as_ref()?)))).sum()
     }
 }
 
@@ -60,6 +82,7 @@ impl Join {
 pub(super) struct Replica {
     values: IndexMap<CompactString, Vec<u8>>,
     version: Option<Version>,
+    bytes: usize,
 }
 
 impl Replica {
@@ -71,13 +94,33 @@ impl Replica {
         self.version
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether the change would add no more than this.
+    #[inline]
+    pub fn has_room_for(&self, Change { key, value }: Change<'_>, room_bytes: usize) -> bool {
+        let freed = || self.values.get(key).map_or(0, |stored| cost(key, Some(stored)));
+        value.is_none() || cost(key, value) <= room_bytes || cost(key, value) <= room_bytes + freed()
+    }
+
     /// Applies the next change, and says whether the key had a value.
     #[inline]
     pub fn change(&mut self, Change { key, value }: Change<'_>) -> bool {
         self.version = self.version.map(|(epoch, seq)| (epoch, seq + 1));
-        let Some(value) = value else { return self.values.swap_remove(key).is_some() };
+        let Some(value) = value else {
+            let Some(stored) = self.values.swap_remove(key) else { return false };
+            self.bytes -= cost(key, Some(&stored));
+            if self.values.capacity() > 4 * self.values.len() + 8 {
+                self.values.shrink_to(2 * self.values.len());
+            }
+            return true;
+        };
+        self.bytes += cost(key, Some(value));
         match self.values.get_mut(key) {
             Some(stored) => {
+                self.bytes -= cost(key, Some(stored));
                 overwrite(stored, value);
                 true
             }
@@ -93,6 +136,7 @@ impl Replica {
 
     /// Takes the join's state. `differs` is given each key that this changes, whether it had a value, and whether it has one.
     pub fn adopt(&mut self, join: Join, mut differs: impl FnMut(&str, bool, bool)) {
+        self.bytes = join.bytes_to_keep();
         let values = join.values.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
         let before = std::mem::replace(&mut self.values, values);
         self.version = Some(join.version);

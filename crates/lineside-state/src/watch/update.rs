@@ -57,7 +57,7 @@ pub enum Update<'a> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Lapse {
-    /// Some changes left the publisher's window before they could be fetched.
+    /// Some changes left the publisher's window before they could be fetched, or the desk had no room for them.
     Loss,
     /// The publisher has closed, or another life has taken its name.
     EpochEnded,

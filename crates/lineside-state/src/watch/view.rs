@@ -81,7 +81,7 @@ impl View {
         };
         match told {
             None => replica.values().keys().for_each(|key| tell_key(key)),
-            Some(_) => self.changed.drain(..).for_each(|(key, _)| tell_key(&key)),
+            Some(_) => std::mem::take(&mut self.changed).into_iter().for_each(|(key, _)| tell_key(&key)),
         }
         let has_moved = told != self.told || (standing == Standing::InStep && !self.is_in_step());
         if has_moved && standing != Standing::Removed {

@@ -324,3 +324,62 @@ fn a_snapshot_that_leaves_the_window_half_fetched_is_asked_for_again() {
     bus.assert_shows(desk, watch, feed, "a");
     assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 0);
 }
+
+/// A desk with room for 64 KiB of keys, and for eight streams.
+fn small_desk(bus: &mut Bus, pace: Pace) -> (usize, WatchId) {
+    let desk = bus.start_desk(pace);
+    bus.desk(desk).watches = lineside_state::Watches::with_cap(pace, 64 << 10);
+    (desk, bus.watch(desk, "signal.>", &[]))
+}
+
+#[test]
+fn keys_beyond_a_desks_cap_leave_their_stream_out_of_date_until_they_fit() {
+    for (pace, is_full_first) in [(Pace::Every, false), (Pace::Latest, false), (Pace::Every, true)] {
+        let mut bus = Bus::new(1);
+        let (feed, other) = (bus.start_feed("box"), bus.start_feed("other"));
+        let fill =
+            |bus: &mut Bus| (0..1000).for_each(|n| bus.put(feed, "signal.north", &n.to_string(), &"x".repeat(900)));
+        bus.put(feed, "signal.north", "0", "danger");
+        bus.put(other, "signal.south", "S1", "danger");
+        [feed, other].into_iter().for_each(|feed| bus.complete(feed));
+        is_full_first.then(|| fill(&mut bus));
+        bus.run(500);
+        let (desk, watch) = small_desk(&mut bus, pace);
+        bus.run(500);
+        fill(&mut bus);
+        bus.run(7000);
+        bus.put(other, "signal.south", "S1", "clear");
+        bus.run(100);
+        let (now, crate::bus::Desk { watches, subscriber, .. }) = (bus.now(), bus.desk(desk));
+        let kept = Vec::from_iter(watches.entries(now, subscriber, "signal.north"));
+        assert!(kept.len() <= 66 && kept.iter().all(|entry| !entry.is_live), "it keeps {} keys", kept.len());
+        assert_eq!((bus.synced(desk, watch), bus.status(desk, watch).waiting_for), (None, vec!["box".to_owned()]));
+        bus.assert_shows(desk, watch, other, "signal.south");
+
+        (50..1000).for_each(|n| bus.delete(feed, "signal.north", &n.to_string()));
+        bus.run(6000);
+        assert_eq!(bus.synced(desk, watch).as_deref(), Some("box other"));
+        bus.assert_shows(desk, watch, feed, "signal.north");
+    }
+}
+
+#[test]
+fn streams_beyond_a_desks_cap_keep_its_watches_from_being_complete_until_there_is_room() {
+    let mut bus = Bus::new(1);
+    let [gone, feed] = ["gone", "box"].map(|name| bus.start_feed(name));
+    let (desk, watch) = small_desk(&mut bus, Pace::Every);
+    for node in [gone, feed] {
+        (0..6).for_each(|n| bus.put(node, &format!("signal.{n}"), "N1", "danger"));
+        bus.complete(node);
+        bus.run(2000);
+    }
+    let (now, crate::bus::Desk { watches, subscriber, .. }) = (bus.now(), bus.desk(desk));
+    assert_eq!((watches.entries(now, subscriber, ">").count(), watches.has_run_out()), (8, true));
+    assert_eq!(bus.synced(desk, watch), None);
+    bus.kill(gone);
+    bus.run(1000);
+    bus.desk(desk).watches.forget("gone");
+    bus.run(1000);
+    assert_eq!(bus.synced(desk, watch).as_deref(), Some("box"));
+    bus.assert_shows(desk, watch, feed, "signal.5");
+}

@@ -58,7 +58,7 @@ public interface Update {
      * Changes have been missed. The keys keep their last values, until the differences are told and then {@link InStep}.
      *
      * @param origin the stream
-     * @param cause whether they left the window, or the epoch ended
+     * @param cause whether they left the window or did not fit, or the epoch ended
      */
     record OutOfDate(Origin origin, Event.Cause cause) implements Update {}
 
