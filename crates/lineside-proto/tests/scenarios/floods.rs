@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use lineside_proto::Purpose;
 use lineside_proto::wire::{Body, List, Locate, Packet, Pressure, Tag};
 
-use crate::harness::ms;
 use crate::harness::siege::{Siege, stranger};
+use crate::harness::{Datagram, ms};
 
 /// A flood lasts for 2,500 packets. One desk may have a repair for a tenth of them, and all desks for a third, besides
 /// what was saved up. The lower bounds show that it was these limits that held the flood back.
@@ -165,4 +165,41 @@ fn one_desk_that_fetches_without_end_does_not_keep_another_from_catching_up() {
         siege.flood(|siege, _| (siege.mad[0].0.address(), siege.fetch_everything(siege.mad[0].1, pace)));
         assert!(siege.bus.worst_latency(siege.honest) < ms(500));
     }
+}
+
+/// The rate limiter reckons 5 µs for a datagram, so 5% of a publisher's time is 10,000 a second.
+#[test]
+fn one_desk_that_asks_for_everything_gets_about_a_twentieth_of_the_publishers_time() {
+    let mut siege = Siege::new(1);
+    let (from, token) = siege.mad[0];
+    let bytes = siege.fetch_everything(token, u32::MAX).into();
+    let fetch = Datagram { from, to: siege.feed, is_multicast: false, purpose: Purpose::Fetch, bytes };
+    for _ in 0..500 {
+        siege.bus.net.inject(siege.bus.now(), fetch.clone());
+        siege.bus.run(ms(2));
+    }
+    let counters = siege.bus.publisher(siege.feed).0.counters();
+    let (packets, megabits) = (counters.catch_up_sent, counters.bytes_sent / 125_000);
+    assert!(packets < 20_000, "500 fetches in a second drew {packets} packets, {megabits} Mbit");
+}
+
+/// It waits until the publisher has forgotten its sweep.
+#[test]
+fn nor_does_it_get_more_by_asking_in_fits() {
+    let mut siege = Siege::new(1);
+    let (from, token) = siege.mad[0];
+    let bytes = siege.fetch_everything(token, u32::MAX).into();
+    let fetch = Datagram { from, to: siege.feed, is_multicast: false, purpose: Purpose::Fetch, bytes };
+    siege.bus.run(ms(10_000));
+    for _ in 0..8 {
+        for _ in 0..50 {
+            siege.bus.net.inject(siege.bus.now(), fetch.clone());
+            siege.bus.run(ms(10));
+            siege.sent.take();
+        }
+        siege.bus.run(ms(2500));
+    }
+    // Twice the feed for 24 s, three windows, and a tenth for what a window holds besides messages.
+    let packets = siege.bus.publisher(siege.feed).0.counters().catch_up_sent;
+    assert!(packets < (2 * 24 + 3 * 10) * 5000 * 11 / 10, "{packets}");
 }
