@@ -1,8 +1,8 @@
 //! What one subscriber's events must satisfy for as long as nobody has lied to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lineside_proto::{Epoch, Event};
+use lineside_proto::{Cause, Epoch, Event};
 
 /// The message of this number and length. It differs between epochs and streams, and all along its length.
 pub fn payload(epoch: Epoch, stream: &str, seq: u64, len: usize) -> Vec<u8> {
@@ -22,6 +22,8 @@ pub struct Witness {
     pub has_resubscribed: bool,
     /// The last number that each stream has delivered or reported lost.
     settled: BTreeMap<(Epoch, u8), u64>,
+    /// The messages of the streams that have one topic.
+    delivered: BTreeSet<(Epoch, u8, u64)>,
 }
 
 impl Witness {
@@ -30,7 +32,19 @@ impl Witness {
             _ if self.was_lied_to => return,
             Event::Message(it) => {
                 assert!(it.payload == payload(it.source.epoch, it.stream, it.seq.0, it.payload.len()), "{it:?}");
+                self.delivered.extend((it.topic == it.stream).then_some((
+                    it.source.epoch,
+                    it.stream.as_bytes()[0],
+                    it.seq.0,
+                )));
                 (it.source, it.stream, it.seq.0, it.seq.0)
+            }
+            // A rewind names what its stream has passed over, and so looks back.
+            Event::Loss(it) if it.cause == Cause::Overtaken => {
+                let (epoch, stream, last) = (it.source.epoch, it.stream.as_bytes()[0], it.last.unwrap().0);
+                assert!(self.has_resubscribed && last <= self.settled[&(epoch, stream)], "{it:?} is not overtaken");
+                let mut named = self.delivered.range((epoch, stream, it.first.0)..=(epoch, stream, last));
+                return assert!(named.next().is_none(), "{it:?} names what was delivered");
             }
             Event::Loss(it) => (it.source, it.stream, it.first.0, it.last.map_or(it.first.0 - 1, |last| last.0)),
             _ => return,
