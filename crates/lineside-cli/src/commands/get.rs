@@ -68,7 +68,7 @@ fn shortfall(status: &Status) -> Option<String> {
     } else if !status.is_complete {
         "a publisher is heard that has not yet said what it keeps".to_owned()
     } else if !status.is_fresh {
-        format!("the state is {:.1?} behind", status.lag)
+        format!("the state may be {:.1?} behind, or lack a publisher that does not answer", status.lag)
     } else {
         return None;
     })

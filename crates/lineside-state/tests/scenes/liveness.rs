@@ -200,3 +200,45 @@ fn twins_that_are_lost_and_found_a_heartbeat_apart_delete_none_of_each_others_ke
         }
     }
 }
+
+#[test]
+fn a_watch_is_not_fresh_while_a_publisher_that_may_have_its_topics_is_heard_and_never_answers() {
+    let (mut bus, _, desk, expecting) = in_step("signal.>");
+    let watches = [bus.watch(desk, "signal.>", &[]), bus.watch(desk, "signal.south", &[])];
+    let exact = bus.watch(desk, "signal.north", &[]);
+    let deaf = bus.start_feed("south-box");
+    bus.nodes[deaf].is_deaf = true;
+    bus.put(deaf, "signal.south", "S1", "danger");
+    bus.complete(deaf);
+    bus.run(280);
+    for _ in 0..100 {
+        assert_eq!(watches.map(|watch| bus.status(desk, watch).is_fresh), [false, false]);
+        assert!(bus.status(desk, expecting).is_fresh && bus.status(desk, exact).is_fresh);
+        bus.run(200);
+    }
+    bus.heal(deaf);
+    bus.run(1000);
+    assert_eq!(watches.map(|watch| bus.status(desk, watch).is_fresh), [true, true]);
+    bus.assert_shows(desk, watches[1], deaf, "signal.south");
+}
+
+#[test]
+fn a_publisher_that_is_cut_off_may_have_new_topics_for_a_window_or_until_it_is_forgotten() {
+    for is_forgotten in [false, true] {
+        let (mut bus, feed, desk, _) = in_step("signal.>");
+        let watch = bus.watch(desk, "restriction.>", &[]);
+        bus.run(100);
+        bus.nodes[feed].is_cut = true;
+        bus.put(feed, "restriction.north", "line 1", "blocked");
+        bus.run(280);
+        for _ in 0..90 {
+            assert!(!bus.status(desk, watch).is_fresh, "at {} ms", bus.ms);
+            bus.run(100);
+        }
+        if is_forgotten {
+            bus.desk(desk).watches.forget("box");
+        }
+        bus.run(if is_forgotten { 50 } else { 1500 });
+        assert!(bus.status(desk, watch).is_fresh);
+    }
+}
