@@ -46,6 +46,29 @@ fn desks_that_start_one_after_another_do_not_keep_each_other_from_their_snapshot
     assert_eq!(waiting.count(), 0, "of the 20 desks that have had more than a window");
 }
 
+/// Twice a second they all miss 100 ms of changes, which would make a crowd of them.
+#[test]
+fn desks_that_lack_the_same_changes_do_not_share_their_different_snapshots() {
+    let mut bus = Bus::with_defaults(1);
+    let feed = bus.start_feed("box");
+    (0..3000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+    bus.complete(feed);
+    bus.run(11_000);
+    let mut desks = Vec::new();
+    for round in 0..1600 {
+        if round % 100 == 0 {
+            let desk = bus.start_desk(Pace::Every);
+            bus.nodes[desk].bytes_per_ms = Some(1250);
+            desks.push((desk, bus.watch(desk, "track", &["box"])));
+        }
+        bus.nodes[feed].is_mute = round % 50 < 10;
+        bus.put(feed, "track", "0", &round.to_string());
+        bus.run(10);
+    }
+    let waiting = desks[..10].iter().filter(|&&(desk, watch)| bus.synced(desk, watch).is_none());
+    assert_eq!(waiting.count(), 0, "of the desks that have had twice the time that they need");
+}
+
 #[test]
 fn with_a_short_window_a_desk_whose_first_requests_were_lost_still_gets_a_snapshot() {
     let mut bus = Bus::with_defaults(1);
