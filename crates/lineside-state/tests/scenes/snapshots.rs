@@ -189,3 +189,21 @@ fn crowds_that_fetch_different_snapshots_do_not_wait_for_each_other() {
     desks.into_iter().for_each(|(desk, watch)| bus.assert_shows(desk, watch, feed, "track"));
     assert!(waits_ms.iter().all(|&it| it < 5000), "crowds waited for each other: {waits_ms:?}, where 2.5 s would do");
 }
+
+/// It fetches the whole window's changes first, which takes time but always ends if its link is quicker than the feed.
+#[test]
+fn after_a_long_cut_a_desk_with_little_room_to_spare_gets_back_into_step() {
+    let mut bus = Bus::new(1);
+    let feed = bus.start_feed("box");
+    bus.complete(feed);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(1600);
+    let watch = bus.watch(desk, "track", &["box"]);
+    for ms in 0..15_000 {
+        bus.nodes[desk].is_cut = (1000..4000).contains(&ms);
+        bus.put(feed, "track", &(ms % 100).to_string(), &"x".repeat(1000));
+        bus.run(1);
+    }
+    let pane = bus.pane(desk, watch, "box", "track");
+    assert_eq!((pane.lapses, pane.is_in_step, pane.is_stale), (1, true, false));
+}
