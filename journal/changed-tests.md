@@ -43,3 +43,16 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment` | `stale`, `behind` and `silent` are taken out of the recording before it is played | They used to have no effect on a replay. A starved recorder notes them at any moment, and `get` then rightly prints nothing | |
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…`, again | It ends by showing that the desk is on multicast, and that no copies are sent | Passing over `unicast` had made it weaker | |
 | The fuzzers' `Witness` | A loss whose cause is `Overtaken` may come out of sequence | That notice is new, and looks back by design. It must follow a new subscription, lie below what is settled, and on a stream of one topic name nothing that was delivered. Every other event is held to the old rule | |
+| `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
+| `a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered`, now `a_message_that_is_newer_than_the_drop_is_not_delivered_…` | The notice ends at 7, not 8 | Message 8 arrived, and its stamp now shows that it is newer than the drop. It is still not delivered, and the notice is narrower | |
+| `a_subscription_starts_when_it_began_and_never_later` | A rewind of a minute, asked about 5 s late, starts by 15,250 and not at 20,000. Asked in time it still starts at 20,000 | The old answer skipped five seconds that were in the window at the call | |
+| The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and begin and end with messages that were never told | The cause is new | |
+| The scenarios' story (`harness/story.rs`) | A notice of a publisher that is gone may be of a life that has had no `NewEpoch`. No life may be announced after its `Closed` | Such a life must be named, and to announce it would seem to replace the living one. Messages and `Expired` still need the announcement | |
+| `plain_restart` and `a_slow_restart_…`, `a_crash_loop_…` in `scenarios/epochs.rs`; `a_bus_with_no_multicast_finds_…`; the command's `expect_restart`, `a_keyed_desk_behind_nat_…` and `a_replay_prints_every_event_…`; `every_language_is_told_of_silence_…` | The story also has the open notice for `>` | They subscribe with a wildcard, and the dead life may have declared a topic unheard | |
+| `a_cut_longer_than_the_window_…` (fake clock and real), `a_long_cut_under_load_…`, `data_that_ends_a_…` (two), `discovery_does_not_fade_…`, `what_a_dropped_topic_was_owed_is_named_…`, `a_publisher_whose_clock_stood_still_…`; `a_snapshot_that_leaves_the_window_half_fetched_…` | An open notice comes before the same messages and exact notices. The last counts that one notice, and no message lost | The silence outlasts the window, and cannot be told from a crash | |
+| `a_gap_is_named_though_…` (two), `a_gap_in_a_stream_older_…`, `a_gap_is_named_in_time_though_…`, `messages_…_though_their_publisher_died_…` (two), `traffic_withheld_from_a_desk_…` | The story ends with the open notices | They demanded that a dead publisher's tail go unnamed | |
+| `a_slow_application_is_told_behind_…`, `behind_overtakes_a_burst_…`, `a_cut_is_told_within_the_limit_…`, `a_topic_is_as_stale_as_…`, `deafness_is_told_…` | The desk subscribes to `a`, not to `>`. Faults, times and expectations are the same | With a wildcard, `Behind` of `>` is now due too. `unknown_topics_are_behind_within_the_limit_…` holds that to the same limit | |
+| `a_desk_that_hears_no_publisher_…`, `a_topic_that_is_dropped_while_behind_…`, `a_topic_declared_during_a_cut_is_never_called_current_…` | They expect `Behind` of `>`, and a lag for the unknown topic | The unheard publisher could have declared a topic that is wanted | |
+| `a_recording_of_an_unknown_epoch_neither_…` | It runs with a key, as before, and with none, where it expects the notice for `>` | With no key a life that never answers is named. Nothing is begun or ended | |
+| The checker's rule on open notices | One may come while the publisher lives, after a window of impairment. It settles nothing if the life outlasts that: every message is still owed | The bus now gives it. `an_open_notice_after_a_window_unheard_…` shows both edges | |
+| The audit's judge, and `tampered.rs` | The same, and `Back` withdraws it. A notice for `>`, or of a life that missed its turn, needs no `NewEpoch`. The notice for `>` is true after a crash if more was asked for than the known names, and a wildcard must now get it. Three tamperings subscribe by name, so that it is still false | The bus now gives these. The honest record gains the notice | |

@@ -142,6 +142,7 @@ fn every_language_is_told_of_silence_loss_and_a_restart() {
     let (mut publisher, successor) = start_publisher(&network, 0, "java", "5m");
     publisher.tell("04");
     all_get_next(format!("{source} loss yard 4 open publisher_gone"));
+    all_get_next(format!("{source} loss > 1 open publisher_gone"));
     all_get_next(format!("{successor} NewEpoch"));
     all_get_next(format!("{successor} message yard 1 yard.up 04"));
 }

@@ -117,7 +117,8 @@ impl Records {
             line(CUT.1, Fact::Told(News::Back, OLD)),
             line(CUT.1, loss(151, Some(180))),
             line(CRASH + 400 * MS, Fact::Told(News::Silent, OLD)),
-            line(RESTART + MS, loss(451, None)),
+            line(RESTART + MS - 1, loss(451, None)),
+            line(RESTART + MS - 1, unnamed(OLD)),
             line(RESTART + MS, Fact::Told(News::NewEpoch, NEW)),
             line(CLOSE + MS, Fact::Told(News::Closed, NEW)),
             line(55 * SECOND, Fact::Finished),
@@ -148,9 +149,12 @@ impl Records {
     fn honest_with_a_late_topic() -> Self {
         let mut records = Self::honest();
         records.old.push(declaration(CRASH - 20 * MS, "signal.late"));
-        records.event(loss(451, None)).at -= 1;
-        records.add(RESTART + MS - 1, unnamed(OLD));
         records
+    }
+
+    /// Then nothing but a name that had no time to come can be a reason for the notice of unnamed topics.
+    fn subscribe_by_name(&mut self) {
+        self.desk[0].fact = Fact::Subscribing { pattern: TOPIC, rewind: 0 };
     }
 
     /// The desk is cut for 1 s on a link of 1.5x, which gives it 5 s, and needs 3. A neighbour hears everything at once.
@@ -388,12 +392,18 @@ const TAMPERINGS_WITH_UNNAMED: &[Tampering] = &[
         r.event(unnamed(OLD)).fact =
             Fact::Loss { source: OLD, stream: Loss::UNNAMED, first: 1, last: Some(1), is_expired: false };
     }),
-    (Rule::ExactNotice, "there was no such topic", |r| _ = r.old.pop()),
+    (Rule::ExactNotice, "there was no such topic", |r| {
+        r.subscribe_by_name();
+        r.old.pop();
+    }),
     (Rule::ExactNotice, "the desk knew every name", |r| {
+        r.subscribe_by_name();
         r.add(RESTART, Fact::Loss { source: OLD, stream: "signal.late", first: 1, last: None, is_expired: false });
     }),
+    (Rule::Ended, "a wildcard gets none", |r| r.remove(unnamed(OLD))),
     (Rule::ExactNotice, "its publisher lives", |r| r.event(unnamed(OLD)).at = CRASH - MS),
     (Rule::ExactNotice, "an unwanted name had time to come", |r| {
+        r.subscribe_by_name();
         *r.old.last_mut().unwrap() = declaration(CRASH - 600 * MS, "track.late");
     }),
     (Rule::Ended, "it stands in for a name that had time to come", |r| r.old.last_mut().unwrap().at -= 600 * MS),
@@ -517,6 +527,21 @@ fn every_tampering_breaks_its_rule() {
 #[test]
 fn a_notice_of_unnamed_topics_must_be_true_and_excuses_nothing() {
     assert_each_breaks_its_rule(TAMPERINGS_WITH_UNNAMED, Records::honest_with_a_late_topic);
+}
+
+#[test]
+fn open_notices_may_come_after_a_window_unheard_and_settle_nothing() {
+    let noticed_after = |time| {
+        let mut records = Records::honest();
+        records.add(CUT.0 + time, loss(151, None));
+        records.add(CUT.0 + time, unnamed(OLD));
+        records
+    };
+    assert_eq!(noticed_after(10_400 * MS).broken(), []);
+    assert_eq!(noticed_after(9_900 * MS).broken(), [Rule::ExactNotice]);
+    let mut records = noticed_after(10_400 * MS);
+    records.remove(loss(151, Some(180)));
+    assert!(records.broken().contains(&Rule::NoSilentGap));
 }
 
 #[test]

@@ -268,7 +268,7 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_MESSAGE 1
 
 /**
- * Messages `seq` to `last_seq` of `stream` will never come. It is ">" for topics whose names never arrived.
+ * Messages `seq` to `last_seq` of `stream` are lost, or with no end may be. ">" is for topics never named here.
  */
 #define LINESIDE_LOSS 2
 

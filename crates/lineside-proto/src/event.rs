@@ -12,7 +12,8 @@ use crate::{Epoch, Seq, TopicId, TopicKind};
 pub enum Event<'a> {
     /// A whole message, in its stream's order, for the first and only time.
     Message(Message<'a>),
-    /// Messages that will not be delivered. It comes where they would have come.
+    /// Messages that will not be delivered, or with no end, that may not be. It comes where they would have come. Its
+    /// epoch may be one that is never announced.
     Loss(Loss<'a>),
     /// A publisher has appeared or restarted. This precedes the first message of every epoch.
     NewEpoch(Source<'a>),
@@ -91,14 +92,15 @@ pub struct Loss<'a> {
     /// The first missing message.
     pub first: Seq,
     /// The last missing message, or `None` if the stream's end is unknown and anything from `first` on may have existed.
+    /// Then the stream goes on from `first` if its publisher was only cut off, and comes back.
     pub last: Option<Seq>,
     /// Why they cannot be repaired.
     pub cause: Cause,
 }
 
 impl<'a> Loss<'a> {
-    /// The stream of the open notice for an epoch that ended with topics whose names never arrived. They may have been
-    /// wanted. No topic can have this name, since as a pattern it matches them all.
+    /// The stream of the open notice for the topics that a publisher may have had, and whose names never arrived. They may
+    /// have been wanted. No topic can have this name, since as a pattern it matches them all.
     pub const UNNAMED: &'static str = ">";
 
     /// For tests and recordings.
@@ -113,7 +115,7 @@ impl<'a> Loss<'a> {
 pub enum Cause {
     /// The messages are older than the publisher's window.
     Expired,
-    /// The epoch ended, and took its window with it.
+    /// The epoch ended, and took its window with it. For an open notice, it may only have been unheard for a window.
     PublisherGone,
     /// A rewind asked for them after their stream had delivered later ones. This notice alone comes out of its place.
     /// If the stream has several topics, its range may include messages of the others that were delivered.
@@ -124,8 +126,8 @@ pub enum Cause {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Behind<'a> {
-    /// The topic, whoever publishes it. [`Loss::UNNAMED`] stands for a publisher's topics whose names have not arrived,
-    /// which could be any.
+    /// The topic, whoever publishes it. [`Loss::UNNAMED`] stands for topics that a publisher may have and whose names
+    /// have not arrived, which could be any.
     pub topic: &'a str,
     /// The application has been handed everything up to this long ago.
     pub lag: Duration,

@@ -305,3 +305,25 @@ fn a_clean_close_does_not_cut_the_window_short_for_a_desk_that_is_fetching() {
         closing.join().unwrap();
     });
 }
+
+#[test]
+fn a_publisher_that_comes_and_goes_between_two_polls_is_not_missed_without_a_word() {
+    for close_linger in [None, Some(Duration::from_millis(1))] {
+        on_two_hosts(0.0, |steady, mut desk| {
+            desk.subscribe("signal.*.017").unwrap();
+            steady.publish(steady.declare("signal.south.017").unwrap(), b"clear").unwrap();
+            collect(&mut desk, 1);
+
+            let publisher = Publisher::open(&Config { close_linger, ..Config::default() }, "signals-north").unwrap();
+            publisher.publish(publisher.declare("signal.north.017").unwrap(), b"danger").unwrap();
+            let closing = thread::spawn(|| publisher.close());
+            thread::sleep(Duration::from_secs(1));
+            let started = Instant::now();
+            let is_word = |event: Event<'_>| matches!(event, Event::Message(_) | Event::Loss(_));
+            while !desk.poll(Duration::from_millis(100)).unwrap().any(is_word) {
+                assert!(started.elapsed() < PATIENCE, "nothing is said, with a linger of {close_linger:?}");
+            }
+            closing.join().unwrap().unwrap();
+        });
+    }
+}

@@ -34,10 +34,10 @@ class Loss(PublisherNotice):
     """Messages `first` to `last` of a stream will not be delivered. It comes where they would have come."""
 
     stream: str
-    """It is ">" for topics whose names never arrived before their epoch ended."""
+    """It is ">" for topics that the publisher may have had, and whose names never arrived."""
     first: int
     last: int | None
-    """None if the publisher died, and anything from `first` on may have existed."""
+    """None if the publisher died or was unheard for a window, so that anything from `first` on may be lost."""
     cause: str
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
     rewind asked for them. Later versions add causes."""

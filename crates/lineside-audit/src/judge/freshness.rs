@@ -200,8 +200,7 @@ fn unknowable<'a>(pair: &Pair<'a, '_>, interest: &mut Interest<'a>, keep: &mut i
 
 /// When the epoch was first taken for dead.
 fn given_up(pair: &Pair<'_, '_>) -> Micros {
-    let unnamed = pair.story.unnamed.iter().map(|&(_, told)| told);
-    pair.story.deaths.iter().map(|&(told, _)| told).chain(unnamed).min().unwrap_or(NEVER)
+    pair.story.deaths.iter().map(|&(told, _)| told).chain(pair.story.unnamed_for_good).min().unwrap_or(NEVER)
 }
 
 /// What an age may count twice: a wait between the client's reading of the clock and the bus's, and the delay of the

@@ -43,6 +43,16 @@ impl<'a> Interest<'a> {
         self.subscriptions.first().map(|(_, hold)| hold.asked)
     }
 
+    pub fn has_wildcard_at(&self, at: Micros) -> bool {
+        let mut held = self.subscriptions.iter().filter(|(_, hold)| hold.granted < at && at < hold.dropped);
+        held.any(|(pattern, _)| pattern.split('.').any(|token| token == "*" || token == ">"))
+    }
+
+    /// Whether by this time it had asked for anything but these names.
+    pub fn has_asked_beyond(&self, topics: &[&str], at: Micros) -> bool {
+        self.subscriptions.iter().any(|(pattern, hold)| hold.asked <= at && !topics.contains(pattern))
+    }
+
     /// The hold that was in force at this time.
     pub fn hold_at(&mut self, topic: &'a str, at: Micros) -> Option<Hold> {
         self.holds(topic).iter().find(|hold| hold.asked <= at && at <= hold.dropped).copied()

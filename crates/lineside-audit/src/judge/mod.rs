@@ -107,7 +107,8 @@ fn judge_desk<'a>(
         });
     }
 
-    let mut reader = Reader { desk, epochs, verdict, stories: BTreeMap::new() };
+    let mut reader =
+        Reader { desk, hardship: &hardship, is_keyed: run.is_keyed, epochs, verdict, stories: BTreeMap::new() };
     lines.iter().for_each(|&line| reader.read(line));
     let stories = reader.stories;
 

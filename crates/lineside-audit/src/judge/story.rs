@@ -5,8 +5,11 @@ use std::collections::{BTreeMap, HashMap};
 use lineside::Loss;
 
 use super::epoch::Epoch;
+use super::hardship::Hardship;
+use super::limits::CAUSE_FOR_SILENCE;
+use super::spans::Spans;
 use super::verdict::{Rule, Verdict, seconds};
-use crate::record::{Fact, Life, Line, Micros, News, WINDOW};
+use crate::record::{Fact, Life, Line, Micros, News, SECOND, WINDOW};
 
 /// One epoch, as one desk heard it.
 #[derive(Default)]
@@ -24,7 +27,9 @@ pub(super) struct Story<'a> {
     pub deaths: Vec<(Micros, Option<Micros>)>,
     pub streams: HashMap<&'a str, Telling>,
     /// For each notice of unnamed topics: when the newest stream that it could mean was declared, and when it came.
-    pub unnamed: Vec<(Micros, Micros)>,
+    pub unnamed: Vec<(Option<Micros>, Micros)>,
+    /// The first of those that came when it could be taken for dead, and not merely for unheard.
+    pub unnamed_for_good: Option<Micros>,
     /// Such a notice stands.
     pub is_left_unnamed: bool,
 }
@@ -53,7 +58,7 @@ impl Story<'_> {
         self.closed.or(self.succeeded)
     }
 
-    /// A twin that was taken for dead and has come back owes all that it owed before.
+    /// An epoch that had its open notices and has come back owes all that it owed before.
     fn take_back_open_notices(&mut self, at: Micros) {
         self.is_left_unnamed = false;
         self.deaths.iter_mut().for_each(|(_, back)| *back = back.or(Some(at)));
@@ -66,6 +71,8 @@ impl Story<'_> {
 
 pub(super) struct Reader<'a, 'b> {
     pub desk: &'a Life,
+    pub hardship: &'b Hardship,
+    pub is_keyed: bool,
     pub epochs: &'b BTreeMap<u64, Epoch<'a>>,
     pub verdict: &'b mut Verdict,
     pub stories: BTreeMap<u64, Story<'a>>,
@@ -88,10 +95,20 @@ impl<'a> Reader<'a, '_> {
         };
         self.verdict.check(Rule::Private, epoch.life.is_stranger == desk.is_stranger, event);
 
+        let needs_no_announcement = match line.fact {
+            Fact::Loss { stream, is_expired: false, .. } => stream == Loss::UNNAMED || self.has_missed_its_turn(epoch),
+            _ => false,
+        };
         let story = self.stories.entry(source.epoch).or_default();
         let is_announcement = matches!(line.fact, Fact::Told(News::NewEpoch, _));
-        self.verdict.check(Rule::Announced, story.announced.is_none() == is_announcement, event);
-        let is_over = story.ended().is_some() || (story.is_left_unnamed && !matches!(line.fact, Fact::Told(..)));
+        let is_in_place = story.announced.is_none() == is_announcement || needs_no_announcement;
+        self.verdict.check(Rule::Announced, is_in_place, event);
+        // A later subscription can still get an open notice for a stream.
+        let may_follow_unnamed = match line.fact {
+            Fact::Loss { stream, last: None, .. } => stream != Loss::UNNAMED && !story.streams.contains_key(stream),
+            fact => matches!(fact, Fact::Told(..)),
+        };
+        let is_over = story.ended().is_some() || (story.is_left_unnamed && !may_follow_unnamed);
         self.verdict.check(Rule::Unmixed, !is_over, event);
         match line.fact {
             Fact::Told(news, _) => self.read_news(epoch, line.at, news, event),
@@ -114,19 +131,41 @@ impl<'a> Reader<'a, '_> {
         }
     }
 
+    fn has_missed_its_turn(&self, epoch: &Epoch<'a>) -> bool {
+        let mut later = self.epochs.values().filter(|other| other.is_namesake_of(epoch) && other.opened > epoch.opened);
+        later.any(|other| self.stories.get(&other.source.epoch).is_some_and(|story| story.announced.is_some()))
+    }
+
+    /// How long something stood between the desk and an epoch, of so long before `at`.
+    fn trouble(&self, epoch: &Epoch<'a>, time: Micros, at: Micros) -> Micros {
+        self.hardship.hindered.iter().chain(epoch.hardship.hindered.iter()).collect::<Spans>().within(at - time, at)
+    }
+
+    fn may_get_open_notices(&self, epoch: &Epoch<'a>, at: Micros) -> bool {
+        epoch.may_be_taken_for_gone(at) || self.trouble(epoch, WINDOW + SECOND, at) >= WINDOW
+    }
+
     /// It names no stream, so it settles no message, and stands in for no other notice.
     fn read_unnamed(&mut self, epoch: &Epoch<'a>, at: Micros, event: impl Fn() -> String) {
+        let may_be_unanswered = !self.is_keyed && self.trouble(epoch, SECOND, at) >= CAUSE_FOR_SILENCE;
+        let is_due = self.may_get_open_notices(epoch, at);
         let story = self.stories.entry(epoch.source.epoch).or_default();
         let untold = epoch.streams.iter().filter(|(name, _)| !story.streams.contains_key(*name));
         let declared = untold.map(|(_, stream)| stream.declared).filter(|&declared| declared <= at).max();
-        self.verdict.check(Rule::ExactNotice, epoch.may_be_taken_for_gone(at) && declared.is_some(), event);
-        story.unnamed.extend(declared.map(|declared| (declared, at)));
+        self.verdict.check(Rule::ExactNotice, is_due || (may_be_unanswered && story.announced.is_none()), event);
+        story.unnamed.push((declared, at));
+        story.unnamed_for_good = story.unnamed_for_good.or(epoch.may_be_taken_for_gone(at).then_some(at));
         story.is_left_unnamed = true;
     }
 
     fn read_news(&mut self, epoch: &Epoch<'a>, at: Micros, news: News, event: impl Fn() -> String + Copy) {
         let story = self.stories.entry(epoch.source.epoch).or_default();
-        if matches!(news, News::Back | News::NameConflict) && epoch.twin_since <= at {
+        let is_back = match news {
+            News::NewEpoch => true,
+            News::Back => at < epoch.life.ended || epoch.twin_since <= at,
+            _ => news == News::NameConflict && epoch.twin_since <= at,
+        };
+        if is_back {
             story.take_back_open_notices(at);
         }
         let silence = story.silences.last_mut().filter(|(_, back)| back.is_none());
@@ -181,7 +220,8 @@ impl<'a> Reader<'a, '_> {
                 (first, last, Fate::Expired)
             }
             Fact::Loss { first, last, is_expired, .. } => {
-                let is_gone = epoch.may_be_taken_for_gone(at);
+                let is_gone =
+                    epoch.may_be_taken_for_gone(at) || (last.is_none() && self.may_get_open_notices(epoch, at));
                 let existed = match last {
                     Some(last) => 0 < first && first <= last && published(last).is_some(),
                     None => (1..=messages.len() as u64 + 1).contains(&first),
@@ -193,7 +233,10 @@ impl<'a> Reader<'a, '_> {
         };
 
         let story = self.stories.entry(epoch.source.epoch).or_default();
-        if fate == Fate::MaybeLost && story.deaths.last().is_none_or(|(_, back)| back.is_some()) {
+        if fate == Fate::MaybeLost
+            && epoch.may_be_taken_for_gone(at)
+            && story.deaths.last().is_none_or(|(_, back)| back.is_some())
+        {
             story.deaths.push((at, None));
         }
         let telling = story.streams.entry(stream).or_default();

@@ -13,12 +13,12 @@ const TIME_TO_HEAR_CLOSE: Micros = 300 * MS;
 
 impl<'a> Pair<'a, '_> {
     pub fn check_tidings(&self, interest: &mut Interest<'a>, verdict: &mut Verdict) {
+        self.check_unnamed_is_true(interest, verdict);
         let Some(announced) = self.story.announced else { return };
         let end = self.story.ended().unwrap_or(self.desk_end);
         self.check_silence_is_told(announced, end, interest, verdict);
         self.check_silence_is_true(end, verdict);
         self.check_ending(interest, verdict);
-        self.check_names_had_no_time(verdict);
     }
 
     /// For two epochs that the desk had both been told of.
@@ -104,6 +104,10 @@ impl<'a> Pair<'a, '_> {
             }
             None => {
                 let Some(succeeded) = self.story.succeeded else { return };
+                if interest.has_wildcard_at(life.ending) {
+                    let is_told = self.story.is_left_unnamed;
+                    verdict.check(Rule::Ended, is_told, || format!("{}: no notice for unnamed topics", self.name()));
+                }
                 for (name, stream) in &self.epoch.streams {
                     let telling = self.story.streams.get(name);
                     let is_known = telling.is_some() || self.clear(stream.declared, NEVER) >= TIME_TO_MEET;
@@ -118,14 +122,17 @@ impl<'a> Pair<'a, '_> {
         }
     }
 
-    /// Every other rule takes a name for known after so long, whether or not it is wanted.
-    fn check_names_had_no_time(&self, verdict: &mut Verdict) {
+    /// Either a name had no time to come, or no close was heard and more was asked for than the names that had.
+    fn check_unnamed_is_true(&self, interest: &Interest<'a>, verdict: &mut Verdict) {
         for &(declared, told) in &self.story.unnamed {
-            let waited = self.clear(declared, told);
-            verdict.measure("wait for a name that never came", waited);
-            verdict.check(Rule::ExactNotice, waited < TIME_TO_MEET, || {
-                format!("{}: unnamed topics at {}, after {} clear", self.name(), seconds(told), seconds(waited))
-            });
+            let has_had_time = |declared| self.clear(declared, told) >= TIME_TO_MEET;
+            let streams = self.epoch.streams.values().filter(|stream| has_had_time(stream.declared));
+            let known = Vec::from_iter(streams.flat_map(|stream| stream.topics.iter().copied()));
+            let is_close_heard = self.story.closed.is_some() && self.epoch.closing.is_some_and(|at| at <= told);
+            let is_true = declared.is_some_and(|declared| !has_had_time(declared))
+                || (!is_close_heard && interest.has_asked_beyond(&known, told));
+            verdict
+                .check(Rule::ExactNotice, is_true, || format!("{}: unnamed topics at {}", self.name(), seconds(told)));
         }
     }
 

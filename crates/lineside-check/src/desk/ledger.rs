@@ -1,6 +1,6 @@
 //! The rules that a subscriber can check alone, and the evidence that it keeps for the rest.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use crate::record::{Holding, Hole, SubscriberRecord, Visit, Witness};
 use crate::violation::{Breach, stream_name};
 
 /// While a stream's slot is in use, the slot and not the visit knows the next number.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Ledger {
     plan: Arc<Plan>,
     record: SubscriberRecord,
@@ -27,6 +27,9 @@ pub(super) struct Ledger {
     holding_of: HashMap<usize, usize>,
     /// The latest visit to each stream in each epoch.
     visit_of: HashMap<(usize, u64), usize>,
+    /// By stream and epoch: an open notice that came after a window of impairment, with its holding, start and time.
+    /// Whatever comes next on that stream withdraws it.
+    provisional: BTreeMap<(usize, u64), (usize, u64, Nanos)>,
 }
 
 impl Ledger {
@@ -39,6 +42,7 @@ impl Ledger {
             newest: vec![None; plan.publishers.len()],
             holding_of: HashMap::new(),
             visit_of: HashMap::new(),
+            provisional: BTreeMap::new(),
             plan,
         }
     }
@@ -105,9 +109,12 @@ impl Ledger {
     }
 
     pub(super) fn record(&self, slots: &[Slot]) -> SubscriberRecord {
-        let mut record = self.record.clone();
-        slots.iter().filter(|slot| slot.next > 0).for_each(|slot| record.visits[slot.visit as usize].next = slot.next);
-        record
+        let mut ledger = self.clone();
+        slots.iter().for_each(|slot| ledger.take_back(&mut slot.clone()));
+        for (&(stream, epoch), &(holding, first, at)) in &self.provisional {
+            ledger.add_notice(at, holding, (stream, epoch), first, None);
+        }
+        ledger.record
     }
 
     /// Makes the stream's next message come to the ledger.
@@ -166,6 +173,7 @@ impl Ledger {
                 holding = visit.holding;
             }
         }
+        self.provisional.remove(&(stamp.stream, epoch));
         let visit = self.continue_visit(now, holding, stamp.stream, epoch, seq);
         self.record.visits[visit].witness.get_or_insert(Witness { life: stamp.life, seq, scheduled: stamp.at });
         Ok(visit)
@@ -187,11 +195,21 @@ impl Ledger {
         if self.latest_visit(stream, epoch).is_some_and(|(_, visit)| repeats(visit)) {
             return Err((Breach::WrongRange, "names messages that were already delivered or noticed"));
         }
+        let window = Span { from: now - self.plan.window, until: now };
+        if last.is_none() && self.impaired[self.plan.streams[stream].publisher].gaps_in(window).is_empty() {
+            self.provisional.insert((stream, epoch), (holding, first, now));
+        } else {
+            self.provisional.remove(&(stream, epoch));
+            self.add_notice(now, holding, (stream, epoch), first, last);
+        }
+        Ok(stream)
+    }
+
+    fn add_notice(&mut self, now: Nanos, holding: usize, (stream, epoch): (usize, u64), first: u64, last: Option<u64>) {
         let index = self.continue_visit(now, holding, stream, epoch, first);
         let visit = &mut self.record.visits[index];
         (visit.next, visit.closed) = (last.map_or(first, |last| last + 1), last.is_none());
         self.record.holes.push(Hole { visit: index, first, last, at: now, noticed: true });
-        Ok(stream)
     }
 
     fn holding_for(&self, stream: usize) -> Result<usize, Refusal> {

@@ -163,14 +163,30 @@ impl<'a> Audit<'a> {
             let detail = format_args!("began at {}, but {} were owed too", visit.first, debt.numbers(&head));
             self.flag(Breach::SilentGap, lost.from, debt.stream, detail);
         }
+        let mut is_closed = visit.closed;
         for hole in holes {
+            if hole.last.is_none() && self.was_only_cut_off(debt, hole.at) {
+                is_closed = false;
+                continue;
+            }
             let named = debt.index(hole.first)..hole.last.map_or(u64::MAX, |last| debt.index(last + 1));
             let lost = self.lose(debt, common(&debt.owed, &named), Some(hole.at));
             if hole.noticed {
                 self.check_notice(debt, hole, lost);
             }
         }
-        if visit.closed { 0..0 } else { common(&debt.owed, &(debt.index(visit.next)..u64::MAX)) }
+        if is_closed { 0..0 } else { common(&debt.owed, &(debt.index(visit.next)..u64::MAX)) }
+    }
+
+    /// Whether a publisher may have been unheard for the window before this time.
+    fn was_unheard(&self, debt: &Debt, at: Nanos) -> bool {
+        self.impaired[debt.publisher].gaps_in(Span { from: at - self.plan().window, until: at }).is_empty()
+    }
+
+    /// An open notice of a life that outlasts that impairment is no breach, but it settles nothing.
+    fn was_only_cut_off(&self, debt: &Debt, at: Nanos) -> bool {
+        let impairment = self.impaired[debt.publisher].around(at - 1);
+        self.was_unheard(debt, at) && impairment.is_some_and(|span| span.until <= debt.life.span.until)
     }
 
     /// `owed` is when the owed messages among those that it names were scheduled.
@@ -188,7 +204,7 @@ impl<'a> Audit<'a> {
 
         let (breach, why) = if newest.is_some_and(|newest| newest > debt.life.dead_by.min(notice.at + error)) {
             (Breach::WrongRange, "names messages that had not been published".to_owned())
-        } else if publisher_lives && newest.is_none() {
+        } else if publisher_lives && newest.is_none() && !self.was_unheard(debt, notice.at) {
             (Breach::EarlyNotice, "is open-ended, but that life had not ended".to_owned())
         } else if let Some(newest) =
             newest.filter(|newest| publisher_lives && notice.at + error < newest + self.plan().window)

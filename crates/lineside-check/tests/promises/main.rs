@@ -212,6 +212,23 @@ fn an_open_notice_while_the_publisher_lives() {
 }
 
 #[test]
+fn an_open_notice_after_a_window_unheard_is_no_breach_and_settles_nothing() {
+    let noticed_at = |at_s| {
+        let mut bus = Bus::with(&[DESK_CUT]);
+        let first = bus.withhold(0, 3.0, 12.0)[0].seq;
+        let mut bus = Bus::with(&[DESK_CUT]);
+        bus.stall(3.0, 8.0);
+        bus.add(at_s, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first, last: None });
+        bus
+    };
+    assert_breaches(&noticed_at(5.5), &[]);
+    assert_breaches(&noticed_at(4.0), &[Order, EarlyNotice]);
+    let mut bus = noticed_at(5.5);
+    bus.withhold(0, 3.0, 12.0);
+    assert_breaches(&bus, &[Unsettled]);
+}
+
+#[test]
 fn a_notice_for_an_epoch_that_never_was() {
     let mut bus = Bus::with(&[]);
     bus.add(5.0, Event::Loss { stream: 0, epoch: 77, first: 1, last: None });

@@ -44,7 +44,8 @@ fn a_replay_prints_every_event_again_and_no_sooner_than_it_came() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("incident");
     let mut events = record_an_incident(&host, &file);
-    let expected = ["new_epoch", "message", "message", "message", "silent", "loss", "new_epoch", "message", "closed"];
+    let expected =
+        ["new_epoch", "message", "message", "message", "silent", "loss", "loss", "new_epoch", "message", "closed"];
     let of_publishers = Vec::from_iter((0..events.len()).filter(|&at| events[at]["epoch"].is_string()));
     assert_eq!(Vec::from_iter(of_publishers.iter().map(|&at| kinds(&events)[at])), expected);
     assert!(kinds(&events).contains(&"behind") && kinds(&events).contains(&"current"));

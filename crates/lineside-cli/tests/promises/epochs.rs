@@ -12,6 +12,7 @@ use crate::scene::{Desk, Feed, Kind, Scene, exchange, finish, meet, record};
 fn expect_restart(desk: &Desk, old: &Feed, old_epoch: &str) -> String {
     let (stream, cause) = (format!("feed.{}", old.name), "publisher_gone".to_owned());
     assert_eq!(desk.expect(old, Kind::Loss { stream, first: old.sent + 1, last: None, cause }), old_epoch);
+    assert_eq!(desk.expect(old, Kind::unnamed()), old_epoch);
     let new_epoch = desk.expect(old, Kind::NewEpoch);
     assert_ne!(new_epoch, old_epoch);
     new_epoch

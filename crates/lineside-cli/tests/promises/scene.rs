@@ -147,6 +147,13 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// The open notice for topics that were never named.
+    pub fn unnamed() -> Self {
+        Self::Loss { stream: ">".into(), first: 1, last: None, cause: "publisher_gone".into() }
+    }
+}
+
+impl Kind {
     /// Whether a starved machine can bring it about for a moment, at any point of any test.
     fn is_passing(&self) -> bool {
         use Kind::*;

@@ -103,6 +103,7 @@ fn a_keyed_desk_behind_nat_and_a_tunnel_finds_a_hosts_publishers_and_follows_a_r
     let open_notice =
         Kind::Loss { stream: "feed.north".into(), first: 501, last: None, cause: "publisher_gone".into() };
     desk.expect(&north, open_notice);
+    desk.expect(&north, Kind::unnamed());
     meet(&reborn, &[&desk]);
     exchange(&mut reborn, 500, &[&desk]);
     finish(&mut reborn, &[&desk]);

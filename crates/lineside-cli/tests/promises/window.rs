@@ -22,6 +22,9 @@ fn a_cut_longer_than_the_window_ends_in_exact_ranges_and_then_live_messages() {
     exchange(&mut feed, 10, &[&neighbour]);
     scene.network.heal(Link::Host(1)).unwrap();
 
+    let (stream, cause) = ("feed.north".to_owned(), "publisher_gone".to_owned());
+    cut_off.expect(&feed, Kind::Loss { stream, first: 11, last: None, cause });
+    cut_off.expect(&feed, Kind::unnamed());
     cut_off.expect(&feed, Kind::Back);
     let (stream, cause) = ("feed.north".to_owned(), "expired".to_owned());
     cut_off.expect(&feed, Kind::Loss { stream, first: 11, last: Some(30), cause });

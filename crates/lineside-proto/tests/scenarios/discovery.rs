@@ -44,7 +44,7 @@ fn discovery_does_not_fade_in_an_outage_of_an_hour() {
     bus.publish(known, "a", 1);
     bus.publish(unknown, "a", 1);
     bus.run(ms(250));
-    bus.assert_got_all(desk, known, "a");
+    assert_eq!(bus.account(desk, known, "a"), [GoneFrom(known, 1), Got(known, 1..=1)]);
     bus.assert_got_all(desk, unknown, "a");
 }
 
@@ -232,4 +232,52 @@ fn a_desk_that_polls_less_than_once_a_second_finds_a_new_epoch() {
         run_in_frames(&mut bus, desk, ms(frame), ms(60_000));
         assert_eq!(bus.story_of(desk, new), [NewEpoch(new), Got(new, 1..=2)], "with a poll each {frame} ms");
     }
+}
+
+#[test]
+fn a_topic_declared_during_a_cut_is_named_when_its_publisher_restarts() {
+    let (mut bus, old, _) = Bus::pair();
+    let desk = bus.start_subscriber("alarm.>");
+    bus.run(ms(250));
+    bus.net.cut(desk);
+    bus.publish(old, "alarm.fire", 1);
+    bus.run(ms(100));
+    bus.crash(old);
+    bus.net.heal();
+    bus.start_publisher("feed");
+    bus.run(ms(20_000));
+    assert_ne!(bus.story_of(desk, old), [], "and the screen was told {:?}", bus.screen(desk).signs);
+}
+
+#[test]
+fn a_topic_that_a_heartbeat_counted_is_named_though_no_other_was_wanted() {
+    let (mut bus, old, _) = Bus::pair();
+    let desk = bus.start_subscriber("alarm.>");
+    bus.run(ms(250));
+    bus.net.lose(|it| matches!(it.body(), Body::Catalog(_)));
+    bus.publish(old, "alarm.fire", 1);
+    bus.run(ms(50));
+    bus.crash(old);
+    bus.start_publisher("feed");
+    bus.run(ms(20_000));
+    assert_eq!(bus.account(desk, old, ">"), [GoneFrom(old, 1)], "{:?}", bus.screen(desk).signs);
+}
+
+#[test]
+fn a_topic_declared_during_a_cut_is_not_passed_over_when_its_publisher_restarts() {
+    let (mut bus, old, desk) = Bus::pair();
+    bus.subscribe(desk, "b", NOW);
+    bus.publish(old, "a", 3);
+    bus.run(ms(500));
+    bus.net.cut(desk);
+    bus.run(ms(100));
+    bus.publish(old, "b", 5);
+    bus.run(ms(1000));
+    bus.crash(old);
+    bus.start_publisher("feed");
+    bus.run(ms(500));
+    bus.net.heal();
+    bus.run(ms(2000));
+    let told = [bus.account(desk, old, "b"), bus.account(desk, old, Loss::UNNAMED)].concat();
+    assert!(!told.is_empty(), "nothing covers the five messages of b: {:?}", bus.story(desk));
 }

@@ -6,7 +6,7 @@ use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::{self, *};
-use crate::harness::{Bus, Datagram, Fate, Node, ms};
+use crate::harness::{Bus, Datagram, Fate, Node, ms, unnamed};
 
 /// A pair whose subscriber has had three messages.
 fn three_delivered() -> (Bus, Node, Node) {
@@ -23,8 +23,8 @@ fn start_again(bus: &mut Bus) -> Node {
     feed
 }
 
-fn plain_restart(old: Node, new: Node) -> [Told; 5] {
-    [NewEpoch(old), Got(old, 1..=3), GoneFrom(old, 4), NewEpoch(new), Got(new, 1..=2)]
+fn plain_restart(old: Node, new: Node) -> [Told; 6] {
+    [NewEpoch(old), Got(old, 1..=3), GoneFrom(old, 4), unnamed(old), NewEpoch(new), Got(new, 1..=2)]
 }
 
 fn without_silences(mut story: Vec<Told>) -> Vec<Told> {
@@ -62,7 +62,8 @@ fn a_slow_restart_is_silence_and_then_a_new_epoch() {
     bus.run(ms(3000));
     let new = start_again(&mut bus);
     bus.run(ms(250));
-    let story = [NewEpoch(old), Got(old, 1..=3), Silent(old), GoneFrom(old, 4), NewEpoch(new), Got(new, 1..=2)];
+    let story =
+        [NewEpoch(old), Got(old, 1..=3), Silent(old), GoneFrom(old, 4), unnamed(old), NewEpoch(new), Got(new, 1..=2)];
     assert_eq!(bus.story(desk), story);
 }
 
@@ -80,15 +81,16 @@ fn a_crash_delivers_what_arrived_and_names_what_did_not() {
 fn a_crash_loop_is_told_life_by_life() {
     for life in [70, 100, 160, 400] {
         let (mut bus, first, desk) = three_delivered();
-        let (mut feed, mut expected) = (first, vec![NewEpoch(first), Got(first, 1..=3), GoneFrom(first, 4)]);
+        let (mut feed, mut expected) =
+            (first, vec![NewEpoch(first), Got(first, 1..=3), GoneFrom(first, 4), unnamed(first)]);
         for _ in 0..10 {
             bus.crash(feed);
             feed = start_again(&mut bus);
             bus.run(ms(life));
-            expected.extend([NewEpoch(feed), Got(feed, 1..=2), GoneFrom(feed, 3)]);
+            expected.extend([NewEpoch(feed), Got(feed, 1..=2), GoneFrom(feed, 3), unnamed(feed)]);
         }
         bus.run(ms(250));
-        expected.pop();
+        expected.truncate(expected.len() - 2);
         assert_eq!(bus.story(desk), expected, "lives of {life} ms");
     }
 }
@@ -177,23 +179,29 @@ fn stragglers_of_a_dead_epoch_neither_mix_in_nor_revive_it() {
 
 #[test]
 fn a_recording_of_an_unknown_epoch_neither_begins_it_nor_ends_the_living_one() {
-    let mut bus = Bus::new();
-    let (witness, dead) = (bus.start_subscriber("a"), start_again(&mut bus));
-    let recording = bus.net.record(move |datagram| datagram.to == witness);
-    bus.run(ms(1000));
-    bus.crash(dead);
-    bus.net.heal();
-    let (desk, living) = (bus.start_subscriber("a"), start_again(&mut bus));
-    bus.run(ms(250));
-    // The living epoch cannot speak for itself meanwhile.
-    bus.pause(living);
-    for datagram in recording.take() {
-        bus.net.inject(bus.now(), Datagram { to: desk, ..datagram });
-        bus.run(ms(20));
+    for is_keyed in [true, false] {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = is_keyed;
+        let (witness, dead) = (bus.start_subscriber("a"), start_again(&mut bus));
+        let recording = bus.net.record(move |datagram| datagram.to == witness);
+        bus.run(ms(1000));
+        bus.crash(dead);
+        bus.net.heal();
+        let (desk, living) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.run(ms(250));
+        // The living epoch cannot speak for itself meanwhile.
+        bus.pause(living);
+        for datagram in recording.take() {
+            bus.net.inject(bus.now(), Datagram { to: desk, ..datagram });
+            bus.run(ms(20));
+        }
+        bus.resume(living);
+        bus.run(ms(1000));
+        // With no key, it is taken for a life that could not be asked.
+        let story = [NewEpoch(living), Got(living, 1..=2), unnamed(dead)];
+        assert_eq!(without_silences(bus.story(desk)), story[..if is_keyed { 2 } else { 3 }]);
+        assert!(!bus.screen(desk).is_warned("a"));
     }
-    bus.resume(living);
-    bus.run(ms(1000));
-    assert_eq!(without_silences(bus.story(desk)), [NewEpoch(living), Got(living, 1..=2)]);
 }
 
 #[test]
@@ -630,5 +638,94 @@ fn a_cut_does_not_end_a_life_that_lingers_while_its_successor_waits() {
         bus.run(ms(1000));
         let story = [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=2)];
         assert_eq!(without_silences(bus.story(desk)), story, "{offset}");
+    }
+}
+
+#[test]
+fn a_dead_publishers_tail_is_named_after_a_window_and_once_and_its_topics_stay_behind() {
+    let (mut bus, feed, desk) = three_delivered();
+    bus.publish(feed, "a", 2);
+    bus.crash(feed);
+    bus.run(ms(9900));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=3), Silent(feed)]);
+    assert!(bus.screen(desk).is_behind(">"));
+    bus.run(ms(600));
+    let story = [NewEpoch(feed), Got(feed, 1..=3), Silent(feed), GoneFrom(feed, 4), unnamed(feed)];
+    assert_eq!(bus.story(desk), story);
+    assert!(bus.screen(desk).is_behind("a") && !bus.screen(desk).is_behind(">"));
+    bus.run(ms(60_000));
+    start_again(&mut bus);
+    bus.run(ms(250));
+    assert_eq!(bus.story_of(desk, feed), story);
+    assert!(!bus.screen(desk).is_warned("a"));
+}
+
+#[test]
+fn each_long_silence_has_its_open_notices() {
+    let (mut bus, feed, desk) = three_delivered();
+    let mut story = bus.story(desk);
+    for _ in 0..2 {
+        bus.net.cut(feed);
+        bus.run(ms(11_000));
+        bus.net.heal();
+        bus.run(ms(500));
+        story.extend([Silent(feed), GoneFrom(feed, 4), unnamed(feed), Back(feed)]);
+    }
+    assert_eq!(bus.story(desk), story);
+}
+
+#[test]
+fn a_subscription_made_in_a_silence_gets_its_open_notice_a_window_later() {
+    for wait in [5000, 30_000] {
+        let mut bus = Bus::new();
+        let (desk, feed) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.publish(feed, "b", 1);
+        bus.run(ms(250));
+        bus.net.cut(feed);
+        bus.run(ms(wait));
+        bus.subscribe(desk, "b", ms(0));
+        bus.publish(feed, "b", 1);
+        bus.run(ms(9900));
+        assert_eq!(bus.account(desk, feed, "b"), []);
+        bus.run(ms(200));
+        assert_eq!(bus.account(desk, feed, "b"), [GoneFrom(feed, 2)]);
+    }
+}
+
+#[test]
+fn a_life_that_is_heard_and_dies_before_it_answers_is_told_of() {
+    for is_keyed in [false, true] {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = is_keyed;
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(300));
+        bus.pause(desk);
+        let brief = start_again(&mut bus);
+        bus.run(ms(100));
+        bus.crash(brief);
+        bus.resume(desk);
+        bus.run(ms(300));
+        assert!(bus.screen(desk).is_warned("a"));
+        bus.run(ms(20_000));
+        assert_eq!(bus.story(desk), Vec::from_iter((!is_keyed).then(|| unnamed(brief))));
+        assert!(!bus.screen(desk).is_warned("a"));
+    }
+}
+
+#[test]
+fn a_publisher_that_has_every_name_that_is_wanted_leaves_nothing_unnamed() {
+    for (pattern, is_unnamed) in [("a", false), ("b", true), ("*", true)] {
+        let mut bus = Bus::new();
+        let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+        let id = bus.subscribe(desk, pattern, ms(0));
+        bus.run(ms(250));
+        bus.crash(old);
+        bus.run(ms(1000));
+        assert_eq!(bus.screen(desk).is_behind(">"), is_unnamed);
+        // It is still owed what came before.
+        bus.unsubscribe(desk, id);
+        start_again(&mut bus);
+        bus.run(ms(250));
+        assert_eq!(bus.account(desk, old, ">"), Vec::from_iter(is_unnamed.then(|| unnamed(old))), "{pattern}");
     }
 }

@@ -18,6 +18,15 @@ fn current(topic: &str) -> Sign {
     Sign::Current(topic.to_owned())
 }
 
+/// Like `Bus::pair`, but the desk asks for "a" by name, and so is in no doubt about other topics.
+fn pair_by_name() -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    (bus, feed, desk)
+}
+
 fn lag(bus: &mut Bus, desk: Node, topic: &str) -> Option<Duration> {
     let (subscriber, now) = bus.subscriber(desk);
     let freshness = subscriber.freshness(now, topic)?;
@@ -27,7 +36,7 @@ fn lag(bus: &mut Bus, desk: Node, topic: &str) -> Option<Duration> {
 
 #[test]
 fn a_slow_application_is_told_behind_and_its_healthy_publisher_is_not_called_silent() {
-    let (mut bus, feed, desk) = Bus::pair();
+    let (mut bus, feed, desk) = pair_by_name();
     bus.slow_down(desk, Duration::from_micros(800));
     bus.keep_publishing(feed, "a", 100, Duration::from_micros(400));
     bus.run(ms(13_000));
@@ -57,7 +66,7 @@ fn a_publisher_is_called_silent_only_once_its_last_packets_have_been_read() {
 
 #[test]
 fn behind_overtakes_a_burst_that_waits_in_the_inbox() {
-    let (mut bus, feed, desk) = Bus::pair();
+    let (mut bus, feed, desk) = pair_by_name();
     bus.slow_down(desk, ms(5));
     bus.publish(feed, "a", 200);
     bus.run(ms(900));
@@ -134,7 +143,7 @@ fn among_very_many_topics_quiet_ones_stay_current_and_a_hole_is_still_told() {
 #[test]
 fn a_cut_is_told_within_the_limit_though_nothing_is_delivered() {
     for offset in (0..200).step_by(7) {
-        let (mut bus, _, desk) = Bus::pair();
+        let (mut bus, _, desk) = pair_by_name();
         bus.run(ms(offset));
         bus.net.lose(|_| true);
         bus.run(ms(190));
@@ -184,7 +193,7 @@ fn a_hole_puts_only_its_own_topic_behind() {
 
 #[test]
 fn a_topic_is_as_stale_as_its_stalest_publisher_until_that_is_replaced_or_closes() {
-    let (mut bus, feed, desk) = Bus::pair();
+    let (mut bus, feed, desk) = pair_by_name();
     let other = bus.start_publisher("other");
     bus.keep_publishing(other, "a", 100, ms(10));
     bus.run(ms(500));
@@ -246,7 +255,7 @@ fn a_topic_that_is_dropped_while_behind_is_not_called_current() {
     bus.unsubscribe(desk, id);
     bus.resume(feed);
     bus.run(ms(500));
-    assert_eq!(bus.screen(desk).signs, [behind("a")]);
+    assert_eq!(bus.screen(desk).signs, [behind("a"), behind(">"), current(">")]);
     assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0);
 }
 
@@ -288,13 +297,13 @@ fn a_desk_that_hears_no_publisher_is_told_so_and_why() {
     bus.crash(feed);
     bus.run(ms(1000));
     let [nobody, other_key] = [Deafness::NoPublisher, Deafness::OtherKey].map(Sign::Deaf);
-    assert_eq!(bus.screen(desk).signs, [nobody.clone(), other_key, Sign::Hearing, nobody]);
+    assert_eq!(bus.screen(desk).signs, [nobody.clone(), other_key, Sign::Hearing, behind(">"), nobody]);
 }
 
 #[test]
 fn deafness_is_told_half_a_second_after_a_cut() {
     for offset in (0..200).step_by(7) {
-        let (mut bus, _, desk) = Bus::pair();
+        let (mut bus, _, desk) = pair_by_name();
         bus.run(ms(offset));
         bus.net.lose(|_| true);
         bus.run(ms(440));
@@ -323,17 +332,84 @@ fn one_answer_that_a_slow_desk_lost_does_not_make_its_publisher_silent() {
     }
 }
 
-/// Nothing can name a topic that the desk has never heard of, but nothing may call it current either.
+/// Nothing can name a topic that the desk has never heard of, so it is behind as one of those that could be any.
 #[test]
 fn a_topic_declared_during_a_cut_is_never_called_current_and_is_behind_before_its_first_message() {
     let (mut bus, feed, desk) = Bus::pair();
     bus.net.lose(|_| true);
     bus.publish(feed, "b", 1);
     bus.run(ms(1000));
-    assert_eq!(lag(&mut bus, desk, "b"), None);
+    assert!(lag(&mut bus, desk, "b").unwrap() >= ms(1000) && bus.screen(desk).is_behind(">"));
     assert!(lag(&mut bus, desk, ">").unwrap() >= ms(1000));
     bus.net.heal();
     bus.run(ms(1000));
     bus.assert_got_all(desk, feed, "b");
     assert!(bus.screen(desk).signs.contains(&behind("b")) && bus.screen(desk).oldest_unwarned <= LIMIT);
+}
+
+#[test]
+fn a_topic_declared_while_its_publisher_cannot_be_heard_does_not_pass_for_current() {
+    let (mut bus, feed, _) = Bus::pair();
+    let (other, desk) = (bus.start_publisher("other"), bus.start_subscriber("alarm.>"));
+    bus.publish(other, "alarm.flood", 1);
+    bus.run(ms(250));
+    bus.net.cut(feed);
+    bus.publish(feed, "alarm.fire", 1);
+    bus.run(ms(8000));
+    let (subscriber, now) = bus.subscriber(desk);
+    let freshness = subscriber.freshness(now, "alarm.>");
+    assert!(
+        bus.screen(desk).is_warned("alarm.fire"),
+        "{freshness:?}, {:?}, {:?}",
+        bus.story(desk),
+        bus.screen(desk).signs
+    );
+}
+
+#[test]
+fn a_publisher_that_is_heard_and_cannot_be_asked_does_not_pass_for_current() {
+    let (mut bus, other, desk) = Bus::pair();
+    let feed = bus.start_publisher("second");
+    bus.net.lose(move |it| it.from == desk && it.to == feed);
+    bus.keep_publishing(feed, "a", 100, ms(100));
+    bus.run(ms(60_000));
+    let (subscriber, now) = bus.subscriber(desk);
+    let freshness = subscriber.freshness(now, "a");
+    let is_told = bus.screen(desk).is_warned("a") || bus.story(desk) != [NewEpoch(other)];
+    assert!(is_told, "{freshness:?}, {:?}, {:?}", bus.story(desk), bus.screen(desk).signs);
+}
+
+#[test]
+fn unknown_topics_are_behind_within_the_limit_and_current_when_the_cause_is_gone() {
+    for (offset, is_heard) in (0..200).step_by(7).zip([false, true].into_iter().cycle()) {
+        let mut bus = Bus::new();
+        let (desk, known) = (bus.start_subscriber("alarm.*"), bus.start_publisher("feed"));
+        bus.run(ms(250 + offset));
+        if is_heard {
+            let stranger = bus.start_publisher("stranger");
+            bus.net.lose(move |it| it.to == stranger);
+        } else {
+            bus.net.cut(known);
+        }
+        bus.run(ms(190));
+        assert_eq!(bus.screen(desk).signs, []);
+        bus.run(LIMIT - ms(189));
+        assert_eq!(bus.screen(desk).signs, [behind(">")]);
+        bus.net.heal();
+        bus.run(LIMIT);
+        assert_eq!(bus.screen(desk).signs, [behind(">"), current(">")]);
+    }
+}
+
+#[test]
+fn a_successor_that_waits_for_its_turn_is_behind() {
+    let (mut bus, old, desk) = Bus::pair();
+    bus.net.lose(move |it| it.from == old && it.purpose != Purpose::Control);
+    bus.publish(old, "a", 1);
+    bus.close(old);
+    bus.run(ms(10));
+    let new = bus.start_publisher("feed");
+    bus.publish(new, "b", 1);
+    bus.run(LIMIT);
+    assert!(bus.story_of(desk, new).is_empty() && bus.screen(desk).is_behind("b"));
 }

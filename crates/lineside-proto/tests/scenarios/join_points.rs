@@ -201,7 +201,7 @@ fn messages_that_arrived_are_delivered_though_their_publisher_died_before_saying
     bus.run(ms(100));
     bus.crash(feed);
     bus.run(ms(11_000));
-    bus.assert_got_all(desk, feed, "new");
+    assert_eq!(bus.account(desk, feed, "new"), [Got(feed, 1..=2), GoneFrom(feed, 3)]);
 }
 
 #[test]
@@ -218,7 +218,7 @@ fn messages_of_an_older_stream_are_delivered_too_though_their_publisher_died_bef
     assert_eq!(bus.account(desk, feed, "a"), []);
     bus.crash(feed);
     bus.run(ms(11_000));
-    bus.assert_got_all(desk, feed, "a");
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), GoneFrom(feed, 3)]);
 }
 
 #[test]

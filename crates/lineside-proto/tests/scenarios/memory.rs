@@ -120,7 +120,7 @@ fn large_messages_that_do_not_all_fit_take_turns() {
 #[test]
 fn events_that_are_never_all_taken_use_bounded_memory() {
     let (mut bus, feed, desk) = Bus::pair();
-    let tape = bus.net.record(move |it| it.to == desk && it.purpose == lineside_proto::Purpose::Data);
+    let tape = bus.net.record(move |it| it.to == desk);
     bus.pause(desk);
     for round in 0..2000 {
         (0..2).for_each(|_| _ = bus.try_publish(feed, "a", 1000 + round % 7).unwrap());

@@ -56,7 +56,7 @@ fn what_a_dropped_topic_was_owed_is_named_when_it_expires() {
     bus.run(ms(12_000));
     bus.net.heal();
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Expired(feed, 3..=7)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), GoneFrom(feed, 3), Expired(feed, 3..=7)]);
     assert_eq!(bus.net.groups_of(desk).len(), 1);
 }
 

@@ -6,7 +6,7 @@ use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Datagram, Node, ms};
+use crate::harness::{Bus, Datagram, Node, ms, unnamed};
 
 /// Plays a tape to one process, at a believable pace, and lets the bus run on.
 fn play(bus: &mut Bus, tape: &[Datagram], to: Node) {
@@ -34,7 +34,8 @@ fn traffic_withheld_from_a_desk_is_not_live_when_played_after_its_publisher_died
         bus.net.heal();
 
         play(&mut bus, &tape.take(), desk);
-        assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=5), Silent(feed)]);
+        let story = [NewEpoch(feed), Got(feed, 1..=5), Silent(feed), GoneFrom(feed, 6), unnamed(feed)];
+        assert_eq!(bus.story(desk), story[..if delay > bus.settings.window { 5 } else { 3 }]);
     }
 }
 
@@ -68,7 +69,10 @@ fn a_publisher_whose_clock_stood_still_is_not_mistaken_for_a_recording() {
     bus.resume(feed);
     bus.publish(feed, "a", 5);
     bus.run(ms(200));
-    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Back(feed), Got(feed, 1..=5)]);
+    assert_eq!(
+        bus.story(desk),
+        [NewEpoch(feed), Silent(feed), GoneFrom(feed, 1), unnamed(feed), Back(feed), Got(feed, 1..=5)]
+    );
 }
 
 #[test]

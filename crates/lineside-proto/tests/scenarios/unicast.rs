@@ -8,7 +8,7 @@ use rand::Rng;
 
 use crate::harness::Told::*;
 use crate::harness::siege::Siege;
-use crate::harness::{Bus, Datagram, Fate, Node, Sign, Told, ms};
+use crate::harness::{Bus, Datagram, Fate, Node, Sign, Told, ms, unnamed};
 
 const TUNNEL_BYTES: usize = 1400 - 28;
 
@@ -169,7 +169,7 @@ fn a_gap_is_named_in_time_though_its_publisher_only_answers_that_it_has_no_room(
     bus.run(ms(20));
     bus.net.lose(|it| it.is_multicast);
     bus.run(ms(2500));
-    assert!(matches!(bus.account(desks[0], feed, "a")[..], [Got(..), Expired(..), Got(..)]));
+    assert!(matches!(bus.account(desks[0], feed, "a")[..], [Got(..), Expired(..), Got(..), GoneFrom(..)]));
 }
 
 #[test]
@@ -191,7 +191,7 @@ fn a_bus_with_no_multicast_finds_its_publishers_and_follows_a_restart_through_lo
     bus.run(ms(1000));
     bus.assert_got_all(desk, new, "a");
     let open_notice = GoneFrom(old, bus.published(old, "a").end() + 1);
-    let told = [NewEpoch(old), Unicast(old), open_notice, NewEpoch(new), Unicast(new), Closed(new)];
+    let told = [NewEpoch(old), Unicast(old), open_notice, unnamed(old), NewEpoch(new), Unicast(new), Closed(new)];
     assert_eq!(notices(&bus, desk), told);
 }
 

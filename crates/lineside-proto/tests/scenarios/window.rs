@@ -4,7 +4,7 @@ use lineside_proto::wire::Body;
 use lineside_proto::{Error, MAX_MESSAGE_BYTES, Purpose, TopicId};
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, NOW, ms};
+use crate::harness::{Bus, NOW, ms, unnamed};
 
 #[test]
 fn a_cut_just_short_of_the_window_loses_nothing() {
@@ -34,7 +34,10 @@ fn a_cut_longer_than_the_window_names_exactly_what_expired_and_goes_live_again()
     bus.run(ms(250));
     bus.publish(feed, "a", 1);
     bus.run(ms(2));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5), Expired(feed, 6..=25), Got(feed, 26..=36)]);
+    assert_eq!(
+        bus.account(desk, feed, "a"),
+        [Got(feed, 1..=5), GoneFrom(feed, 6), Expired(feed, 6..=25), Got(feed, 26..=36)]
+    );
     assert_eq!(bus.account(desk, feed, "new"), [Expired(feed, 1..=3)]);
 }
 
@@ -49,7 +52,7 @@ fn a_long_cut_under_load_loses_only_what_was_older_than_the_window() {
     bus.stop_publishing();
     bus.run(ms(100));
     let account = bus.account(desk, feed, "a");
-    let [Expired(_, lost), Got(_, got)] = &account[..] else { panic!("{account:?}") };
+    let [GoneFrom(_, 1), Expired(_, lost), Got(_, got)] = &account[..] else { panic!("{account:?}") };
     // The window's edge moves on until the next heartbeat ends the silence.
     assert!(*lost.start() == 1 && (4999..=5050).contains(lost.end()), "{account:?}");
     assert_eq!(*got, lost.end() + 1..=18_000);
@@ -97,7 +100,10 @@ fn a_gap_is_named_though_its_publisher_is_never_heard_again() {
     }
     bus.crash(feed);
     bus.run(ms(11_000));
-    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed), Expired(feed, 1..=1), Got(feed, 2..=2)]);
+    assert_eq!(
+        bus.story(desk),
+        [NewEpoch(feed), Silent(feed), Expired(feed, 1..=1), Got(feed, 2..=2), GoneFrom(feed, 3), unnamed(feed)]
+    );
 }
 
 #[test]
@@ -110,7 +116,7 @@ fn a_gap_is_named_though_its_publisher_died_before_saying_where_the_stream_start
     bus.run(ms(100));
     bus.crash(feed);
     bus.run(ms(10_500));
-    assert_eq!(bus.account(desk, feed, "late"), [Expired(feed, 1..=2)]);
+    assert_eq!(bus.account(desk, feed, "late"), [Expired(feed, 1..=2), GoneFrom(feed, 3)]);
 }
 
 #[test]
@@ -125,7 +131,7 @@ fn a_gap_in_a_stream_older_than_its_subscription_is_named_though_the_publisher_n
     bus.run(ms(100));
     bus.crash(feed);
     bus.run(ms(10_500));
-    assert_eq!(bus.account(desk, feed, "a"), [Expired(feed, 1..=2)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Expired(feed, 1..=2), GoneFrom(feed, 3)]);
 }
 
 #[test]
@@ -228,7 +234,7 @@ fn data_that_ends_a_long_silence_does_not_expire_what_is_still_repairable() {
         bus.run(ms(100));
         bus.net.heal();
         bus.run(ms(250));
-        bus.assert_got_all(desk, feed, "b");
+        assert_eq!(bus.account(desk, feed, "b"), [GoneFrom(feed, 1), Got(feed, 1..=2)]);
     }
 }
 
@@ -250,7 +256,7 @@ fn data_that_ends_a_silence_longer_than_a_short_window_expires_nothing() {
     bus.run(ms(100));
     bus.net.heal();
     bus.run(ms(250));
-    bus.assert_got_all(desk, feed, "a");
+    assert_eq!(bus.account(desk, feed, "a"), [GoneFrom(feed, 1), Got(feed, 1..=2)]);
 }
 
 #[test]

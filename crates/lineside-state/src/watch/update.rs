@@ -59,7 +59,7 @@ pub enum Update<'a> {
 pub enum Lapse {
     /// Some changes left the publisher's window before they could be fetched, or the desk had no room for them.
     Loss,
-    /// The publisher has closed, or another life has taken its name.
+    /// The publisher has closed or been unheard for a window, or another life has taken its name.
     EpochEnded,
 }
 

@@ -322,7 +322,9 @@ fn a_snapshot_that_leaves_the_window_half_fetched_is_asked_for_again() {
     bus.nodes[desk].is_cut = false;
     bus.run(1500);
     bus.assert_shows(desk, watch, feed, "a");
-    assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 0);
+    // The cut outlasted the window, so the changes had an open notice. The snapshot had none.
+    let counters = bus.desk(desk).subscriber.counters();
+    assert_eq!((counters.loss_notices, counters.messages_lost), (1, 0));
 }
 
 /// A desk with room for 64 KiB of keys, and for eight streams.

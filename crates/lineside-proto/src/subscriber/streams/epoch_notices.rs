@@ -10,6 +10,8 @@ pub struct EpochNotices {
     pub has_twin: bool,
     /// Whether its messages have been named in notices, with no announcement, because a later epoch had begun.
     pub has_missed_its_turn: bool,
+    /// Whether the open notice for its unnamed topics stands.
+    pub has_told_of_unnamed: bool,
     told_of_epoch: bool,
     told_of_twin: bool,
     told_of_silence: bool,
@@ -22,6 +24,7 @@ impl EpochNotices {
             slot,
             has_twin: false,
             has_missed_its_turn: false,
+            has_told_of_unnamed: false,
             told_of_epoch: false,
             told_of_twin: false,
             told_of_silence: false,
@@ -30,7 +33,7 @@ impl EpochNotices {
     }
 
     pub fn resume(&mut self, former: &Self) {
-        *self = Self { slot: self.slot, ..*former };
+        *self = Self { slot: self.slot, has_told_of_unnamed: true, ..*former };
     }
 
     pub fn is_announced(&self) -> bool {
@@ -41,8 +44,11 @@ impl EpochNotices {
         !self.told_of_epoch && !self.has_missed_its_turn
     }
 
+    /// It needs no announcement, which would seem to replace any living epoch of its name.
     pub fn tell_of_unnamed(&mut self, inbox: &mut Inbox) {
-        inbox.push(self.slot, QueuedEvent::LossOfUnnamed);
+        if !std::mem::replace(&mut self.has_told_of_unnamed, true) {
+            inbox.push(self.slot, QueuedEvent::LossOfUnnamed);
+        }
     }
 
     /// The application hears only of publishers that have, or have had, a topic that it wants.
@@ -68,9 +74,9 @@ impl EpochNotices {
     }
 
     /// The last that is said of an epoch that has been announced.
-    pub fn tell_of_end(&self, event: QueuedEvent, inbox: &mut Inbox) {
+    pub fn tell_of_close(&self, inbox: &mut Inbox) {
         if self.told_of_epoch {
-            inbox.push(self.slot, event);
+            inbox.push(self.slot, QueuedEvent::Closed);
         }
     }
 }

@@ -60,6 +60,8 @@ pub struct Stream {
     owed_from: u64,
     /// Messages from here on were published after we met the epoch, so no old recording has them.
     fresh_from: Option<u64>,
+    /// Where its open notice began, unless a heartbeat has listed it since.
+    left_open_at: Option<u64>,
     id: StreamId,
     /// The pieces before `next`, when that is inside a large message.
     assembly: Option<Vec<u8>>,
@@ -89,6 +91,7 @@ impl Stream {
             known: start,
             owed_from: 1,
             fresh_from: born_after.map(|_| 1),
+            left_open_at: None,
             held: ReorderBuffer::default(),
             assembly: None,
             parked_for: None,
@@ -270,6 +273,7 @@ impl Stream {
     /// Takes in a heartbeat, which is no older than the epoch's answer to our nonce.
     pub fn learn_of(&mut self, newest: u64) {
         self.fresh_from.get_or_insert(newest + 1);
+        self.left_open_at = None;
         self.known = self.known.max(Position::start_of(newest + 1));
     }
 
@@ -344,12 +348,25 @@ impl Stream {
             self.settle_before(self.known.seq, Cause::PublisherGone, outlet);
             self.abandon_assembly(outlet.hold);
             self.drop_held(outlet.hold);
-            if !is_exact && !self.has_parted(outlet) {
-                self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet);
+            if !is_exact {
+                self.leave_open(outlet);
             }
         }
         // If the epoch was only cut off, it can still say where the subscription began.
         self.interest = interest;
+    }
+
+    /// Gives the open notice, unless that stands already.
+    pub fn leave_open(&mut self, outlet: &mut Outlet<'_>) {
+        if self.interest == Interest::None || self.has_parted(outlet) {
+            return;
+        }
+        if self.interest != Interest::Following {
+            self.skip_to(self.owed_from);
+        }
+        if self.left_open_at.replace(self.next.seq) != Some(self.next.seq) {
+            self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet);
+        }
     }
 
     /// Names all that is left, even what has arrived. Unless its end is known exactly, the notice is open.

@@ -27,6 +27,11 @@ pub const fn ms(millis: u64) -> Duration {
 /// The rewind of a subscription that wants no history.
 pub const NOW: Duration = Duration::ZERO;
 
+/// The open notice for the topics of a life that were never named, as it stands in a story.
+pub const fn unnamed(life: Node) -> Told {
+    Told::GoneFrom(life, 1)
+}
+
 /// More steps than any honest burst needs at one instant.
 const SPIN: u32 = 10_000;
 

@@ -25,9 +25,10 @@ public interface Event {
      *
      * @param publisher who published them
      * @param epoch in which of its lives
-     * @param stream their stream, or "&gt;" for topics whose names never arrived before their epoch ended
+     * @param stream their stream, or "&gt;" for topics that the publisher may have had, and whose names never arrived
      * @param first the first missing number
-     * @param last the last, or empty if the publisher died and anything from {@code first} on may have existed
+     * @param last the last, or empty if the publisher died or was unheard for a window, so that anything from
+     *     {@code first} on may be lost
      * @param cause why they cannot be repaired
      */
     record Loss(String publisher, Epoch epoch, String stream, long first, OptionalLong last, Cause cause)
