@@ -18,6 +18,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `outside/`: loss and lateness around a close | A close excuses neither. New: `close-short`, and `publisher-waited` for a close that lasts half a second too long | Stricter. No desk may change how long a close takes | |
 | `outside/`: `epoch`, `order`, `behind-unnamed` | A living epoch may have an open notice if a fault has kept it unheard for a window. It may then resume, and what it skips must have expired. Until then that notice covers topics that the desk has not heard of | The tail of a dead publisher must be named, and a cut cannot be told from a crash. Its known topics must still be `Behind` | |
 | `outside/`: `epoch` | A loss notice may be of an epoch that has had no `NewEpoch` | It mixes no message in. The loss is still judged, as `life-untold` or `note:named-only` | |
+| `outside/`: what a rewind is owed | It reaches into a life that lingers, unless the desk has already been told `Closed` or of a successor | Stricter: a life that had closed owed a rewind nothing | |
 | `outside/`: `order` | A notice with the cause *overtaken* may come out of order, after a rewind | It names what used to be skipped in silence. It may name nothing that was delivered, and excuses nothing that was owed | |
 | `outside/`: the notice for `>`, and `Behind` of `>` | The notice covers only topics of which nothing came, and is judged as a loss. `Behind` must end within 1.5 s of its cause | Stricter. Both were rare, and excused everything | |
 | `outside/`: `joined`, and `life-unseen` for a life that begins and is gone wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
