@@ -56,7 +56,9 @@ impl Observer {
                 Err(error) if error.kind() == ErrorKind::Interrupted => break,
                 outcome => outcome.doing("wait for datagrams")?,
             }
-            self.link.receive(|now, from, bytes| self.protocol.handle_datagram(now, from, bytes)).doing("receive")?;
+            self.link
+                .receive(|now, _, from, bytes| self.protocol.handle_datagram(now, from, bytes))
+                .doing("receive")?;
             now = clock::now();
             while !self.link.is_full() && self.link.queue(|slot| self.protocol.poll_transmit(now, slot)).is_some() {}
             self.link.send();

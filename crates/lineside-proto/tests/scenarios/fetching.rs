@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use lineside_proto::{MAX_MESSAGE_BYTES, Purpose};
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::harness::{Bus, Fate, Node, ms};
 
@@ -121,4 +122,55 @@ fn a_backlog_that_cannot_be_fetched_takes_none_of_the_pace() {
     bus.run(ms(3000));
     (0..200).for_each(|_| _ = bus.try_publish(feed, "a", 1400).unwrap());
     assert_prompt(&mut bus, (feed, desk), "a", CURRENT);
+}
+
+/// A desk has been cut off from a feed of 3,000 messages a second for 4 s. From then on, the publisher and the desk
+/// each run for a millisecond in so many, on average. It has a window's time to get everything.
+fn catches_up_in_fits(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64) {
+    let (mut bus, feed, desk) = Bus::seeded(seed).with_pair();
+    bus.declare(feed, "b", &["b"]);
+    bus.keep_publishing(feed, "b", 300, Duration::from_micros(333));
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    bus.run(ms(4000));
+    bus.stop_publishing();
+    bus.net.heal();
+    bus.net.lose_at_random(loss);
+    let (mut rng, mut turns, mut unpublished) = (ChaCha8Rng::seed_from_u64(seed), [0, 0], 0);
+    for tick in 0..12_000 {
+        unpublished += 3;
+        for ((node, every), turn) in [(feed, feed_every), (desk, desk_every)].into_iter().zip(&mut turns) {
+            if tick < *turn {
+                bus.pause(node);
+                continue;
+            }
+            bus.resume(node);
+            *turn = tick + rng.random_range(every * 3 / 4..=every * 5 / 4);
+            if node == feed {
+                (0..std::mem::take(&mut unpublished)).for_each(|_| _ = bus.try_publish(feed, "b", 300).unwrap());
+            }
+        }
+        bus.run(ms(1));
+    }
+    let account = bus.account(desk, feed, "b");
+    assert!(account.len() == 1, "it lost messages, with seed {seed}: {:?}", &account[..2]);
+    let lag = bus.published(feed, "b").end() - bus.settled(desk, feed, "b").end();
+    assert!(lag < 3000, "it is still {lag} messages behind, with seed {seed}");
+}
+
+/// Answers wait in its socket for its next turn, which is no sign of a queue.
+#[test]
+fn a_desk_that_polls_once_for_each_frame_catches_up() {
+    for seed in 0..2 {
+        catches_up_in_fits(seed, [1, 16], 0.1);
+        catches_up_in_fits(seed, [1, 80], 0.02);
+    }
+}
+
+#[test]
+fn a_publisher_that_runs_in_fits_serves_its_desks_at_their_leases() {
+    for seed in 0..2 {
+        catches_up_in_fits(seed, [60, 1], 0.02);
+        catches_up_in_fits(seed, [40, 40], 0.1);
+    }
 }

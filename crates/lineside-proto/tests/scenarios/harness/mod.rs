@@ -284,7 +284,7 @@ impl Bus {
             }
         }
         while let Some(datagram) = self.net.arrival(self.now) {
-            self.processes[datagram.to.0].enqueue(datagram);
+            self.processes[datagram.to.0].enqueue(self.now, datagram);
         }
         self.processes.iter_mut().for_each(|process| process.run(self.now, &mut self.net, &self.ledger));
     }

@@ -28,7 +28,8 @@ pub struct Process {
     /// Until when a slow application is busy with the last message.
     busy_until: Duration,
     node: Node,
-    socket: VecDeque<Datagram>,
+    /// Each with when it came, in the bus's time.
+    socket: VecDeque<(Duration, Datagram)>,
     overflowed: u64,
     buffer: Vec<u8>,
     /// Its clock read `.1` at `.0` of the bus's time.
@@ -71,12 +72,12 @@ impl Process {
         story
     }
 
-    pub fn enqueue(&mut self, datagram: Datagram) {
+    pub fn enqueue(&mut self, now: Duration, datagram: Datagram) {
         if !self.time_per_message.is_zero() && !datagram.is_multicast {
             // Unicast has a socket of its own, and so overtakes a backlog.
-            self.socket.insert(self.socket.iter().take_while(|it| !it.is_multicast).count(), datagram);
+            self.socket.insert(self.socket.iter().take_while(|it| !it.1.is_multicast).count(), (now, datagram));
         } else if self.is_running || self.socket.len() < SOCKET_DATAGRAMS {
-            self.socket.push_back(datagram);
+            self.socket.push_back((now, datagram));
         } else {
             self.overflowed += 1;
         }
@@ -108,7 +109,8 @@ impl Process {
         let batch = self.socket.drain(..self.socket.len().min(reads));
         match &mut self.role {
             Role::Publisher(publisher) => {
-                batch.for_each(|datagram| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
+                batch
+                    .for_each(|(_, datagram)| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
                 // Only when it asks, so that a deadline that comes too late shows as a delay.
                 if publisher.next_deadline() <= now {
                     while let Some(sent) = publisher.poll_transmit(now, &mut self.buffer) {
@@ -118,7 +120,9 @@ impl Process {
                 self.is_running = !publisher.is_finished(now);
             }
             Role::Subscriber(subscriber, story) => {
-                batch.for_each(|datagram| subscriber.handle_datagram(now, datagram.from.address(), &datagram.bytes));
+                for (came_at, Datagram { from, bytes, .. }) in batch {
+                    subscriber.handle_waiting_datagram(now, bus_time - came_at, from.address(), &bytes);
+                }
                 subscriber.note_overflow(std::mem::take(&mut self.overflowed));
                 if self.socket.is_empty() {
                     subscriber.note_drained(now);
