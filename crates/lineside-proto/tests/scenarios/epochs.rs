@@ -729,3 +729,65 @@ fn a_publisher_that_has_every_name_that_is_wanted_leaves_nothing_unnamed() {
         assert_eq!(bus.account(desk, old, ">"), Vec::from_iter(is_unnamed.then(|| unnamed(old))), "{pattern}");
     }
 }
+
+#[test]
+fn one_lost_heartbeat_after_a_cut_does_not_cost_a_lingering_life_its_turn() {
+    for (seed, is_known) in (0..40).zip([false, true].into_iter().cycle()) {
+        let mut bus = Bus::seeded(seed);
+        let desk = bus.start_subscriber("a");
+        if !is_known {
+            bus.net.cut(desk);
+        }
+        let old = start_again(&mut bus);
+        bus.run(ms(200));
+        bus.net.cut(desk);
+        bus.publish(old, "a", 1);
+        bus.close(old);
+        bus.run(ms(10 + seed));
+        let new = start_again(&mut bus);
+        bus.run(ms(1000 + 7 * seed));
+        bus.net.heal();
+        let mut heartbeats = 0..;
+        bus.net.lose(move |it| {
+            it.from == old && it.to == desk && matches!(it.body(), Body::Heartbeat(_)) && heartbeats.next() == Some(0)
+        });
+        bus.run(ms(500));
+        assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=3)], "seed {seed}");
+        assert!(bus.story(desk).ends_with(&[Closed(old), NewEpoch(new), Got(new, 1..=2)]), "seed {seed}");
+    }
+}
+
+/// The first life's last heartbeat comes late, so that nothing shows the second to have outlived it.
+#[test]
+fn a_life_that_dies_while_waiting_for_a_turn_that_never_comes_is_named() {
+    for delay in (100..300).step_by(20) {
+        let (mut bus, old, desk) = three_delivered();
+        bus.net.filter(move |it, _| Fate::Late(ms(if it.from == old { delay } else { 0 })));
+        bus.run(ms(500));
+        bus.crash(old);
+        let brief = start_again(&mut bus);
+        bus.run(ms(40));
+        bus.crash(brief);
+        bus.run(ms(11_000));
+        assert!(matches!(bus.account(desk, brief, "a").last(), Some(GoneFrom(..))), "{:?}", bus.story(desk));
+        assert!(!bus.screen(desk).is_behind(">"));
+    }
+}
+
+#[test]
+fn a_life_that_closes_near_the_end_of_a_long_cut_is_delivered_before_its_successor() {
+    for offset in (0..50).step_by(5) {
+        let (mut bus, old, desk) = Bus::pair();
+        bus.net.cut(desk);
+        bus.run(ms(11_000));
+        bus.publish(old, "a", 1);
+        bus.close(old);
+        bus.run(ms(10 + offset));
+        let new = start_again(&mut bus);
+        bus.run(ms(1000 + 3 * offset));
+        bus.net.heal();
+        bus.run(ms(500));
+        let story = [Back(old), Got(old, 1..=1), Closed(old), NewEpoch(new), Got(new, 1..=2)];
+        assert!(bus.story(desk).ends_with(&story), "{:?}", bus.story(desk));
+    }
+}

@@ -85,6 +85,9 @@ impl Process {
 
     /// When it next has something to do, in the bus's time.
     pub fn wake_at(&self, now: Duration) -> Option<Duration> {
+        if !self.is_running {
+            return None;
+        }
         let deadline = match &self.role {
             Role::Publisher(publisher) => publisher.next_deadline(),
             Role::Subscriber(subscriber, _) => subscriber.next_deadline(),
@@ -92,7 +95,7 @@ impl Process {
         let nanos = ((deadline - self.origin.1).as_nanos() * MILLION).div_ceil(self.ticks_per_million);
         let due_at = self.origin.0 + Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX));
         let due_at = if self.socket.is_empty() && !self.has_events() { due_at } else { now };
-        self.is_running.then_some(due_at.max(self.busy_until))
+        Some(due_at.max(self.busy_until))
     }
 
     fn has_events(&self) -> bool {
