@@ -42,3 +42,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_recording_of_an_unknown_epoch_neither_…` | It runs with a key, as before, and with none, where it expects the notice for `>` | With no key a life that never answers is named. Nothing is begun or ended | |
 | The checker's rule on open notices | One may come while the publisher lives, after a window of impairment. It settles nothing if the life outlasts that: every message is still owed | The bus now gives it. `an_open_notice_after_a_window_unheard_…` shows both edges | |
 | The audit's judge, and `tampered.rs` | The same, and `Back` withdraws it. A notice for `>`, or of a life that missed its turn, needs no `NewEpoch`. The notice for `>` is true after a crash if more was asked for than the known names, and a wildcard must now get it. Three tamperings subscribe by name, so that it is still false | The bus now gives these. The honest record gains the notice | |
+| `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | |

@@ -144,7 +144,8 @@ impl Bus {
     pub fn close(&mut self, node: usize) {
         let publisher = &mut self.nodes[node].feed.as_mut().unwrap().publisher;
         publisher.close();
-        self.diaries.get_mut(&publisher.epoch()).unwrap().is_closed = true;
+        let diary = self.diaries.get_mut(&publisher.epoch()).unwrap();
+        (diary.open_until, diary.is_closed) = (self.ms, true);
     }
 
     pub fn heal(&mut self, node: usize) {
