@@ -1,0 +1,12 @@
+# A watcher of a publisher with 32,000 topics falls ever further behind
+
+Status: partly fixed
+
+**How it showed.** With three keys in each topic, a live map was not complete after 110 s, and its lag had grown to 65 s (real sockets, test build, busy machine, one run). It said so all the while.
+
+**Cause.** Such a publisher's heartbeat has 20 pages, and after each the desk went through all 64,000 streams several times. That alone filled its core.
+
+**Fix.** The later pages of a heartbeat are followed up together, once the datagrams that are waiting have been read. The same map was fresh after 15 s, and complete after 21 s.
+The time still grows faster than the number of topics, since each step and each review looks at every stream. The brief's whole bus has 2,000.
+
+**Test.** None: the fault is in the time that a real core takes, which the fake clock does not see, and tests do not measure time.
