@@ -43,3 +43,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker's rule on open notices | One may come while the publisher lives, after a window of impairment. It settles nothing if the life outlasts that: every message is still owed | The bus now gives it. `an_open_notice_after_a_window_unheard_…` shows both edges | |
 | The audit's judge, and `tampered.rs` | The same, and `Back` withdraws it. A notice for `>`, or of a life that missed its turn, needs no `NewEpoch`. The notice for `>` is true after a crash if more was asked for than the known names, and a wildcard must now get it. Three tamperings subscribe by name, so that it is still false | The bus now gives these. The honest record gains the notice | |
 | `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | |
+| `outside/`: `screen-stale` | A screen need not be `Synced` at a look that begins after its publisher has ended | It was excused only from one look later, which a close that took 500 ms to tell had hidden | |
+| `outside/`: `end-untold`, and `selftest-ends` | For a desk that was paused when its publisher died, the window counts from the end of the pause. The selftest runs for 2 s more | The new rule was wrong: such a desk hears the last heartbeats only then. The selftest ended before the rule could apply | |
