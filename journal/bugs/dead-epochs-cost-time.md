@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** Each review walked every stream of every dead epoch three times.
 
-**Fix.** It passes over the epochs that are over, and fewer of them are kept.
+**Fix.** It passes over the epochs that are over, and fewer of them are kept. A dead publisher whose name is never taken again is still walked, since its topics must stay behind, until 512 epochs are known.
 
 **Test.** `epochs_that_are_over_cost_a_desk_little_time`, in `scenarios/epochs.rs`. It compares the quickest of twelve reviews, before and after, so other load does not move it.

@@ -72,20 +72,19 @@ fn trial(seed: u64, ttl: u8) {
         TOPICS.iter().for_each(|topic| bus.publish(feed, topic, 1));
     }
     bus.run(ms(250));
+    assert!(desks.iter().all(|&desk| !bus.screen(desk).is_behind(">")));
     for (desk, (stream, _)) in steady.into_iter().flat_map(|desk| STREAMS.map(|stream| (desk, stream))) {
         for &feed in &living {
             assert_eq!(bus.settled(desk, feed, stream), bus.published(feed, stream), "{feed:?} at {desk:?}");
             assert!(matches!(bus.account(desk, feed, stream).last(), Some(Got(..))));
         }
-        for &feed in dead.iter().filter(|&&feed| bus.story(desk).contains(&NewEpoch(feed))) {
-            let story = bus.story(desk);
+        for &feed in dead.iter().filter(|&&feed| !bus.story_of(desk, feed).is_empty()) {
+            let (story, account) = (bus.story_of(desk, feed), bus.account(desk, feed, stream));
             let is_whole = bus.settled(desk, feed, stream) == bus.published(feed, stream);
-            let is_left_open = matches!(bus.account(desk, feed, stream).last(), Some(GoneFrom(..)));
-            let last_word = story.iter().rfind(|told| [Silent(feed), Back(feed), Closed(feed)].contains(told));
-            let is_told = match last_word {
-                Some(Closed(_)) => is_whole || is_left_open,
-                last_word => is_left_open || last_word == Some(&Silent(feed)),
-            };
+            let is_left_open = matches!(account.last(), Some(GoneFrom(..)));
+            let is_announced = story.contains(&NewEpoch(feed));
+            let is_unnamed = !is_announced && account.is_empty() && !bus.account(desk, feed, ">").is_empty();
+            let is_told = is_left_open || is_unnamed || (is_whole && (story.contains(&Closed(feed)) || !is_announced));
             assert!(is_told, "the end of {stream} of {feed:?} at {desk:?}: {story:?}");
         }
     }

@@ -791,3 +791,40 @@ fn a_life_that_closes_near_the_end_of_a_long_cut_is_delivered_before_its_success
         assert!(bus.story(desk).ends_with(&story), "{:?}", bus.story(desk));
     }
 }
+
+/// A life that publishes and crashes while its desk is away, and whose successor is then followed.
+fn assert_brief_life_is_named(mut bus: Bus, go_away: impl FnOnce(&mut Bus, Node)) {
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(100));
+    go_away(&mut bus, desk);
+    let brief = start_again(&mut bus);
+    bus.run(ms(500));
+    bus.crash(brief);
+    bus.run(ms(100));
+    start_again(&mut bus);
+    bus.net.heal();
+    bus.resume(desk);
+    bus.run(ms(11_000));
+    assert!(!bus.story_of(desk, brief).is_empty(), "no notice covers the brief life");
+}
+
+#[test]
+fn a_life_that_crashes_within_a_pause_is_named() {
+    assert_brief_life_is_named(Bus::new(), Bus::pause);
+}
+
+/// The desk gets the same datagrams from a recording, which under a key must cause no loss notice.
+#[test]
+#[should_panic(expected = "no notice covers the brief life")]
+fn a_life_that_crashes_within_a_pause_is_named_under_a_key() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    assert_brief_life_is_named(bus, Bus::pause);
+}
+
+/// The desk gets the same datagrams as if it had never lived.
+#[test]
+#[should_panic(expected = "no notice covers the brief life")]
+fn a_life_that_crashes_within_a_cut_is_named() {
+    assert_brief_life_is_named(Bus::new(), |bus, desk| bus.net.cut(desk));
+}
