@@ -167,6 +167,19 @@ fn a_desk_that_polls_once_for_each_frame_catches_up() {
     }
 }
 
+/// Each of its steps looks like a pause.
+#[test]
+fn a_desk_that_polls_five_times_a_second_catches_up() {
+    catches_up_in_fits(0, [1, 200], 0.02);
+    (10..14).for_each(|seed| catches_up_in_fits(seed, [80, 160], 0.1));
+}
+
+/// Each of its stops is long enough to throttle its lanes.
+#[test]
+fn a_publisher_that_runs_five_times_a_second_gets_through_its_backlog() {
+    catches_up_in_fits(0, [200, 1], 0.02);
+}
+
 #[test]
 fn a_publisher_that_runs_in_fits_serves_its_desks_at_their_leases() {
     for seed in 0..2 {
