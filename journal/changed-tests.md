@@ -31,6 +31,20 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_replay_prints_every_event_again_and_no_sooner_than_it_came`, and the recording that it shares | The last line must be `end`, which is not an event. The file is cut in the line before | Recordings now say how they ended. The same events are compared, and the cut is at the same place | As strict |
 | `a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment` | `stale`, `behind` and `silent` are taken out of the recording before it is played | They used to have no effect on a replay. A starved recorder notes them at any moment, and `get` then rightly prints nothing | As strict: the same states are compared at the same moments |
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…`, again | It ends by showing that the desk is on multicast, and that no copies are sent | Passing over `unicast` had made it weaker | As strict again |
+| `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
+| `a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered`, now `a_message_that_is_newer_than_the_drop_is_not_delivered_…` | The notice ends at 7, not 8 | Message 8 arrived, and its stamp now shows that it is newer than the drop. It is still not delivered, and the notice is narrower | |
+| `a_subscription_starts_when_it_began_and_never_later` | A rewind of a minute, asked about 5 s late, starts by 15,250 and not at 20,000. Asked in time it still starts at 20,000 | The old answer skipped five seconds that were in the window at the call | |
+| The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and begin and end with messages that were never told | The cause is new | |
+| `ctrl_c_closes_the_stream_and_is_no_loss`, `with_sources_named_the_switch_sends_…`, `ls_shows_publishers_and_topics_…` | They pass over the notices that come and go | On a starved machine those notices are true, and came where the test took the next event for another | |
+| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The same | The same. The bus was also late, which now has a test on the fake clock | |
+| `a_subscriber_that_its_switch_has_forgotten_joins_again` | It asks the switch whether the desk has joined again, and no longer waits for `Silent` | The cure can come before `Silent` is due | |
+| The harnesses of `lineside/tests/api.rs`, `lineside-cli/tests`, `bindings/tests/tests/state.rs` and the audit; the scenarios that need a publisher to be gone soon after its close | They set `close_linger` to 500 ms | That was the default, so each runs exactly as before. Their windows are minutes long, or they are about a publisher that has gone. The new default has tests of its own | |
+| `only_a_majority_raises_the_block_time` | It is now `it_takes_three_desks_to_raise_the_block_time`: one or two desks change nothing, and three do | A minority behind a full link lost messages because it could not make the lanes cheap | |
+| `desks_behind_a_nearly_full_link_get_over_a_stall` | It keeps its workload and its checks on loss, and allows a freeze of 250 ms. Its limit of 50 ms is in `desks_on_other_links_hardly_notice_that_stall`, which is expected to fail | Loss outranks speed: the strained rack now lengthens everybody's blocks | |
+| `cover.rs`'s test; the trunks in `layout.rs`'s tests and in `wire.rs` | Gone, with trunks. The literal bytes are those of wire format 4 | Each stream is on one lane | |
+| `a_replay_prints_every_event_again_and_no_sooner_than_it_came`, and the recording that it shares | The last line must be `end`, which is not an event. The file is cut in the line before | Recordings now say how they ended. The same events are compared, and the cut is at the same place | |
+| `a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment` | `stale`, `behind` and `silent` are taken out of the recording before it is played | They used to have no effect on a replay. A starved recorder notes them at any moment, and `get` then rightly prints nothing | |
+| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…`, again | It ends by showing that the desk is on multicast, and that no copies are sent | Passing over `unicast` had made it weaker | |
 | The fuzzers' `Witness` | A loss whose cause is `Overtaken` may come out of sequence | That notice is new, and looks back by design. It must follow a new subscription, lie below what is settled, and on a stream of one topic name nothing that was delivered. Every other event is held to the old rule | |
 | `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
 | The scenarios' story (`harness/story.rs`) | A notice of a publisher that is gone may be of a life that has had no `NewEpoch`. No life may be announced after its `Closed` | Such a life must be named, and to announce it would seem to replace the living one. Messages and `Expired` still need the announcement | |
@@ -46,3 +60,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `outside/`: `screen-stale` | A screen need not be `Synced` at a look that begins after its publisher has ended | It was excused only from one look later, which a close that took 500 ms to tell had hidden | |
 | `outside/`: `end-untold`, and `selftest-ends` | For a desk that was paused when its publisher died, the window counts from the end of the pause. The selftest runs for 2 s more | The new rule was wrong: such a desk hears the last heartbeats only then. The selftest ended before the rule could apply | |
 | `chaos.rs` | A dead life must be whole or have an open notice, announced or not, and `>` must end current | Stricter: `Silent` used to be enough | |
+| The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and on a stream of one topic begin and end with messages that were never told | The cause is new | |
+| `tells_what_the_model_tells_and_asks_for_what_it_lacks` | When the hold is dropped, the model keeps every piece of a next message that is begun, not only its first run | Those pieces are no longer in the hold. It still demands exactly the same holes of the stream as of the model | |

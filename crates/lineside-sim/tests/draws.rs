@@ -8,17 +8,22 @@ use lineside_sim::swarm::{scenario, trial};
 use lineside_sim::{Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
 
+fn draws(text: &str, seeds: RangeInclusive<u64>, held_kib: Option<usize>) -> impl Iterator<Item = (u64, Report)> {
+    let options = Options { held_bytes: held_kib.map(|kib| kib << 10), ..Options::default() };
+    seeds.map(move |seed| {
+        let plan = Arc::new(Plan::new(&Workload { seed, ..Workload::parse(text).unwrap() }, Scale::default()));
+        (seed, simulate(&plan, &options, |_| {}).unwrap().report(&plan))
+    })
+}
+
 #[track_caller]
 fn assert_of_draws(text: &str, seeds: RangeInclusive<u64>, held_kib: Option<usize>, holds: fn(&Report) -> bool) {
-    let options = Options { held_bytes: held_kib.map(|kib| kib << 10), ..Options::default() };
-    let failure = |seed| {
-        let plan = Arc::new(Plan::new(&Workload { seed, ..Workload::parse(text).unwrap() }, Scale::default()));
-        let report = simulate(&plan, &options, |_| {}).unwrap().report(&plan);
+    let failure = |(seed, report): (u64, Report)| {
         let Report { violations, owed_lost, freeze_ms, .. } = report;
         (!report.passed() || !holds(&report))
             .then(|| format!("--seed {seed}: {violations} violations, {owed_lost} lost, freeze {freeze_ms:.0?} ms"))
     };
-    let failures: Vec<_> = seeds.filter_map(failure).collect();
+    let failures: Vec<_> = draws(text, seeds, held_kib).filter_map(failure).collect();
     assert!(failures.is_empty(), "\n{}", failures.join("\n"));
 }
 
@@ -50,6 +55,20 @@ fn stragglers_do_not_hide_a_restart_from_a_desk_with_peers() {
     assert_of_draws(include_str!("found/stragglers_at_a_desk_with_peers.toml"), 1..=12, None, freezes_under_a_second);
 }
 
+#[test]
+fn the_smallest_hold_loses_no_large_message() {
+    assert_of_draws(include_str!("found/large_messages_from_afar.toml"), 1..=40, Some(64), loses_nothing);
+    for (seed, report) in draws(include_str!("found/large_messages_and_a_short_window.toml"), 1..=40, Some(64)) {
+        assert!(report.kept_promises() && loses_nothing(&report), "--seed {seed}: {} lost", report.owed_lost);
+    }
+}
+
+#[test]
+#[should_panic(expected = " 0 lost, freeze")]
+fn nor_does_it_freeze_a_screen() {
+    assert_of_draws(include_str!("found/large_messages_and_a_short_window.toml"), 1..=40, Some(64), loses_nothing);
+}
+
 #[track_caller]
 fn assert_of_seeds(seeds: &[u64]) {
     let failure = |&seed| Some(format!("swarm --promises-only --replay {seed}  # {}", trial(&scenario(seed)).err()?));
@@ -69,12 +88,17 @@ fn the_seeds_that_the_journal_lists_lose_nothing() {
         9_900_139_009,
         555_000_158_943,
         555_000_192_613,
+        6_025_838_078_495,
+        8_800_012_665,
+        9_900_083_122,
+        7_413_319_221_367,
+        24_127_031,
     ]);
 }
 
 /// A seed that has been mended belongs in the list above.
 #[test]
 #[should_panic(expected = "healthy desks lost")]
-fn nor_do_those_with_a_small_hold_or_a_lossy_path_that_becomes_longer() {
-    assert_of_seeds(&[6_025_838_078_495, 8_800_012_665, 9_900_083_122, 7_413_319_221_367, 9_800_710, 24_127_031]);
+fn nor_do_desks_that_are_killed_with_delayed_messages_on_their_way() {
+    assert_of_seeds(&[9_800_710]);
 }

@@ -115,10 +115,11 @@ impl<'a> Reader<'a, '_> {
             Fact::Loss { stream: Loss::UNNAMED, first: 1, last: None, is_expired: false, .. } => {
                 self.read_unnamed(epoch, line.at, event)
             }
-            // It names what the stream has passed, and its ends at least were never told.
+            // It names what the stream has passed, and on a stream of one topic its ends were never told.
             Fact::Overtaken { stream, first, last, .. } => {
+                let is_shared = epoch.streams.get(stream).is_some_and(|it| it.topics.len() > 1);
                 let is_exact = story.streams.get(stream).is_some_and(|it| {
-                    let is_untold = |seq: u64| it.fates.get(seq as usize - 1).is_none_or(Option::is_none);
+                    let is_untold = |seq: u64| is_shared || it.fates.get(seq as usize - 1).is_none_or(Option::is_none);
                     0 < first
                         && first <= last
                         && (last < it.reached || it.is_left_open)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lineside_proto::Purpose;
+use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Fate, NOW, ms};
@@ -369,4 +370,44 @@ fn one_topics_rewind_brings_no_history_of_another() {
     bus.subscribe(desk, "route.clear", ms(5000));
     bus.run(ms(1000));
     assert_eq!(bus.account(desk, feed, "route"), [Got(feed, 3..=3)]);
+}
+
+#[test]
+fn what_waited_in_the_socket_from_before_a_subscription_is_not_delivered_when_that_has_left_the_window() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("nothing");
+    let tape = bus.net.record(move |datagram| datagram.from == feed && datagram.purpose == Purpose::Data);
+    bus.run(ms(500));
+    bus.publish(feed, "a", 2);
+    bus.run(ms(1000));
+    bus.pause(desk);
+    bus.subscribe(desk, "a", NOW);
+    tape.take().into_iter().for_each(|datagram| bus.net.inject(ms(0), Datagram { to: desk, ..datagram }));
+    bus.run(ms(100));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(12_000));
+    bus.resume(desk);
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Expired(feed, 3..=3)]);
+}
+
+#[test]
+fn messages_that_arrived_are_delivered_though_no_heartbeat_has_listed_their_stream() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "a", &["a"]);
+    let _puts_a_on_the_wire = bus.start_subscriber("a");
+    bus.run(ms(510));
+    bus.net.lose(|it| matches!(it.body(), Body::Located(_)));
+    let desk = bus.start_subscriber("a");
+    let tape = bus.net.record(move |datagram| datagram.from == feed && datagram.purpose == Purpose::Data);
+    bus.run(ms(70));
+    bus.publish(feed, "a", 2);
+    bus.run(ms(5));
+    bus.crash(feed);
+    tape.take().into_iter().for_each(|datagram| bus.net.inject(ms(0), Datagram { to: desk, ..datagram }));
+    bus.net.heal();
+    bus.start_publisher("feed");
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), GoneFrom(feed, 3)]);
 }

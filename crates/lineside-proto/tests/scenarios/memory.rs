@@ -137,3 +137,27 @@ fn events_that_are_never_all_taken_use_bounded_memory() {
     bus.run(ms(100));
     assert!(!bus.account(desk, feed, "a").is_empty());
 }
+
+#[test]
+fn room_that_one_publishers_pieces_have_borrowed_is_given_back_for_anothers_message() {
+    let mut bus = Bus::new();
+    bus.settings.held_bytes = 64 << 10;
+    let (deaf, sound) = (bus.start_publisher("deaf"), bus.start_publisher("sound"));
+    let desk = bus.start_subscriber("a");
+    [deaf, sound].into_iter().for_each(|feed| bus.declare(feed, "a", &["a"]));
+    bus.run(ms(250));
+    bus.net.cut(deaf);
+    bus.publish(deaf, "a", 1);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.net.lose(move |it| it.to == deaf);
+    bus.try_publish(deaf, "a", 900_000).unwrap();
+    bus.run(ms(200));
+    assert!(bus.subscriber(desk).0.counters().held_bytes > 800_000);
+    bus.try_publish(sound, "a", MAX_MESSAGE_BYTES).unwrap();
+    for _ in 0..100 {
+        bus.run(ms(10));
+        assert!(bus.subscriber(desk).0.counters().held_bytes as usize <= (96 << 10) + MAX_MESSAGE_BYTES);
+    }
+    bus.assert_got_all(desk, sound, "a");
+}

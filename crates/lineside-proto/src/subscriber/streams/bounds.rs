@@ -23,11 +23,6 @@ pub struct Clocks<'a> {
 }
 
 impl Clocks<'_> {
-    /// The first stamp that a subscription is owed.
-    pub fn start_of(self, join: JoinPoint) -> Stamp {
-        Stamp::at(self.contact.uptime_at(join.since).saturating_sub(join.rewind))
-    }
-
     /// The first stamp that is not for a subscription that ended then.
     pub fn end_at(self, at: Instant) -> Stamp {
         Stamp::at(self.contact.uptime_at(at)).max(self.owed_before(at))
@@ -80,7 +75,7 @@ impl Bounds {
         self.stamps
             .get_or_insert_default()
             .starts
-            .extend(topics.map(|(topic, join)| (topic, (join, clocks.start_of(join)))));
+            .extend(topics.map(|(topic, join)| (topic, (join, join.start(clocks.contact)))));
     }
 
     /// A topic that is wanted already is wanted from there on too. If it was dropped it runs on without a break, since
@@ -92,7 +87,7 @@ impl Bounds {
         let Some(stamps) = &mut self.stamps else { return };
         stamps.ends.remove(&topic);
         if let Some((earlier, start)) = stamps.starts.get_mut(&topic) {
-            (*earlier, *start) = (earlier.earliest(join), clocks.start_of(join).min(*start));
+            (*earlier, *start) = (earlier.earliest(join), join.start(clocks.contact).min(*start));
         }
     }
 
@@ -126,7 +121,7 @@ impl Bounds {
     pub fn review(&mut self, settled: Duration, window: Duration, clocks: Clocks<'_>) {
         let Some(stamps) = &mut self.stamps else { return };
         stamps.starts.retain(|_, (join, start)| {
-            *start = clocks.start_of(*join).min(*start);
+            *start = join.start(clocks.contact).min(*start);
             settled <= start.uptime() + window
         });
         let ahead = stamps.ends.values_mut().filter(|(_, end)| end.uptime() > settled);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::assembly::Assembly;
 use crate::wire::{List, Record, Stamp, Writer};
 use crate::{MAX_MESSAGE_BYTES, Position, Spill, SpilledRun};
 
@@ -75,6 +76,8 @@ pub struct Hold {
     limit_bytes: usize,
     held_bytes: usize,
     assembling_bytes: usize,
+    /// A large message could not be begun, and what was borrowed then has not been given back.
+    needs_room: bool,
     spare: Vec<Box<[u8]>>,
     /// Takes the runs that begin while so many bytes are held.
     pub spill: Option<(usize, Arc<dyn Spill>)>,
@@ -82,7 +85,7 @@ pub struct Hold {
 
 impl Hold {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, spare: Vec::new(), spill: None }
+        Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, needs_room: false, spare: Vec::new(), spill: None }
     }
 
     pub fn bytes(&self) -> usize {
@@ -93,8 +96,16 @@ impl Hold {
         self.limit_bytes
     }
 
-    pub fn free_bytes(&self) -> usize {
-        self.limit_bytes.saturating_sub(self.held_bytes)
+    /// A large message comes all at once, so a hold that is smaller would drop most of any that came behind a hole. Its
+    /// pieces may therefore borrow the room for assembling, until that is needed.
+    pub fn free_bytes_for(&self, record: &Record<'_>) -> usize {
+        let loan = if record.pieces > 1 && !self.needs_room { self.assembly_room_bytes() } else { 0 };
+        (self.limit_bytes + loan).min(self.limit_bytes.max(MAX_MESSAGE_BYTES)).saturating_sub(self.held_bytes)
+    }
+
+    /// Whether a large message waits for room that has been borrowed.
+    pub fn is_loan_due(&self) -> bool {
+        self.needs_room && self.borrowed_bytes() > 0
     }
 
     /// Copies a record into a new run, which may continue a full one of so many bytes. Its reorder buffer has found the room.
@@ -127,11 +138,14 @@ impl Hold {
     /// Lets a few spare buffers go, so that those of a backlog are not kept for good.
     pub fn review(&mut self) {
         self.spare.truncate(self.spare.len() - self.spare.len() / 64);
+        self.needs_room = self.is_loan_due();
     }
 
-    /// Large messages share half as much again as the limit, and the room of the largest that there can be.
-    pub fn can_assemble(&self, bytes: u32) -> bool {
-        self.assembling_bytes + bytes as usize <= self.limit_bytes / 2 + MAX_MESSAGE_BYTES
+    /// If only a loan is in the way, that is called in.
+    pub fn make_room(&mut self, bytes: u32) -> bool {
+        let spare_bytes = self.assembly_room_bytes().checked_sub(bytes as usize);
+        self.needs_room |= spare_bytes.is_some_and(|spare| spare < self.borrowed_bytes());
+        spare_bytes.is_some_and(|spare| spare >= self.borrowed_bytes())
     }
 
     /// Whether some large message may have to wait for room.
@@ -140,18 +154,23 @@ impl Hold {
     }
 
     /// Reserves room for the whole of a large message, so that one that is begun can always be finished.
-    /// The error is how many bytes it needs.
-    pub fn begin_assembly(&mut self, first_piece: &Record<'_>) -> Result<Vec<u8>, u32> {
-        let bytes = (usize::from(first_piece.pieces) * first_piece.bytes.len()).min(MAX_MESSAGE_BYTES) as u32;
-        if !self.can_assemble(bytes) {
-            return Err(bytes);
-        }
-        let message = Vec::with_capacity(bytes as usize);
-        self.assembling_bytes += message.capacity();
-        Ok(message)
+    pub fn begin_assembly(&mut self, piece: &Record<'_>, bytes: u32) -> Option<Box<Assembly>> {
+        self.make_room(bytes).then(|| {
+            self.assembling_bytes += bytes as usize;
+            Box::new(Assembly::new(piece, bytes as usize))
+        })
     }
 
-    pub fn end_assembly(&mut self, message: Vec<u8>) {
-        self.assembling_bytes -= message.capacity();
+    pub fn end_assembly(&mut self, assembly: &Assembly) {
+        self.assembling_bytes -= assembly.room_bytes();
+    }
+
+    /// Large messages share half as much again as the limit, and the room of the largest that there can be.
+    fn assembly_room_bytes(&self) -> usize {
+        (self.limit_bytes / 2 + MAX_MESSAGE_BYTES).saturating_sub(self.assembling_bytes)
+    }
+
+    fn borrowed_bytes(&self) -> usize {
+        self.held_bytes.min(MAX_MESSAGE_BYTES).saturating_sub(self.limit_bytes)
     }
 }

@@ -4,6 +4,7 @@
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
 
+mod assembly;
 mod bounds;
 mod epoch_notices;
 mod forgotten;

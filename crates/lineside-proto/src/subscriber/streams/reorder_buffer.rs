@@ -56,10 +56,19 @@ impl ReorderBuffer {
         self.runs.iter().take_while(|run| run.first_stamp < stamp).last().map(|run| run.span.start.seq + 1)
     }
 
+    /// The last message of which a record is here that was published before this stamp.
+    pub fn last_before(&self, stamp: Stamp) -> Option<u64> {
+        let mut last = None;
+        for run in &self.runs {
+            run.for_each(|record| last = if record.stamp < stamp { Some(record.position.seq) } else { last });
+        }
+        last
+    }
+
     /// Keeps a record that is not here yet, in place of farther ones if need be. Returns how many records were dropped.
     pub fn put(&mut self, record: &Record<'_>, hold: &mut Hold) -> u64 {
         let mut dropped = 0;
-        while self.bytes >= hold.free_bytes().saturating_mul(GREED) {
+        while self.bytes >= hold.free_bytes_for(record).saturating_mul(GREED) {
             let Some(farthest) = self.runs.pop_back_if(|last| last.span.start > record.position) else {
                 return dropped + 1;
             };
@@ -86,9 +95,9 @@ impl ReorderBuffer {
         dropped
     }
 
-    /// The first run, unless it begins after `next`. It must be released to the hold.
-    pub fn take_due(&mut self, next: Position) -> Option<Run> {
-        self.runs.pop_front_if(|first| first.span.start <= next).inspect(|run| _ = self.strike_off(run))
+    /// The first run, unless it begins after `until`. It must be released to the hold.
+    pub fn take_due(&mut self, until: Position) -> Option<Run> {
+        self.runs.pop_front_if(|first| first.span.start <= until).inspect(|run| _ = self.strike_off(run))
     }
 
     /// Drops the records before a message.

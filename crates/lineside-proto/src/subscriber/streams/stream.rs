@@ -9,6 +9,7 @@ mod model;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::assembly::Assembly;
 use super::bounds::Bounds;
 use super::reorder_buffer::ReorderBuffer;
 use super::sink::Outlet;
@@ -58,13 +59,11 @@ pub struct Stream {
     oldest: u64,
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
-    /// Messages from here on were published after we met the epoch, so no old recording has them.
-    fresh_from: Option<u64>,
     /// Where its open notice began, unless a heartbeat has listed it since.
     left_open_at: Option<u64>,
     id: StreamId,
-    /// The pieces before `next`, when that is inside a large message.
-    assembly: Option<Vec<u8>>,
+    /// The message at `next`, if that is large and has begun to come.
+    assembly: Option<Box<Assembly>>,
     /// The message at `next` is large, and waits for so many bytes. Asking meanwhile would crowd out those that have room.
     parked_for: Option<u32>,
     /// Records before this have been dropped for want of room. No lane will bring them again.
@@ -90,7 +89,6 @@ impl Stream {
             next: start,
             known: start,
             owed_from: 1,
-            fresh_from: born_after.map(|_| 1),
             left_open_at: None,
             held: ReorderBuffer::default(),
             assembly: None,
@@ -166,13 +164,14 @@ impl Stream {
 
     /// About how much of the large message that it is stuck in has yet to be put together.
     pub fn unassembled_bytes(&self) -> usize {
-        self.assembly.as_ref().filter(|_| self.has_hole()).map_or(0, |so_far| so_far.capacity() - so_far.len())
+        self.assembly.as_ref().filter(|_| self.has_hole()).map_or(0, |it| it.lacking_bytes)
     }
 
     /// The stretches before `until` that have not arrived, in order.
     pub fn holes(&self, until: Position) -> impl Iterator<Item = Range<Position>> {
         let until = if self.is_parked() { self.next } else { until };
-        let arrived = self.held.spans().take_while(move |span| span.start < until);
+        let placed = self.assembly.iter().flat_map(|it| it.spans(self.next));
+        let arrived = placed.chain(self.held.spans()).take_while(move |span| span.start < until);
         let between = arrived
             .chain([until..until])
             .scan(self.next, |from, arrived| Some(std::mem::replace(from, arrived.end)..arrived.start));
@@ -247,6 +246,18 @@ impl Stream {
         self.owed_from = self.owed_from.max(newest + 1);
     }
 
+    /// The message after the last that it holds from before this stamp, or 0. A start that errs early need go no further back.
+    pub fn first_since(&self, start: Stamp) -> u64 {
+        self.held.last_before(start).map_or(0, |seq| seq + 1)
+    }
+
+    /// For a stream that must start without the publisher's word. What it holds may have waited in a socket for any
+    /// time, or be a recording, but its stamps are true.
+    pub fn drop_before(&mut self, start: Stamp, hold: &mut Hold) {
+        self.owed_from = self.owed_from.max(self.first_since(start));
+        self.held.drop_before(self.owed_from, hold);
+    }
+
     /// A wanted topic has been added. However old its subscription, it has no message among those passed over.
     pub fn skip_passed_over(&mut self) {
         if self.interest == Interest::None {
@@ -270,9 +281,8 @@ impl Stream {
         }
     }
 
-    /// Takes in a heartbeat, which is no older than the epoch's answer to our nonce.
+    /// Takes in a heartbeat.
     pub fn learn_of(&mut self, newest: u64) {
-        self.fresh_from.get_or_insert(newest + 1);
         self.left_open_at = None;
         self.known = self.known.max(Position::start_of(newest + 1));
     }
@@ -294,16 +304,14 @@ impl Stream {
         }
         let is_news = record.position >= self.known;
         self.known = self.known.max(record.end());
-        if record.position == self.next && self.interest == Interest::Following && self.next.seq < self.stop {
-            self.deliver(record, outlet);
+        if self.interest == Interest::Following && self.next.seq < self.stop && self.deliver(record, outlet) {
             if !self.held.is_empty() {
                 self.deliver_held(outlet);
             }
         } else if record.position < self.next || (!is_news && self.held.contains(record.position)) {
             outlet.counters.records_duplicate += 1;
-        } else if let dropped @ 1.. = self.held.put(record, outlet.hold) {
-            outlet.counters.records_unheld += dropped;
-            self.dropped_until = self.known;
+        } else {
+            self.hold(record, outlet);
         }
     }
 
@@ -321,7 +329,6 @@ impl Stream {
 
     /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
     pub fn expire(&mut self, heard_at: Instant, outlet: &mut Outlet<'_>) {
-        self.forget_what_may_be_recorded(outlet.hold);
         // A subscription made since it was last heard is owed none of that.
         let predates_silence = matches!(self.interest, Interest::Locating(join) if join.since <= heard_at);
         if !self.held.is_empty() || (predates_silence && self.known.seq > self.owed_from) {
@@ -342,7 +349,6 @@ impl Stream {
     /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
     pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
         let interest = self.interest;
-        self.forget_what_may_be_recorded(outlet.hold);
         self.start_at(self.owed_from, outlet);
         if self.interest == Interest::Following {
             self.settle_before(self.known.seq, Cause::PublisherGone, outlet);
@@ -384,15 +390,15 @@ impl Stream {
     }
 
     /// Says whether it was parked, and now has room.
-    pub fn resume(&mut self, hold: &Hold) -> bool {
-        self.parked_for.take_if(|bytes| hold.can_assemble(*bytes)).is_some()
+    pub fn resume(&mut self, hold: &mut Hold) -> bool {
+        self.parked_for.take_if(|bytes| hold.make_room(*bytes)).is_some()
     }
 
     /// Gives back the room of a partly assembled message, which becomes a hole again.
     pub fn abandon_assembly(&mut self, hold: &mut Hold) {
         (self.next.piece, self.parked_for) = (0, None);
-        if let Some(message) = self.assembly.take() {
-            hold.end_assembly(message);
+        if let Some(assembly) = self.assembly.take() {
+            hold.end_assembly(&assembly);
         }
     }
 
@@ -426,67 +432,70 @@ impl Stream {
         }
     }
 
-    /// For a stream that must start without the publisher's word. It errs early, since a notice too wide is better than
-    /// a silent gap. But what it delivers must be live, and only the publisher could have vouched for older records.
-    fn forget_what_may_be_recorded(&mut self, hold: &mut Hold) {
-        let Interest::Locating(_) = self.interest else { return };
-        let Some(fresh_from) = self.fresh_from else {
-            self.known = self.next;
-            return self.drop_held(hold);
-        };
-        self.held.drop_before(fresh_from.max(self.owed_from), hold);
+    fn hold(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
+        if let dropped @ 1.. = self.held.put(record, outlet.hold) {
+            outlet.counters.records_unheld += dropped;
+            self.dropped_until = self.known;
+        }
     }
 
     fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
         while self.next.seq < self.stop
-            && let Some(run) = self.held.take_due(self.next)
+            && let until = if self.assembly.is_some() { Position { piece: u16::MAX, ..self.next } } else { self.next }
+            && let Some(run) = self.held.take_due(until)
         {
             run.for_each(|record| {
-                if record.position == self.next && self.next.seq < self.stop {
-                    self.deliver(&record, outlet);
+                if record.position.seq < self.stop && !self.deliver(&record, outlet) && record.position > self.next {
+                    self.hold(&record, outlet);
                 }
             });
             outlet.hold.release(run);
         }
     }
 
+    /// Says whether that is the end of the record, as it is of any of the next message that need not be held.
     #[inline]
-    fn deliver(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
-        self.progress.note_delivery(record.stamp);
-        if record.pieces == 1 {
-            let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(record, record.bytes);
-            self.note_passed(record.position.seq, is_told);
-            self.next = record.end();
-        } else {
-            self.assemble(record, outlet);
+    fn deliver(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) -> bool {
+        if record.position.seq != self.next.seq || record.position < self.next {
+            return false;
         }
+        self.progress.note_delivery(record.stamp);
+        if record.pieces > 1 || self.assembly.is_some() {
+            return self.assemble(record, outlet);
+        }
+        let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(record, record.bytes);
+        self.note_passed(record.position.seq, is_told);
+        (self.next, self.parked_for) = (record.end(), None);
+        true
     }
 
-    fn assemble(&mut self, piece: &Record<'_>, outlet: &mut Outlet<'_>) {
-        if piece.position.piece == 0 {
-            (self.assembly, self.parked_for) = match outlet.hold.begin_assembly(piece) {
-                Ok(message) => (Some(message), None),
-                Err(bytes) => (None, Some(bytes)),
-            };
-            if self.is_parked() {
-                outlet.counters.records_unheld += 1;
-                return;
-            }
+    fn assemble(&mut self, piece: &Record<'_>, outlet: &mut Outlet<'_>) -> bool {
+        if self.assembly.is_none()
+            && let Some(bytes) = Assembly::room_for(piece)
+        {
+            self.assembly = outlet.hold.begin_assembly(piece, bytes as u32);
+            self.parked_for = self.assembly.is_none().then_some(bytes as u32);
         }
-        // With pieces that do not add up, the message stays a hole and is fetched again.
-        let Some(message) =
-            self.assembly.as_mut().filter(|so_far| so_far.len() + piece.bytes.len() <= so_far.capacity())
-        else {
-            outlet.counters.records_unheld += 1;
-            return self.abandon_assembly(outlet.hold);
+        let Some(assembly) = &mut self.assembly else {
+            // The first piece is never held, so that there is something to ask for when there is room.
+            outlet.counters.records_unheld += u64::from(piece.position == self.next);
+            return piece.position == self.next;
         };
-        message.extend_from_slice(piece.bytes);
-        self.next = piece.end();
-        if self.next.piece == 0 {
-            let is_told = self.bounds.admit(piece.topic, piece.stamp) && outlet.message(piece, message);
+        if assembly.has(piece.position.piece) {
+            outlet.counters.records_duplicate += 1;
+        } else if !assembly.place(piece) {
+            // With pieces that do not add up, the message stays a hole and is fetched again.
+            outlet.counters.records_unheld += 1;
+            self.abandon_assembly(outlet.hold);
+        } else if let Some(lacking) = assembly.first_lacking(self.next.piece) {
+            self.next.piece = lacking;
+        } else {
+            let is_told = self.bounds.admit(piece.topic, piece.stamp) && outlet.message(piece, assembly.message());
             self.note_passed(piece.position.seq, is_told);
             self.abandon_assembly(outlet.hold);
+            self.next.seq += 1;
         }
+        true
     }
 
     #[inline]

@@ -52,6 +52,8 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
 struct Model {
     arrived: BTreeSet<Position>,
     next: Option<u64>,
+    /// The last message of which a piece, and not the last, came in its turn.
+    begun: u64,
     newest_whole: u64,
     outcomes: Vec<Outcome>,
 }
@@ -60,8 +62,11 @@ impl Model {
     fn take(&mut self, step: &Step) {
         match *step {
             Step::Arrives(at) => {
-                self.arrived.insert(at);
                 let is_last_piece = pieces(at.seq).next_back() == Some(at);
+                self.arrived.insert(at);
+                if !is_last_piece && self.next == Some(at.seq) {
+                    self.begun = at.seq;
+                }
                 self.newest_whole = self.newest_whole.max(at.seq - u64::from(!is_last_piece));
             }
             Step::Located(seq) => self.next = self.next.or(Some(seq)),
@@ -69,10 +74,11 @@ impl Model {
                 self.newest_whole = self.newest_whole.max(seq - 1);
                 self.advance(seq);
             }
-            // The pieces that begin the next message are being assembled, not held.
+            // Once the next message is begun, its pieces are being assembled, not held.
             Step::HoldIsDropped => {
-                self.arrived =
-                    self.next.into_iter().flat_map(pieces).take_while(|at| self.arrived.contains(at)).collect();
+                let next =
+                    self.next.filter(|&seq| self.begun == seq || self.arrived.contains(&Position::start_of(seq)));
+                self.arrived.retain(|at| Some(at.seq) == next);
             }
         }
         self.advance(0);

@@ -1,0 +1,12 @@
+# With the smallest hold, large messages can freeze a screen
+
+Status: open
+
+**How it shows.** With `held_bytes` at 64 KiB, 15 MB a second of messages of up to 300 KB, and 5% loss, a screen freezes for 350 to 440 ms in 4 simulated draws of 140. It is told `Behind`, and loses nothing.
+With the default hold the worst of the 140 is 195 ms.
+
+**Cause.** All the memory that the setting allows is some seven such messages. A few losses together overflow it, and the desk leaves the lanes and fetches whole messages.
+
+**Tried.** Counting borrowed room in the credit and in the debt that a desk can afford, and letting a stream repay its own loan at once. Together they left 2 draws, but made the worst 494 ms.
+
+**Test.** `nor_does_it_freeze_a_screen`, which is expected to fail.
