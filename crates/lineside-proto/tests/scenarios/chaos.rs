@@ -1,5 +1,6 @@
 //! Random mixtures of every fault with every feature, each followed by calm in which the story must come out whole.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -7,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Fate, Node, ms};
+use crate::harness::{Bus, Fate, Node, model, ms};
 
 const STREAMS: [(&str, &[&str]); 3] = [("a", &["a"]), ("b", &["b"]), ("route", &["route.set", "route.clear"])];
 const TOPICS: [&str; 4] = ["a", "b", "route.set", "route.clear"];
@@ -105,4 +106,22 @@ fn the_same_holds_for_routed_publishers() {
         println!("seed {seed}");
         trial(seed, 3);
     }
+}
+
+/// `MODEL_SEEDS=0..5000 cargo test -p lineside-proto --test scenarios whatever_is_owed -- --nocapture` runs other
+/// worlds. With one seed, `MODEL_TRACE=1` prints all that happens in it. A rule that begins with `note` is only counted.
+#[test]
+fn whatever_is_owed_is_delivered_or_named_in_good_time() {
+    let seeds = std::env::var("MODEL_SEEDS").unwrap_or("0..200".to_owned());
+    let (from, until) = seeds.split_once("..").expect("a range of seeds");
+    let mut tally: BTreeMap<&str, Vec<(u64, String)>> = BTreeMap::new();
+    for seed in from.parse().unwrap()..until.parse().unwrap() {
+        let breaches = std::panic::catch_unwind(|| model::trial(seed)).unwrap_or([("panic", String::new())].into());
+        breaches.into_iter().for_each(|(rule, case)| tally.entry(rule).or_default().push((seed, case)));
+    }
+    for (rule, cases) in &tally {
+        println!("{rule}: {} worlds", cases.len());
+        cases.iter().take(4).for_each(|(seed, case)| println!("    seed {seed} {case}"));
+    }
+    assert!(tally.keys().all(|rule| rule.starts_with("note: ")));
 }

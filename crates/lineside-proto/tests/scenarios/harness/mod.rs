@@ -2,6 +2,7 @@
 //!
 //! Whatever a test asserts, every run also checks that no process spins, and what `story` says of every event.
 
+pub mod model;
 mod network;
 mod process;
 mod screen;

@@ -75,7 +75,7 @@ impl Ledger {
 }
 
 /// Differs between lives, topics, messages and the pieces of one message.
-fn payload(node: Node, topic: &str, seq: u64, bytes: usize) -> Vec<u8> {
+pub fn payload(node: Node, topic: &str, seq: u64, bytes: usize) -> Vec<u8> {
     let key = topic.bytes().fold(seq << 16 | node.0 as u64, |key, byte| key.wrapping_mul(257) ^ u64::from(byte));
     (0..bytes as u64).map(|at| ((key ^ at << 24).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect()
 }

@@ -1,0 +1,311 @@
+//! Holds each event, each screen and the end of a world against what was published and when.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lineside_proto::{Cause, Event, Loss, topic};
+
+use super::world::{Life, Sent, Subscription, World};
+use super::{NEVER, TOPICS, WINDOW};
+use crate::harness::ms;
+use crate::harness::story::payload;
+
+#[derive(Default)]
+struct Account {
+    /// The messages that were delivered or named.
+    told: BTreeSet<u64>,
+    last: u64,
+    open_from: Option<u64>,
+    /// No message before this can still be waited for.
+    checked: usize,
+}
+
+#[derive(Default)]
+pub struct Acquaintance {
+    is_announced: bool,
+    is_closed: bool,
+    is_silent: bool,
+    is_twin: bool,
+    is_left_open: bool,
+    is_left_unnamed: bool,
+    has_successor: bool,
+    streams: BTreeMap<String, Account>,
+}
+
+impl Subscription {
+    fn is_owed(&self, sent: &Sent) -> bool {
+        topic::matches(self.pattern, sent.topic) && self.since <= sent.at && sent.at + ms(250) <= self.until
+    }
+
+    /// A rewind is owed what stayed in the window for 250 ms after the call, if its publisher was still open then.
+    fn is_owed_or_rewound(&self, life: &Life, sent: &Sent) -> bool {
+        let reach = self.rewind.min(WINDOW - ms(255));
+        let is_rewound = self.since <= sent.at + reach && self.since < life.died.min(life.closed);
+        topic::matches(self.pattern, sent.topic)
+            && sent.at + ms(250) <= self.until
+            && (self.since <= sent.at || is_rewound)
+    }
+}
+
+impl Acquaintance {
+    fn has_told(&self, stream: &str, seq: u64) -> bool {
+        self.streams.get(stream).is_some_and(|it| it.told.contains(&seq) || it.open_from.is_some_and(|at| at <= seq))
+    }
+}
+
+impl World {
+    pub fn take(&mut self, index: usize, event: Event<'_>) {
+        let source = match event {
+            Event::Message(it) => it.source,
+            Event::Loss(it) => it.source,
+            Event::NewEpoch(it) | Event::Silent(it) | Event::Back(it) | Event::Closed(it) => it,
+            Event::NameConflict(it) => it,
+            other => {
+                self.trace(format_args!("  desk {index}: {other:?}"));
+                match other {
+                    Event::Behind(it) => _ = self.desk_mut(index).behind.insert(it.topic.to_owned()),
+                    Event::Current(it) => _ = self.desk_mut(index).behind.remove(it.topic),
+                    _ => {}
+                }
+                return;
+            }
+        };
+        let (from, now) = (self.epochs[&source.epoch], self.now);
+        let what = match event {
+            Event::Message(it) => format!("{} {}", it.topic, it.seq),
+            Event::Loss(it) => format!("Loss {} {}..{:?} {:?}", it.stream, it.first, it.last.map(|it| it.0), it.cause),
+            other => format!("{other:?}").split('(').next().unwrap().to_owned(),
+        };
+        let case = format!("desk {index} from {from}: {what}");
+        self.trace(format_args!("  {case}"));
+        let mut found = Vec::new();
+        let (life, desk) = (self.life(from), self.desk(index));
+        let known = desk.lives.get(&from);
+        let is_announced = known.is_some_and(|it| it.is_announced);
+        let is_misplaced = !matches!(event, Event::Loss(_)) && is_announced == matches!(event, Event::NewEpoch(_));
+        if is_misplaced || known.is_some_and(|it| it.is_closed) {
+            return self.breach("outside its epoch", case);
+        }
+        let range = match event {
+            Event::Message(it) => Some((it.stream, it.seq.0, it.seq.0)),
+            Event::Loss(it) => it.last.map(|last| (it.stream, it.first.0, last.0)),
+            _ => None,
+        };
+        if let Some((stream, first, last)) = range {
+            let Some(sent) = life.streams.get(stream).and_then(|it| it.get(last as usize - 1)) else {
+                return self.breach("never published", case);
+            };
+            let account = known.and_then(|it| it.streams.get(stream));
+            if matches!(event, Event::Loss(it) if it.cause == Cause::Overtaken) {
+                let is_passed = account.is_some_and(|it| it.last > last || it.open_from.is_some());
+                let is_new = account.is_some_and(|it| !it.told.contains(&first) && !it.told.contains(&last));
+                // On a stream of several topics it may span what was delivered of the others.
+                let is_shared = TOPICS.iter().any(|&(topic, of)| of == stream && topic != stream);
+                if !is_passed || !(is_new || is_shared) || desk.subscriptions.iter().all(|it| it.rewind.is_zero()) {
+                    found.push("false Overtaken");
+                }
+            } else if first > last || account.is_some_and(|it| it.last >= first) {
+                found.push("out of order");
+            }
+            if matches!(event, Event::Message(_)) && known.is_some_and(|it| it.has_successor && !it.is_twin) {
+                found.push("epochs mixed");
+            }
+            match event {
+                Event::Message(it) => {
+                    if it.topic != sent.topic
+                        || it.payload != payload(self.processes[from].node, sent.topic, last, sent.bytes)
+                    {
+                        found.push("wrong bytes");
+                    }
+                    if it.age + (now - sent.at) / 2000 < now - sent.at {
+                        found.push("age too young");
+                    }
+                    let is_near = |it: &Subscription| topic::matches(it.pattern, sent.topic) && sent.at <= it.until;
+                    if !desk.subscriptions.iter().any(is_near) {
+                        found.push("message newer than its drop");
+                    }
+                    let reaches = |it: &Subscription| is_near(it) && it.since <= sent.at + it.rewind + ms(100);
+                    // A topic that is taken up again while it is still owed something runs on without a break.
+                    let is_before = |it: &Subscription| topic::matches(it.pattern, sent.topic) && it.until < sent.at;
+                    let is_between = desk.subscriptions.iter().any(is_before);
+                    if !desk.subscriptions.iter().any(reaches) && !is_between {
+                        found.push("message that nobody asked for");
+                    }
+                }
+                Event::Loss(it) if it.cause == Cause::Overtaken => {}
+                Event::Loss(it) if it.cause == Cause::Expired && now - sent.at < WINDOW - ms(1) => {
+                    found.push("early expiry")
+                }
+                _ => {
+                    let named = &life.streams[stream][first as usize - 1..last as usize];
+                    let is_owed =
+                        |sent: &&Sent| desk.subscriptions.iter().any(|it| it.until == NEVER && it.is_owed(sent));
+                    if named
+                        .iter()
+                        .rfind(is_owed)
+                        .is_some_and(|it| self.was_ever_calm([index, from], it.at, it.at + WINDOW))
+                    {
+                        // What a desk behind a tunnel fetches comes out of the budget.
+                        let is_rationed = self.tunnelled == Some(index) && self.settings.unicast_budget < 1 << 20;
+                        found.push(if is_rationed {
+                            "note: lost under a budget of 100 KB a second"
+                        } else {
+                            "lost with time to fetch it"
+                        });
+                    }
+                }
+            }
+        }
+        let well_since =
+            (desk.well_since.max(self.calm_since)).max(self.processes[from].resumed).max(self.processes[index].resumed);
+        let is_later = |other: &Life| other.name == life.name && other.born > life.died.min(life.closed + ms(59));
+        let is_replaced = self.epochs.values().any(|&it| is_later(self.life(it)));
+        let is_well = self.processes[from].is_running && now > well_since + ms(1000);
+        match event {
+            Event::Silent(_) if is_well => found.push("false Silent"),
+            // Once its successor has begun, the messages of one that lingers cannot be delivered without mixing the two.
+            Event::Loss(it) if it.cause == Cause::PublisherGone && is_well && !is_replaced => {
+                found.push("false PublisherGone")
+            }
+            Event::Closed(_) if life.closed == NEVER => found.push("false Closed"),
+            Event::NameConflict(_) => {
+                let overlaps = |other: &Life| other.born < life.died && life.born < other.died;
+                let others = self.epochs.values().filter(|&&it| it != from).map(|&it| self.life(it));
+                if !others.filter(|it| it.name == life.name).any(overlaps) {
+                    found.push("false NameConflict");
+                }
+            }
+            Event::NewEpoch(_)
+                if desk.lives.iter().any(|(&it, known)| known.is_announced && is_later(self.life(it))) =>
+            {
+                found.push("an earlier epoch is announced after a later");
+            }
+            _ => {}
+        }
+        let is_earlier = |other: &Life| other.name == life.name && other.died <= life.born;
+        let earlier = Vec::from_iter(desk.lives.keys().copied().filter(|&it| it != from && is_earlier(self.life(it))));
+        found.into_iter().for_each(|rule| self.breach(rule, case.clone()));
+
+        let desk = self.desk_mut(index);
+        if matches!(event, Event::NewEpoch(_)) {
+            earlier.iter().for_each(|it| desk.lives.get_mut(it).unwrap().has_successor = true);
+        }
+        let known = desk.lives.entry(from).or_default();
+        if let Some((stream, first, last)) = range {
+            let account = known.streams.entry(stream.to_owned()).or_default();
+            account.told.extend(first..=last);
+            account.last = account.last.max(last);
+        }
+        match event {
+            Event::Loss(it) if it.stream == Loss::UNNAMED => known.is_left_unnamed = true,
+            Event::Loss(it) if it.last.is_none() => {
+                known.is_left_open = true;
+                let account = known.streams.entry(it.stream.to_owned()).or_default();
+                account.open_from = Some(account.open_from.unwrap_or(u64::MAX).min(it.first.0));
+            }
+            Event::Silent(_) | Event::Back(_) => known.is_silent = matches!(event, Event::Silent(_)),
+            Event::NewEpoch(_) => known.is_announced = true,
+            Event::Closed(_) => known.is_closed = true,
+            Event::NameConflict(_) => known.is_twin = true,
+            _ => {}
+        }
+    }
+
+    /// No topic may pass for current while it lacks an old message, and no gap may hold a stream for long.
+    pub fn check_screen(&mut self, index: usize) {
+        let (now, mut found, mut progress) = (self.now, Vec::new(), Vec::new());
+        let desk = self.desk(index);
+        let well_since = desk.well_since.max(self.processes[index].resumed);
+        for (&from, known) in desk.lives.iter().filter(|(_, it)| !it.is_closed && !it.has_successor) {
+            for (&stream, sent) in &self.life(from).streams {
+                let checked = known.streams.get(stream).map_or(0, |it| it.checked);
+                let lacks = |(seq, sent): &(u64, &Sent)| {
+                    let is_owed = desk.subscriptions.iter().any(|it| it.until == NEVER && it.is_owed(sent));
+                    is_owed && !known.has_told(stream, *seq)
+                };
+                let old = (1..).zip(sent).skip(checked).take_while(|(_, it)| now - it.at > ms(260));
+                let Some((seq, first)) = old.clone().find(lacks) else {
+                    progress.push((from, stream, checked + old.count()));
+                    continue;
+                };
+                progress.push((from, stream, seq as usize - 1));
+                let case = format!("desk {index} lacks {} {seq} of {from}, {:?} old", first.topic, now - first.at);
+                // The notice for ">" covers the topics of which nothing has been told.
+                let mut earlier = (1..seq).zip(sent).filter(|(_, it)| it.topic == first.topic);
+                let is_covered = known.is_left_unnamed && !earlier.any(|(seq, _)| known.has_told(stream, seq));
+                if !is_covered && !desk.behind.contains(first.topic) && !desk.behind.contains(Loss::UNNAMED) {
+                    found.push(("no Behind", case.clone()));
+                }
+                let since = (first.at + WINDOW).max(well_since).max(self.processes[from].resumed);
+                if self.processes[from].is_running && now > since.max(self.calm_since) + ms(1000) {
+                    found.push(("stall", case));
+                }
+            }
+        }
+        found.into_iter().for_each(|(rule, case)| self.breach(rule, case));
+        for (from, stream, checked) in progress {
+            let streams = &mut self.desk_mut(index).lives.get_mut(&from).unwrap().streams;
+            streams.entry(stream.to_owned()).or_default().checked = checked;
+        }
+    }
+
+    /// After a long calm, everything that was owed has been delivered or named.
+    pub fn check_end(&mut self, index: usize) {
+        let (desk, mut found) = (self.desk(index), Vec::new());
+        let mut has_lost_life = false;
+        for &from in self.epochs.values() {
+            let (life, known) = (self.life(from), desk.lives.get(&from));
+            let is_alive = life.died == NEVER;
+            has_lost_life |= !is_alive && known.is_none_or(|it| !it.is_closed && !it.is_left_open);
+            if is_alive && known.is_some_and(|it| it.is_silent) {
+                found.push(("Silent for good", format!("desk {index}, life {from}")));
+            }
+            let has_heir =
+                self.epochs.values().any(|&it| self.life(it).name == life.name && self.life(it).died == NEVER);
+            for (&stream, sent) in &life.streams {
+                let lacks = |(seq, sent): &(u64, &Sent)| {
+                    desk.subscriptions.iter().any(|it| it.is_owed_or_rewound(life, sent))
+                        && !known.is_some_and(|it| it.has_told(stream, *seq))
+                };
+                let Some((seq, first)) = (1..).zip(sent).find(lacks) else { continue };
+                let account = known.and_then(|it| it.streams.get(stream));
+                let is_wanted =
+                    desk.subscriptions.iter().any(|it| it.until == NEVER && it.is_owed_or_rewound(life, first));
+                let is_passed = account.is_some_and(|it| it.last > seq || it.open_from.is_some());
+                let rule = match known {
+                    _ if is_passed && is_wanted => "gap in the middle of a stream",
+                    _ if is_passed => "gap in the middle of a stream, of a dropped topic",
+                    _ if is_alive && is_wanted => "gap at the end of a live stream",
+                    _ if is_alive => "gap at the end of a live stream, of a dropped topic",
+                    None if self.was_ever_calm([index, from], life.born, NEVER) => "a dead epoch is never told",
+                    // Nothing of it need have reached the desk.
+                    None => "note: a life within a fault is never told",
+                    Some(it) if it.is_left_unnamed => continue,
+                    Some(it) if it.is_closed && is_wanted => "gap before Closed",
+                    Some(it) if it.is_closed => "gap before Closed, of a dropped topic",
+                    Some(it) if it.is_left_open || it.has_successor => "an ended epoch has a stream with no notice",
+                    Some(it) if it.is_silent && has_heir && it.is_twin => "a dead twin never ends",
+                    Some(it) if it.is_silent && has_heir => "an ended epoch has a stream with no notice",
+                    Some(_) => "a dead epoch is neither ended nor silent",
+                };
+                found.push((rule, format!("desk {index} lacks {} {seq} of {from}, from {:?}", first.topic, first.at)));
+            }
+        }
+        if !desk.behind.is_empty() && !has_lost_life && desk.lives.values().all(|it| !it.is_twin) {
+            found.push(("Behind for good", format!("desk {index}: {:?}", desk.behind)));
+        }
+        if desk.subscriber.counters().held_bytes > 0 && !has_lost_life {
+            found.push(("hold never empties", format!("desk {index}")));
+        }
+        found.into_iter().for_each(|(rule, case)| self.breach(rule, case));
+    }
+
+    /// Whether nothing was wrong with a desk and a life for a good while, at some time between these two.
+    fn was_ever_calm(&self, pair: [usize; 2], at: Duration, until: Duration) -> bool {
+        let troubles = Vec::from_iter(self.troubles.iter().filter(|it| it.2.is_none_or(|it| pair.contains(&it))));
+        let starts = troubles.iter().map(|it| it.1).filter(|&end| end > at).chain([at]);
+        starts.map(|start| (start, start + ms(1200))).any(|(start, end)| {
+            end <= until.min(self.life(pair[1]).died) && troubles.iter().all(|it| it.1 <= start || it.0 >= end)
+        })
+    }
+}
