@@ -1,7 +1,10 @@
 import pickle
 import time
+from collections.abc import Callable
 from datetime import timedelta
 from typing import assert_never
+
+import pytest
 
 import lineside
 from lineside import Deaf, Event, Hearing, Message, Publisher, Subscriber
@@ -23,6 +26,37 @@ def test_ages_and_lags_grow_between_polls(subscriber: Subscriber, publisher: Pub
     while (freshness := subscriber.freshness("signal.*")) and freshness.is_behind:
         subscriber.poll(0.01)
     assert freshness and subscriber.freshness("no.such") is None
+
+
+def turn_slow(subscriber: Subscriber, publisher: Publisher, meanwhile: Callable[[], object]) -> bool:
+    """Dawdles in the middle of a batch, and says whether it had the chance."""
+    for number in range(200):
+        publisher.publish("signal.17", bytes([number]))
+    payloads, is_behind, has_dawdled = bytearray(), False, False
+    for event in subscriber:
+        if isinstance(event, lineside.Behind | lineside.Current) and event.topic == "signal.17":
+            is_behind = isinstance(event, lineside.Behind)
+        elif isinstance(event, Message):
+            assert is_behind or not has_dawdled
+            payloads += event.payload
+            if len(payloads) == 200:
+                break
+            if subscriber._received and not is_behind and not has_dawdled:
+                time.sleep(0.3)
+                meanwhile()
+                has_dawdled = True
+    assert payloads == bytes(range(200))
+    return has_dawdled
+
+
+def test_a_loop_that_turns_slow_is_told_before_its_next_message(subscriber: Subscriber, publisher: Publisher) -> None:
+    turn_slow(subscriber, publisher, lambda: subscriber.subscribe("another"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unsubscribe counts the whole batch as handed over")
+def test_so_is_one_that_has_just_unsubscribed(subscriber: Subscriber, publisher: Publisher) -> None:
+    another = subscriber.subscribe("another")
+    assert turn_slow(subscriber, publisher, lambda: subscriber.unsubscribe(another))
 
 
 def test_the_limit_is_a_setting(publisher: Publisher) -> None:

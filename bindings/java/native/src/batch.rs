@@ -45,6 +45,11 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
+    /// Java has not read all that was written, and has emptied its slots.
+    pub fn forget_names(&mut self) {
+        self.slots.clear();
+    }
+
     /// Ages are as of `now`.
     #[inline]
     pub fn write(&mut self, event: Event<'_>, now: Moment) {

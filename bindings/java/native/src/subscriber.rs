@@ -54,6 +54,19 @@ extern "system" fn poll(env: EnvUnowned, _: JClass, mut open: Handle<Open>, ns: 
     })
 }
 
+/// Says whether the next poll will have the rest of the batch again.
+#[unsafe(export_name = "Java_org_lineside_Native_endBatchAfter")]
+extern "system" fn end_batch_after(env: EnvUnowned, _: JClass, mut open: Handle<Open>, events: jint) -> jboolean {
+    let Open { subscriber, batch } = open.get();
+    guard(env, |_| {
+        let has_ended = subscriber.end_batch_after(events as usize);
+        if has_ended {
+            batch.forget_names();
+        }
+        Ok(has_ended)
+    })
+}
+
 /// Says whether the topic is known. If so, `into` gets its lag in nanoseconds, and 1 if that is too much.
 #[unsafe(export_name = "Java_org_lineside_Native_freshness")]
 extern "system" fn freshness(

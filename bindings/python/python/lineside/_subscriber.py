@@ -56,3 +56,6 @@ class Subscriber(Receiver[Event]):
         """
         found = self._native.freshness(pattern)
         return None if found is None else Freshness(*found)
+
+    def _give_back(self) -> None:
+        self._native.take_back(self._received)

@@ -15,9 +15,14 @@ final class Batch {
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
     private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14;
 
+    /** Twice what a batch is meant to take. No notice can come in the middle of one. */
+    private static final long LONGEST_NANOS = 20_000_000;
+
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;
     private Message message;
+    private long began;
+    private int taken;
 
     Batch() {
         reserve(256 << 10);
@@ -35,6 +40,23 @@ final class Batch {
 
     void begin(int size) {
         records.position(0).limit(size);
+        began = System.nanoTime();
+        taken = 0;
+    }
+
+    /** Whether the application has been slow over it, and some is left. */
+    boolean isLate() {
+        return taken > 0 && hasNext() && System.nanoTime() - began > LONGEST_NANOS;
+    }
+
+    int taken() {
+        return taken;
+    }
+
+    /** The rest will come again, with its names. */
+    void end() {
+        records.position(records.limit());
+        slots.clear();
     }
 
     boolean hasNext() {
@@ -42,6 +64,11 @@ final class Batch {
     }
 
     Event next() {
+        taken++;
+        return read();
+    }
+
+    private Event read() {
         byte tag = records.get();
         return tag == MESSAGE ? nextMessage() : nextNotice(tag);
     }
@@ -74,7 +101,7 @@ final class Batch {
         return switch (tag) {
             case NAMES -> {
                 slots.add(new Message.Names(publisher, epoch, nextText(), nextText()));
-                yield next();
+                yield read();
             }
             case LOSS -> {
                 String stream = nextText();

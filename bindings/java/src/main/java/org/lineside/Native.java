@@ -56,6 +56,8 @@ final class Native {
     /** Returns the batch's size. One that does not fit is kept for the next call. */
     static native int poll(long subscriber, long timeoutNanos, byte[] into) throws IOException;
 
+    static native boolean endBatchAfter(long subscriber, int events);
+
     /** Says whether the topic is known. If so, {@code into} gets its lag in nanoseconds, and 1 if that is too much. */
     static native boolean freshness(long subscriber, String pattern, long[] into);
 

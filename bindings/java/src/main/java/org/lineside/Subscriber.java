@@ -89,7 +89,8 @@ public final class Subscriber implements AutoCloseable {
     /**
      * Gives the next batch of events to a handler, on this thread.
      *
-     * <p>If the handler throws, that event counts as handled, and the next poll begins with the one after it.
+     * <p>If the handler turns slow the batch ends early, so that {@link Event.Behind} can come, and the next has the rest.
+     * If it throws, that event counts as handled, and the next poll begins with the one after it.
      *
      * @param timeout how long to wait for the first event
      * @param handler takes each event, and may keep it
@@ -119,10 +120,12 @@ public final class Subscriber implements AutoCloseable {
             throw new IllegalStateException("another call is already polling this subscriber");
         }
         try {
+            endSlowBatch();
             awaitBatch(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
             int count = 0;
             for (; batch.hasNext() && handle.isOpen(); count++) {
                 handler.accept(batch.next());
+                endSlowBatch();
             }
             return count > 0 || handle.isOpen() ? count : -1;
         } finally {
@@ -167,6 +170,16 @@ public final class Subscriber implements AutoCloseable {
     @Override
     public void close() {
         handle.close();
+    }
+
+    private void endSlowBatch() {
+        try {
+            if (batch.isLate() && handle.call(address -> Native.endBatchAfter(address, batch.taken()))) {
+                batch.end();
+            }
+        } catch (Handle.ClosedException closedMeanwhile) {
+            batch.end();
+        }
     }
 
     private void awaitBatch(long timeoutNanos) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package org.lineside;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -7,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +32,31 @@ class FreshnessTest extends OnPrivateBus {
             subscriber.poll(Duration.ofMillis(10), event -> {});
         }
         assertEquals(Optional.empty(), subscriber.freshness("no.such"));
+    }
+
+    @Test
+    void aHandlerThatTurnsSlowIsToldBeforeItsNextMessage() throws Exception {
+        Topic other = publisher.declare("signal.18");
+        for (int number = 0; number < 200; number++) {
+            (number % 8 == 7 ? other : signal).publish(new byte[] {(byte) number});
+        }
+        List<Message> messages = new ArrayList<>();
+        Set<String> behind = new HashSet<>();
+        while (messages.size() < 200) {
+            subscriber.poll(LONG, event -> {
+                if (event instanceof Event.Behind notice) {
+                    behind.add(notice.topic());
+                } else if (event instanceof Message message) {
+                    assertTrue(messages.size() < 3 || behind.contains(message.topic()), message::toString);
+                    messages.add(message);
+                    if (messages.size() == 3) {
+                        assertDoesNotThrow(() -> Thread.sleep(300));
+                    }
+                }
+            });
+        }
+        assertEquals(200, messages.stream().map(message -> message.topic() + message.seq()).distinct().count());
+        assertEquals(25, messages.stream().filter(message -> message.topic().equals("signal.18")).count());
     }
 
     @Test
