@@ -6,7 +6,7 @@ use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Datagram, Fate, NOW, ms};
+use crate::harness::{Bus, Datagram, Fate, NOW, Node, ms};
 
 #[test]
 fn a_subscription_begins_at_its_call_however_late_it_finds_the_publisher() {
@@ -72,6 +72,37 @@ fn a_publisher_whose_clock_stood_still_does_not_make_later_subscriptions_begin_l
     bus.publish(feed, "a", 1);
     bus.run(ms(250));
     bus.assert_got_all(desk, feed, "a");
+}
+
+/// The desk's machine stands still for five seconds with its clock, just after subscribing to "new".
+fn freeze(meanwhile: impl FnOnce(&mut Bus, Node) -> Node) {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("new");
+    bus.run(ms(500));
+    bus.net.cut(desk);
+    bus.pause(desk);
+    bus.set_drift(desk, -999_999);
+    bus.run(ms(100));
+    let publisher = meanwhile(&mut bus, feed);
+    bus.publish(publisher, "new", 2);
+    bus.run(ms(5000));
+    bus.set_drift(desk, 0);
+    bus.resume(desk);
+    bus.net.heal();
+    bus.publish(publisher, "new", 1);
+    bus.run(ms(2000));
+    assert_eq!(bus.account(desk, publisher, "new"), [Got(publisher, 1..=3)], "it was joined late");
+}
+
+#[test]
+fn a_desk_whose_clock_stood_still_misses_nothing_of_a_stream_that_began_meanwhile() {
+    freeze(|_, feed| feed);
+}
+
+#[test]
+#[should_panic(expected = "it was joined late")]
+fn nor_of_a_publisher_that_began_meanwhile() {
+    freeze(|bus, _| bus.start_publisher("another"));
 }
 
 #[test]
