@@ -32,33 +32,19 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment` | `stale`, `behind` and `silent` are taken out of the recording before it is played | They used to have no effect on a replay. A starved recorder notes them at any moment, and `get` then rightly prints nothing | As strict: the same states are compared at the same moments |
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…`, again | It ends by showing that the desk is on multicast, and that no copies are sent | Passing over `unicast` had made it weaker | As strict again |
 | `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
-| `a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered`, now `a_message_that_is_newer_than_the_drop_is_not_delivered_…` | The notice ends at 7, not 8 | Message 8 arrived, and its stamp now shows that it is newer than the drop. It is still not delivered, and the notice is narrower | |
-| `a_subscription_starts_when_it_began_and_never_later` | A rewind of a minute, asked about 5 s late, starts by 15,250 and not at 20,000. Asked in time it still starts at 20,000 | The old answer skipped five seconds that were in the window at the call | |
-| The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and begin and end with messages that were never told | The cause is new | |
-| `ctrl_c_closes_the_stream_and_is_no_loss`, `with_sources_named_the_switch_sends_…`, `ls_shows_publishers_and_topics_…` | They pass over the notices that come and go | On a starved machine those notices are true, and came where the test took the next event for another | |
-| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The same | The same. The bus was also late, which now has a test on the fake clock | |
-| `a_subscriber_that_its_switch_has_forgotten_joins_again` | It asks the switch whether the desk has joined again, and no longer waits for `Silent` | The cure can come before `Silent` is due | |
-| The harnesses of `lineside/tests/api.rs`, `lineside-cli/tests`, `bindings/tests/tests/state.rs` and the audit; the scenarios that need a publisher to be gone soon after its close | They set `close_linger` to 500 ms | That was the default, so each runs exactly as before. Their windows are minutes long, or they are about a publisher that has gone. The new default has tests of its own | |
-| `only_a_majority_raises_the_block_time` | It is now `it_takes_three_desks_to_raise_the_block_time`: one or two desks change nothing, and three do | A minority behind a full link lost messages because it could not make the lanes cheap | |
-| `desks_behind_a_nearly_full_link_get_over_a_stall` | It keeps its workload and its checks on loss, and allows a freeze of 250 ms. Its limit of 50 ms is in `desks_on_other_links_hardly_notice_that_stall`, which is expected to fail | Loss outranks speed: the strained rack now lengthens everybody's blocks | |
-| `cover.rs`'s test; the trunks in `layout.rs`'s tests and in `wire.rs` | Gone, with trunks. The literal bytes are those of wire format 4 | Each stream is on one lane | |
-| `a_replay_prints_every_event_again_and_no_sooner_than_it_came`, and the recording that it shares | The last line must be `end`, which is not an event. The file is cut in the line before | Recordings now say how they ended. The same events are compared, and the cut is at the same place | |
-| `a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment` | `stale`, `behind` and `silent` are taken out of the recording before it is played | They used to have no effect on a replay. A starved recorder notes them at any moment, and `get` then rightly prints nothing | |
-| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…`, again | It ends by showing that the desk is on multicast, and that no copies are sent | Passing over `unicast` had made it weaker | |
-| The fuzzers' `Witness` | A loss whose cause is `Overtaken` may come out of sequence | That notice is new, and looks back by design. It must follow a new subscription, lie below what is settled, and on a stream of one topic name nothing that was delivered. Every other event is held to the old rule | |
-| `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
-| The scenarios' story (`harness/story.rs`) | A notice of a publisher that is gone may be of a life that has had no `NewEpoch`. No life may be announced after its `Closed` | Such a life must be named, and to announce it would seem to replace the living one. Messages and `Expired` still need the announcement | |
-| `plain_restart` and `a_slow_restart_…`, `a_crash_loop_…` in `scenarios/epochs.rs`; `a_bus_with_no_multicast_finds_…`; the command's `expect_restart`, `a_keyed_desk_behind_nat_…` and `a_replay_prints_every_event_…`; `every_language_is_told_of_silence_…` | The story also has the open notice for `>` | They subscribe with a wildcard, and the dead life may have declared a topic unheard | |
-| `a_cut_longer_than_the_window_…` (fake clock and real), `a_long_cut_under_load_…`, `data_that_ends_a_…` (two), `discovery_does_not_fade_…`, `what_a_dropped_topic_was_owed_is_named_…`, `a_publisher_whose_clock_stood_still_…`; `a_snapshot_that_leaves_the_window_half_fetched_…` | An open notice comes before the same messages and exact notices. The last counts that one notice, and no message lost | The silence outlasts the window, and cannot be told from a crash | |
-| `a_gap_is_named_though_…` (two), `a_gap_in_a_stream_older_…`, `a_gap_is_named_in_time_though_…`, `messages_…_though_their_publisher_died_…` (two), `traffic_withheld_from_a_desk_…` | The story ends with the open notices | They demanded that a dead publisher's tail go unnamed | |
-| `a_slow_application_is_told_behind_…`, `behind_overtakes_a_burst_…`, `a_cut_is_told_within_the_limit_…`, `a_topic_is_as_stale_as_…`, `deafness_is_told_…` | The desk subscribes to `a`, not to `>`. Faults, times and expectations are the same | With a wildcard, `Behind` of `>` is now due too. `unknown_topics_are_behind_within_the_limit_…` holds that to the same limit | |
-| `a_desk_that_hears_no_publisher_…`, `a_topic_that_is_dropped_while_behind_…`, `a_topic_declared_during_a_cut_is_never_called_current_…` | They expect `Behind` of `>`, and a lag for the unknown topic | The unheard publisher could have declared a topic that is wanted | |
-| `a_recording_of_an_unknown_epoch_neither_…` | It runs with a key, as before, and with none, where it expects the notice for `>` | With no key a life that never answers is named. Nothing is begun or ended | |
-| The checker's rule on open notices | One may come while the publisher lives, after a window of impairment. It settles nothing if the life outlasts that: every message is still owed | The bus now gives it. `an_open_notice_after_a_window_unheard_…` shows both edges | |
-| The audit's judge, and `tampered.rs` | The same, and `Back` withdraws it. A notice for `>`, or of a life that missed its turn, needs no `NewEpoch`. The notice for `>` is true after a crash if more was asked for than the known names, and a wildcard must now get it. Three tamperings subscribe by name, so that it is still false | The bus now gives these. The honest record gains the notice | |
-| `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | |
+| The fuzzers' `Witness` | A loss whose cause is `Overtaken` may come out of sequence | That notice is new, and looks back by design. It must follow a new subscription, lie below what is settled, and on a stream of one topic name nothing that was delivered. Every other event is held to the old rule | As strict for every older event |
+| The scenarios' story (`harness/story.rs`) | A notice of a publisher that is gone may be of a life that has had no `NewEpoch`. No life may be announced after its `Closed` | Such a life must be named, and to announce it would seem to replace the living one. Messages and `Expired` still need the announcement | As strict for messages. A life that gets only notices is a loss that the harness no longer stops at |
+| `plain_restart` and `a_slow_restart_…`, `a_crash_loop_…` in `scenarios/epochs.rs`; `a_bus_with_no_multicast_finds_…`; the command's `expect_restart`, `a_keyed_desk_behind_nat_…` and `a_replay_prints_every_event_…`; `every_language_is_told_of_silence_…` | The story also has the open notice for `>` | They subscribe with a wildcard, and the dead life may have declared a topic unheard | As strict: each story is still spelt out whole |
+| `a_cut_longer_than_the_window_…` (fake clock and real), `a_long_cut_under_load_…`, `data_that_ends_a_…` (two), `discovery_does_not_fade_…`, `what_a_dropped_topic_was_owed_is_named_…`, `a_publisher_whose_clock_stood_still_…`; `a_snapshot_that_leaves_the_window_half_fetched_…` | An open notice comes before the same messages and exact notices. The last counts that one notice, and no message lost | The silence outlasts the window, and cannot be told from a crash | As strict: the same messages and ranges |
+| `a_gap_is_named_though_…` (two), `a_gap_in_a_stream_older_…`, `a_gap_is_named_in_time_though_…`, `messages_…_though_their_publisher_died_…` (two), `traffic_withheld_from_a_desk_…` | The story ends with the open notices | They demanded that a dead publisher's tail go unnamed | Stricter |
+| `a_slow_application_is_told_behind_…`, `behind_overtakes_a_burst_…`, `a_cut_is_told_within_the_limit_…`, `a_topic_is_as_stale_as_…`, `deafness_is_told_…` | The desk subscribes to `a`, not to `>`. Faults, times and expectations are the same | With a wildcard, `Behind` of `>` is now due too. `unknown_topics_are_behind_within_the_limit_…` holds that to the same limit | As strict for the named topic |
+| `a_desk_that_hears_no_publisher_…`, `a_topic_that_is_dropped_while_behind_…`, `a_topic_declared_during_a_cut_is_never_called_current_…` | They expect `Behind` of `>`, and a lag for the unknown topic | The unheard publisher could have declared a topic that is wanted | As strict |
+| `a_recording_of_an_unknown_epoch_neither_…` | It runs with a key, as before, and with none, where it expects the notice for `>` | With no key a life that never answers is named. Nothing is begun or ended | As strict with a key. Without one a recording can now cause a false loss notice, which it could not |
+| The checker's rule on open notices | One may come while the publisher lives, after a window of impairment. It settles nothing if the life outlasts that: every message is still owed | The bus now gives it. `an_open_notice_after_a_window_unheard_…` shows both edges | As strict: every message is still owed |
+| The audit's judge, and `tampered.rs` | The same, and `Back` withdraws it. A notice for `>`, or of a life that missed its turn, needs no `NewEpoch`. The notice for `>` is true after a crash if more was asked for than the known names, and a wildcard must now get it. Three tamperings subscribe by name, so that it is still false | The bus now gives these. The honest record gains the notice | As strict: the open notice needs a whole window of trouble, and settles nothing |
+| `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | Sound: the limit is the same, and the keys were true then |
 | `outside/`: `screen-stale` | A screen need not be `Synced` at a look that begins after its publisher has ended | It was excused only from one look later, which a close that took 500 ms to tell had hidden | |
 | `outside/`: `end-untold`, and `selftest-ends` | For a desk that was paused when its publisher died, the window counts from the end of the pause. The selftest runs for 2 s more | The new rule was wrong: such a desk hears the last heartbeats only then. The selftest ended before the rule could apply | |
-| `chaos.rs` | A dead life must be whole or have an open notice, announced or not, and `>` must end current | Stricter: `Silent` used to be enough | |
-| The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and on a stream of one topic begin and end with messages that were never told | The cause is new | |
-| `tells_what_the_model_tells_and_asks_for_what_it_lacks` | When the hold is dropped, the model keeps every piece of a next message that is begun, not only its first run | Those pieces are no longer in the hold. It still demands exactly the same holes of the stream as of the model | |
+| `chaos.rs` | A dead life must be whole or have an open notice, announced or not, and `>` must end current | Stricter: `Silent` used to be enough | Stricter |
+| The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and on a stream of one topic begin and end with messages that were never told | The cause is new | As strict on a stream of one topic. On one of several, such a notice may span numbers that were delivered, which no other notice may |
+| `tells_what_the_model_tells_and_asks_for_what_it_lacks` | When the hold is dropped, the model keeps every piece of a next message that is begun, not only its first run | Those pieces are no longer in the hold. It still demands exactly the same holes of the stream as of the model | As strict: the holes must still be equal |
