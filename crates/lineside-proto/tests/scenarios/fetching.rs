@@ -128,6 +128,9 @@ fn a_backlog_that_cannot_be_fetched_takes_none_of_the_pace() {
 /// each run for a millisecond in so many, on average. It has a window's time to get everything.
 fn catches_up_in_fits(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64) {
     let (mut bus, feed, desk) = Bus::seeded(seed).with_pair();
+    if desk_every > 200 {
+        bus.enlarge_socket(desk);
+    }
     bus.declare(feed, "b", &["b"]);
     bus.keep_publishing(feed, "b", 300, Duration::from_micros(333));
     bus.run(ms(1000));
@@ -172,6 +175,13 @@ fn a_desk_that_polls_once_for_each_frame_catches_up() {
 fn a_desk_that_polls_five_times_a_second_catches_up() {
     catches_up_in_fits(0, [1, 200], 0.02);
     (10..14).for_each(|seed| catches_up_in_fits(seed, [80, 160], 0.1));
+}
+
+/// Its lease grows only once for each poll, and the window's edge reaches its debt first.
+#[test]
+#[should_panic(expected = "it lost messages")]
+fn a_desk_that_polls_once_a_second_catches_up() {
+    catches_up_in_fits(10, [1, 1000], 0.02);
 }
 
 /// Each of its stops is long enough to throttle its lanes.

@@ -188,6 +188,11 @@ impl Bus {
         self.processes[node.0].is_running = true;
     }
 
+    /// As with the default `socket_buffer_bytes`, if the kernel grants it.
+    pub fn enlarge_socket(&mut self, node: Node) {
+        self.processes[node.0].socket_datagrams = 10_000;
+    }
+
     /// Makes a process's clock gain so many parts in a million.
     pub fn set_drift(&mut self, node: Node, parts_per_million: i64) {
         self.processes[node.0].set_drift(self.now, parts_per_million);

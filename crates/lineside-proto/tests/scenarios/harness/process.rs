@@ -24,6 +24,7 @@ pub enum Role {
 pub struct Process {
     pub role: Role,
     pub is_running: bool,
+    pub socket_datagrams: usize,
     pub time_per_message: Duration,
     /// Until when a slow application is busy with the last message.
     busy_until: Duration,
@@ -46,6 +47,7 @@ impl Process {
         Self {
             role,
             is_running: true,
+            socket_datagrams: SOCKET_DATAGRAMS,
             time_per_message,
             busy_until,
             node,
@@ -76,7 +78,7 @@ impl Process {
         if !self.time_per_message.is_zero() && !datagram.is_multicast {
             // Unicast has a socket of its own, and so overtakes a backlog.
             self.socket.insert(self.socket.iter().take_while(|it| !it.1.is_multicast).count(), (now, datagram));
-        } else if self.is_running || self.socket.len() < SOCKET_DATAGRAMS {
+        } else if self.is_running || self.socket.len() < self.socket_datagrams {
             self.socket.push_back((now, datagram));
         } else {
             self.overflowed += 1;
