@@ -305,7 +305,7 @@ impl Report {
             Verdict::Failed
         } else if self.frozen.is_some() {
             Verdict::Late
-        } else if self.owed_lost == self.owed_pairs {
+        } else if self.owed_pairs > 0 && self.owed_lost == self.owed_pairs {
             Verdict::NotProven
         } else {
             Verdict::Passed
