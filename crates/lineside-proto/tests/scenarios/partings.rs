@@ -333,3 +333,24 @@ fn a_dropped_topic_that_cannot_be_fetched_gets_no_notices_once_its_drop_has_left
     bus.run(ms(20_000));
     assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Expired(feed, 3..=7)]);
 }
+
+#[test]
+fn a_dead_epoch_is_named_for_a_pattern_that_was_dropped_while_its_old_heartbeats_waited_in_the_socket() {
+    let (mut bus, old, _) = Bus::pair();
+    let desk = bus.start_subscriber("a");
+    let id = bus.subscribe(desk, "alarm.>", NOW);
+    bus.run(ms(500));
+    bus.pause(desk);
+    bus.run(ms(200));
+    bus.net.cut(desk);
+    bus.publish(old, "alarm.fire", 1);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, id);
+    bus.crash(old);
+    bus.start_publisher("feed");
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.resume(desk);
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, old, ">"), [GoneFrom(old, 1)]);
+}
