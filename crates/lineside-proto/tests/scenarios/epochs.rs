@@ -828,3 +828,33 @@ fn a_life_that_crashes_within_a_pause_is_named_under_a_key() {
 fn a_life_that_crashes_within_a_cut_is_named() {
     assert_brief_life_is_named(Bus::new(), |bus, desk| bus.net.cut(desk));
 }
+
+#[test]
+fn a_life_that_is_heard_and_has_yet_to_answer_keeps_its_turn_for_a_moment() {
+    for seed in 0..20 {
+        let mut bus = Bus::seeded(seed);
+        let desk = bus.start_subscriber("a");
+        bus.net.lose(move |it| it.from == desk);
+        let old = lingering(&mut bus);
+        bus.run(ms(5 * seed));
+        let new = start_again(&mut bus);
+        bus.run(ms(1000 + 7 * seed));
+        bus.net.heal();
+        bus.run(ms(500));
+        let story = [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=2)];
+        assert_eq!(bus.story(desk), story, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_life_that_is_heard_and_never_answers_holds_up_its_successor_only_for_a_moment() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    bus.net.lose(move |it| it.from == desk);
+    let old = lingering(&mut bus);
+    bus.net.heal();
+    bus.net.lose(move |it| it.to == old);
+    let new = start_again(&mut bus);
+    bus.run(ms(500));
+    bus.assert_got_all(desk, new, "a");
+}

@@ -413,3 +413,18 @@ fn a_successor_that_waits_for_its_turn_is_behind() {
     bus.run(LIMIT);
     assert!(bus.story_of(desk, new).is_empty() && bus.screen(desk).is_behind("b"));
 }
+
+#[test]
+fn unknown_topics_are_behind_again_as_soon_as_their_publisher_is_back() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.cut(desk);
+    bus.publish(feed, "b", 1);
+    bus.run(ms(11_000));
+    assert!(!bus.screen(desk).is_behind(">"));
+    bus.net.heal();
+    bus.net.lose(|it| matches!(it.body(), Body::Catalog(_)));
+    while !bus.story(desk).contains(&Back(feed)) {
+        bus.run(Duration::from_micros(100));
+    }
+    assert!(bus.screen(desk).is_behind(">"));
+}
