@@ -281,3 +281,20 @@ fn a_topic_declared_during_a_cut_is_not_passed_over_when_its_publisher_restarts(
     let told = [bus.account(desk, old, "b"), bus.account(desk, old, Loss::UNNAMED)].concat();
     assert!(!told.is_empty(), "nothing covers the five messages of b: {:?}", bus.story(desk));
 }
+
+/// None of them has a successor, or has been silent for a window.
+#[test]
+fn a_desk_that_polls_once_a_frame_finds_a_publisher_just_after_a_thousand_others_crashed() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.cut(feed);
+    bus.publish(feed, "a", 2);
+    for life in 0..1000 {
+        let job = bus.start_publisher(&format!("job{life}"));
+        bus.publish(job, "x", 1);
+        bus.run(ms(7));
+        bus.crash(job);
+    }
+    bus.net.heal();
+    run_in_frames(&mut bus, desk, ms(60), ms(1500));
+    assert_eq!(bus.account(desk, feed, "a"), [GoneFrom(feed, 1), Got(feed, 1..=2)]);
+}
