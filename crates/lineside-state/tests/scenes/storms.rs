@@ -13,6 +13,12 @@ const NAMES: [&str; 2] = ["east", "west"];
 const TOPICS: [&str; 6] = ["a.x", "a.y", "b.x", "b.y", "c.x", "c.z"];
 const PATTERNS: [&str; 7] = [">", "a.*", "*.x", "a.x", "b.y", "c.>", "*.z"];
 
+/// A subscription began before changes that had not come, and state from before those was as fresh as the subscription.
+#[test]
+fn state_is_no_younger_for_its_subscription_having_begun_early() {
+    World::new(201_298).live();
+}
+
 #[test]
 fn whatever_happens_nothing_old_is_called_live_and_calm_brings_every_desk_into_step() {
     let seeds = std::env::var("STATE_SEEDS").unwrap_or("0..20".to_owned());
