@@ -34,6 +34,11 @@ pub fn is_sealed(datagram: &[u8]) -> bool {
     datagram.len() >= OVERHEAD_BYTES && datagram[0] == MARKER
 }
 
+/// Whether it also claims to be for one process, and not for a group.
+pub fn is_sealed_unicast(datagram: &[u8]) -> bool {
+    Header::parse(ANYWHERE, ANYWHERE, datagram).is_some_and(|(header, _)| header.is_unicast())
+}
+
 /// Where a datagram is going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {

@@ -69,3 +69,20 @@ fn a_desk_with_the_wrong_key_or_none_is_told_so_until_it_hears_a_publisher() {
         assert!(events.any(|event| event["event"] == "hearing"));
     }
 }
+
+/// The publisher's multicast goes to another port, so the desk hears only what it asks for.
+#[test]
+fn a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let [ours, theirs] = ["ours", "theirs"].map(|name| {
+        let file = directory.path().join(name);
+        run(&host, &format!("keygen {}", file.display()));
+        format!("--set key_file={}", file.display())
+    });
+    for (desks_key, strangers_key) in [(&*ours, &*theirs), (&ours, ""), ("", &theirs)] {
+        let _stranger = start(&host, &format!("pub a --interface lo --set port=9999 {strangers_key}"));
+        let mut desk =
+            start(&host, &format!("sub a --json --timeout 60s --interface lo --peers 127.0.0.1 {desks_key}"));
+        assert!(follow(&mut desk).any(|event| event["event"] == "deaf" && event["cause"] == "other_key"));
+    }
+}

@@ -65,7 +65,8 @@ layout! {
 }
 
 impl Knock<'static> {
-    pub(crate) const PADDING: [u8; 200] = [0; 200];
+    /// The least that is answered.
+    pub const PADDING: [u8; 200] = [0; 200];
 
     /// One that is long enough to be answered.
     pub fn new(bus: Tag) -> Self {
