@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** Three rules met. Nothing was asked of a silent publisher. Any lane packet passed for working multicast, so no copies were asked for. And gaps expired only when nothing at all had come for a window.
 
-**Fix.** A desk goes on asking while records come. A second after the last heartbeat, lanes alone no longer count as multicast, so copies begin. And a silent feed gives up on a gap once the record behind it, or the heartbeat that showed it, is a window old.
+**Fix.** A desk goes on asking while records come. A second after the last heartbeat, lanes alone no longer count as multicast, so copies begin: of the control group alone, or a rack of such desks would not fit the budget. And a silent feed gives up on a gap once the record behind it, or the heartbeat that showed it, is a window old.
 
-**Test.** In `scenarios/unicast.rs`: the three whose names end in `only_heartbeats_are_lost` or `only_the_heartbeats_are_lost`, and the two that begin `a_desk_that_lacks_only_heartbeats`.
+**Test.** In `scenarios/unicast.rs`: the three whose names end in `only_heartbeats_are_lost` or `only_the_heartbeats_are_lost`, the two that begin `a_desk_that_lacks_only_heartbeats`, and `a_crowd_that_lacks_only_heartbeats_…`.
 
-**Cost.** Such a desk gets its lanes twice, out of `unicast_budget`.
+**Cost.** Hello and Status have one more flag, `hears_lanes`.

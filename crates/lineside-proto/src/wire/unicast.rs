@@ -34,6 +34,8 @@ layout! {
         pub lacks_multicast: bool,
         /// The publisher's longest datagrams do not arrive.
         pub has_small_mtu: bool,
+        /// Of the multicast it lacks only the control group, so it needs no copies of lanes.
+        pub hears_lanes: bool,
     }
 }
 

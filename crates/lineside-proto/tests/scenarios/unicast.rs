@@ -226,7 +226,7 @@ fn a_desk_with_peers_that_hears_multicast_takes_no_copies() {
 fn forged_requests_draw_no_more_than_they_carry_and_no_copies() {
     let mut siege = Siege::new(1);
     let (victim, bus) = (siege.mad[0].0, Tag(siege.bus.settings.bus_tag()));
-    let needs = Needs { lacks_multicast: true, has_small_mtu: false };
+    let needs = Needs { lacks_multicast: true, ..Needs::default() };
     let (nonce, stamp, token, report, lanes) = (Tag(1), Tag(1), Tag(1), Report::default(), List::default());
     let hello = Hello { nonce, stamp, token, report, needs, interests: &[1], lanes };
     let requests = [
@@ -426,6 +426,27 @@ fn a_desk_that_lacks_only_heartbeats_loses_nothing_though_there_is_no_room_for_c
     bus.stop_publishing();
     bus.run(ms(10));
     bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_crowd_that_lacks_only_heartbeats_is_sent_nothing_else_and_so_fits_the_budget() {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = 8 << 20;
+    let (feed, desks) = crowd(&mut bus, 30);
+    bus.net.lose(|it| it.is_multicast && it.purpose == Purpose::Control);
+    let copies = bus.net.record(|it| it.purpose == Purpose::Copy && matches!(it.body(), Body::Data(_)));
+    bus.run(ms(3000));
+    desks
+        .iter()
+        .for_each(|&it| assert_eq!(notices(&bus, it), [NewEpoch(feed), Silent(feed), Unicast(feed), Back(feed)]));
+    assert!(copies.borrow().is_empty());
+
+    bus.net.lose(|it| it.is_multicast);
+    bus.run(ms(2000));
+    assert!(!copies.borrow().is_empty() && bus.publisher(feed).0.counters().over_budget > 0);
+    bus.net.heal();
+    bus.run(ms(3000));
+    finish(&mut bus, feed, &desks);
 }
 
 /// One gap is shown by the messages after it, and the other by a last heartbeat.
