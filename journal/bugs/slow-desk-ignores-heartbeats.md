@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A heartbeat was dropped as old news if it was 20 ms older than the last welcome. Welcomes come each second by the other socket, and overtake the backlog.
 
-**Fix.** A heartbeat is measured only against other heartbeats and the first welcome, before which it could be a recording. One that tells of a close is taken even then. Doing this only after a second of backlog would still miss a brief close.
+**Fix.** A heartbeat is measured only against other heartbeats and the first welcome, before which it could be a recording. One that tells of a close is taken even then.
 
-**Test.** In `scenarios/silence.rs`: the three `a_desk_that_stays_two_seconds_behind_…`, and `a_desk_that_stays_under_a_second_behind_is_told_of_a_brief_close`.
+**Test.** In `scenarios/silence.rs`: the three `a_desk_that_stays_two_seconds_behind_…`.

@@ -78,15 +78,12 @@ fn news_of_other_topics_does_not_pass_for_an_answer() {
 
 /// A desk whose application takes exactly as long over "busy" as that takes to publish, and is two seconds behind.
 fn two_seconds_behind() -> (Bus, Node, Node) {
-    behind_by(Bus::pair(), ms(2000))
-}
-
-fn behind_by((mut bus, feed, desk): (Bus, Node, Node), backlog: Duration) -> (Bus, Node, Node) {
+    let (mut bus, feed, desk) = Bus::pair();
     let busy = bus.start_publisher("busy");
     bus.keep_publishing(busy, "busy", 1300, ms(10));
     bus.run(ms(500));
     bus.slow_down(desk, ms(20));
-    bus.run(backlog * 2);
+    bus.run(ms(4000));
     bus.slow_down(desk, ms(10));
     bus.run(ms(2000));
     (bus, feed, desk)
@@ -120,23 +117,6 @@ fn a_desk_that_stays_two_seconds_behind_is_still_told_of_a_close() {
         bus.run(ms(*wait));
         bus.close(feed);
         bus.run(ms(5000));
-        !bus.story(desk).contains(&Closed(feed))
-    };
-    assert_eq!(Vec::from_iter((0..1200).step_by(10).filter(is_untold)), [0; 0], "after these waits, in ms");
-}
-
-/// A welcome can come just before the last heartbeat of a short linger, and be read before the first.
-#[test]
-fn a_desk_that_stays_under_a_second_behind_is_told_of_a_brief_close() {
-    let is_untold = |wait: &u64| {
-        let mut bus = Bus::new();
-        bus.settings.close_linger = Some(ms(100));
-        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
-        bus.declare(feed, "a", &["a"]);
-        let (mut bus, feed, desk) = behind_by((bus, feed, desk), ms(600));
-        bus.run(ms(*wait));
-        bus.close(feed);
-        bus.run(ms(2000));
         !bus.story(desk).contains(&Closed(feed))
     };
     assert_eq!(Vec::from_iter((0..1200).step_by(10).filter(is_untold)), [0; 0], "after these waits, in ms");

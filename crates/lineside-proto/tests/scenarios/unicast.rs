@@ -660,3 +660,21 @@ fn a_small_mtu_is_found_though_half_the_round_trips_are_lost() {
         bus.assert_got_all(desk, feed, "a");
     }
 }
+
+/// Datagrams of nearly the longest size go on coming, as they would through a full link.
+#[test]
+fn a_path_that_is_only_a_few_bytes_too_narrow_is_found_within_a_second() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose(move |it| it.to == desk && it.bytes.len() > 1458 - 28);
+    let nearly_full = bus.net.record(move |it| it.to == desk && it.bytes.len() > 1424);
+    for turn in 0..500 {
+        bus.try_publish(feed, "b", 1390 + turn % 13).unwrap();
+        if turn % 50 == 0 {
+            bus.try_publish(feed, "a", 3000).unwrap();
+        }
+        bus.run(ms(10));
+    }
+    assert!(!nearly_full.borrow().is_empty());
+    finish(&mut bus, feed, &[desk]);
+    assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
+}
