@@ -54,7 +54,7 @@ local layouts = {
     SnapshotOffer = { "snapshot *Snapshot" },
 
     Knock = { "bus tag", "padding rest" },
-    SizeProbe = { "token tag" },
+    SizeProbe = { "token tag", "has_evidence flag" },
     Filler = { "is_full flag", "padding rest" },
     Fragment = { "number number", "whole_bytes number", "index number", "count number", "part rest" },
 

@@ -31,7 +31,7 @@ fn layout(kind: u8) -> &'static str {
         22 => "t*(nn)",
         23 => "nnn*(nn)",
         24 => "t.",
-        26 => "t",
+        26 => "tn",
         27 => "n.",
         28 => "nnnn.",
         32 => "tnnnnnnnnnnn[(nn)*(nnnnn)",

@@ -81,6 +81,8 @@ layout! {
     pub struct SizeProbe {
         /// From the publisher's welcome.
         pub token: Tag,
+        /// A short filler has come without a long one, so this is more than a guess.
+        pub has_evidence: bool,
     }
 }
 

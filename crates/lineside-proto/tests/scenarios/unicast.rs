@@ -233,7 +233,7 @@ fn forged_requests_draw_no_more_than_they_carry_and_no_copies() {
         siege.encode(Body::Hello(hello), (1..20).map(Group)),
         siege.encode(Body::Knock(Knock::new(bus)), 0..0u64),
         siege.encode(Body::Knock(Knock { bus, padding: Rest(&[]) }), 0..0u64),
-        siege.encode(Body::SizeProbe(SizeProbe { token }), 0..0u64),
+        siege.encode(Body::SizeProbe(SizeProbe { token, has_evidence: true }), 0..0u64),
     ];
     for (request, is_answered) in requests.iter().zip([true, true, false, false]) {
         siege.sent.take();
@@ -677,4 +677,24 @@ fn a_path_that_is_only_a_few_bytes_too_narrow_is_found_within_a_second() {
     assert!(!nearly_full.borrow().is_empty());
     finish(&mut bus, feed, &[desk]);
     assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
+}
+
+/// Its losses make them all strained, and a publisher whose desks are strained is sparing with fillers.
+#[test]
+fn a_tunnel_before_a_hundred_desks_is_soon_found_by_all() {
+    let mut bus = Bus::new();
+    let (feed, desks) = (bus.start_publisher("feed"), Vec::from_iter((0..100).map(|_| bus.start_subscriber(">"))));
+    bus.keep_publishing(feed, "a", 3000, ms(20));
+    bus.keep_publishing(feed, "a", 100, ms(2));
+    bus.run(ms(500));
+    bus.net.lose(|it| it.bytes.len() > TUNNEL_BYTES || matches!(it.body(), Body::SizeProbe(_)));
+    while bus.publisher(feed).0.counters().block_time_us < 64_000 && bus.now() < ms(3000) {
+        bus.run(ms(50));
+    }
+    bus.net.heal();
+    bus.net.lose(|it| it.bytes.len() > TUNNEL_BYTES);
+    bus.run(ms(1000));
+    assert_eq!(bus.publisher(feed).0.counters().small_mtu, 100);
+    bus.run(ms(500));
+    finish(&mut bus, feed, &desks);
 }
