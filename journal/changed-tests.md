@@ -52,4 +52,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and on a stream of one topic begin and end with messages that were never told | The cause is new | |
 | `tells_what_the_model_tells_and_asks_for_what_it_lacks` | When the hold is dropped, the model keeps every piece of a next message that is begun, not only its first run | Those pieces are no longer in the hold. It still demands exactly the same holes of the stream as of the model | |
 | The literal bytes of Hello and Status in `wire.rs` | One more byte each | The new flag `hears_lanes` | |
-| The literal bytes of Hello, Status and SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte each | The new flags `hears_lanes` and `has_evidence` | |
+| The literal bytes of SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte | The new flag `has_evidence` | |

@@ -38,7 +38,7 @@ local layouts = {
         "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
         "desk_name !text",
     },
-    Needs = { "lacks_multicast flag", "has_small_mtu flag", "hears_lanes flag" },
+    Needs = { "lacks_multicast flag", "path_bits number" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number" },
     Lookup = { "token tag", "first_topic number" },

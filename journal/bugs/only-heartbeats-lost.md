@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** In `scenarios/unicast.rs`: the three whose names end in `only_heartbeats_are_lost` or `only_the_heartbeats_are_lost`, the two that begin `a_desk_that_lacks_only_heartbeats`, and `a_crowd_that_lacks_only_heartbeats_…`.
 
-**Cost.** Hello and Status have one more flag, `hears_lanes`.
+**Cost.** Hello and Status have one more bit, `hears_lanes`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** A lone desk behind a tunnel took over 1.6 s to find it, and with a window of 2 s lost messages. Most of a hundred desks behind one had not found it after a second (both on the fake clock).
+**How it showed.** A lone desk behind a tunnel took over 1.6 s to find it, and with a window of 2 s lost messages. None of a hundred desks behind one had found it after a second (both on the fake clock).
 
 **Cause.** A tunnel's losses make desks strained, and a publisher whose desks are strained answered only 20 size probes a second in all, to spare full links. Each unanswered probe then called for more.
 

@@ -23,7 +23,7 @@ fn layout(kind: u8) -> &'static str {
         4 => "nnnnnn.",
         5 => "tnnnnn*(n)",
         16 | 25 => "tbnnn!(n?(n))?(n)nnnnnn!(n)nnnnnnn?(a)n*(nnn?(n)n)",
-        17 => "tttnnnnnn?(n)nnnn!(b)nnnb*(n)",
+        17 => "tttnnnnnn?(n)nnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",
         20 => "nn*(bn!(n)?(b))",
@@ -39,7 +39,7 @@ fn layout(kind: u8) -> &'static str {
         40 => "t*(nn)",
         41 => "*(nnnnnn)",
         48 => "tt",
-        49 => "tnnnnnnnnnnnnnn*(annnnnnnn?(n)nnnn!(b)nnnn)",
+        49 => "tnnnnnnnnnnnnnn*(annnnnnnn?(n)nnnn!(b)nnn)",
         _ => unreachable!("a new kind of packet needs a layout here"),
     }
 }

@@ -26,16 +26,31 @@ pub(crate) fn base_of(buffer: &mut [u8]) -> &mut [u8] {
     &mut buffer[..len]
 }
 
-layout! {
-    /// What a subscriber's path from a publisher lacks.
-    #[derive(Copy, Default)]
-    pub struct Needs {
-        /// Unicast arrives, and multicast does not.
-        pub lacks_multicast: bool,
-        /// The publisher's longest datagrams do not arrive.
-        pub has_small_mtu: bool,
-        /// Of the multicast it lacks only the control group, so it needs no copies of lanes.
-        pub hears_lanes: bool,
+/// What a subscriber's path from a publisher lacks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Needs {
+    /// Unicast arrives, and multicast does not.
+    pub lacks_multicast: bool,
+    /// The publisher's longest datagrams do not arrive.
+    pub has_small_mtu: bool,
+    /// It lacks multicast, but only that of the control group, so it needs no copies of lanes.
+    pub hears_lanes: bool,
+}
+
+/// `hears_lanes` is a bit of the second number, since a rare field comes before the first, which must stay a flag.
+impl Field<'_> for Needs {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        match (reader.get()?, reader.get::<u64>()?) {
+            (lacks_multicast, bits @ 0..=3) => {
+                Ok(Self { lacks_multicast, has_small_mtu: bits & 1 != 0, hears_lanes: bits & 2 != 0 })
+            }
+            _ => Err(Malformed::Invalid("Needs out of range")),
+        }
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&self.lacks_multicast);
+        writer.put(&(u64::from(self.has_small_mtu) | u64::from(self.hears_lanes) << 1));
     }
 }
 
