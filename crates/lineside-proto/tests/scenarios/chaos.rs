@@ -125,3 +125,14 @@ fn whatever_is_owed_is_delivered_or_named_in_good_time() {
     }
     assert!(tally.keys().all(|rule| rule.starts_with("note: ")));
 }
+
+#[test]
+fn a_lone_desk_behind_a_tunnel_finds_its_mtu_before_a_short_window_has_passed() {
+    assert_eq!(model::trial(1837), BTreeMap::new());
+}
+
+#[test]
+#[should_panic(expected = "lost with time to fetch it")]
+fn a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing() {
+    assert_eq!(model::trial(101_937), BTreeMap::new());
+}
