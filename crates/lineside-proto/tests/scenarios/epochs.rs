@@ -858,3 +858,17 @@ fn a_life_that_is_heard_and_never_answers_holds_up_its_successor_only_for_a_mome
     bus.run(ms(500));
     bus.assert_got_all(desk, new, "a");
 }
+
+#[test]
+fn a_desk_that_starts_with_a_successor_and_rewinds_gets_the_life_before_first() {
+    for offset in (0..50).step_by(7) {
+        let mut bus = Bus::new();
+        let old = lingering(&mut bus);
+        bus.run(ms(500 + offset));
+        let (desk, new) = (bus.start_subscriber("other"), start_again(&mut bus));
+        bus.subscribe(desk, "a", ms(2000));
+        bus.run(ms(500));
+        let story = [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=2)];
+        assert_eq!(bus.story(desk), story, "{offset}");
+    }
+}
