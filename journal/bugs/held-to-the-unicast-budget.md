@@ -1,6 +1,6 @@
 # Desks that hear multicast again stay within the unicast budget, and lose messages
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** A switch forgot its groups for 4 ms, on an idle network. Two seconds later 287 of 544 deliveries expired (simulated).
 
@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** Copies that stopped 250 ms ago no longer count. And as soon as a desk finds that only multicast is missing, it reminds the switch of the control group and its lanes together.
 
 **Test.** `desks_that_hear_multicast_again_are_not_held_to_the_unicast_budget`, in the simulator.
+
+**Left.** With a window of 1 s and 5% loss, the workload of seed 9900139009 still loses messages, with notices, in 3 draws of 40, where it was 19 (simulated). In the one that was traced, desks had multicast back after 0.6 s, and then their catch-up stood still for 0.2 to 0.35 s. `a_rack_that_its_switch_forgets_is_always_current_again_…` is expected to fail.

@@ -1,6 +1,6 @@
 # A tunnel is found seconds late, or never, if the path also loses packets
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** With a fifth of round trips lost, or just after congestion, desks behind a tunnel lost hundreds of messages. With a third lost, the tunnel was never found.
 
@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `scenarios/unicast.rs`, `a_small_mtu_is_found_soon_after_a_desks_requests_get_through_again` and `a_small_mtu_is_found_though_half_the_round_trips_are_lost`. In the simulator, the two `a_tunnel_is_found_though_…` and `a_small_mtu_is_found_in_time_through_loss`.
 
 **Cost.** A desk that is stuck behind a full link probes each publisher every 3 s or so, where it had slowed to every 8 s.
+
+**Left.** In about 1 draw of 40 (simulated), a tunnel that also loses and reorders packets keeps a topic behind for over a second, though nothing is lost. As often, in the workload of seed 555000158943, a desk still lacks messages when it is killed; that was not traced. `a_tunnel_that_also_loses_and_reorders_…` and `desks_that_start_beside_a_tunnel_…` are expected to fail.

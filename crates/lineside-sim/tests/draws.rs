@@ -102,3 +102,31 @@ fn the_seeds_that_the_journal_lists_lose_nothing() {
 fn nor_do_desks_that_are_killed_with_delayed_messages_on_their_way() {
     assert_of_seeds(&[9_800_710]);
 }
+
+/// Stops at the first draw that fails.
+fn try_draws(text: &str) {
+    let lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with("seed")));
+    for seed in 200..400 {
+        if let Err(failure) = trial(&format!("seed = {seed}\n{}", lines.join("\n"))) {
+            panic!("--seed {seed}: {failure}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "lost needlessly")]
+fn a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one_second() {
+    try_draws(&scenario(9_900_139_009));
+}
+
+#[test]
+#[should_panic(expected = "FalseAlarm")]
+fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
+    try_draws(include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml"));
+}
+
+#[test]
+#[should_panic(expected = "healthy desks lost")]
+fn desks_that_start_beside_a_tunnel_always_have_their_messages_before_they_are_killed() {
+    try_draws(&scenario(555_000_158_943));
+}
