@@ -1,6 +1,6 @@
 # One desk that asked for everything, again and again, drew 2 Gbit/s
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** On the fake clock, 500 fetches in a second drew 250,762 packets from a feed of 5,000 a second: all that a publisher allows for catching up, for all desks.
 
@@ -11,4 +11,8 @@ Status: fixed
 
 **Tests.** `one_desk_that_asks_for_everything_...` and `nor_does_it_get_more_by_asking_in_fits`, in `scenarios/floods.rs`.
 
-**What it does not do.** On a busy feed twice the rate is more than a twentieth of the publisher's time, and a desk that is off the lanes needs that. Shadows are not charged to anyone: they take a crowd.
+**What is left.** The promise is a twentieth of the publisher's time. An address gets more until it has drawn its ration, and for good on a feed of over 5 MB/s.
+`nor_does_it_get_more_when_the_window_is_full` shows it, and is expected to fail. No cap can keep both this promise and the window: a desk that was paused, or is off the lanes,
+sends the same fetches, and loses messages unless it is served faster than the feed. Shadows are not charged to anyone: they take a crowd.
+
+**Attacked by someone else:** the test passed only while the window was nearly empty, and the ration [held back honest desks in a burst](ration-slows-a-burst.md). Desks behind one NAT have a ration each.

@@ -170,7 +170,20 @@ fn one_desk_that_fetches_without_end_does_not_keep_another_from_catching_up() {
 /// The rate limiter reckons 5 µs for a datagram, so 5% of a publisher's time is 10,000 a second.
 #[test]
 fn one_desk_that_asks_for_everything_gets_about_a_twentieth_of_the_publishers_time() {
+    ask_for_everything(Siege::new(1));
+}
+
+/// It cannot be told from a desk that was paused for the whole window, and that one must be served at once.
+#[test]
+#[should_panic(expected = "500 fetches in a second drew")]
+fn nor_does_it_get_more_when_the_window_is_full() {
     let mut siege = Siege::new(1);
+    siege.bus.run(ms(10_000));
+    ask_for_everything(siege);
+}
+
+fn ask_for_everything(mut siege: Siege) {
+    let before = siege.bus.publisher(siege.feed).0.counters().bytes_sent;
     let (from, token) = siege.mad[0];
     let bytes = siege.fetch_everything(token, u32::MAX).into();
     let fetch = Datagram { from, to: siege.feed, is_multicast: false, purpose: Purpose::Fetch, bytes };
@@ -179,7 +192,7 @@ fn one_desk_that_asks_for_everything_gets_about_a_twentieth_of_the_publishers_ti
         siege.bus.run(ms(2));
     }
     let counters = siege.bus.publisher(siege.feed).0.counters();
-    let (packets, megabits) = (counters.catch_up_sent, counters.bytes_sent / 125_000);
+    let (packets, megabits) = (counters.catch_up_sent, (counters.bytes_sent - before) / 125_000);
     assert!(packets < 20_000, "500 fetches in a second drew {packets} packets, {megabits} Mbit");
 }
 
