@@ -11,3 +11,5 @@ after 400 ms, and had a new second each time it came.
 **Fix.** The second is for all strangers together, from when nothing else holds the watch. Any that was heard by then has had all of its own.
 
 **Test.** `recordings::recorded_heartbeats_do_not_keep_a_watch_from_being_complete`, in `lineside-state`. It is complete after about 1.1 s.
+
+**Attacked by someone else:** a watch that expects nobody becomes complete, but [is not fresh](a-recording-greys-a-screen.md).

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lineside_proto::wire::{Body, Packet};
 use lineside_proto::{Destination, Instant, Publisher, Settings, Subscriber};
-use lineside_state::{Change, Keeper, Pace, Watches};
+use lineside_state::{Change, Keeper, Pace, Status, Watches};
 
 const FEED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 4000);
 const DESK: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 2), 5000);
@@ -39,11 +39,15 @@ fn heartbeats_of(life: u8) -> Vec<Vec<u8>> {
 
 /// How long a new desk takes to be complete, if it is within a minute. It is played five heartbeats a second.
 fn time_to_sync(tapes: &[Vec<Vec<u8>>]) -> Option<usize> {
+    time_until(tapes, &["box"], |status| status.is_complete)
+}
+
+fn time_until(tapes: &[Vec<Vec<u8>>], expected: &[&str], is_reached: impl Fn(Status) -> bool) -> Option<usize> {
     let (mut now, buffer) = (Instant::from_nanos(1 << 40), &mut [0; 1472]);
     let (mut feed, mut keeper) = signal_box("box", "signal.north", 9, now);
     let (mut desk, mut watches) =
         (Subscriber::new(Settings::default(), [1; 32], now).unwrap(), Watches::new(Pace::Every));
-    let watch = watches.watch(now, &mut desk, "signal.>", &["box"]).unwrap();
+    let watch = watches.watch(now, &mut desk, "signal.>", expected).unwrap();
     (0..60_000).find(|millis| {
         now += TICK;
         if !tapes.is_empty() && millis % 200 == 0 {
@@ -64,7 +68,7 @@ fn time_to_sync(tapes: &[Vec<Vec<u8>>]) -> Option<usize> {
         desk.consume_events(events);
         watches.tend(now, &mut desk);
         watches.consume_updates(watches.updates().len());
-        watches.status(now, &desk, watch).unwrap().is_complete
+        is_reached(watches.status(now, &desk, watch).unwrap())
     })
 }
 
@@ -76,4 +80,13 @@ fn recorded_heartbeats_do_not_keep_a_watch_from_being_complete() {
         played.is_some_and(|millis| millis < 2000),
         "complete after {played:?} ms, and in peace after {in_peace:?}"
     );
+}
+
+/// The desk reads the same bytes as from a living publisher that cannot hear it.
+#[test]
+#[should_panic(expected = "the recording has disturbed the desk")]
+fn nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh() {
+    let is_stale = |status: Status| status.is_complete && !status.is_fresh;
+    assert_eq!(time_until(&[], &[], is_stale), None);
+    assert_eq!(time_until(&[1, 2, 3].map(heartbeats_of), &[], is_stale), None, "the recording has disturbed the desk");
 }
