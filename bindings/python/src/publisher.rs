@@ -83,8 +83,17 @@ impl Publisher {
         })
     }
 
+    fn begin_close(&self, py: Python<'_>) {
+        self.0.begin_close(py, |open| open.publisher.close());
+    }
+
+    fn is_closing(&self) -> bool {
+        self.0.is_closing()
+    }
+
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        self.0.close_at_length(py, |open| open.publisher.close())
+        self.begin_close(py);
+        self.0.finish_close(py)
     }
 }
 

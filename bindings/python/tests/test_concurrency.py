@@ -146,3 +146,41 @@ def test_ctrl_c_ends_the_wait_of_a_close(subscriber: Subscriber) -> None:
             assert program.wait(60) == -signal.SIGINT
         finally:
             program.kill()
+
+
+FORGETFUL_PROGRAM = """
+import lineside
+lineside.Publisher("forgotten").publish("signal.17", b"clear")
+north, south = lineside.Publisher("north"), lineside.Publisher("south")
+north.publish("signal.18", b"clear")
+south.publish("signal.19", b"clear")
+"""
+
+LEAVING_PROGRAM = """
+import asyncio, concurrent.futures, lineside
+
+async def feed(name):
+    async with lineside.Publisher(name) as publisher:
+        publisher.publish("signal.17", b"clear")
+
+async def main():
+    asyncio.get_running_loop().set_default_executor(concurrent.futures.ThreadPoolExecutor(1))
+    await asyncio.gather(feed("north"), feed("south"), feed("east"))
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("source", [FORGETFUL_PROGRAM, LEAVING_PROGRAM], ids=["collected or left open", "asyncio"])
+def test_one_publishers_close_holds_up_nothing_else(subscriber: Subscriber, source: str) -> None:
+    environment = os.environ | {"LINESIDE_CLOSE_LINGER": "1h"}
+    closed: set[str] = set()
+    with subprocess.Popen([sys.executable, "-c", source], env=environment) as program:
+        try:
+            give_up = time.monotonic() + 30
+            while len(closed) < 3:
+                assert time.monotonic() < give_up, f"only {closed} closed"
+                closed |= {event.publisher for event in subscriber.poll(0.1) if isinstance(event, Closed)}
+            assert program.poll() is None, "it did not stay to repair"
+        finally:
+            program.kill()

@@ -1,19 +1,31 @@
 """Closing what is still open at exit, or subscribers would take a finished program for a crashed one."""
 
+import atexit
 import multiprocessing
 import multiprocessing.util
 import threading
 import traceback
 import weakref
-from collections.abc import Callable
 
-_closers: weakref.WeakKeyDictionary[object, Callable[[], None]] = weakref.WeakKeyDictionary()
+from ._native import Publisher
+
+# Each with its finalizer, until that has run and the close is over.
+_publishers: dict[Publisher, "weakref.finalize[[], object]"] = {}
 
 
-def close_at_the_end(owner: object, close: Callable[[], None]) -> None:
-    """Calls `close` when `owner` is collected, or the process ends."""
-    weakref.finalize(owner, close)
-    _closers[owner] = close
+def close_at_the_end(owner: object, publisher: Publisher) -> None:
+    """Closes it when `owner` is collected, or the process ends. Only the latter waits: any thread may collect."""
+    for former, finalizer in _publishers.copy().items():
+        if not finalizer.alive and not former.is_closing() and _publishers.pop(former, None) is not None:
+            _close(former)
+    _publishers[publisher] = weakref.finalize(owner, publisher.begin_close)
+
+
+def _close(publisher: Publisher) -> None:
+    try:
+        publisher.close()
+    except OSError:
+        traceback.print_exc()
 
 
 def _prepare_worker(_: object = None) -> None:
@@ -25,19 +37,24 @@ def _end_worker() -> None:
     if multiprocessing.parent_process():
         # Its threads are waited for only after this, and may still publish.
         if _other_thread():
-            threading.Thread(target=_close_all, daemon=False).start()
+            threading.Thread(target=_close_after_threads, daemon=False).start()
         else:
             _close_all()
 
 
-def _close_all() -> None:
+def _close_after_threads() -> None:
     while thread := _other_thread():
         thread.join()
-    for close in [*_closers.values()]:
-        try:
-            close()
-        except OSError:
-            traceback.print_exc()
+    _close_all()
+
+
+def _close_all() -> None:
+    """All at once, or desks would take the later ones for live while the first stays to repair."""
+    publishers = [*_publishers]
+    for publisher in publishers:
+        publisher.begin_close()
+    for publisher in publishers:
+        _close(publisher)
 
 
 def _other_thread() -> threading.Thread | None:
@@ -45,6 +62,7 @@ def _other_thread() -> threading.Thread | None:
     return next((it for it in threading.enumerate() if it.is_alive() and not it.daemon and it not in ours), None)
 
 
+atexit.register(_close_all)
 _prepare_worker()
 # A new worker forgets the finalizers that it was born with.
 multiprocessing.util.register_after_fork(_prepare_worker, _prepare_worker)

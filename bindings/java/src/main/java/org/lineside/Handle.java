@@ -1,6 +1,7 @@
 package org.lineside;
 
 import java.lang.ref.Cleaner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -11,6 +12,7 @@ final class Handle {
 
     private final Lock lock;
     private final LongConsumer closer;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile long address;
 
     /** The object is also closed if its owner becomes unreachable. */
@@ -18,7 +20,7 @@ final class Handle {
         this.address = address;
         this.closer = closer;
         this.lock = lock;
-        CLEANER.register(owner, this::close);
+        CLEANER.register(owner, this::closeForgotten);
     }
 
     /** Must be followed by {@link #release}, unless it throws. */
@@ -49,16 +51,27 @@ final class Handle {
         return address != 0;
     }
 
+    /** A publisher's takes seconds. Other calls fail at once meanwhile, and a second close waits for the first. */
     void close() {
         lock.lock();
+        long closing = address;
+        address = 0;
+        lock.unlock();
+        if (closing == 0) {
+            closed.join();
+            return;
+        }
         try {
-            long closing = address;
-            address = 0;
-            if (closing != 0) {
-                closer.accept(closing);
-            }
+            closer.accept(closing);
         } finally {
-            lock.unlock();
+            closed.complete(null);
+        }
+    }
+
+    /** The cleaner has one thread for all. */
+    private void closeForgotten() {
+        if (isOpen()) {
+            new Thread(this::close, "lineside-close").start();
         }
     }
 

@@ -2,8 +2,10 @@ package org.lineside;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,29 @@ class MisuseTest extends OnPrivateBus {
         assertEquals(-1, polling.get());
         publishing.get();
         assertThrows(IllegalStateException.class, () -> subscriber.subscribe("track.>"));
+    }
+
+    @Test
+    void aCloseThatStaysToRepairHoldsUpNoOtherCall() throws Exception {
+        // On a bus of its own, since it outlives the test.
+        Config apart = CONFIG.with("bus", "lingering").with("close_linger", "1h");
+        subscriber.close();
+        subscriber = Subscriber.open(apart);
+        subscriber.subscribe("signal.>");
+        Publisher south = Publisher.open("south", apart);
+        Topic topic = south.declare("signal.18");
+        topic.publish(new byte[0]);
+        receive(1);
+        Thread closing = new Thread(south::close);
+        closing.setDaemon(true);
+        closing.start();
+        boolean[] hasClosed = {false};
+        while (!hasClosed[0]) {
+            subscriber.poll(LONG, event -> hasClosed[0] |= event instanceof Event.Closed);
+        }
+        assertTimeoutPreemptively(
+                Duration.ofSeconds(30), () -> assertThrows(IllegalStateException.class, () -> topic.publish(new byte[0])));
+        assertTrue(closing.isAlive());
     }
 
     @Test
