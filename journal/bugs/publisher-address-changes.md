@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_publisher_refuses_messages_for_as_long_as_its_host_has_another_address`.
 
 **Cost.** It takes up to a second to notice.
+
+**Attacked by someone else:** with the default close, which [waited though it could not send](close-waits-with-no-address.md).

@@ -1,7 +1,11 @@
 //! The ports at which publishers can be found without multicast.
 
 use std::fmt;
+use std::io;
+use std::net::SocketAddrV4;
 use std::ops::RangeInclusive;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::str::FromStr;
 
 use serde::{Serialize, Serializer};
@@ -57,6 +61,20 @@ impl Serialize for Ports {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(self)
     }
+}
+
+/// While this is held, a publisher that finds no port free can see that this one soon will be.
+pub(crate) fn show_leaving(address: SocketAddrV4) -> io::Result<UnixDatagram> {
+    UnixDatagram::bind_addr(&sign_for(address)?)
+}
+
+pub(crate) fn is_leaving(address: SocketAddrV4) -> bool {
+    sign_for(address).and_then(|sign| UnixDatagram::unbound()?.connect_addr(&sign)).is_ok()
+}
+
+/// Like the port, such a name belongs to the network namespace, is seen by every user, and ends with its process.
+fn sign_for(address: SocketAddrV4) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("lineside-leaving-{address}"))
 }
 
 #[cfg(test)]
