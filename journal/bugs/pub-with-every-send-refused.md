@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `pub_fails_if_the_kernel_refuses_every_datagram`, and `every_language_outlives_a_full_log_and_fails_a_close_that_sends_nothing`.
 
 **Cost.** `close` returns a result in Rust, and a status in C.
+
+**Attacked by someone else:** `replay --onto` [still gave 0](errors-told-after-the-close.md).

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `record_does_not_end_well_with_a_gap_that_it_knows_of`, its twin for `sub`, and `a_recording_that_was_cut_short_does_not_replay_as_a_whole_one`.
 
 **Cost.** Stopping takes a heartbeat longer, or 2 s if a publisher is dead. Older recordings have no last line, and so count as cut short.
+
+**Attacked by someone else:** with a blocked reader, with publishers that had closed, and with state. `sub` was right each time, and `record` [was not](record-stops-without-its-state.md).

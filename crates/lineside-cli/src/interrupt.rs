@@ -1,7 +1,7 @@
 //! Ending tidily on Ctrl-C.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -31,18 +31,6 @@ impl Interrupt {
         while !self.is_requested() {
             std::thread::sleep(Self::CHECK_INTERVAL);
         }
-    }
-
-    /// Says why the command has not ended, if a publisher's close turns out to take a while.
-    pub fn explain_close(&self) {
-        let requested = Arc::clone(&self.0);
-        // On a thread that nobody waits for, so that a log that is not being read holds up nothing.
-        _ = std::thread::Builder::new().spawn(move || {
-            std::thread::sleep(Duration::from_secs(1));
-            let how = if requested.load(Ordering::Relaxed) { "again" } else { "twice" };
-            let why = "closed, and staying to repair the last messages until they have left the window";
-            _ = writeln!(io::stderr(), "# {why}; Ctrl-C {how} ends that, and `close_linger` shortens it");
-        });
     }
 
     pub fn is_requested(&self) -> bool {

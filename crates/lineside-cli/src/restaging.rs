@@ -227,14 +227,15 @@ impl Restaging {
         self.leaving.retain(|thread| !thread.is_finished());
         self.leaving.push(thread::spawn(|| drop(actor)));
     }
-}
 
-impl Drop for Restaging {
-    fn drop(&mut self) {
+    /// The narrator shares the actors' host and bus, so its close fails if they could not send.
+    pub fn finish(mut self) -> lineside::Result<()> {
         for actor in std::mem::take(&mut self.actors).into_values() {
             // `Closed` would say that every message is accounted for.
             if actor.is_in_doubt() { actor.crash() } else { self.close(actor) }
         }
-        self.leaving.drain(..).for_each(|thread| _ = thread.join());
+        let closed = self.narrator.close();
+        self.leaving.into_iter().for_each(|thread| _ = thread.join());
+        closed
     }
 }

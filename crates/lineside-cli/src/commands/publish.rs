@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
 
+use crate::closing::close_after;
 use crate::interrupt::{Input, Interrupt};
 
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
@@ -51,9 +52,12 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         started: Instant::now(),
         sent: 0,
     };
-    match arguments.message {
-        Some(template) => feed.repeat(&template, arguments.count.unwrap_or(1))?,
-        None => feed.copy_input(arguments.whole, arguments.count.unwrap_or(u64::MAX))?,
+    let outcome = match arguments.message {
+        Some(template) => feed.repeat(&template, arguments.count.unwrap_or(1)),
+        None => feed.copy_input(arguments.whole, arguments.count.unwrap_or(u64::MAX)),
+    };
+    if let Err(error) = outcome {
+        return close_after(Err(error), || publisher.close());
     }
     let summary = serde_json::json!({
         "publisher": name,
@@ -61,12 +65,11 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         "topic": arguments.topic,
         "messages": feed.sent,
     });
-    interrupt.explain_close();
-    publisher.close()?;
+    let code = close_after(Ok(ExitCode::SUCCESS), || publisher.close())?;
     if arguments.json {
         println!("{summary}");
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(code)
 }
 
 /// Messages on one topic, at a steady pace.

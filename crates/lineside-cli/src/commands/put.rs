@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use lineside::{Config, Publisher, TopicId};
 
 use super::publish::default_name;
+use crate::closing::close_after;
 use crate::interrupt::{Input, Interrupt};
 
 #[derive(clap::Args)]
@@ -39,16 +40,20 @@ pub struct Arguments {
 }
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
-    let name = arguments.name.map_or_else(default_name, Ok)?;
+    let name = arguments.name.clone().map_or_else(default_name, Ok)?;
     let publisher = Publisher::open(config, &name)?;
+    close_after(keep(&publisher, &name, &arguments), || publisher.close())
+}
+
+fn keep(publisher: &Publisher, name: &str, arguments: &Arguments) -> Result<ExitCode> {
     let topic = publisher.declare_state(&arguments.topic)?;
     if let Some(path) = &arguments.load {
         let file = BufReader::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?);
         for (line, number) in file.split(b'\n').zip(1..) {
-            apply(&publisher, topic, &line?).with_context(|| format!("line {number} of {}", path.display()))?;
+            apply(publisher, topic, &line?).with_context(|| format!("line {number} of {}", path.display()))?;
         }
     }
-    arguments.entries.iter().try_for_each(|entry| apply(&publisher, topic, entry.as_bytes()))?;
+    arguments.entries.iter().try_for_each(|entry| apply(publisher, topic, entry.as_bytes()))?;
     // Not before: an interrupted load must not pass for the whole state.
     let interrupt = Interrupt::watch()?;
     publisher.mark_complete();
@@ -64,14 +69,12 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
                 line.pop() == Some(b'\n'),
                 "line {number} has no newline, so it may be cut short, and was not applied"
             );
-            apply(&publisher, topic, &line).with_context(|| format!("line {number}"))?;
+            apply(publisher, topic, &line).with_context(|| format!("line {number}"))?;
         }
     } else {
         crate::say(format_args!("# keeping {} as {name}, until Ctrl-C", arguments.topic));
         interrupt.wait();
     }
-    interrupt.explain_close();
-    publisher.close()?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use lineside::{Config, Event};
 
+use crate::closing::close_after;
 use crate::event_output::Format;
 use crate::interrupt::Interrupt;
 use crate::picture::Picture;
@@ -117,11 +118,15 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     if arguments.hold && outcome.is_ok() {
         interrupt.wait();
     }
-    match outcome {
+    let outcome = match outcome {
         Err(error) if error.downcast_ref::<io::Error>().is_none_or(|it| it.kind() != ErrorKind::BrokenPipe) => {
             Err(error)
         }
         _ => Ok(if saw_loss || flaw.is_some() { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS }),
+    };
+    match restaging {
+        Some(restaging) => close_after(outcome, || restaging.finish()),
+        None => outcome,
     }
 }
 

@@ -136,6 +136,44 @@ fn sub_does_not_end_well_with_a_gap_that_it_knows_of() {
     assert_eq!(stop_with_a_known_gap("sub a"), 3);
 }
 
+/// The state is older than the recording, so only a snapshot has it.
+fn stop_without_the_state(has_closed: bool) {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    network.drop_matching(Link::Host(1), Direction::Down, "udp length > 600").unwrap();
+    let mut publisher = start(network.host(0), &format!("put a small=1 large={}", "x".repeat(700)));
+    eventually("it is loaded", || (counter(&publisher, "messages_published") >= 2).then_some(()));
+    let file = directory.path().join("incident");
+    let mut recorder = start(network.host(1), &format!("record {} a", file.display()));
+    eventually("it has asked for the state", || (counter(&publisher, "snapshot_messages") > 0).then_some(()));
+    if has_closed {
+        publisher.terminate().unwrap();
+        publisher.wait().unwrap();
+    }
+    recorder.terminate().unwrap();
+    assert_eq!(finish(recorder).0, 3, "{}", fs::read_to_string(&file).unwrap());
+}
+
+#[test]
+fn record_does_not_end_well_without_the_state_that_it_was_fetching() {
+    [false, true].into_iter().for_each(stop_without_the_state);
+}
+
+#[test]
+fn a_replay_onto_a_bus_fails_if_the_kernel_refuses_every_datagram() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let chain = "add table ip t; add chain ip t c { type filter hook output priority 0; }";
+    host.shell(&format!("nft '{chain}; add rule ip t c ip protocol udp drop'")).unwrap();
+    let file = directory.path().join("incident");
+    let lines = [
+        json!({"format": "lineside-recording-1", "bus": "live", "patterns": ["a"], "started": ""}),
+        json!({"at_us": 1, "event": "message", "publisher": "box", "epoch": "01", "stream": "a", "topic": "a",
+               "seq": 1, "payload": "one"}),
+        json!({"at_us": 2, "event": "end", "behind": false}),
+    ];
+    fs::write(&file, String::from_iter(lines.map(|line| format!("{line}\n")))).unwrap();
+    assert_eq!(run(&host, &format!("replay {} --interface lo --onto training", file.display())).0, 1);
+}
+
 #[test]
 fn a_recording_that_was_cut_short_does_not_replay_as_a_whole_one() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
