@@ -17,3 +17,5 @@ Status: partly fixed
 
 **Tests.** In `lineside-seal --test replays`: `copies_that_outrun_the_requests_...`, and, expected to fail, `nor_do_copies_that_have_outrun_them_from_the_first` and
 `what_is_sealed_for_one_desk_with_peers_opens_at_no_other`.
+
+**Attacked by someone else:** 3,000 random runs of rotated keys, new NAT ports, restarts and late copies. [Old requests still cut a desk off](old-requests-cut-off-a-desk.md); once that was mended, nothing did.

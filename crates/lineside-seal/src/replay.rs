@@ -17,10 +17,13 @@ pub(crate) struct SparseWindow {
 }
 
 impl SparseWindow {
+    pub fn has_reached(&self, counter: u32) -> bool {
+        self.seen.back().is_some_and(|&newest| newest >= counter)
+    }
+
     /// Notes `counter`, and says whether it is new.
     pub fn admit(&mut self, counter: u32) -> bool {
-        let is_newest = self.seen.back().is_none_or(|&newest| newest < counter);
-        match if is_newest { Err(self.seen.len()) } else { self.seen.binary_search(&counter) } {
+        match if self.has_reached(counter) { self.seen.binary_search(&counter) } else { Err(self.seen.len()) } {
             Err(index) if counter > self.floor => self.seen.insert(index, counter),
             _ => return false,
         }
