@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** One of the worker's own finalizers closes its publishers, once its other threads have ended (`_exit.py`).
 
 **Test.** `test_a_publisher_that_is_opened_in_a_worker_is_closed_at_its_exit`.
+
+**Attacked by someone else:** with three workers at the default close, a fork during a close, and Ctrl-C at exit. Nothing was lost, but publishers [closed one after another](a-close-holds-up-the-program.md).
