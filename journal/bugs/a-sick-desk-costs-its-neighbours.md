@@ -12,10 +12,14 @@ messages, and never recovered. In the simulator, a desk with no fault lost messa
 3. A sweep at the window's edge sent messages that heartbeats had already called lost.
 4. Desks with small debts left the lanes for want of room, and so asked a full link for a second copy of the feed.
 5. A small debt's first window doubled each round trip, up to 256 kB, with no regard for the queue.
+6. After a long queue had drained, a backlog's lease grew by half each step, and overflowed it again. A burst could also pass for a longer path, whose delay was then tolerated.
+7. Fewer desks than a quorum could not stop block time from falling until their link overflowed.
+8. In a large crowd a fetch named only one hole, and a busy sweep kept turning to new holes. A small hole within another desk's large debt waited for all before it.
 
 **Fix.** Loss outranks speed. A debt that comes of an absence is a backlog, with crowds and sweeps of its own. There is a floor only under delay that grew while next to nothing
 was leased. When a healthy desk's holes grow old, backlogs wait and lanes are made cheap, at neighbouring publishers too. Only a backlog leaves the lanes for room. Nothing is sent
-that has been called lost. The first window ends with the first late packet.
+that has been called lost. The first window ends with the first late packet. A backlog begins at a quarter of the feed, and grows slowly once it has met congestion.
+One desk can undo a fall in block time. A fetch may always name 24 holes, and small debts have cursors of their own.
 
 **Tests.** `lineside-sim/tests/bystanders.rs`.
 

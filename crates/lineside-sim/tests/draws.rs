@@ -96,17 +96,16 @@ fn the_seeds_that_the_journal_lists_lose_nothing() {
     ]);
 }
 
-/// A seed that has been mended belongs in the list above.
 #[test]
 #[should_panic(expected = "healthy desks lost")]
 fn nor_do_desks_that_are_killed_with_delayed_messages_on_their_way() {
-    assert_of_seeds(&[9_800_710]);
+    try_draws(&scenario(9_800_710));
 }
 
 /// Stops at the first draw that fails.
 fn try_draws(text: &str) {
     let lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with("seed")));
-    for seed in 200..400 {
+    for seed in 200..2000 {
         if let Err(failure) = trial(&format!("seed = {seed}\n{}", lines.join("\n"))) {
             panic!("--seed {seed}: {failure}");
         }

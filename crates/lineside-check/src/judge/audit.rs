@@ -239,7 +239,9 @@ impl<'a> Audit<'a> {
             && !self.record.epochs.contains(&(debt.publisher, debt.life.epoch))
             && impaired.gaps_in(in_earshot).is_empty();
         let impaired_to_the_end = impaired.contains(plan.end);
-        let hopeless = impaired.around(oldest).is_some_and(|span| span.until > plan.end);
+        // What is merely on its way when the feeds stop is given time to come, or it would count as lost.
+        let has_had_time = self.record.until >= plan.duration + SECOND;
+        let hopeless = has_had_time && impaired.around(oldest).is_some_and(|span| span.until > plan.end);
 
         self.waiting |= (left == FOREVER || !left_first && self.stopped.is_none()) && !never_heard_of && !hopeless;
         self.lose(debt, tail.clone(), Some(if never_heard_of { debt.life.span.until } else { left }));

@@ -1,0 +1,19 @@
+# A loss that all desks share draws NAKs from many of them
+
+Status: fixed
+
+**How it showed.** On real processes, about every second desk asked for an outage of ten packets. Simulated, with a ticking feed and 400 desks, a shared loss drew 17 NAKs on average, and at times 333. When streams changed lanes, every desk asked for nothing at all, and could fill the way back to the publisher.
+
+**Causes.**
+
+1. The backoff was a few round trips of an idle path, and 5 ms at most. A repair takes far longer to silence anyone when it follows a burst, or the desks are busy.
+2. If an outage's repair was lost too, the publisher took it to be on its way until the askers had seen a later packet, and between ticks there was none.
+3. With long blocks a lane saved up only 11 repairs, and a NAK that is refused silences nobody.
+4. A desk that joined a lane for a move asked for the two packets before the first that it heard. They were from long ago.
+
+**Fix.** The backoff for an outage is 5 ms for each power of e in the audience. A redundant NAK for one draws a probe. Repairs are held back only while most listeners are strained.
+A lane that streams are moving to is probed first, nobody looks back on it, and the old lane's last packet goes before the move.
+
+**Tests.** `an_outage_that_all_share_draws_few_naks` and `streams_that_change_lanes_draw_no_rush_of_naks`.
+
+**Cost.** A desk waits up to 23 ms among a hundred, and 35 ms among a thousand, before it asks for a run of lost packets, even one of its own. It was 5 ms.
