@@ -74,6 +74,39 @@ fn a_publisher_whose_clock_stood_still_does_not_make_later_subscriptions_begin_l
     bus.assert_got_all(desk, feed, "a");
 }
 
+/// The desk learns of it only from the answer to its next hello, which may be a second away.
+#[test]
+fn nor_does_a_subscription_just_after_that_skip_its_first_messages_in_silence() {
+    for first in ["elsewhere", "route.set"] {
+        for (frozen_at, frozen_ms, thawed_ms) in [(2000, 100, 0), (2000, 1500, 0), (2500, 300, 20), (2500, 300, 100)] {
+            let mut bus = Bus::new();
+            let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(first));
+            bus.declare(feed, "route", &["route.set", "route.clear"]);
+            bus.declare(feed, "elsewhere", &["elsewhere"]);
+            bus.run(ms(frozen_at));
+            bus.pause(feed);
+            bus.set_drift(feed, -999_999);
+            bus.run(ms(frozen_ms));
+            bus.set_drift(feed, 0);
+            bus.resume(feed);
+            bus.run(ms(thawed_ms));
+            bus.subscribe(desk, "route.clear", NOW);
+            for _ in 0..200 {
+                bus.publish(feed, "route.clear", 1);
+                bus.run(ms(10));
+            }
+            let account = bus.account(desk, feed, "route");
+            let told = account.iter().flat_map(|told| match told {
+                Got(_, range) | Overtaken(_, range) => range.clone(),
+                _ => panic!("{account:?}"),
+            });
+            let mut told = Vec::from_iter(told);
+            told.sort_unstable();
+            assert!(told.into_iter().eq(1..=200), "beside {first}, after {frozen_ms} ms: {account:?}");
+        }
+    }
+}
+
 /// The desk's machine stands still for five seconds with its clock, just after subscribing to "new".
 fn freeze(meanwhile: impl FnOnce(&mut Bus, Node) -> Node) {
     let (mut bus, feed, _) = Bus::pair();
