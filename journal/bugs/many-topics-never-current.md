@@ -9,4 +9,4 @@ Status: partly fixed
 **Fix.** The later pages of a heartbeat are followed up together, once the datagrams that are waiting have been read. The same map was fresh after 15 s, and complete after 21 s.
 The time still grows faster than the number of topics, since each step and each review looks at every stream. The brief's whole bus has 2,000.
 
-**Test.** None: the fault is in the time that a real core takes, which the fake clock does not see, and tests do not measure time.
+**Test.** `a_heartbeat_of_many_pages_is_followed_up_only_twice` counts the passes over the streams. What is left has no test: it is in the time that a real core takes, and tests do not measure that.
