@@ -56,3 +56,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The literal bytes of SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte | The new flag `has_evidence` | |
 | Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | |
+| `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | |

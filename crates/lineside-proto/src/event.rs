@@ -119,7 +119,7 @@ pub enum Cause {
     PublisherGone,
     /// A rewind asked for them after their stream had delivered later ones. This notice alone comes out of its place.
     /// If the stream has several topics, its range may include messages of the others that were delivered.
-    /// It also names the first messages of a subscription that began late because the publisher's clock had stood still.
+    /// It also names the first messages of a subscription that began late because a clock had stood still.
     Overtaken,
 }
 

@@ -108,7 +108,8 @@ fn nor_does_a_subscription_just_after_that_skip_its_first_messages_in_silence() 
 }
 
 /// The desk's machine stands still for five seconds with its clock, just after subscribing to "new".
-fn freeze(meanwhile: impl FnOnce(&mut Bus, Node) -> Node) {
+/// Returns the publisher that it knew, the desk, and the publisher of "new".
+fn freeze(meanwhile: impl FnOnce(&mut Bus, Node) -> Node) -> (Bus, [Node; 3]) {
     let (mut bus, feed, _) = Bus::pair();
     let desk = bus.start_subscriber("new");
     bus.run(ms(500));
@@ -123,19 +124,42 @@ fn freeze(meanwhile: impl FnOnce(&mut Bus, Node) -> Node) {
     bus.resume(desk);
     bus.net.heal();
     bus.publish(publisher, "new", 1);
+    (bus, [feed, desk, publisher])
+}
+
+fn assert_misses_nothing((mut bus, [_, desk, publisher]): (Bus, [Node; 3])) {
     bus.run(ms(2000));
     assert_eq!(bus.account(desk, publisher, "new"), [Got(publisher, 1..=3)], "it was joined late");
 }
 
 #[test]
 fn a_desk_whose_clock_stood_still_misses_nothing_of_a_stream_that_began_meanwhile() {
-    freeze(|_, feed| feed);
+    assert_misses_nothing(freeze(|_, feed| feed));
 }
 
 #[test]
-#[should_panic(expected = "it was joined late")]
 fn nor_of_a_publisher_that_began_meanwhile() {
-    freeze(|bus, _| bus.start_publisher("another"));
+    assert_misses_nothing(freeze(|bus, _| bus.start_publisher("another")));
+}
+
+/// The desk gets the same datagrams as if the publisher had been older than the subscription, and cut off.
+#[test]
+#[should_panic(expected = "it was joined late")]
+fn nor_if_no_older_publisher_is_left_to_show_the_freeze() {
+    assert_misses_nothing(freeze(|bus, feed| {
+        bus.crash(feed);
+        bus.start_publisher("another")
+    }));
+}
+
+#[test]
+fn what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named() {
+    let (mut bus, [feed, desk, publisher]) = freeze(|bus, _| bus.start_publisher("another"));
+    bus.net.cut(feed);
+    bus.run(ms(400));
+    bus.net.heal();
+    bus.run(ms(2000));
+    assert_eq!(bus.account(desk, publisher, "new"), [Got(publisher, 3..=3), Overtaken(publisher, 1..=2)]);
 }
 
 #[test]
