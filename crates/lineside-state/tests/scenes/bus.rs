@@ -400,6 +400,6 @@ impl Desk {
     }
 }
 
-fn address(node: usize) -> SocketAddrV4 {
+pub fn address(node: usize) -> SocketAddrV4 {
     SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 1000 + node as u16)
 }

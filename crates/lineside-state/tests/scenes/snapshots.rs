@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use lineside_proto::StreamId;
+use lineside_proto::wire::{Body, List, Snapshot, SnapshotOffer};
 use lineside_state::Pace;
 
-use crate::bus::Bus;
+use crate::bus::{Bus, address};
 
 /// Each of the 100 topics has 200 KB, which the link carries in 0.16 s. All of them take it 17 s.
 #[test]
@@ -206,4 +208,38 @@ fn after_a_long_cut_a_desk_with_little_room_to_spare_gets_back_into_step() {
     }
     let pane = bus.pane(desk, watch, "box", "track");
     assert_eq!((pane.lapses, pane.is_in_step, pane.is_stale), (1, true, false));
+}
+
+/// Deletes have brought keys to the end of the second snapshot which are nowhere near the end of the first.
+#[test]
+fn a_late_offer_of_an_earlier_snapshot_does_not_stand_in_for_the_rest_of_a_later_one() {
+    let mut bus = Bus::with_defaults(1);
+    let feed = bus.start_feed("box");
+    (0..4000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(200)));
+    bus.complete(feed);
+    bus.run(11_000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(125);
+    let watch = bus.watch(desk, "track", &["box"]);
+    bus.run(500);
+    bus.nodes[desk].is_cut = true;
+    (0..2000).for_each(|n| bus.delete(feed, "track", &n.to_string()));
+    bus.run(5000);
+    bus.nodes[desk].is_cut = false;
+    bus.run(1500);
+    // A silence ends the second, and the first is offered before the desk can ask again.
+    (bus.nodes[desk].is_deaf, bus.nodes[desk].is_mute) = (true, true);
+    bus.run(600);
+    bus.nodes[desk].is_deaf = false;
+    bus.run(100);
+    assert_eq!((bus.feed(feed).publisher.counters().snapshot_messages, bus.synced(desk, watch)), (6000, None));
+    let (buffer, expires_at) = (&mut [0; 100], Duration::from_secs(21));
+    let offer = Body::SnapshotOffer(SnapshotOffer { snapshots: List::default() });
+    let mut writer = offer.start(bus.feed(feed).publisher.epoch(), buffer);
+    writer.put(&Snapshot { stream: StreamId(0), first: 1, until: 4001, since: 4000, through: 4000, expires_at });
+    let (len, now) = (writer.finish(), bus.now());
+    bus.desk(desk).subscriber.handle_datagram(now, address(feed), &buffer[..len]);
+    bus.heal(desk);
+    bus.run(3000);
+    bus.assert_shows(desk, watch, feed, "track");
 }
