@@ -10,3 +10,5 @@ Status: fixed
 that said the life was open. Of twins, an open one is followed before a closed one.
 
 **Test.** `the_keys_of_a_publisher_that_has_closed_are_not_live_while_it_lingers`, `a_close_makes_a_watch_incomplete_and_its_keys_not_live_as_soon_as_it_is_heard`, and `storms`, which counts a life as over when it closes.
+
+**Attacked by someone else:** closes with up to 200 MB still unsent on another topic, and 400 fresh seeds of `storms`, left no key live for too long.

@@ -12,3 +12,5 @@ Status: fixed
 
 **Two things like it are no bugs.** Messages that come after `unsubscribe` were published before it, and were owed. And a topic that is taken up again while it is still owed something
 runs on without a break: otherwise the application would see its numbers jump after `subscribe`, with no notice.
+
+**Attacked by someone else:** a publisher whose clock had stood still made the new start late, and messages were skipped in silence. That is [mended](frozen-publisher-joined-late.md).

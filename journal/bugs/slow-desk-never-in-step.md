@@ -14,3 +14,5 @@ That saves whole messages only. Large values side by side could each expire half
 **Test.** `a_desk_that_cannot_fetch_every_snapshot_in_one_window_gets_them_one_after_another`, `a_snapshot_that_takes_many_windows_to_fetch_is_put_together_from_several`, `large_values_of_many_publishers_are_fetched_in_turn_over_a_slow_link`.
 
 **Cost.** The order of a snapshot is now part of the protocol. Streams take up to two windows to find that they are stuck.
+
+**Attacked by someone else:** 600 random worlds on the fake clock, with slow links, deletes, stragglers, cuts, pauses, restarts and changing watches, gave no wrong map, and every desk got into step. No test needed the refusal of an earlier snapshot's late offer, without which a map can be wrong: `a_late_offer_of_an_earlier_snapshot_does_not_stand_in_for_the_rest_of_a_later_one` now does.

@@ -12,3 +12,5 @@ Status: fixed
 `twins_that_are_lost_and_found_a_heartbeat_apart_delete_none_of_each_others_keys`.
 
 **Cost.** After a twin falls silent, `Synced` comes 160 ms later.
+
+**Attacked by someone else:** 400 fresh seeds of `storms`, whose twins die and close in either order, found nothing.
