@@ -1,4 +1,4 @@
-//! A routed publisher's quiet start.
+//! A routed publisher's quiet start, and publishers that routers or switches shut out.
 
 use std::collections::HashSet;
 
@@ -6,7 +6,7 @@ use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, ms};
+use crate::harness::{Bus, Node, Sign, ms};
 
 fn routed_bus() -> Bus {
     let mut bus = Bus::new();
@@ -70,4 +70,61 @@ fn one_lost_heartbeat_does_not_put_a_new_publishers_topic_behind() {
         let (signs, latest) = (&bus.screen(desk).signs, bus.worst_latency(desk));
         assert!(signs.is_empty(), "with a ttl of {ttl}: {signs:?}, and a message took {latest:?}");
     }
+}
+
+/// A desk that hears one publisher of its topic, and a second on another host, whose multicast does not reach it.
+fn with_one_shut_out(is_heard_by_the_first: bool) -> (Bus, Node, Node) {
+    let (mut bus, _, desk) = routed_bus().with_pair();
+    bus.subscriber(desk).0.set_publisher_ports(2..=17);
+    bus.run(ms(2000));
+    bus.net.host = 2;
+    let second = bus.start_publisher("second");
+    bus.net.lose(move |it| it.is_multicast && it.from == second && (it.to == desk || !is_heard_by_the_first));
+    bus.keep_publishing(second, "a", 100, ms(10));
+    (bus, second, desk)
+}
+
+fn run_to_the_end(bus: &mut Bus) {
+    bus.run(ms(12_000));
+    bus.stop_publishing();
+    bus.run(ms(500));
+}
+
+#[test]
+fn a_publisher_that_only_other_publishers_hear_is_found_by_unicast() {
+    let (mut bus, second, desk) = with_one_shut_out(true);
+    run_to_the_end(&mut bus);
+    bus.assert_got_all(desk, second, "a");
+}
+
+#[test]
+fn a_desk_that_cannot_find_it_is_behind_until_nobody_names_it() {
+    let (mut bus, second, desk) = with_one_shut_out(true);
+    bus.net.lose(move |it| it.from == second && it.to == desk);
+    for time in [1200, 30_000] {
+        bus.run(ms(time));
+        assert_eq!(bus.screen(desk).signs, [Sign::Behind(">".into())]);
+        let (subscriber, now) = bus.subscriber(desk);
+        assert!(subscriber.freshness(now, "a").unwrap().is_behind);
+    }
+    bus.crash(second);
+    bus.run(ms(15_200));
+    assert_eq!(bus.screen(desk).signs, [Sign::Behind(">".into()), Sign::Current(">".into())]);
+}
+
+#[test]
+fn a_listed_source_that_nobody_hears_is_found_by_unicast() {
+    let (mut bus, second, desk) = with_one_shut_out(false);
+    bus.subscriber(desk).0.set_sources(&[*second.address().ip()]);
+    run_to_the_end(&mut bus);
+    bus.assert_got_all(desk, second, "a");
+}
+
+#[test]
+#[should_panic(expected = "its topic passes for current")]
+fn a_publisher_that_nobody_hears_or_lists_is_not_missed_without_a_word() {
+    let (mut bus, _, desk) = with_one_shut_out(false);
+    run_to_the_end(&mut bus);
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.freshness(now, "a").unwrap().is_behind, "its topic passes for current");
 }

@@ -18,7 +18,9 @@ const RARE_INTERVAL: Duration = Duration::from_millis(350);
 pub(super) struct Repeater {
     until: Instant,
     rare_copy_at: Instant,
-    publishers_group: Group,
+    is_routed: bool,
+    /// Where routed publishers listen.
+    routed_group: Group,
     copy: Vec<u8>,
     /// Where the copy has yet to go.
     due: Vec<Group>,
@@ -29,7 +31,8 @@ impl Repeater {
         Self {
             until: now + NEW_FOR,
             rare_copy_at: now,
-            publishers_group: settings.publishers_group(),
+            is_routed: settings.publishers_group() != Group::CONTROL,
+            routed_group: Settings { ttl: 2, ..settings.clone() }.publishers_group(),
             copy: Vec::new(),
             due: Vec::new(),
         }
@@ -48,9 +51,14 @@ impl Repeater {
         }
         let transmit = protocol.poll_transmit(now, slot)?;
         if transmit.to == Destination::Group(Group::CONTROL) {
-            if self.publishers_group == Group::CONTROL {
+            let is_heartbeat =
+                || matches!(Packet::parse(&slot[..transmit.len]), Ok(Packet { body: Body::Heartbeat(_), .. }));
+            if !self.is_routed {
                 self.due.extend((now < self.until).then_some(Group::SPARE));
-            } else if matches!(Packet::parse(&slot[..transmit.len]), Ok(Packet { body: Body::Heartbeat(_), .. })) {
+                // Its `ttl` may be a mistake. The routed ones then name it to the desks that it does not reach.
+                self.due
+                    .extend((protocol.hears_a_routed_publisher(now) && is_heartbeat()).then_some(self.routed_group));
+            } else if is_heartbeat() {
                 self.repeat_routed_heartbeat(now, protocol.is_starting_quietly());
             }
             slot[..transmit.len].clone_into(&mut self.copy);
@@ -66,10 +74,10 @@ impl Repeater {
         }
         if is_quiet {
             self.until = now + NEW_FOR;
-            self.due.extend(is_rare_copy_due.then_some(self.publishers_group));
+            self.due.extend(is_rare_copy_due.then_some(self.routed_group));
         } else {
             self.due.extend((is_rare_copy_due && now < self.until).then_some(Group::SPARE));
-            self.due.push(self.publishers_group);
+            self.due.push(self.routed_group);
         }
     }
 }

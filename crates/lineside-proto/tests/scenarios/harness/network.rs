@@ -14,13 +14,13 @@ use rand_chacha::ChaCha8Rng;
 /// One way.
 const LATENCY: Duration = Duration::from_micros(100);
 
-/// One life of one process.
+/// One life of one process, and its host.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Node(pub(super) usize);
+pub struct Node(pub(super) usize, u8);
 
 impl Node {
     pub fn address(self) -> SocketAddrV4 {
-        SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), self.0 as u16)
+        SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, self.1), self.0 as u16)
     }
 }
 
@@ -52,6 +52,9 @@ pub enum Fate {
 type Filter = Box<dyn FnMut(&Datagram, &mut ChaCha8Rng) -> Fate>;
 
 pub struct Network {
+    /// The host of the processes that start next.
+    pub host: u8,
+    nodes: Vec<Node>,
     groups: Vec<BTreeSet<Group>>,
     /// By time of arrival, then by order of sending.
     in_flight: BTreeMap<(Duration, u64), Datagram>,
@@ -63,7 +66,15 @@ pub struct Network {
 impl Network {
     pub(super) fn new(seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self { groups: Vec::new(), in_flight: BTreeMap::new(), launched: 0, filters: Vec::new(), rng }
+        Self {
+            host: 1,
+            nodes: Vec::new(),
+            groups: Vec::new(),
+            in_flight: BTreeMap::new(),
+            launched: 0,
+            filters: Vec::new(),
+            rng,
+        }
     }
 
     /// Adds a filter. The first that does anything to a datagram decides its fate.
@@ -117,7 +128,9 @@ impl Network {
 
     pub(super) fn add_node(&mut self) -> Node {
         self.groups.push(BTreeSet::new());
-        Node(self.groups.len() - 1)
+        let node = Node(self.nodes.len(), self.host);
+        self.nodes.push(node);
+        node
     }
 
     pub(super) fn change_membership(&mut self, node: Node, change: Membership) {
@@ -132,7 +145,8 @@ impl Network {
 
     pub(super) fn send(&mut self, now: Duration, from: Node, destination: Destination, purpose: Purpose, bytes: &[u8]) {
         let (bytes, is_multicast) = (Rc::<[u8]>::from(bytes), matches!(destination, Destination::Group(_)));
-        for to in (0..self.groups.len()).map(Node) {
+        for index in 0..self.nodes.len() {
+            let to = self.nodes[index];
             let hears = match destination {
                 Destination::Group(group) => self.groups[to.0].contains(&group),
                 Destination::Peer(address) => to.address() == address,
