@@ -11,4 +11,7 @@ It also passed runs that lost messages seconds after a tunnel of a size that the
 
 **Tests.** `a_run_in_which_nothing_arrives_is_no_pass`, `a_tunnel_excuses_only_its_first_second_and_the_recovery_from_it`.
 
-**Left.** `forget` and `drops` still impair for as long as they last. To end that, the checker must know when copies fit in `unicast_budget`.
+**Left.** `forget` and `drops` still impair for as long as they last if copies may not fit `unicast_budget`, if anything has crashed, or if trouble began before the feeds.
+
+**Attacked by someone else:** A run in which nothing was owed passed with 0 deliveries, and now gives 2 (`nor_is_one_in_which_nothing_is_owed`). `forget` and `drops` were brought under the rule for tunnels
+(`so_does_a_lack_of_multicast_if_all_have_met`). A run in which only some desks get nothing [still passes](lab-excuses-impaired-desks.md).

@@ -32,3 +32,13 @@ fn a_run_in_which_nothing_arrives_is_no_pass() {
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stdout).contains("NOT PROVEN"));
 }
+
+#[test]
+fn nor_is_one_in_which_nothing_is_owed() {
+    let folder = tempfile::tempdir().unwrap();
+    let workload = format!("{WORKLOAD}fault = [{{ kind = 'crash', on = 'desks' }}]");
+    std::fs::write(folder.path().join("hollow.toml"), workload).unwrap();
+    let mut lab = mortal(env!("CARGO_BIN_EXE_lineside-lab"));
+    let output = lab.current_dir(&folder).args(["sim", "hollow.toml"]).output().unwrap();
+    assert!(output.status.code() == Some(2) && String::from_utf8_lossy(&output.stdout).contains("NOT PROVEN"));
+}

@@ -1,6 +1,7 @@
 //! When a process is alive, and when it is impaired. Both follow from the faults alone, never from the bus.
 
-use crate::fault::{Effect, Fault, Target};
+use crate::Feed;
+use crate::fault::{Effect, Fault, Link, Target};
 use crate::plan::Plan;
 use crate::process::Process;
 use crate::time::{FOREVER, MILLISECOND, Nanos, SECOND, START, Span, Spans};
@@ -11,6 +12,10 @@ pub const MARGIN: Nanos = 250 * MILLISECOND;
 
 /// A bus must work on any path that carries packets of this size.
 const LEAST_MTU: usize = 1280;
+
+/// The bus's default, in bytes a second.
+const UNICAST_BUDGET: f64 = (32 << 20) as f64;
+const PEAK_OVER_MEAN: f64 = 3.0;
 
 impl Plan {
     /// The lives of a process, between its crashes. The last may go on [`FOREVER`].
@@ -48,22 +53,48 @@ impl Plan {
     /// When a fault impairs whatever it strikes, if it is of a kind that does.
     pub fn impairment_by(&self, fault: &Fault) -> Option<Span> {
         let Span { from, mut until } = fault.span;
-        // A bus has a second in which to get over a tunnel, however long that stays.
-        if let Effect::Link(link) = fault.effect
-            && link.mtu.is_some_and(|mtu| mtu >= LEAST_MTU)
-            && (link.gbit.is_none() && link.loss <= 0.05 && !link.drops_multicast)
-        {
+        if self.must_be_got_over(fault) {
             until = until.min(from.max(0) + SECOND);
         }
         let recovery = match fault.effect {
             Effect::Crash => MARGIN,
-            Effect::Link(link) if link.gbit.is_none() && link.loss <= 0.05 && !fault.filters() => return None,
+            Effect::Link(_) if is_mild(fault) => return None,
             Effect::Link(_) | Effect::Forget | Effect::Pause | Effect::Slow { .. } => {
                 (until - from).min(self.window) + 2 * SECOND
             }
             Effect::Clock { .. } | Effect::Resubscribe { .. } => return None,
         };
         Some(Span { from: from - MARGIN, until: (until + recovery).min(FOREVER) })
+    }
+
+    /// Whether a bus has only a second in which to get over a fault, however long that stays.
+    pub fn must_be_got_over(&self, fault: &Fault) -> bool {
+        let copies_will_do = || self.copies_fit() && self.are_publishers_known_during(fault.span);
+        match fault.effect {
+            Effect::Link(link) if is_light(link) && fault.filters() => {
+                link.mtu.is_none_or(|mtu| mtu >= LEAST_MTU) && (!link.drops_multicast || copies_will_do())
+            }
+            Effect::Forget => copies_will_do(),
+            _ => false,
+        }
+    }
+
+    /// Whether the default `unicast_budget` surely has room to copy any feed to every subscriber.
+    pub fn copies_fit(&self) -> bool {
+        let cost = |feed: &Feed| {
+            let peak = feed.profile.iter().map(|&(_, factor)| factor).fold(PEAK_OVER_MEAN, f64::max);
+            // With its parity and a probe, each of which counts as 500 bytes at least.
+            feed.rate / self.scale.rate_div as f64 * (feed.size.start() + feed.size.end() + 1500) as f64 * peak
+        };
+        self.workload.feeds.iter().map(cost).fold(0.0, f64::max) * self.subscribers.len() as f64 <= UNICAST_BUDGET
+    }
+
+    /// Whether all had met before the feeds began, and nobody restarts until this time is over.
+    fn are_publishers_known_during(&self, span: Span) -> bool {
+        self.faults.iter().take_while(|fault| fault.span.from < span.until).all(|fault| match fault.effect {
+            Effect::Crash => false,
+            _ => fault.span.from >= 0 || is_mild(fault),
+        })
     }
 
     /// Whether a subscriber must be given `peers`, because some publisher's multicast will never reach it.
@@ -85,4 +116,12 @@ impl Plan {
             Target::Rack(rack) => rack == self.hosts[self.host_of(process)].rack,
         }
     }
+}
+
+fn is_light(link: Link) -> bool {
+    link.gbit.is_none() && link.loss <= 0.05
+}
+
+fn is_mild(fault: &Fault) -> bool {
+    matches!(fault.effect, Effect::Link(link) if is_light(link)) && !fault.filters()
 }

@@ -1,6 +1,6 @@
 //! Holds ages, `Behind` and `Current` against the true clock.
 
-use lineside_workload::{Effect, MILLISECOND, Nanos, Process, Span, Spans, nanos, seconds};
+use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Spans, nanos, seconds};
 
 use super::audit::Audit;
 use super::world::World;
@@ -33,11 +33,13 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
         let causes: Vec<Spans> = (audit.impaired.iter().enumerate())
             .map(|(index, impaired)| own.union(impaired).union(&distant(world, Process::Publisher(index))))
             .collect();
+        let without_multicast = without_multicast(plan, record.subscriber);
         for alarm in &record.long_alarms {
             let streams = alarm.topic.map_or(0..plan.streams.len(), |topic| plan.topics[topic].streams.clone());
             // Once the feeds have stopped, no message is there to show that something is wrong.
             let mut unexplained = vec![Span { from: alarm.span.from, until: alarm.span.until.min(plan.duration) }];
-            for cause in streams.map(|stream| &causes[plan.streams[stream].publisher]) {
+            let blind = alarm.topic.is_none().then_some(&without_multicast);
+            for cause in streams.map(|stream| &causes[plan.streams[stream].publisher]).chain(blind) {
                 unexplained.retain(|span| span.until - span.from > LONG_ALARM);
                 unexplained = unexplained.iter().flat_map(|&span| cause.gaps_in(span)).collect();
             }
@@ -49,6 +51,16 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
         }
     }
     violations
+}
+
+/// When a subscriber could not hear of a new publisher, and for a second after.
+fn without_multicast(plan: &Plan, subscriber: usize) -> Spans {
+    let ends = (0..plan.publishers.len()).map(Process::Publisher).chain([Process::Subscriber(subscriber)]);
+    let faults = ends.flat_map(|process| plan.faults_of(process)).filter(|fault| match fault.effect {
+        Effect::Link(link) => link.drops_multicast && fault.filters(),
+        effect => effect == Effect::Forget,
+    });
+    faults.map(|fault| Span { until: (fault.span.until + SECOND).min(FOREVER), ..fault.span }).collect()
 }
 
 /// When a process is at the end of a long link.

@@ -287,7 +287,7 @@ pub enum Verdict {
     Passed = 0,
     /// A promise or a rule of stability was broken, a record is missing, or a healthy desk lost what its path had room for.
     Failed = 1,
-    /// Nothing that was owed arrived, whatever the excuse.
+    /// Nothing that was owed arrived, whatever the excuse, or there was nothing to judge.
     NotProven = 2,
     /// A healthy desk froze. On real processes the machine may be to blame.
     Late = 3,
@@ -305,11 +305,17 @@ impl Report {
             Verdict::Failed
         } else if self.frozen.is_some() {
             Verdict::Late
-        } else if self.owed_pairs > 0 && self.owed_lost == self.owed_pairs {
+        } else if self.is_hollow() {
             Verdict::NotProven
         } else {
             Verdict::Passed
         }
+    }
+
+    /// Watchers of state are owed no messages, so where nothing is owed a map must have been checked.
+    fn is_hollow(&self) -> bool {
+        let has_maps = self.state.as_ref().is_some_and(|state| state.maps_checked > 0);
+        self.owed_lost == self.owed_pairs && (self.owed_pairs > 0 || !has_maps)
     }
 
     /// Whether its [verdict](Self::verdict) is a pass.

@@ -54,6 +54,10 @@ impl Report {
             Verdict::Passed if self.fullest > 1.0 => {
                 format!("PASSED, except on paths that no bus could fit, where healthy desks lost {lost} messages")
             }
+            Verdict::Passed if self.owed_lost > 0 => {
+                let (lost, unnamed) = (grouped(self.owed_lost), grouped(self.let_off));
+                format!("PASSED, except where a fault excused it: {lost} messages were lost, {unnamed} with no notice")
+            }
             Verdict::Passed => "PASSED: every promise kept".into(),
         };
         format!("{finding}; {checked}")

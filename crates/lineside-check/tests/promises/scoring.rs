@@ -98,6 +98,39 @@ fn a_tunnel_excuses_only_its_first_second_and_the_recovery_from_it() {
 }
 
 #[test]
+fn so_does_a_lack_of_multicast_if_all_have_met() {
+    let drops = "kind = 'link', on = 'desk', drops = 'multicast'";
+    for (fault, from_s, at_s, verdict) in [
+        (drops, 3.0, 3.5, Verdict::Passed),
+        (drops, 3.0, 8.0, Verdict::Failed),
+        (drops, -0.9, 8.0, Verdict::Passed),
+        ("kind = 'forget', on = 'racks'", 3.0, 8.0, Verdict::Failed),
+    ] {
+        let mut bus = Bus::with(&[&format!("{fault}, at_s = {from_s}")]);
+        bus.lose(at_s, at_s + 0.5, at_s + 2.6);
+        let report = bus.report();
+        assert_eq!(report.verdict(), verdict, "{fault} from {from_s}, at {at_s}");
+        assert!(!report.to_string().contains("every promise kept"), "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the loss is excused")]
+fn a_desk_that_loses_what_it_had_time_to_fetch_is_no_pass() {
+    let mut bus = Bus::with(&["kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 3, for_s = 0.1"]);
+    bus.lose(3.0, 3.1, 5.2);
+    assert!(!bus.report().passed(), "the loss is excused");
+}
+
+#[test]
+#[should_panic(expected = "the silent gap is excused")]
+fn nor_is_one_on_a_slow_port_that_is_never_told_what_it_missed() {
+    let mut bus = Bus::with(&["kind = 'link', on = 'desk', pick = [0, 0], gbit = 1, at_s = 3"]);
+    bus.withhold(0, 4.0, 12.0);
+    assert!(!bus.report().passed(), "the silent gap is excused");
+}
+
+#[test]
 fn a_fault_reports_its_losses_and_its_catching_up() {
     let mut bus = Bus::with(&[DESK_CUT]);
     let lost = bus.lose(3.0, 6.5, 8.7);

@@ -7,8 +7,7 @@
 use std::ops::RangeInclusive;
 
 use fastrand::Rng;
-use lineside_proto::Settings;
-use lineside_workload::{Feed, Plan, Process, SECOND, Scale, Workload};
+use lineside_workload::{Plan, Process, SECOND, Scale, Workload};
 
 use super::paths::Paths;
 use super::state::{late_start, with_state};
@@ -166,14 +165,9 @@ impl Scenario {
     /// Desks that never have multicast count as healthy, so the world must be one that `peers` is promised to serve: copies
     /// for all fit the budget, and every publisher lives long enough to be found.
     fn suits_peers(&self) -> bool {
-        const PEAK_OVER_MEAN: f64 = 3.0;
         let plan = Plan::new(&Workload::parse(&self.text).expect("it is whole by now"), Scale::default());
-        // With its parity and a probe, each of which counts as 500 bytes at least.
-        let cost = |feed: &Feed| feed.rate * (feed.size.start() + feed.size.end() + 1500) as f64 * PEAK_OVER_MEAN;
-        let dearest = plan.workload.feeds.iter().map(cost).fold(0.0, f64::max);
         let mut lives = (0..plan.publishers.len()).flat_map(|index| plan.lives(Process::Publisher(index)));
-        dearest * plan.subscribers.len() as f64 <= Settings::default().unicast_budget as f64
-            && lives.all(|life| life.until >= life.from + SECOND / 2)
+        plan.copies_fit() && lives.all(|life| life.until >= life.from + SECOND / 2)
     }
 
     fn network(&mut self) {

@@ -51,7 +51,13 @@ pub fn trial_of(text: &str, demands: Demands) -> Result<Report, Failure> {
 /// If the bus failed either, or panicked.
 pub fn stability_trial(world: &World) -> Result<Report, Failure> {
     let (report, _) = catching_panics(|| Ok(world.run(1, LIMITS, |_| {})?))?;
-    if report.passed() { Ok(report) } else { Err(Failure::Unstable(Box::new(world.clone()), Box::new(report))) }
+    // A world may be drawn in which no desk is owed anything.
+    let is_empty = report.verdict() == Verdict::NotProven && report.owed_pairs == 0;
+    if report.passed() || is_empty {
+        Ok(report)
+    } else {
+        Err(Failure::Unstable(Box::new(world.clone()), Box::new(report)))
+    }
 }
 
 /// A valid workload as it is judged for stability.
@@ -114,7 +120,8 @@ fn may_lose(plan: &Plan) -> bool {
         _ => false,
     };
     let ends = |fault: &Fault| {
-        fault.span.until.min(if is_got_over(fault) { fault.span.from.max(0) + SECOND } else { FOREVER })
+        let is_got_over = is_got_over(fault) || plan.must_be_got_over(fault);
+        fault.span.until.min(if is_got_over { fault.span.from.max(0) + SECOND } else { FOREVER })
     };
     let until = impairing().map(ends).max().unwrap_or(0);
     let is_final = |fault: &Fault| matches!(fault.effect, Effect::Crash | Effect::Resubscribe { .. });
