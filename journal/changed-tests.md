@@ -14,14 +14,14 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker: `a_healthy_desk_may_lose_only_on_an_overfull_path`, `assert_breaches`; a tunnel's impairment in FORMAT.md | A loss is excused above 1.0 full, not 0.65. A freeze is no pass. A tunnel impairs as a fault of one second | Stricter | Stricter |
 | `every_promise_is_kept_under_every_fault`, the tests of `fabric.rs`, `networks`' `expect_nothing_lost`, the swarm's `trial` | They accept the new verdict `LATE`, and the last two `NOT PROVEN` as far as they did | Each demands what it did before. `LATE` was a pass, and on real processes it measures the machine | As strict: every run that failed before still fails |
 | The audit's `NOT PROVEN` | Any run with over a fifth of its time excused. Every pair is weighed, not only those with no fault | Stricter | Stricter |
-| `outside/`: the end of every scene | A desk stays until every epoch has ended, for 2 to 12 s after the close, where it stayed for 2 s. Lingering publishers are then ended | A close no longer ends what is owed after 500 ms. Lateness is judged as before, and the new `end-untold` wants `Closed` within a second. No scene's load, faults, times or seed changed | |
-| `outside/`: loss and lateness around a close | A close excuses neither. New: `close-short`, and `publisher-waited` for a close that lasts half a second too long | Stricter. No desk may change how long a close takes | |
-| `outside/`: `epoch`, `order`, `behind-unnamed` | A living epoch may have an open notice if a fault has kept it unheard for a window. It may then resume, and what it skips must have expired. Until then that notice covers topics that the desk has not heard of | The tail of a dead publisher must be named, and a cut cannot be told from a crash. Its known topics must still be `Behind` | |
-| `outside/`: `epoch` | A loss notice may be of an epoch that has had no `NewEpoch` | It mixes no message in. The loss is still judged, as `life-untold` or `note:named-only` | |
-| `outside/`: what a rewind is owed | It reaches into a life that lingers, unless the desk has already been told `Closed` or of a successor | Stricter: a life that had closed owed a rewind nothing | |
-| `outside/`: `order` | A notice with the cause *overtaken* may come out of order, after a rewind | It names what used to be skipped in silence. It may name nothing that was delivered, and excuses nothing that was owed | |
-| `outside/`: the notice for `>`, and `Behind` of `>` | The notice covers only topics of which nothing came, and is judged as a loss. `Behind` must end within 1.5 s of its cause | Stricter. Both were rare, and excused everything | |
-| `outside/`: `joined`, and `life-unseen` for a life that begins and is gone wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
+| `outside/`: the end of every scene | A desk stays until every epoch has ended, for 2 to 12 s after the close, where it stayed for 2 s. Lingering publishers are then ended | A close no longer ends what is owed after 500 ms. Lateness is judged as before, and the new `end-untold` wants `Closed` within a second. No scene's load, faults, times or seed changed | As strict in lateness and loss. What is still missing at 2 s is now judged when it comes, and no longer as `unfinished`. Loads, faults, times and seeds are the same |
+| `outside/`: loss and lateness around a close | A close excuses neither. New: `close-short`, and `publisher-waited` for a close that lasts half a second too long | Stricter. No desk may change how long a close takes | Stricter. A close that the scene's end cuts short is judged only as far as it got |
+| `outside/`: `epoch`, `order`, `behind-unnamed` | A living epoch may have an open notice if a fault has kept it unheard for a window. It may then resume, and what it skips must have expired. Until then that notice covers topics that the desk has not heard of | The tail of a dead publisher must be named, and a cut cannot be told from a crash. Its known topics must still be `Behind` | The old rule was wrong, but the new is **wider than it need be.** A long `nomc`, `tunnel` or `slow` also counts as unheard, though such a desk is served. What is skipped on resuming needs no exact notice, and escapes `early-loss` |
+| `outside/`: `epoch` | A loss notice may be of an epoch that has had no `NewEpoch` | It mixes no message in. The loss is still judged, as `life-untold` or `note:named-only` | As strict with `STRICT=1`, which `make outside` sets. Without it, a closed life that gets only notices passes even at a desk with no fault |
+| `outside/`: what a rewind is owed | It reaches into a life that lingers, unless the desk has already been told `Closed` or of a successor | Stricter: a life that had closed owed a rewind nothing | Stricter: neither exception covers a life that was owed before |
+| `outside/`: `order` | A notice with the cause *overtaken* may come out of order, after a rewind | It names what used to be skipped in silence. It may name nothing that was delivered, and excuses nothing that was owed | As strict: it settles no message, and needs a rewind |
+| `outside/`: the notice for `>`, and `Behind` of `>` | The notice covers only topics of which nothing came, and is judged as a loss. `Behind` must end within 1.5 s of its cause | Stricter. Both were rare, and excused everything | Stricter |
+| `outside/`: `joined`, and `life-unseen` for a life that begins and is gone wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | Sound for `life-unseen`: such a desk gets the same datagrams as if the life had never been. **Weaker** for `joined`, which is a documented limit and loses nothing |
 | `a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered`, now `a_message_that_is_newer_than_the_drop_is_not_delivered_…` | The notice ends at 7, not 8 | Message 8 arrived, and its stamp now shows that it is newer than the drop. It is still not delivered, and the notice is narrower | As strict: the account is still exact, and 8 was never owed |
 | `a_subscription_starts_when_it_began_and_never_later` | A rewind of a minute, asked about 5 s late, starts by 15,250 and not at 20,000. Asked in time it still starts at 20,000 | The old answer skipped five seconds that were in the window at the call | As strict: both answers are pinned |
 | The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and begin and end with messages that were never told | The cause is new | As strict: such a notice settles no message |
@@ -33,6 +33,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…`, again | It ends by showing that the desk is on multicast, and that no copies are sent | Passing over `unicast` had made it weaker | As strict again |
 | The fuzzers' `Witness` | A loss whose cause is `Overtaken` may come out of sequence | That notice is new, and looks back by design. It must follow a new subscription, lie below what is settled, and on a stream of one topic name nothing that was delivered. Every other event is held to the old rule | As strict for every other event. That notice settles nothing, so it can hide no gap. On a stream of several topics only its end is checked |
 | `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
+| The fuzzers' `Witness` | A loss whose cause is `Overtaken` may come out of sequence | That notice is new, and looks back by design. It must follow a new subscription, lie below what is settled, and on a stream of one topic name nothing that was delivered. Every other event is held to the old rule | As strict for every older event |
 | The scenarios' story (`harness/story.rs`) | A notice of a publisher that is gone may be of a life that has had no `NewEpoch`. No life may be announced after its `Closed` | Such a life must be named, and to announce it would seem to replace the living one. Messages and `Expired` still need the announcement | As strict for messages. A life that gets only notices is a loss that the harness no longer stops at |
 | `plain_restart` and `a_slow_restart_…`, `a_crash_loop_…` in `scenarios/epochs.rs`; `a_bus_with_no_multicast_finds_…`; the command's `expect_restart`, `a_keyed_desk_behind_nat_…` and `a_replay_prints_every_event_…`; `every_language_is_told_of_silence_…` | The story also has the open notice for `>` | They subscribe with a wildcard, and the dead life may have declared a topic unheard | As strict: each story is still spelt out whole |
 | `a_cut_longer_than_the_window_…` (fake clock and real), `a_long_cut_under_load_…`, `data_that_ends_a_…` (two), `discovery_does_not_fade_…`, `what_a_dropped_topic_was_owed_is_named_…`, `a_publisher_whose_clock_stood_still_…`; `a_snapshot_that_leaves_the_window_half_fetched_…` | An open notice comes before the same messages and exact notices. The last counts that one notice, and no message lost | The silence outlasts the window, and cannot be told from a crash | As strict: the same messages and ranges |
@@ -45,6 +46,9 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | Sound: the limit is the same, and the keys were true then. Checked again by replaying the seed on the old model: the life was paused at 8,135 ms, closed at 8,338, and the desk called its true keys fresh at 8,413 |
 | `outside/`: `screen-stale` | A screen need not be `Synced` at a look that begins after its publisher has ended | It was excused only from one look later, which a close that took 500 ms to tell had hidden | |
 | `outside/`: `end-untold`, `current-untold` of `>`, and `selftest-ends` | For a desk that was paused when its publisher died, the window counts from the end of the pause. The selftest runs for 2 s more | The new rule was wrong: such a desk hears the last heartbeats only then. The selftest ended before the rule could apply | |
+| `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | Sound: the limit is the same, and the keys were true then |
+| `outside/`: `screen-stale` | A screen need not be `Synced` at a look that begins after its publisher has ended | It was excused only from one look later, which a close that took 500 ms to tell had hidden | Sound. It covers any fault of a publisher that has begun by that look, not only an end |
+| `outside/`: `end-untold`, `current-untold` of `>`, and `selftest-ends` | For a desk that was paused when its publisher died, the window counts from the end of the pause. The selftest runs for 2 s more | The new rule was wrong: such a desk hears the last heartbeats only then. The selftest ended before the rule could apply | Sound for a pause, and no weaker than the first judge, which had neither rule. But it also waits for the end of a `nomc`, `tunnel` or `slow`, so both rules are off at a desk that never has multicast |
 | `chaos.rs` | A dead life must be whole or have an open notice, announced or not, and `>` must end current | Stricter: `Silent` used to be enough | Stricter |
 | The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and on a stream of one topic begin and end with messages that were never told | The cause is new | As strict on a stream of one topic. On one of several, such a notice may span numbers that were delivered, which no other notice may |
 | `tells_what_the_model_tells_and_asks_for_what_it_lacks` | When the hold is dropped, the model keeps every piece of a next message that is begun, not only its first run | Those pieces are no longer in the hold. It still demands exactly the same holes of the stream as of the model | As strict: the holes must still be equal |
@@ -54,3 +58,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | |
 | `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | |
+| The first drafts of the tests of a changed address, of a batch left early, of `pub` with every send refused, and of a dead thread | The desk must get its messages and a repair, where a notice would do. The publisher must refuse, and then recover with no loss. `pub` must give 1 and say why. A panic is no longer a refusal | The bus now does more than the drafts asked | Stricter, or the same for the batch. Each still has 15 s |
+| FORMAT.md's impairment by `forget` and `drops`; the swarm's `may_lose`; `NOT PROVEN` | Both faults count as one second where copies fit and all have met. `Behind` of `>` is no false alarm while they last. A run that owes nothing is not proven, which the swarm accepts as before | Stricter. Such a desk is rightly told `Behind` of `>`, and was excused as impaired | |
+| `with_sources_named_the_switch_sends_a_desk_nothing_from_any_other_host` | The intruder's own `sources` list it. The desk's do not, as before | A publisher that its own list leaves out is now refused | |
+| `the_block_time_falls_again_though_one_desk_is_still_strained` | The block time must be exactly the longest, and fall within 3 s again, not 4 | Stricter: as it was at first | |

@@ -21,7 +21,7 @@ fetches are held to what is left, or a desk could get round the budget by leavin
 |---|---|
 | `lineside-lab sim workloads/peers.toml`: ten desks with copies and ten with multicast, 50,000 msg/s each, 1% loss | Simulated: p99 1.17 ms against 1.14 ms. Each of four publishers uses 0.10 of a core, and 21 MB/s of its budget. |
 | `lineside-lab run workloads/peers.toml` | Real, on one overloaded machine: nothing lost in six runs. In the two where a desk waited for a CPU 27% of the time (with a later recovery), p99 was 5.1 and 10.2 ms against 4.6 and 7.9. In four busier ones it was 46, 739, 1,110 and 1,361 ms against 28, 55, 221 and 59. On a quieter one, at c8b4d2e, it was 2.1 to 2.2 ms against 1.9 to 2.0 in three runs. |
-| `lineside-lab sim workloads/multicast-fails.toml`: 1,080 desks lose multicast for 3 s | Simulated, two publishers, 8,000 msg/s: about 25 desks are served. A publisher's link peaks at 131 Mbit/s, half its budget. Nothing is lost, and all are current 0.57 s after the end. |
+| `lineside-lab sim workloads/multicast-fails-light.toml`: 1,080 desks lose multicast for 3 s | Simulated, two publishers, 8,000 msg/s: about 25 desks are served. A publisher's link peaks at 131 Mbit/s, half its budget. Nothing is lost, and all are current 0.57 s after the end. |
 
 Copies go after the lanes, so a publisher that is short of CPU starves them first. That probably explains the worst real runs.
 
