@@ -62,3 +62,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | FORMAT.md's impairment by `forget` and `drops`; the swarm's `may_lose`; `NOT PROVEN` | Both faults count as one second where copies fit and all have met. `Behind` of `>` is no false alarm while they last. A run that owes nothing is not proven, which the swarm accepts as before | Stricter. Such a desk is rightly told `Behind` of `>`, and was excused as impaired | |
 | `with_sources_named_the_switch_sends_a_desk_nothing_from_any_other_host` | The intruder's own `sources` list it. The desk's do not, as before | A publisher that its own list leaves out is now refused | |
 | `the_block_time_falls_again_though_one_desk_is_still_strained` | The block time must be exactly the longest, and fall within 3 s again, not 4 | Stricter: as it was at first | |
+| The random model's judge, as it was taken into the project | It allows a message between two subscriptions that were joined, a `Loss` with no `NewEpoch`, `PublisherGone` of a lingering life that has been replaced, and the notice for `>` as cover for topics of which nothing was told | The first was only a note before. The bus now gives the others | **Was not as strict.** `Expired` could come with no `NewEpoch`, and an announced life could be called gone. Worse, an open notice went on excusing its stream after `Back`, so nothing was owed after a long cut. The next row mends all three |
+| The random model's judge, again | `Back` withdraws open notices. Only a life that was never announced, or has had `Closed`, may be called gone while it is well. A rewind is owed what a lingering life holds | Stricter | |
+| `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | |

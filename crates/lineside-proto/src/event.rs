@@ -21,7 +21,8 @@ pub enum Event<'a> {
     Silent(Source<'a>),
     /// A silent publisher is heard again, in the same epoch.
     Back(Source<'a>),
-    /// A publisher has closed, and each of its messages has been delivered or reported lost.
+    /// A publisher has closed, and each of its messages has been delivered or reported lost. If a later rewind asks for
+    /// more of them, they are reported lost.
     Closed(Source<'a>),
     /// This epoch is alive at the same time as another of the same name. Their streams are kept apart.
     NameConflict(Source<'a>),

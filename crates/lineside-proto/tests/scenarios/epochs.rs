@@ -872,3 +872,84 @@ fn a_desk_that_starts_with_a_successor_and_rewinds_gets_the_life_before_first() 
         assert_eq!(bus.story(desk), story, "{offset}");
     }
 }
+
+#[test]
+fn a_rewind_into_a_life_that_has_had_its_turn_and_still_lingers_is_named_once() {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
+    bus.declare(feed, "shared", &["a", "b"]);
+    bus.publish(feed, "c", 4);
+    bus.publish(feed, "old", 1);
+    bus.run(ms(11_000));
+    ["b", "a", "b", "c"].into_iter().for_each(|topic| bus.publish(feed, topic, 1));
+    bus.close(feed);
+    bus.run(ms(1000));
+    let mut story = vec![NewEpoch(feed), Got(feed, 2..=2), Closed(feed)];
+    for (pattern, rewind, notices) in [
+        ("b", 500, vec![]),
+        ("old", 5000, vec![]),
+        ("c", 5000, vec![Gone(feed, 5..=5)]),
+        (">", 8000, vec![Overtaken(feed, 1..=1), Gone(feed, 3..=3)]),
+        (">", 9000, vec![]),
+    ] {
+        bus.subscribe(desk, pattern, ms(rewind));
+        bus.run(ms(100));
+        story.extend(notices);
+        assert_eq!(bus.story(desk), story, "{pattern}");
+    }
+    assert!(!bus.screen(desk).is_warned("a"));
+}
+
+fn assert_lives_keep_their_turns_as_a_cut_ends(others: &[&str]) {
+    for offset in (0..50).step_by(7) {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber("a");
+        others.iter().for_each(|name| _ = bus.start_publisher(name));
+        bus.run(ms(250));
+        bus.net.cut(desk);
+        let old = lingering(&mut bus);
+        bus.run(ms(1000 + offset));
+        bus.net.heal();
+        let new = start_again(&mut bus);
+        bus.run(ms(500));
+        let story = [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=2)];
+        assert_eq!(bus.story(desk), story, "the earlier life is not delivered first, {offset}");
+    }
+}
+
+#[test]
+fn a_life_that_is_born_as_a_cut_ends_does_not_cost_the_one_before_its_turn() {
+    assert_lives_keep_their_turns_as_a_cut_ends(&["other"]);
+}
+
+/// Nothing tells this desk that it was cut off, so the earlier life is only named.
+#[test]
+#[should_panic(expected = "the earlier life is not delivered first")]
+fn nor_does_it_at_a_desk_that_knew_no_publisher() {
+    assert_lives_keep_their_turns_as_a_cut_ends(&[]);
+}
+
+#[test]
+fn a_life_whose_close_goes_unheard_does_not_get_behind_its_successor_by_answering() {
+    for is_known in [false, true] {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(100));
+        if !is_known {
+            bus.pause(desk);
+        }
+        let old = start_again(&mut bus);
+        bus.run(ms(100));
+        bus.pause(desk);
+        bus.net.lose(move |it| it.from == old && matches!(it.body(), Body::Heartbeat(_)));
+        bus.close(old);
+        bus.run(ms(100));
+        let new = lingering(&mut bus);
+        bus.run(ms(1500));
+        bus.resume(desk);
+        bus.run(ms(1000));
+        let story = without_silences(bus.story(desk));
+        assert!(story.ends_with(&[NewEpoch(new), Got(new, 1..=2), Closed(new)]), "{story:?}");
+        assert!(matches!(bus.account(desk, old, "a").last(), Some(GoneFrom(..))), "{story:?}");
+    }
+}

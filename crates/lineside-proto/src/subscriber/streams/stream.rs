@@ -385,6 +385,15 @@ impl Stream {
         }
     }
 
+    /// Names all that is untold of the last window, if a rewind reaches back to the close.
+    pub fn forgo_rewind(&mut self, closed_at: Duration, is_exact: bool, outlet: &mut Outlet<'_>) {
+        if let Some(rewind) = self.rewind.take_if(|rewind| rewind.start.uptime() <= closed_at) {
+            self.go_back(rewind.within.start, &rewind, outlet);
+            self.skip_to(rewind.within.start);
+            self.forgo(is_exact, outlet);
+        }
+    }
+
     pub fn drop_held(&mut self, hold: &mut Hold) {
         self.held.clear(hold);
     }

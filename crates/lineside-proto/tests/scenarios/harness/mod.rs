@@ -124,6 +124,9 @@ impl Bus {
     }
 
     pub fn subscribe(&mut self, node: Node, pattern: &str, rewind: Duration) -> SubscriptionId {
+        if let (Role::Subscriber(_, story), false) = (&mut self.processes[node.0].role, rewind.is_zero()) {
+            story.note_rewind();
+        }
         let (subscriber, now) = self.subscriber(node);
         subscriber.subscribe(now, pattern, rewind).unwrap()
     }

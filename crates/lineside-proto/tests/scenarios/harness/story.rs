@@ -91,9 +91,15 @@ pub struct Story {
     /// The epochs that have been announced and have not closed.
     open: HashSet<Node>,
     closed: HashSet<Node>,
+    /// Those that had closed when a rewind was asked for.
+    rewound: HashSet<Node>,
 }
 
 impl Story {
+    pub fn note_rewind(&mut self) {
+        self.rewound.clone_from(&self.closed);
+    }
+
     /// Checks an event, and adds it.
     pub fn take(&mut self, event: Event<'_>, ledger: &Ledger) {
         let (source, stream, told): (_, _, &dyn Fn(Node) -> Told) = match event {
@@ -120,8 +126,9 @@ impl Story {
         let is_in_place = match told {
             Told::NewEpoch(_) => self.open.insert(node) && !self.closed.contains(&node),
             Told::Closed(_) => self.open.remove(&node) && self.closed.insert(node),
-            // A life that is never announced can still have its losses named.
-            Told::Gone(..) | Told::GoneFrom(..) => !self.closed.contains(&node),
+            // A life that is never announced can still have its losses named, and so can one that a rewind comes too late for.
+            Told::Gone(..) | Told::GoneFrom(..) => !self.closed.contains(&node) || self.rewound.contains(&node),
+            Told::Overtaken(..) => self.open.contains(&node) || self.rewound.contains(&node),
             _ => self.open.contains(&node),
         };
         assert!(is_in_place, "{told:?} comes outside its epoch's one NewEpoch and Closed");

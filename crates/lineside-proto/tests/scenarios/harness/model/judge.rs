@@ -16,6 +16,7 @@ struct Account {
     told: BTreeSet<u64>,
     last: u64,
     open_from: Option<u64>,
+    was_left_open: bool,
     /// No message before this can still be waited for.
     checked: usize,
 }
@@ -37,10 +38,13 @@ impl Subscription {
         topic::matches(self.pattern, sent.topic) && self.since <= sent.at && sent.at + ms(250) <= self.until
     }
 
-    /// A rewind is owed what stayed in the window for 250 ms after the call, if its publisher was still open then.
-    fn is_owed_or_rewound(&self, life: &Life, sent: &Sent) -> bool {
+    /// A rewind is owed what stayed in the window for 250 ms after the call, if its publisher was still there then.
+    /// One that has been taken for dead is there only until it closes.
+    fn is_owed_or_rewound(&self, life: &Life, known: Option<&Acquaintance>, sent: &Sent) -> bool {
+        let is_given_up = known.is_some_and(|it| (it.is_left_open || it.is_left_unnamed) && !it.is_closed);
+        let gone_at = if is_given_up { life.died.min(life.closed) } else { life.died };
         let reach = self.rewind.min(WINDOW - ms(255));
-        let is_rewound = self.since <= sent.at + reach && self.since < life.died.min(life.closed);
+        let is_rewound = self.since <= sent.at + reach && self.since < gone_at;
         topic::matches(self.pattern, sent.topic)
             && sent.at + ms(250) <= self.until
             && (self.since <= sent.at || is_rewound)
@@ -48,6 +52,12 @@ impl Subscription {
 }
 
 impl Acquaintance {
+    /// It was only unheard, and owes all that it owed before.
+    fn take_back_open_notices(&mut self) {
+        (self.is_left_open, self.is_left_unnamed) = (false, false);
+        self.streams.values_mut().for_each(|it| (it.open_from, it.checked) = (None, 0));
+    }
+
     fn has_told(&self, stream: &str, seq: u64) -> bool {
         self.streams.get(stream).is_some_and(|it| it.told.contains(&seq) || it.open_from.is_some_and(|at| at <= seq))
     }
@@ -82,8 +92,12 @@ impl World {
         let (life, desk) = (self.life(from), self.desk(index));
         let known = desk.lives.get(&from);
         let is_announced = known.is_some_and(|it| it.is_announced);
-        let is_misplaced = !matches!(event, Event::Loss(_)) && is_announced == matches!(event, Event::NewEpoch(_));
-        if is_misplaced || known.is_some_and(|it| it.is_closed) {
+        let is_forgone = matches!(event, Event::Loss(it) if it.cause != Cause::Expired);
+        let is_misplaced = !is_forgone && is_announced == matches!(event, Event::NewEpoch(_));
+        // Only a rewind that came after the close can bring anything after Closed, and only a notice.
+        let is_rewound =
+            is_forgone && desk.subscriptions.iter().any(|it| it.since >= life.closed && !it.rewind.is_zero());
+        if is_misplaced || (known.is_some_and(|it| it.is_closed) && !is_rewound) {
             return self.breach("outside its epoch", case);
         }
         let range = match event {
@@ -97,7 +111,7 @@ impl World {
             };
             let account = known.and_then(|it| it.streams.get(stream));
             if matches!(event, Event::Loss(it) if it.cause == Cause::Overtaken) {
-                let is_passed = account.is_some_and(|it| it.last > last || it.open_from.is_some());
+                let is_passed = account.is_some_and(|it| it.last > last || it.was_left_open);
                 let is_new = account.is_some_and(|it| !it.told.contains(&first) && !it.told.contains(&last));
                 // On a stream of several topics it may span what was delivered of the others.
                 let is_shared = TOPICS.iter().any(|&(topic, of)| of == stream && topic != stream);
@@ -160,11 +174,12 @@ impl World {
             (desk.well_since.max(self.calm_since)).max(self.processes[from].resumed).max(self.processes[index].resumed);
         let is_later = |other: &Life| other.name == life.name && other.born > life.died.min(life.closed + ms(59));
         let is_replaced = self.epochs.values().any(|&it| is_later(self.life(it)));
+        // The messages of one that lingers cannot be delivered after its Closed, nor begin after its successor's.
+        let has_no_turn = known.is_some_and(|it| it.is_closed) || (is_replaced && !is_announced);
         let is_well = self.processes[from].is_running && now > well_since + ms(1000);
         match event {
             Event::Silent(_) if is_well => found.push("false Silent"),
-            // Once its successor has begun, the messages of one that lingers cannot be delivered without mixing the two.
-            Event::Loss(it) if it.cause == Cause::PublisherGone && is_well && !is_replaced => {
+            Event::Loss(it) if it.cause == Cause::PublisherGone && is_well && !has_no_turn => {
                 found.push("false PublisherGone")
             }
             Event::Closed(_) if life.closed == NEVER => found.push("false Closed"),
@@ -191,6 +206,9 @@ impl World {
             earlier.iter().for_each(|it| desk.lives.get_mut(it).unwrap().has_successor = true);
         }
         let known = desk.lives.entry(from).or_default();
+        if matches!(event, Event::Back(_)) || (known.is_left_unnamed && matches!(event, Event::Message(_))) {
+            known.take_back_open_notices();
+        }
         if let Some((stream, first, last)) = range {
             let account = known.streams.entry(stream.to_owned()).or_default();
             account.told.extend(first..=last);
@@ -201,6 +219,7 @@ impl World {
             Event::Loss(it) if it.last.is_none() => {
                 known.is_left_open = true;
                 let account = known.streams.entry(it.stream.to_owned()).or_default();
+                account.was_left_open = true;
                 account.open_from = Some(account.open_from.unwrap_or(u64::MAX).min(it.first.0));
             }
             Event::Silent(_) | Event::Back(_) => known.is_silent = matches!(event, Event::Silent(_)),
@@ -264,13 +283,13 @@ impl World {
                 self.epochs.values().any(|&it| self.life(it).name == life.name && self.life(it).died == NEVER);
             for (&stream, sent) in &life.streams {
                 let lacks = |(seq, sent): &(u64, &Sent)| {
-                    desk.subscriptions.iter().any(|it| it.is_owed_or_rewound(life, sent))
+                    desk.subscriptions.iter().any(|it| it.is_owed_or_rewound(life, known, sent))
                         && !known.is_some_and(|it| it.has_told(stream, *seq))
                 };
                 let Some((seq, first)) = (1..).zip(sent).find(lacks) else { continue };
                 let account = known.and_then(|it| it.streams.get(stream));
                 let is_wanted =
-                    desk.subscriptions.iter().any(|it| it.until == NEVER && it.is_owed_or_rewound(life, first));
+                    desk.subscriptions.iter().any(|it| it.until == NEVER && it.is_owed_or_rewound(life, known, first));
                 let is_passed = account.is_some_and(|it| it.last > seq || it.open_from.is_some());
                 let rule = match known {
                     _ if is_passed && is_wanted => "gap in the middle of a stream",
