@@ -1,9 +1,13 @@
-# A desk behind a tunnel that meets a busy publisher late goes on losing messages
+# A desk behind a tunnel whose backlog is expiring never finds the tunnel, and loses the rest
 
-Status: open
+Status: fixed
 
-**How it shows.** In 1 of 7,400 random worlds on the fake clock, with a window of 2 s and a hold of 64 KiB, messages still expired at a desk behind a tunnel 1.2 s after its last fault. They were named.
+**How it showed.** In 1 of 7,400 random worlds on the fake clock, a desk behind a tunnel came back from a pause as long as the window, to a feed that had gone quiet. It got only the odd short packet, and most of the window expired before its eyes, with notices.
 
-**Cause.** The MTU is found in half a second, but the desk has a whole window of the feed to fetch, and stays at the window's edge for most of a second more. Why has not been traced, and no fix has been tried.
+**Cause.** The cue to probe the MTU is a backlog that does not shrink. This one shrank at every heartbeat, because its oldest messages expired. No probe was ever sent.
 
-**Test.** `a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing`, which is expected to fail.
+**Fix.** A backlog that has just lost messages counts as stuck.
+
+**Test.** `a_tunnel_is_found_though_the_backlog_shrinks_by_expiring` in `scenarios/unicast.rs`, and the world itself, `a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing`.
+
+**Cost.** A desk that comes back after more than a window draws a pair of fillers, 2.7 kB, from each publisher, and at most another each second while it goes on losing.

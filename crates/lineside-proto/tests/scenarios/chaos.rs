@@ -132,7 +132,6 @@ fn a_lone_desk_behind_a_tunnel_finds_its_mtu_before_a_short_window_has_passed() 
 }
 
 #[test]
-#[should_panic(expected = "lost with time to fetch it")]
 fn a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing() {
     assert_eq!(model::trial(101_937), BTreeMap::new());
 }

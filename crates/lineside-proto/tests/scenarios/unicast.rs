@@ -661,6 +661,22 @@ fn a_small_mtu_is_found_though_half_the_round_trips_are_lost() {
     }
 }
 
+/// The window's edge eats the backlog, which therefore shrinks though nothing gets through.
+#[test]
+fn a_tunnel_is_found_though_the_backlog_shrinks_by_expiring() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.cut(desk);
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(10_000));
+    bus.stop_publishing();
+    bus.net.heal();
+    bus.net.lose(|it| it.bytes.len() > 1252);
+    bus.run(ms(11_000));
+    assert_eq!(bus.settled(desk, feed, "a"), 1..=1000);
+    let account = bus.account(desk, feed, "a");
+    assert!(matches!(account.last(), Some(Got(_, last)) if *last.start() <= 50), "{account:?}");
+}
+
 /// Datagrams of nearly the longest size go on coming, as they would through a full link.
 #[test]
 fn a_path_that_is_only_a_few_bytes_too_narrow_is_found_within_a_second() {
