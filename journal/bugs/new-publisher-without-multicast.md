@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `scenarios/unicast.rs`: `a_desk_on_copies_is_not_current_while_it_misses_a_new_publisher_of_its_topic`, `a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows` and `a_desk_with_no_peers_is_behind_on_what_it_cannot_know_…`.
 
 **Cost.** Such a desk shows `>` as behind for as long as its multicast is missing, though its messages come. `peers` avoids that. It sends four knocks a second to each host.
+
+**Attacked by someone else:** The search stopped when the last publisher on copies closed, so its successor was [never found](successor-of-a-closed-publisher-without-multicast.md), and it could be [aimed at a group](search-aimed-at-a-group.md). Both are mended.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `scenarios/unicast.rs`: the three whose names end in `only_heartbeats_are_lost` or `only_the_heartbeats_are_lost`, the two that begin `a_desk_that_lacks_only_heartbeats`, and `a_crowd_that_lacks_only_heartbeats_…`.
 
 **Cost.** Hello and Status have one more bit, `hears_lanes`.
+
+**Attacked by someone else:** A switch that forgot the control group and could be reminded still caused a needless `Silent`, which is [mended](forgotten-control-group-called-silent.md).

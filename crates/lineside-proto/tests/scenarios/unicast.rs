@@ -449,6 +449,19 @@ fn a_crowd_that_lacks_only_heartbeats_is_sent_nothing_else_and_so_fits_the_budge
     finish(&mut bus, feed, &desks);
 }
 
+/// A switch drops a port that does not answer its query, and does so for each group apart.
+#[test]
+fn a_switch_that_forgets_only_the_control_group_is_reminded_before_anyone_is_called_silent() {
+    for offset in (0..100).step_by(9) {
+        let (mut bus, feed, desk) = busy_pair(true);
+        bus.run(ms(1000 + offset));
+        bus.net.forget(desk, Group::CONTROL);
+        bus.run(ms(2000));
+        assert_eq!(notices(&bus, desk), [NewEpoch(feed)]);
+        finish(&mut bus, feed, &[desk]);
+    }
+}
+
 /// One gap is shown by the messages after it, and the other by a last heartbeat.
 #[test]
 fn gaps_that_cannot_be_repaired_are_named_in_time_though_only_heartbeats_are_lost() {
@@ -526,6 +539,24 @@ fn a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows() 
         bus.keep_publishing(second, "a", 100, ms(10));
         bus.run(ms(8000));
         finish(&mut bus, second, &[desk]);
+    }
+}
+
+/// The closed life lingers, and keeps its port.
+#[test]
+fn a_desk_on_copies_finds_the_successor_of_its_only_publisher_that_has_closed() {
+    for pause in [1000, 8000, 100_000] {
+        let (mut bus, feed, desk) = busy_pair(true);
+        bus.subscriber(desk).0.set_publisher_ports(0..=15);
+        bus.net.lose(|it| it.is_multicast);
+        bus.run(ms(1000));
+        bus.close(feed);
+        bus.run(ms(pause));
+        assert!(bus.story(desk).contains(&Closed(feed)));
+        let successor = bus.start_publisher("feed");
+        bus.keep_publishing(successor, "a", 100, ms(10));
+        bus.run(ms(8000));
+        finish(&mut bus, successor, &[desk]);
     }
 }
 

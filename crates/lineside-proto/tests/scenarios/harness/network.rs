@@ -56,6 +56,8 @@ pub struct Network {
     pub host: u8,
     nodes: Vec<Node>,
     groups: Vec<BTreeSet<Group>>,
+    /// Memberships that the switch has lost, until they are reported again.
+    forgotten: BTreeSet<(Node, Group)>,
     /// By time of arrival, then by order of sending.
     in_flight: BTreeMap<(Duration, u64), Datagram>,
     launched: u64,
@@ -70,6 +72,7 @@ impl Network {
             host: 1,
             nodes: Vec::new(),
             groups: Vec::new(),
+            forgotten: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             launched: 0,
             filters: Vec::new(),
@@ -98,6 +101,10 @@ impl Network {
 
     pub fn cut(&mut self, node: Node) {
         self.lose(move |datagram| datagram.from == node || datagram.to == node);
+    }
+
+    pub fn forget(&mut self, node: Node, group: Group) {
+        self.forgotten.insert((node, group));
     }
 
     /// Keeps a copy of each datagram that is chosen from now on, and that earlier filters let through.
@@ -134,6 +141,9 @@ impl Network {
     }
 
     pub(super) fn change_membership(&mut self, node: Node, change: Membership) {
+        if let Membership::Join(group) | Membership::Remind(group, _) = change {
+            self.forgotten.remove(&(node, group));
+        }
         let changed = match change {
             Membership::Join(group) => self.groups[node.0].insert(group),
             Membership::Leave(group) | Membership::StepOut(group) => self.groups[node.0].remove(&group),
@@ -148,7 +158,9 @@ impl Network {
         for index in 0..self.nodes.len() {
             let to = self.nodes[index];
             let hears = match destination {
-                Destination::Group(group) => self.groups[to.0].contains(&group),
+                Destination::Group(group) => {
+                    self.groups[to.0].contains(&group) && !self.forgotten.contains(&(to, group))
+                }
                 Destination::Peer(address) => to.address() == address,
             };
             if hears {
