@@ -77,6 +77,11 @@ fn assert_of_seeds(seeds: &[u64]) {
 }
 
 #[test]
+fn a_paused_desk_that_holds_no_topic_can_be_judged() {
+    assert_of_seeds(&[200_001_635]);
+}
+
+#[test]
 fn the_seeds_that_the_journal_lists_lose_nothing() {
     assert_of_seeds(&[
         6_025_838_428_344,
