@@ -77,6 +77,12 @@ fn assert_of_seeds(seeds: &[u64]) {
 }
 
 #[test]
+#[should_panic(expected = "healthy desks lost")]
+fn some_thirty_desks_with_no_multicast_lose_nothing_of_a_light_feed() {
+    trial(include_str!("found/more_desks_with_peers_than_the_budget.toml")).unwrap_or_else(|it| panic!("{it}"));
+}
+
+#[test]
 fn a_paused_desk_that_holds_no_topic_can_be_judged() {
     assert_of_seeds(&[200_001_635]);
 }
