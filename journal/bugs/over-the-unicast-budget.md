@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it shows.** Some thirty desks with only `peers` follow a feed of 2,200 small messages a second, and nearly half of all deliveries are lost (simulated, with a window of 0.5 s). The swarm does not draw such worlds.
+**How it shows.** Some thirty desks with only `peers` follow a feed of 2,200 small messages a second, and nearly half of all deliveries are lost (simulated, with a window of 0.5 s). One that is left out for a window also gets open notices, though its publisher lives. The swarm does not draw such worlds.
 
 **Cause.** By inference, since it was not traced: each datagram is copied as it is, and costs 500 bytes of `unicast_budget` at least, so a light feed is dear. Desks that are left out are told `OverBudget`, and can fetch only a trickle.
 

@@ -79,7 +79,9 @@ fn assert_of_seeds(seeds: &[u64]) {
 #[test]
 #[should_panic(expected = "healthy desks lost")]
 fn some_thirty_desks_with_no_multicast_lose_nothing_of_a_light_feed() {
-    trial(include_str!("found/more_desks_with_peers_than_the_budget.toml")).unwrap_or_else(|it| panic!("{it}"));
+    for (_, report) in draws(include_str!("found/more_desks_with_peers_than_the_budget.toml"), 1..=3, None) {
+        assert!(report.healthy_lost == 0, "healthy desks lost {} messages", report.healthy_lost);
+    }
 }
 
 #[test]
