@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Such a desk shows `>` as behind for as long as its multicast is missing, though its messages come. `peers` avoids that. It sends four knocks a second to each host.
 
-**Attacked by someone else:** The search stopped when the last publisher on copies closed, so its successor was [never found](successor-of-a-closed-publisher-without-multicast.md), and it could be [aimed at a group](search-aimed-at-a-group.md). Both are mended.
+**Attacked by someone else:** The search stopped when the last publisher on copies closed, so its successor was [never found](successor-of-a-closed-publisher-without-multicast.md), and it could be [aimed at a bystander](search-aimed-at-a-bystander.md). Both are mended.

@@ -139,3 +139,18 @@ fn a_publisher_that_answers_from_a_new_address_is_followed_there() {
     scene.run(20_000);
     assert!(scene.reflected.0 > 20, "it is not looked for there");
 }
+
+#[test]
+fn a_few_heartbeats_that_name_a_bystander_draw_only_a_few_knocks() {
+    let mut scene = Scene::new(true);
+    scene.desk.set_publisher_ports(4000..=4000);
+    let Packet { epoch, body: Body::Heartbeat(beat) } = Packet::parse(&scene.genuine).unwrap() else { panic!() };
+    let mut bytes = [0; 200];
+    let len = Body::Heartbeat(Heartbeat { neighbour: Some(BYSTANDER), ..beat }).start(epoch, &mut bytes).finish();
+    for _ in 0..3 {
+        scene.desk.handle_datagram(scene.now, FEED, &bytes[..len]);
+        scene.run(600);
+    }
+    scene.run(60_000);
+    assert!((1..=8).contains(&scene.reflected.0), "{:?}", scene.reflected);
+}
