@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_publisher_that_runs_in_fits_serves_its_desks_at_their_leases` and `a_publisher_that_runs_five_times_a_second_gets_through_its_backlog`.
 
 **Cost.** Such a publisher's catch-up comes in bursts, as its live messages already did.
+
+**Attacked by someone else:** 19 simulated worlds with such a publisher behind a narrow link. The throttle's burst lost messages that had been saved before, which is [mended](fits-overflow-a-narrow-link.md). The sweeps' burst lost next to nothing.

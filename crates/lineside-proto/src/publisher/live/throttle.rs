@@ -15,6 +15,9 @@ const FIRST_SPEED: f64 = 1.5;
 /// A quiet feed may go faster than that, up to so many messages a second.
 const QUIET_RATE: f64 = 100_000.0;
 
+/// A new throttle may be three times too quick: it has a first speed, and sees only part of a short stop.
+const FITS_TOO_SLOW_BY: f64 = 4.0;
+
 #[derive(Debug)]
 pub(super) struct Throttle {
     resumed_at: Instant,
@@ -29,11 +32,17 @@ impl Throttle {
         Self { resumed_at: now, stopped_for, usual: usual_per_second.max(QUIET_RATE / 200.0), speed: FIRST_SPEED }
     }
 
-    /// A message that was due at `due_at` has gone, and so many wait. Says when the next is due.
+    /// The share of each wait that a publisher in fits can afford. By itself it is too slow, and the speed then rises with
+    /// the backlog until that just fills each fit. Anything quicker would be a burst, which a narrow link may not take.
+    pub fn share_in_fits(fit: Duration, stop: Duration) -> f64 {
+        (FITS_TOO_SLOW_BY * fit.div_duration_f64(fit + stop)).min(1.0)
+    }
+
+    /// A message that was due at `due_at` has gone, and so many wait. Says when the next is due, after that `share` of the usual wait.
     #[inline]
-    pub fn next_at(&mut self, now: Instant, due_at: Instant, waiting: usize) -> Instant {
+    pub fn next_at(&mut self, now: Instant, due_at: Instant, waiting: usize, share: f64) -> Instant {
         self.usual = self.usual.max(waiting as f64 / self.stopped_for.as_secs_f64());
-        due_at.max(now - LATE_WAKE_UP) + Duration::from_secs_f64(1.0 / (self.usual * self.speed))
+        due_at.max(now - LATE_WAKE_UP) + Duration::from_secs_f64(share / (self.usual * self.speed))
     }
 
     /// Says whether the stop has been made up for. The application needs a moment to publish what it owes.
