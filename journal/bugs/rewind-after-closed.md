@@ -7,8 +7,8 @@ Status: fixed
 **Cause.** A close now keeps the window, but a rewind reopened only a life of which nothing had been told. The random model owed a rewind nothing after a close, and so did not see it.
 
 **Fix.** A life has one turn, since more messages could mix into its successor's. So each stream that such a rewind reaches gets a notice for what is untold of its last window, once.
-A life that was taken for dead, and has had its open notices, counts as crashed: a later rewind asks nothing of it.
+So it does if the life was taken for dead, and is then heard to linger. One that is not heard cannot be told from one that crashed, which has no window.
 
-**Test.** `a_rewind_into_a_life_that_has_had_its_turn_and_still_lingers_is_named_once`, in `scenarios/epochs.rs`. The model now owes a rewind whatever a lingering life holds.
+**Test.** `a_rewind_into_a_life_that_has_had_its_turn_and_still_lingers_is_named_once` and `a_rewind_into_a_life_that_was_taken_for_dead_and_still_lingers_is_named`, in `scenarios/epochs.rs`. The model now owes a rewind whatever a lingering life holds.
 
 **Cost.** A `Loss` can follow `Closed`, but only after a rewind. It may name messages that are older than the rewind, since the publisher is no longer asked.

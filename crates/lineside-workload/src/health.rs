@@ -97,6 +97,18 @@ impl Plan {
         })
     }
 
+    /// Whether faults may have kept a publisher from being heard by a subscriber for the whole window before this time.
+    /// A slow application still hears it, and so does one that is only catching up.
+    pub fn may_hide_for_a_window(&self, publisher: usize, subscriber: usize, at: Nanos) -> bool {
+        let ends = [Process::Publisher(publisher), Process::Subscriber(subscriber)];
+        let faults = ends.into_iter().flat_map(|process| self.faults_of(process));
+        let hidden = faults.filter(|fault| !matches!(fault.effect, Effect::Slow { .. })).filter_map(|fault| {
+            let Span { from, until } = self.impairment_by(fault)?;
+            Some(Span { from, until: until.min(fault.span.until + 2 * SECOND) })
+        });
+        hidden.collect::<Spans>().gaps_in(Span { from: at - self.window, until: at }).is_empty()
+    }
+
     /// Whether a subscriber must be given `peers`, because some publisher's multicast will never reach it.
     pub fn needs_peers(&self, subscriber: usize) -> bool {
         let mut ends = (0..self.publishers.len()).map(Process::Publisher).chain([Process::Subscriber(subscriber)]);

@@ -195,8 +195,12 @@ impl Ledger {
         if self.latest_visit(stream, epoch).is_some_and(|(_, visit)| repeats(visit)) {
             return Err((Breach::WrongRange, "names messages that were already delivered or noticed"));
         }
-        let window = Span { from: now - self.plan.window, until: now };
-        if last.is_none() && self.impaired[self.plan.streams[stream].publisher].gaps_in(window).is_empty() {
+        let (window, publisher) =
+            (Span { from: now - self.plan.window, until: now }, self.plan.streams[stream].publisher);
+        if last.is_none()
+            && self.impaired[publisher].gaps_in(window).is_empty()
+            && self.plan.may_hide_for_a_window(publisher, self.record.subscriber, now)
+        {
             self.provisional.insert((stream, epoch), (holding, first, now));
         } else {
             self.provisional.remove(&(stream, epoch));

@@ -181,6 +181,7 @@ impl<'a> Audit<'a> {
     /// Whether a publisher may have been unheard for the window before this time.
     fn was_unheard(&self, debt: &Debt, at: Nanos) -> bool {
         self.impaired[debt.publisher].gaps_in(Span { from: at - self.plan().window, until: at }).is_empty()
+            && self.plan().may_hide_for_a_window(debt.publisher, self.record.subscriber, at)
     }
 
     /// An open notice of a life that outlasts that impairment is no breach, but it settles nothing.

@@ -228,6 +228,19 @@ fn an_open_notice_after_a_window_unheard_is_no_breach_and_settles_nothing() {
     assert_breaches(&bus, &[Unsettled]);
 }
 
+/// The desk is still impaired, but it has had its publishers' heartbeats all along, or for long enough.
+#[test]
+fn an_open_notice_needs_a_fault_that_could_hide_the_publisher() {
+    let slow = "kind = 'slow', on = 'desk', pick = [0, 0], msgs_per_s = 10, at_s = 3, for_s = 5";
+    for (fault, at_s) in [(slow, 5.5), (DESK_CUT, 11.0)] {
+        let first = Bus::with(&[fault]).withhold(0, 3.0, 12.0)[0].seq;
+        let mut bus = Bus::with(&[fault]);
+        bus.stall(3.0, at_s + 0.5);
+        bus.add(at_s, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first, last: None });
+        assert_breaches(&bus, &[Order, EarlyNotice]);
+    }
+}
+
 #[test]
 fn a_notice_for_an_epoch_that_never_was() {
     let mut bus = Bus::with(&[]);

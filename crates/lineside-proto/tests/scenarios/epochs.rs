@@ -953,3 +953,23 @@ fn a_life_whose_close_goes_unheard_does_not_get_behind_its_successor_by_answerin
         assert!(matches!(bus.account(desk, old, "a").last(), Some(GoneFrom(..))), "{story:?}");
     }
 }
+
+#[test]
+fn a_rewind_into_a_life_that_was_taken_for_dead_and_still_lingers_is_named() {
+    let mut bus = Bus::new();
+    let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.publish(old, "b", 1);
+    bus.run(ms(250));
+    bus.net.cut(old);
+    bus.close(old);
+    bus.run(ms(100));
+    start_again(&mut bus);
+    bus.run(ms(500));
+    bus.net.heal();
+    bus.run(ms(500));
+    for (rewind, account) in [(100, vec![]), (5000, vec![GoneFrom(old, 1)])] {
+        bus.subscribe(desk, "b", ms(rewind));
+        bus.run(ms(100));
+        assert_eq!(bus.account(desk, old, "b"), account);
+    }
+}

@@ -175,7 +175,8 @@ impl World {
         let is_later = |other: &Life| other.name == life.name && other.born > life.died.min(life.closed + ms(59));
         let is_replaced = self.epochs.values().any(|&it| is_later(self.life(it)));
         // The messages of one that lingers cannot be delivered after its Closed, nor begin after its successor's.
-        let has_no_turn = known.is_some_and(|it| it.is_closed) || (is_replaced && !is_announced);
+        let is_past = is_rewound && known.is_some_and(|it| it.is_left_open || it.is_left_unnamed);
+        let has_no_turn = known.is_some_and(|it| it.is_closed) || (is_replaced && (!is_announced || is_past));
         let is_well = self.processes[from].is_running && now > well_since + ms(1000);
         match event {
             Event::Silent(_) if is_well => found.push("false Silent"),
