@@ -41,22 +41,16 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_slow_application_is_told_behind_…`, `behind_overtakes_a_burst_…`, `a_cut_is_told_within_the_limit_…`, `a_topic_is_as_stale_as_…`, `deafness_is_told_…` | The desk subscribes to `a`, not to `>`. Faults, times and expectations are the same | With a wildcard, `Behind` of `>` is now due too. `unknown_topics_are_behind_within_the_limit_…` holds that to the same limit | As strict for the named topic |
 | `a_desk_that_hears_no_publisher_…`, `a_topic_that_is_dropped_while_behind_…`, `a_topic_declared_during_a_cut_is_never_called_current_…` | They expect `Behind` of `>`, and a lag for the unknown topic | The unheard publisher could have declared a topic that is wanted | As strict |
 | `a_recording_of_an_unknown_epoch_neither_…` | It runs with a key, as before, and with none, where it expects the notice for `>` | With no key a life that never answers is named. Nothing is begun or ended | As strict with a key. Without one a recording can now cause a false loss notice, which it could not |
-| The checker's rule on open notices | One may come while the publisher lives, after a window of impairment. It settles nothing if the life outlasts that: every message is still owed | The bus now gives it. `an_open_notice_after_a_window_unheard_…` shows both edges | As strict: every message is still owed |
-| The audit's judge, and `tampered.rs` | The same, and `Back` withdraws it. A notice for `>`, or of a life that missed its turn, needs no `NewEpoch`. The notice for `>` is true after a crash if more was asked for than the known names, and a wildcard must now get it. Three tamperings subscribe by name, so that it is still false | The bus now gives these. The honest record gains the notice | As strict: the open notice needs a whole window of trouble, and settles nothing |
+| The checker's rule on open notices | One may come while the publisher lives, after a window of impairment. It settles nothing if the life outlasts that: every message is still owed | The bus now gives it. `an_open_notice_after_a_window_unheard_…` shows both edges | Every message is still owed. But it **was not as strict** about false notices: impairment includes recovery and slow applications, so a cut of 4 s excused one. Mended in a later row |
+| The audit's judge, and `tampered.rs` | The same, and `Back` withdraws it. A notice for `>`, or of a life that missed its turn, needs no `NewEpoch`. The notice for `>` is true after a crash if more was asked for than the known names, and a wildcard must now get it. Three tamperings subscribe by name, so that it is still false | The bus now gives these. The honest record gains the notice | The open notice needs a whole window of trouble, and settles nothing. Looser than it need be, since any trouble counts, even a slow application |
 | `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | Sound: the limit is the same, and the keys were true then. Checked again by replaying the seed on the old model: the life was paused at 8,135 ms, closed at 8,338, and the desk called its true keys fresh at 8,413 |
-| `outside/`: `screen-stale` | A screen need not be `Synced` at a look that begins after its publisher has ended | It was excused only from one look later, which a close that took 500 ms to tell had hidden | |
-| `outside/`: `end-untold`, `current-untold` of `>`, and `selftest-ends` | For a desk that was paused when its publisher died, the window counts from the end of the pause. The selftest runs for 2 s more | The new rule was wrong: such a desk hears the last heartbeats only then. The selftest ended before the rule could apply | |
 | `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | Sound: the limit is the same, and the keys were true then |
 | `outside/`: `screen-stale` | A screen need not be `Synced` at a look that begins after its publisher has ended | It was excused only from one look later, which a close that took 500 ms to tell had hidden | Sound. It covers any fault of a publisher that has begun by that look, not only an end |
 | `outside/`: `end-untold`, `current-untold` of `>`, and `selftest-ends` | For a desk that was paused when its publisher died, the window counts from the end of the pause. The selftest runs for 2 s more | The new rule was wrong: such a desk hears the last heartbeats only then. The selftest ended before the rule could apply | Sound for a pause, and no weaker than the first judge, which had neither rule. But it also waits for the end of a `nomc`, `tunnel` or `slow`, so both rules are off at a desk that never has multicast |
 | `chaos.rs` | A dead life must be whole or have an open notice, announced or not, and `>` must end current | Stricter: `Silent` used to be enough | Stricter |
 | The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and on a stream of one topic begin and end with messages that were never told | The cause is new | As strict on a stream of one topic. On one of several, such a notice may span numbers that were delivered, which no other notice may |
 | `tells_what_the_model_tells_and_asks_for_what_it_lacks` | When the hold is dropped, the model keeps every piece of a next message that is begun, not only its first run | Those pieces are no longer in the hold. It still demands exactly the same holes of the stream as of the model | As strict: the holes must still be equal |
-| `chaos.rs` | A dead life must be whole or have an open notice, announced or not, and `>` must end current | Stricter: `Silent` used to be enough | |
 | The literal bytes of Hello and Status in `wire.rs` | One more byte each | The new flag `hears_lanes` | |
-| The literal bytes of SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte | The new flag `has_evidence` | |
-| The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and on a stream of one topic begin and end with messages that were never told | The cause is new | |
-| `tells_what_the_model_tells_and_asks_for_what_it_lacks` | When the hold is dropped, the model keeps every piece of a next message that is begun, not only its first run | Those pieces are no longer in the hold. It still demands exactly the same holes of the stream as of the model | |
 | The literal bytes of SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte | The new flag `has_evidence` | As strict: the bytes are still compared whole, with the flag set |
 | Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | |
@@ -67,4 +61,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `the_block_time_falls_again_though_one_desk_is_still_strained` | The block time must be exactly the longest, and fall within 3 s again, not 4 | Stricter: as it was at first | |
 | The random model's judge, as it was taken into the project | It allows a message between two subscriptions that were joined, a `Loss` with no `NewEpoch`, `PublisherGone` of a lingering life that has been replaced, and the notice for `>` as cover for topics of which nothing was told | The first was only a note before. The bus now gives the others | **Was not as strict.** `Expired` could come with no `NewEpoch`, and an announced life could be called gone. Worse, an open notice went on excusing its stream after `Back`, so nothing was owed after a long cut. The next row mends all three |
 | The random model's judge, again | `Back` withdraws open notices. Only a life that was never announced, or has had `Closed`, may be called gone while it is well. A rewind is owed what a lingering life holds | Stricter | |
-| `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | |
+| `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, or the replacement of a life that lingers, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | |
+| The checker's rule on open notices, again | It needs a window of faults that could hide the publisher, each with 2 s to end | Stricter. `an_open_notice_needs_a_fault_that_could_hide_the_publisher` fails under the rule before | |

@@ -19,4 +19,4 @@ successor may share it. `pub` and `put` say why they wait, and Python's `close` 
 **Cost.** `close`, and so `lineside pub`, takes up to 10.25 s where it took 0.5 s. For that long the process keeps its window's memory, its heartbeats and one of the host's 16
 `unicast_ports`. A program that closes and opens again on one thread is off the bus meanwhile, unless it closes on another. In Rust, `close_linger` is now an `Option`.
 
-**Attacked by someone else:** on the side of the library, the command and the bindings. The wait [held up programs](a-close-holds-up-the-program.md), [errors](errors-told-after-the-close.md), [a publisher with no address](close-waits-with-no-address.md) and [successors that needed a port](closing-publishers-take-every-port.md). All four are mended.
+**Attacked by someone else:** on the side of the library, the command and the bindings. The wait [held up programs](a-close-holds-up-the-program.md), [errors](errors-told-after-the-close.md), [a publisher with no address](close-waits-with-no-address.md) and [successors that needed a port](closing-publishers-take-every-port.md). All four are mended. Also: on the fake clock, 200 jobs lingered, up to 100 at once, while desks were cut off, paused, or started with a rewind. That found only [a rewind after `Closed`](rewind-after-closed.md) and the two faults of order in [succession](life-found-after-its-successor.md).

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_dead_publishers_tail_is_named_after_a_window_and_once_and_its_topics_stay_behind`, `each_long_silence_has_its_open_notices` and `a_subscription_made_in_a_silence_gets_its_open_notice_a_window_later`, in `scenarios/epochs.rs`.
 
 **Cost.** A desk cannot tell its own cut from a crash. So a cut of more than a window now brings open notices before the exact ones, and a watcher is `OutOfDate` and fetches its snapshots again.
+
+**Attacked by someone else:** The random model had taken an open notice for the end of all that was owed. It was made to owe everything again after `Back`, and 4,800 fresh worlds showed no fault in what then follows.
