@@ -225,7 +225,7 @@ Each was tried in its old form by someone who had not changed it.
 | Change | Finding |
 |---|---|
 | `multicast-fails.toml` went from the peak to 8,000 messages a second (7c1e5b8) | **Restored.** The light one is kept as `multicast-fails-light.toml`. It has been run only simulated and scaled down, with `--rate-div 100 --desk-div 10`, where it passes. No test runs it |
-| The block time had to be 16 ms or more, not exactly the longest, and had 4 s to fall, not 3 (0a692c7) | **Restored** in `the_block_time_falls_again_…`, which passes. After half a second it is still rising, so `it_takes_three_desks_…` keeps a lower bound |
+| The block time had to be 16 ms or more, not exactly the longest, and had 4 s to fall, not 3 (0a692c7) | **Restored** in `the_block_time_falls_again_…`, which passes. After half a second it is still rising, so `it_takes_two_desks_…` keeps a lower bound |
 | A flood may draw repairs for a third of the packets, not a quarter (0a692c7) | **Not restored.** The bus sends 1,270 for 2,500 packets, and the old bound was 1,137. That is `REPAIR_SHARE`, 0.3, and what was saved up. Both bounds restate a constant, and nothing promises a quarter |
 | `a_small_hole_does_not_wait_behind_history_that_is_giving_way` lost its check that history is held back (f9d958b) | **Not restored:** it fails, and is wrong. Its path is longer by 15 ms but has no queue, so nothing need hold the history back. `…_that_fills_the_port` has a real queue, and makes the check |
 | `may_lose` demanded that a lack of multicast be got over only with four desks or fewer (303f265) | It now also does with any number whose copies fit, and after a `forget` |

@@ -9,13 +9,13 @@ Status: partly fixed
 | Cause | Fix |
 |---|---|
 | A stream went on a trunk and on a branch, so a link that was 0.6 full was offered 1.4 to 2.2 | Trunks are gone. Each stream is on one lane |
-| Block time followed the median desk, so one rack was never rescued | It follows a quorum of three, who tell all their feeds, and remembers where strain came back |
+| Block time followed the median desk, so one rack was never rescued | It follows a quorum of two, if they are one in a hundred, who tell all their feeds, and remembers where strain came back |
 | Strain merged lanes, which brought ports three times what they wanted | Only a bus that fits any port merges them |
 | Desks left the lanes because the link was full, and threw away what they held | They leave only for a backlog of over half the hold, and keep it |
 | Shadows were outside the budget of groups, and flooded | Lanes take seven eighths, and shadows are merged into the rest |
 | The decoder's ring was too short for long blocks, so each loss was resent to everyone | It grows ahead of need, to 64 MiB |
 
-**Tests.** `lineside-sim/tests/strained.rs`, `it_takes_three_desks_to_raise_the_block_time` and `a_full_desk_keeps_two_of_the_longest_blocks`.
+**Tests.** `lineside-sim/tests/strained.rs`, `it_takes_two_desks_to_raise_the_block_time` and `a_full_desk_keeps_two_of_the_longest_blocks`.
 
-**Cost.** Without trunks a desk gets more and smaller packets. Three strained desks can put a whole bus on blocks of 16 to 64 ms for seconds: when one rack's link stalls, desks on other links
+**Cost.** Without trunks a desk gets more and smaller packets. A quorum of strained desks can put a whole bus on blocks of 16 to 64 ms for seconds: when one rack's link stalls, desks on other links
 freeze for up to 150 ms, where a test allowed 50 (`desks_on_other_links_hardly_notice_that_stall`, expected to fail). A first step of 8 ms kept that limit in an early trial, but made healthy desks behind a narrow link wait 294 ms.

@@ -11,7 +11,7 @@ Status: fixed
 3. With long blocks a lane saved up only 11 repairs, and a NAK that is refused silences nobody.
 4. A desk that joined a lane for a move asked for the two packets before the first that it heard. They were from long ago.
 
-**Fix.** The backoff for an outage is 5 ms for each power of e in the audience. A redundant NAK for one draws a probe. Repairs are held back only while most listeners are strained.
+**Fix.** The backoff for an outage is 5 ms for each power of e in the audience. A redundant NAK for one draws a probe. Repairs are held back only while a quorum of listeners are strained, and not for as long as blocks are long.
 A lane that streams are moving to is probed first, nobody looks back on it, and the old lane's last packet goes before the move.
 
 **Tests.** `an_outage_that_all_share_draws_few_naks` and `streams_that_change_lanes_draw_no_rush_of_naks`.

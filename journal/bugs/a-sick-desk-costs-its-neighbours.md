@@ -19,8 +19,18 @@ messages, and never recovered. In the simulator, a desk with no fault lost messa
 **Fix.** Loss outranks speed. A debt that comes of an absence is a backlog, with crowds and sweeps of its own. There is a floor only under delay that grew while next to nothing
 was leased. When a healthy desk's holes grow old, backlogs wait and lanes are made cheap, at neighbouring publishers too. Only a backlog leaves the lanes for room. Nothing is sent
 that has been called lost. The first window ends with the first late packet. A backlog begins at a quarter of the feed, and grows slowly once it has met congestion.
-One desk can undo a fall in block time. A fetch may always name 24 holes, and small debts have cursors of their own.
+In a long queue it is cut deeply, or waits. Two desks are a quorum, and one can undo a fall in block time. A fetch may always name 24 holes, and small debts have cursors of their own.
 
 **Tests.** `lineside-sim/tests/bystanders.rs`.
 
 **Cost.** Wire format 4. A desk whose debt the spare room cannot pay now loses it, with notices, where it used to take its neighbours' room.
+
+**Left.** Each has a test in `bystanders.rs` or `strained.rs` that is expected to fail.
+
+| Case | Test | Tried |
+|---|---|---|
+| With 1.3 times the room, desks in a crash loop cost their rack thousands of messages, since each new life counts as healthy | `desks_in_a_crash_loop_cost_their_rack_nothing` | Holding repairs back for a quorum, which helped |
+| With a tenth of a link to spare, a deep queue and a hold of a second, neighbours' holds can fill before an overflow is mended, and they never recover | `a_deep_queue_and_small_holds_never_cost_a_bystander_anything` | Deep cuts in a long queue, from 6 draws of 10 to 2. A smaller first window, with no gain |
+| Desks that start together on a narrow link freeze the others for up to 0.5 s | `desks_that_start_together_do_not_freeze_their_neighbours` | A smaller first burst, which helped |
+| A desk that was away, whose debt is over half its hold and whose port or link is half full, may never catch up. It stays at the window's edge, losing messages, and does not skip to the present | `desks_with_small_holds_and_few_shadows_…`, `racks_with_small_holds_and_full_ports_…` | Traced. Neither exact filtering by unicast nor the skip was built |
+| Two or more desks with bad ports or slow applications keep everybody on long blocks: p99.9 is about 70 ms at 1% loss. One such desk can, if it takes itself for crowded out | `three_desks_with_bad_ports_do_not_slow_the_rest` | No: a desk cannot tell its own port from a link that it shares |

@@ -78,6 +78,9 @@ pub struct Report {
     /// Those of them whose path could carry the bare load. Any fails the run.
     #[serde(default)]
     pub healthy_lost_with_room: u64,
+    /// Owed pairs that were lost by desks which no fault struck while the feeds ran. A link may have been narrow all along.
+    #[serde(default)]
+    pub lost_with_no_fault: u64,
     /// Median latency of healthy pairs after the warm-up.
     pub p50_ms: Option<f64>,
     /// Their 99th percentile.

@@ -60,6 +60,19 @@ pub fn stability_trial(world: &World) -> Result<Report, Failure> {
     }
 }
 
+/// Simulates a world in which desks with a fault may lose messages.
+///
+/// # Errors
+/// If the bus broke a promise, or panicked, or any other desk lost a message.
+pub fn bystander_trial(world: &World) -> Result<Report, Failure> {
+    let (report, _) = catching_panics(|| Ok(world.run(1, LIMITS, |_| {})?))?;
+    if report.kept_promises() && report.lost_with_no_fault == 0 {
+        Ok(report)
+    } else {
+        Err(Failure::Judged(Box::new(report)))
+    }
+}
+
 /// A valid workload as it is judged for stability.
 fn prolonged(text: &str) -> World {
     let mut world = World { text: text.to_owned(), conditions: Conditions::default() };
@@ -166,6 +179,9 @@ impl fmt::Display for Failure {
             }
             Self::Judged(report) | Self::Unstable(_, report) => match report.examples.first() {
                 Some(violation) => write!(f, "{violation} ({} in all)", report.violations),
+                None if report.missing.is_empty() && report.lost_with_no_fault.min(report.healthy_lost) > 0 => {
+                    write!(f, "healthy desks lost {} messages, and never had a fault", report.lost_with_no_fault)
+                }
                 None if report.missing.is_empty() && report.healthy_lost > 0 => {
                     write!(f, "healthy desks lost {} messages", report.healthy_lost)
                 }

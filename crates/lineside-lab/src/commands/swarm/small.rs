@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use lineside_check::Report;
-use lineside_sim::swarm::{Demands, Failure, narrow, scenario, shrink, stability_trial, trial_of};
+use lineside_sim::swarm::{
+    Demands, Failure, World, bystander_trial, harsh, held, narrow, scenario, shrink, site, stability_trial, trial_of,
+};
 
 #[derive(clap::Args)]
 #[group(id = "small_flags")]
@@ -15,6 +17,9 @@ pub struct Flags {
     /// Draw crowds and minorities behind a narrow link, which take seconds each
     #[arg(long)]
     narrow: bool,
+    /// Give the narrow worlds a fault that may be hopeless, and demand only that desks without it lose nothing
+    #[arg(long, requires = "narrow")]
+    family: Option<Family>,
     /// Demand only that promises are kept and nothing is lost needlessly, and not stability. It is much quicker
     #[arg(long, conflicts_with = "narrow")]
     promises_only: bool,
@@ -24,6 +29,16 @@ pub struct Flags {
     /// Start no more seeds after this many have failed
     #[arg(long, default_value_t = 10, value_name = "N")]
     max_failures: u64,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Family {
+    /// Some desks are away for 0.3 to 1.1 windows
+    Harsh,
+    /// The same, with a hold of little more than a second of the feed
+    Held,
+    /// The same as harsh, but only the site's own uplink is narrow
+    Site,
 }
 
 /// What the seeds so far have come to.
@@ -57,12 +72,11 @@ impl Flags {
                 seeds.start + tally.started - 1
             })
         };
-        let flag = if self.narrow {
-            " --narrow"
-        } else if self.promises_only {
-            " --promises-only"
-        } else {
-            ""
+        let flag = match self.family {
+            Some(family) => format!(" --narrow --family {family:?}").to_lowercase(),
+            None if self.narrow => " --narrow".to_owned(),
+            None if self.promises_only => " --promises-only".to_owned(),
+            None => String::new(),
         };
         let work = || {
             while let Some(seed) = next_seed() {
@@ -110,9 +124,8 @@ impl Flags {
 
     pub fn replay(&self, seed: u64) -> bool {
         let outcome = if self.narrow {
-            let world = narrow(seed);
-            print!("{world}");
-            stability_trial(&world)
+            print!("{}", self.narrow_world(seed));
+            self.trial(seed)
         } else {
             let text = scenario(seed);
             let text = if self.trial(seed).is_err() { shrink(&text, self.demands()) } else { text };
@@ -134,7 +147,20 @@ impl Flags {
     }
 
     fn trial(&self, seed: u64) -> Result<Report, Failure> {
-        if self.narrow { stability_trial(&narrow(seed)) } else { trial_of(&scenario(seed), self.demands()) }
+        match self.family {
+            Some(_) => bystander_trial(&self.narrow_world(seed)),
+            None if self.narrow => stability_trial(&self.narrow_world(seed)),
+            None => trial_of(&scenario(seed), self.demands()),
+        }
+    }
+
+    fn narrow_world(&self, seed: u64) -> World {
+        match self.family {
+            None => narrow(seed),
+            Some(Family::Harsh) => harsh(seed),
+            Some(Family::Held) => held(seed),
+            Some(Family::Site) => site(seed),
+        }
     }
 
     fn demands(&self) -> Demands {

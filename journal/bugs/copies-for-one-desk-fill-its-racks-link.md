@@ -1,0 +1,13 @@
+# One desk that loses multicast makes its rack lose messages
+
+Status: partly fixed
+
+**How it showed.** Simulated: behind an uplink with 1.5 to 2 times the room that it needed, one desk lost multicast, or its port began to drop long packets. Its neighbours lost 20,000 to 300,000 messages.
+
+**Cause.** Its copies were a second feed on the link. They have no lease, and gave way to nothing.
+
+**Fix.** While healthy desks need right of way, a desk on copies whose path is congested is sent only heartbeats, and fetches the rest as a backlog until it is at ease. For a small MTU the multicast is split instead.
+
+**Tests.** `a_desk_that_loses_multicast_costs_its_rack_nothing` and `nor_does_one_whose_port_drops_long_packets`.
+
+**Left.** It takes an overflow to find this out, so the neighbours freeze for 0.4 to 6 s. At 1.3 times the room they can still lose a few dozen messages, or thousands if eight desks lose multicast together.
