@@ -203,6 +203,8 @@ fn desks_behind_a_nearly_full_link_get_over_a_stall() {
     let report = &*STALL_BEHIND_A_NEARLY_FULL_LINK;
     assert!(report.passed() && report.owed_lost == 0, "{report}");
     assert_freeze_below(report, 250.0);
+    // The run goes on after the feeds, when any backlog could be paid.
+    assert_current_within(report, 1, 2.0);
 }
 
 /// A strained minority lengthens everybody's blocks, and a lost packet then waits for its parity.
