@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** The sum saturates.
 
 **Test.** `a_paused_desk_that_holds_no_topic_can_be_judged`.
+
+**Attacked by someone else:** the fix was undone, and its test failed. Nothing else was found.

@@ -12,3 +12,5 @@ it took any port for life, where no desk without multicast looks.
 **Test.** `a_successor_waits_for_the_port_of_a_publisher_that_is_closing`.
 
 **Cost.** Such a successor starts up to a window late. One that starts before the close has begun still finds no port.
+
+**Attacked by someone else:** two real successors waited for one port, and one waited for a publisher that was killed as it closed. The port was taken as soon as it was free, and the successor that lost it failed with the right error.

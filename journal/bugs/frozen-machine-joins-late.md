@@ -18,3 +18,5 @@ A publisher that first answers after the freeze has no earlier answer to be held
 `nor_if_no_older_publisher_is_left_to_show_the_freeze` is expected to fail. By reading, a life that closed within the freeze is also passed over if it is met before an older publisher is heard.
 
 **Attacked by someone else:** the freeze was moved to the publisher, which showed [another silent gap](frozen-publisher-joined-late.md), and the lending above was added.
+That lending was attacked with a newcomer that ends before an older publisher shows the freeze. If it crashes, what was skipped is named. If it closes, it is not: `so_is_what_was_skipped_of_one_that_closed_before_that` is expected to fail.
+The notice would have to follow `Closed` with no rewind, which has not been tried.

@@ -19,3 +19,7 @@ and sends them copies. It needs a bus of its own.
 **Left.** It takes about a second to notice a named host, and a few among forty, and topics pass for current meanwhile. A listed host that nobody names is found in 2 s if its publisher has the first port, and else in up to 30 s, with no
 `Behind` until then. Copies are limited by `unicast_budget`. A host that no publisher hears and that the desk does not list is still missed without a word, as when all others have an older `sources`:
 `a_publisher_that_nobody_hears_or_lists_is_not_missed_without_a_word` is expected to fail. Such a publisher hears the others, so it could tell them of itself by unicast. That has not been tried.
+
+**Attacked by someone else:** 120 random worlds of starts, closes, crashes and pauses on five hosts. A paused publisher [greyed healthy screens](dead-host-greys-every-screen.md), which is mended, and the knocks could be [aimed at a bystander](search-aimed-at-a-bystander.md).
+The roll call goes by hosts, so a publisher that is shut out beside one that is heard on the same host is still missed without a word: `nor_is_one_that_is_shut_out_beside_another_on_its_host` is expected to fail, and no fix was tried.
+A desk that finds its publisher by unicast is told `Current` of `>` once, and then `Behind` again until 15 s after that publisher has gone.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `record_does_not_end_well_without_the_state_that_it_was_fetching`.
 
 **Cost.** A very short recording lasts until its watch is complete, which is about a fifth of a second.
+
+**Attacked by someone else:** on an empty bus, beside 35,000 changes a second, and across and after a close. It never waited for nothing, nor gave 3 without cause.

@@ -359,7 +359,8 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_CAUSE_OTHER_KEY 4
 
 /**
- * A rewind asked for the messages after their stream had delivered later ones.
+ * A rewind asked for the messages after their stream had delivered later ones, or a frozen clock made their
+ * subscription begin late.
  */
 #define LINESIDE_CAUSE_OVERTAKEN 5
 

@@ -107,6 +107,26 @@ fn nor_does_a_subscription_just_after_that_skip_its_first_messages_in_silence() 
     }
 }
 
+#[test]
+#[should_panic(expected = "it closes with a silent gap")]
+fn nor_if_that_publisher_closes_before_it_has_answered_again() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
+    bus.declare(feed, "route", &["route.set", "route.clear"]);
+    bus.run(ms(2500));
+    bus.pause(feed);
+    bus.set_drift(feed, -999_999);
+    bus.run(ms(100));
+    bus.set_drift(feed, 0);
+    bus.resume(feed);
+    bus.subscribe(desk, "route.clear", NOW);
+    bus.run(ms(10));
+    bus.publish(feed, "route.clear", 2);
+    bus.close(feed);
+    bus.run(ms(15_000));
+    assert!(!bus.account(desk, feed, "route").is_empty(), "it closes with a silent gap: {:?}", bus.story(desk));
+}
+
 /// The desk's machine stands still for five seconds with its clock, just after subscribing to "new".
 /// Returns the publisher that it knew, the desk, and the publisher of "new".
 fn freeze(meanwhile: impl FnOnce(&mut Bus, Node) -> Node) -> (Bus, [Node; 3]) {
@@ -160,6 +180,19 @@ fn what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named() {
     bus.net.heal();
     bus.run(ms(2000));
     assert_eq!(bus.account(desk, publisher, "new"), [Got(publisher, 3..=3), Overtaken(publisher, 1..=2)]);
+}
+
+#[test]
+#[should_panic(expected = "it closes with a silent gap")]
+fn so_is_what_was_skipped_of_one_that_closed_before_that() {
+    let (mut bus, [feed, desk, publisher]) = freeze(|bus, _| bus.start_publisher("another"));
+    bus.net.cut(feed);
+    bus.run(ms(400));
+    bus.close(publisher);
+    bus.run(ms(400));
+    bus.net.heal();
+    bus.run(ms(15_000));
+    assert_ne!(bus.account(desk, publisher, "new"), [Got(publisher, 3..=3)], "it closes with a silent gap");
 }
 
 #[test]

@@ -128,3 +128,52 @@ fn a_publisher_that_nobody_hears_or_lists_is_not_missed_without_a_word() {
     let (subscriber, now) = bus.subscriber(desk);
     assert!(subscriber.freshness(now, "a").unwrap().is_behind, "its topic passes for current");
 }
+
+#[test]
+#[should_panic(expected = "its topic passes for current")]
+fn nor_is_one_that_is_shut_out_beside_another_on_its_host() {
+    let (mut bus, _, desk) = routed_bus().with_pair();
+    bus.subscriber(desk).0.set_publisher_ports(2..=17);
+    bus.run(ms(2000));
+    let second = bus.start_publisher("second");
+    bus.net.lose(move |it| it.is_multicast && it.from == second && it.to == desk);
+    bus.keep_publishing(second, "a", 100, ms(10));
+    run_to_the_end(&mut bus);
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.freshness(now, "a").unwrap().is_behind, "its topic passes for current");
+}
+
+#[test]
+fn a_dead_host_that_a_paused_publisher_names_on_waking_greys_no_screen() {
+    let (mut bus, first, desk) = Bus::pair();
+    bus.net.host = 2;
+    let second = bus.start_publisher("second");
+    bus.run(ms(2000));
+    bus.pause(first);
+    bus.run(ms(200));
+    bus.crash(second);
+    bus.net.host = 3;
+    bus.start_publisher("second");
+    bus.run(ms(800));
+    bus.resume(first);
+    for _ in 0..20 {
+        bus.run(ms(1000));
+        let (subscriber, now) = bus.subscriber(desk);
+        assert!(!subscriber.freshness(now, "a").unwrap().is_behind, "{:?}", bus.screen(desk).signs);
+    }
+}
+
+#[test]
+fn a_host_that_was_heard_once_and_is_shut_out_now_is_still_missed() {
+    let (mut bus, _, desk) = routed_bus().with_pair();
+    bus.net.host = 2;
+    let old = bus.start_publisher("second");
+    bus.run(ms(2000));
+    bus.crash(old);
+    bus.run(ms(20_000));
+    assert!(!bus.screen(desk).is_behind(">"));
+    let new = bus.start_publisher("second");
+    bus.net.lose(move |it| it.from == new && it.to == desk);
+    bus.run(ms(1200));
+    assert!(bus.screen(desk).is_behind(">"));
+}

@@ -44,7 +44,7 @@ public interface Event {
         public static final Cause EXPIRED = new Cause("EXPIRED");
         /** The epoch ended, and took its window with it. */
         public static final Cause PUBLISHER_GONE = new Cause("PUBLISHER_GONE");
-        /** A rewind asked for them after their stream had delivered later ones. */
+        /** Later ones were delivered before a rewind asked for them, or a frozen clock was found to have hidden them. */
         public static final Cause OVERTAKEN = new Cause("OVERTAKEN");
         /** Nothing is heard, or no publisher that answers. */
         public static final Cause NO_PUBLISHER = new Cause("NO_PUBLISHER");
