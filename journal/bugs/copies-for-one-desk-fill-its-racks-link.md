@@ -10,6 +10,6 @@ Status: partly fixed
 
 **Tests.** `a_desk_that_loses_multicast_costs_its_rack_nothing` and `nor_does_one_whose_port_drops_long_packets`.
 
-**Left.** It takes an overflow to find this out, so the neighbours freeze for 0.4 to 6 s. At 1.3 times the room they can still lose a few dozen messages, or thousands if eight desks lose multicast together.
+**Left.** It takes an overflow to find this out, so the neighbours freeze for 0.4 to 6 s. At 1.3 times the room they can still lose hundreds of messages, or tens of thousands if several desks lose multicast together.
 
 **Attacked by someone else:** on fresh worlds. With 1.3 times the room, four desks that lose multicast still cost their neighbours as much as before, and two with a small MTU cost them hundreds of messages ([the test](a-rack-with-little-room-loses-messages.md)).
