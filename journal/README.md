@@ -27,7 +27,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 
 **The evidence.** [The checker](checker.md) · [the simulator](simulator.md) and [its memory](simulator-memory.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
 [real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·
-[the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
+[the runs from outside](outside-runs.md) · [the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
 [measurements up to `round-1`](first-measurements.md)
 
 **The recovery that was replaced.** [Catch-up](catch-up.md) and [its collapse](catch-up-collapse.md) · [the repair storm](repair-storm.md) · [the pace](pace.md) ·

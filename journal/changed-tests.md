@@ -31,8 +31,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_replay_prints_every_event_again_and_no_sooner_than_it_came`, and the recording that it shares | The last line must be `end`, which is not an event. The file is cut in the line before | Recordings now say how they ended. The same events are compared, and the cut is at the same place | As strict |
 | `a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment` | `stale`, `behind` and `silent` are taken out of the recording before it is played | They used to have no effect on a replay. A starved recorder notes them at any moment, and `get` then rightly prints nothing | As strict: the same states are compared at the same moments |
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…`, again | It ends by showing that the desk is on multicast, and that no copies are sent | Passing over `unicast` had made it weaker | As strict again |
-| The fuzzers' `Witness` | A loss whose cause is `Overtaken` may come out of sequence | That notice is new, and looks back by design. It must follow a new subscription, lie below what is settled, and on a stream of one topic name nothing that was delivered. Every other event is held to the old rule | As strict for every other event. That notice settles nothing, so it can hide no gap. On a stream of several topics only its end is checked |
-| `outside/`: `joined`, and `life-unseen` for a life that crashes wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | |
 | The fuzzers' `Witness` | A loss whose cause is `Overtaken` may come out of sequence | That notice is new, and looks back by design. It must follow a new subscription, lie below what is settled, and on a stream of one topic name nothing that was delivered. Every other event is held to the old rule | As strict for every older event |
 | The scenarios' story (`harness/story.rs`) | A notice of a publisher that is gone may be of a life that has had no `NewEpoch`. No life may be announced after its `Closed` | Such a life must be named, and to announce it would seem to replace the living one. Messages and `Expired` still need the announcement | As strict for messages. A life that gets only notices is a loss that the harness no longer stops at |
 | `plain_restart` and `a_slow_restart_…`, `a_crash_loop_…` in `scenarios/epochs.rs`; `a_bus_with_no_multicast_finds_…`; the command's `expect_restart`, `a_keyed_desk_behind_nat_…` and `a_replay_prints_every_event_…`; `every_language_is_told_of_silence_…` | The story also has the open notice for `>` | They subscribe with a wildcard, and the dead life may have declared a topic unheard | As strict: each story is still spelt out whole |
@@ -43,7 +41,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_recording_of_an_unknown_epoch_neither_…` | It runs with a key, as before, and with none, where it expects the notice for `>` | With no key a life that never answers is named. Nothing is begun or ended | As strict with a key. Without one a recording can now cause a false loss notice, which it could not |
 | The checker's rule on open notices | One may come while the publisher lives, after a window of impairment. It settles nothing if the life outlasts that: every message is still owed | The bus now gives it. `an_open_notice_after_a_window_unheard_…` shows both edges | Every message is still owed. But it **was not as strict** about false notices: impairment includes recovery and slow applications, so a cut of 4 s excused one. Mended in a later row |
 | The audit's judge, and `tampered.rs` | The same, and `Back` withdraws it. A notice for `>`, or of a life that missed its turn, needs no `NewEpoch`. The notice for `>` is true after a crash if more was asked for than the known names, and a wildcard must now get it. Three tamperings subscribe by name, so that it is still false | The bus now gives these. The honest record gains the notice | The open notice needs a whole window of trouble, and settles nothing. Looser than it need be, since any trouble counts, even a slow application |
-| `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | Sound: the limit is the same, and the keys were true then. Checked again by replaying the seed on the old model: the life was paused at 8,135 ms, closed at 8,338, and the desk called its true keys fresh at 8,413 |
 | `storms` (`Bus::close` in `lineside-state/tests/scenes`) | A life counts as open until the moment that it calls `close`, and not only until it last ran | In seed 10976 a paused publisher woke and closed in one millisecond. It had those keys at that moment, and the desk said so, but the model dated them to before the pause. The limit of 277 ms, and that nothing counts after a close, are unchanged | Sound: the limit is the same, and the keys were true then |
 | `outside/`: `screen-stale` | A screen need not be `Synced` at a look that begins after its publisher has ended | It was excused only from one look later, which a close that took 500 ms to tell had hidden | Sound. It covers any fault of a publisher that has begun by that look, not only an end |
 | `outside/`: `end-untold`, `current-untold` of `>`, and `selftest-ends` | For a desk that was paused when its publisher died, the window counts from the end of the pause. The selftest runs for 2 s more | The new rule was wrong: such a desk hears the last heartbeats only then. The selftest ended before the rule could apply | Sound for a pause, and no weaker than the first judge, which had neither rule. But it also waits for the end of a `nomc`, `tunnel` or `slow`, so both rules are off at a desk that never has multicast |
@@ -54,9 +51,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The literal bytes of SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte | The new flag `has_evidence` | As strict: the bytes are still compared whole, with the flag set |
 | Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | Right about what was on its way, but a backlog that grew while the feeds ran can now be paid in that second. The stall's test therefore also demands that its desks are current before the feeds stop. Other tests with such a fault forgive that much more |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | Sound: no draw may lose, as before. Seed 9800710 now fails in some other draw, so its bug is still open |
-| `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | |
-| Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | |
-| The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | |
 | `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | Yes. The scene and the assertion only moved into two helpers |
 | The first drafts of the tests of a changed address, of a batch left early, of `pub` with every send refused, and of a dead thread | The desk must get its messages and a repair, where a notice would do. The publisher must refuse, and then recover with no loss. `pub` must give 1 and say why. A panic is no longer a refusal | The bus now does more than the drafts asked | Stricter, or the same for the batch. Each still has 15 s |
 | FORMAT.md's impairment by `forget` and `drops`; the swarm's `may_lose`; `NOT PROVEN` | Both faults count as one second where copies fit and all have met. `Behind` of `>` is no false alarm while they last. A run that owes nothing is not proven, which the swarm accepts as before | Stricter. Such a desk is rightly told `Behind` of `>`, and was excused as impaired | Yes. Each span of impairment is the same or shorter, the new excuse for `>` lies within the old one, and the swarm accepts only the empty runs that it passed before |
@@ -66,3 +60,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The random model's judge, again | `Back` withdraws open notices. Only a life that was never announced, or has had `Closed`, may be called gone while it is well. A rewind is owed what a lingering life holds | Stricter | |
 | `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, or the replacement of a life that lingers, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | |
 | The checker's rule on open notices, again | It needs a window of faults that could hide the publisher, each with 2 s to end | Stricter. `an_open_notice_needs_a_fault_that_could_hide_the_publisher` fails under the rule before | |
+| `outside/`: `epoch`, `gap`, `end-untold` and `current-untold`, again | Only a cut or a pause counts as unheard. What an epoch skips as it resumes is a `gap`. A lack of multicast, a tunnel or lost heartbeats put off no end | Stricter: they were wider than they need be | |
