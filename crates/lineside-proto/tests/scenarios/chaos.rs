@@ -135,3 +135,8 @@ fn a_lone_desk_behind_a_tunnel_finds_its_mtu_before_a_short_window_has_passed() 
 fn a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing() {
     assert_eq!(model::trial(101_937), BTreeMap::new());
 }
+
+#[test]
+fn a_desk_that_rewinds_through_a_tunnel_does_not_call_its_publisher_silent() {
+    assert_eq!(model::trial(732_212), BTreeMap::new());
+}
