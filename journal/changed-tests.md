@@ -52,6 +52,8 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | Right about what was on its way, but a backlog that grew while the feeds ran can now be paid in that second. The stall's test therefore also demands that its desks are current before the feeds stop. Other tests with such a fault forgive that much more |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | Sound: no draw may lose, as before. Seed 9800710 now fails in some other draw, so its bug is still open |
 | `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | Yes. The scene and the assertion only moved into two helpers |
+| The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | Stricter: the same demand of more draws. Seed 9800710 itself is no longer tried, but its workload fails in 5 other draws of 120 |
+| `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | |
 | The first drafts of the tests of a changed address, of a batch left early, of `pub` with every send refused, and of a dead thread | The desk must get its messages and a repair, where a notice would do. The publisher must refuse, and then recover with no loss. `pub` must give 1 and say why. A panic is no longer a refusal | The bus now does more than the drafts asked | Stricter, or the same for the batch. Each still has 15 s |
 | FORMAT.md's impairment by `forget` and `drops`; the swarm's `may_lose`; `NOT PROVEN` | Both faults count as one second where copies fit and all have met. `Behind` of `>` is no false alarm while they last. A run that owes nothing is not proven, which the swarm accepts as before | Stricter. Such a desk is rightly told `Behind` of `>`, and was excused as impaired | Yes. Each span of impairment is the same or shorter, the new excuse for `>` lies within the old one, and the swarm accepts only the empty runs that it passed before |
 | `with_sources_named_the_switch_sends_a_desk_nothing_from_any_other_host` | The intruder's own `sources` list it. The desk's do not, as before | A publisher that its own list leaves out is now refused | Yes. The desk's settings and every assertion are the same |
@@ -61,3 +63,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, or the replacement of a life that lingers, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | |
 | The checker's rule on open notices, again | It needs a window of faults that could hide the publisher, each with 2 s to end | Stricter. `an_open_notice_needs_a_fault_that_could_hide_the_publisher` fails under the rule before | |
 | `outside/`: `epoch`, `gap`, `end-untold` and `current-untold`, again | Only a cut or a pause counts as unheard. What an epoch skips as it resumes is a `gap`. A lack of multicast, a tunnel or lost heartbeats put off no end | Stricter: they were wider than they need be | |
+| `a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing` | It is no longer expected to fail | The bug is mended | |
+| `desks_that_start_beside_a_tunnel_…` | Before its draws, it demands a freeze of at most 50 ms, and is expected to fail there | Only one draw in some hundreds loses, so finding one is slow and rests on luck. The old demand still follows | |

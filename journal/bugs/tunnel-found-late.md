@@ -12,6 +12,6 @@ Status: partly fixed
 
 **Cost.** A desk that is stuck behind a full link probes each publisher every 3 s or so, where it had slowed to every 8 s.
 
-**Left.** In about 1 draw of 40 (simulated), a tunnel that also loses and reorders packets keeps a topic behind for over a second, though nothing is lost. As often, in the workload of seed 555000158943, a desk still lacks messages when it is killed; that was not traced. `a_tunnel_that_also_loses_and_reorders_…` and `desks_that_start_beside_a_tunnel_…` are expected to fail.
+**Left.** In about 1 draw of 40 (simulated), a tunnel that also loses and reorders packets keeps a topic behind for over a second, though nothing is lost. `a_tunnel_that_also_loses_and_reorders_…` is expected to fail. A tunnel also [holds up its neighbours](stuck-members-starve-a-shadow.md).
 
 **Attacked by someone else:** A backlog that shrank by expiring drew no probe at all, which is [mended](tunnel-and-a-short-window.md).

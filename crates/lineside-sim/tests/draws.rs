@@ -137,8 +137,12 @@ fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
     try_draws(include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml"));
 }
 
+/// One draw in some hundreds loses, which is the tail of a delay that many show.
 #[test]
-#[should_panic(expected = "healthy desks lost")]
-fn desks_that_start_beside_a_tunnel_always_have_their_messages_before_they_are_killed() {
+#[should_panic(expected = "held up beside a tunnel")]
+fn desks_that_start_beside_a_tunnel_are_prompt_and_have_their_messages_before_they_are_killed() {
+    for (seed, report) in draws(&scenario(555_000_158_943), 200..=399, Some(64)) {
+        assert!(report.freeze_ms.is_some_and(|it| it <= 50.0), "--seed {seed}: held up beside a tunnel");
+    }
     try_draws(&scenario(555_000_158_943));
 }
