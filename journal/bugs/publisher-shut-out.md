@@ -22,4 +22,4 @@ and sends them copies. It needs a bus of its own.
 
 **Attacked by someone else:** 120 random worlds of starts, closes, crashes and pauses on five hosts. A paused publisher [greyed healthy screens](dead-host-greys-every-screen.md), which is mended, and the knocks could be [aimed at a bystander](search-aimed-at-a-bystander.md).
 The roll call goes by hosts, so a publisher that is shut out beside one that is heard on the same host is still missed without a word: `nor_is_one_that_is_shut_out_beside_another_on_its_host` is expected to fail, and no fix was tried.
-A desk that finds its publisher by unicast is told `Current` of `>` once, and then `Behind` again until 15 s after that publisher has gone.
+A desk that finds its publisher by unicast is told `Current` of `>` once, and then `Behind` again until a window after that publisher has gone.

@@ -108,7 +108,7 @@ fn a_desk_that_cannot_find_it_is_behind_until_nobody_names_it() {
         assert!(subscriber.freshness(now, "a").unwrap().is_behind);
     }
     bus.crash(second);
-    bus.run(ms(15_200));
+    bus.run(bus.settings.window + ms(200));
     assert_eq!(bus.screen(desk).signs, [Sign::Behind(">".into()), Sign::Current(">".into())]);
 }
 
@@ -176,4 +176,33 @@ fn a_host_that_was_heard_once_and_is_shut_out_now_is_still_missed() {
     bus.net.lose(move |it| it.from == new && it.to == desk);
     bus.run(ms(1200));
     assert!(bus.screen(desk).is_behind(">"));
+}
+
+#[test]
+fn a_life_that_a_mute_desk_never_admitted_greys_its_screen_for_a_window_and_no_longer() {
+    for seed in 0..20 {
+        let mut bus = Bus::seeded(seed);
+        bus.settings.is_keyed = true;
+        let desk = bus.start_subscriber(">");
+        bus.subscriber(desk).0.set_publisher_ports(0..=15);
+        let [first, _] = [2, 3].map(|host| {
+            bus.net.host = host;
+            let feed = bus.start_publisher(&format!("feed{host}"));
+            bus.keep_publishing(feed, "a", 100, ms(10));
+            feed
+        });
+        bus.run(ms(3000));
+        bus.net.lose(move |it| it.from == desk);
+        bus.run(ms(1000));
+        bus.crash(first);
+        bus.net.host = 4;
+        let brief = bus.start_publisher("brief");
+        bus.keep_publishing(brief, "b", 100, ms(10));
+        bus.run(ms(2000));
+        bus.crash(brief);
+        bus.run(ms(1000));
+        bus.net.heal();
+        bus.run(ms(9500));
+        assert!(!bus.screen(desk).is_behind(">"), "seed {seed}: {:?}", bus.screen(desk).signs);
+    }
 }
