@@ -47,21 +47,20 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `chaos.rs` | A dead life must be whole or have an open notice, announced or not, and `>` must end current | Stricter: `Silent` used to be enough | Stricter |
 | The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and on a stream of one topic begin and end with messages that were never told | The cause is new | As strict on a stream of one topic. On one of several, such a notice may span numbers that were delivered, which no other notice may |
 | `tells_what_the_model_tells_and_asks_for_what_it_lacks` | When the hold is dropped, the model keeps every piece of a next message that is begun, not only its first run | Those pieces are no longer in the hold. It still demands exactly the same holes of the stream as of the model | As strict: the holes must still be equal |
-| The literal bytes of Hello and Status in `wire.rs` | One more byte each | The new flag `hears_lanes` | |
+| The literal bytes of Hello and Status in `wire.rs` | One more byte each | The new flag `hears_lanes` | Since undone: the flag took a spare bit, and the bytes are as they were |
 | The literal bytes of SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte | The new flag `has_evidence` | As strict: the bytes are still compared whole, with the flag set |
 | Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | Right about what was on its way, but a backlog that grew while the feeds ran can now be paid in that second. The stall's test therefore also demands that its desks are current before the feeds stop. Other tests with such a fault forgive that much more |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | Sound: no draw may lose, as before. Seed 9800710 now fails in some other draw, so its bug is still open |
 | `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | Yes. The scene and the assertion only moved into two helpers |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | Stricter: the same demand of more draws. Seed 9800710 itself is no longer tried, but its workload fails in 5 other draws of 120 |
-| `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | |
 | The first drafts of the tests of a changed address, of a batch left early, of `pub` with every send refused, and of a dead thread | The desk must get its messages and a repair, where a notice would do. The publisher must refuse, and then recover with no loss. `pub` must give 1 and say why. A panic is no longer a refusal | The bus now does more than the drafts asked | Stricter, or the same for the batch. Each still has 15 s |
 | FORMAT.md's impairment by `forget` and `drops`; the swarm's `may_lose`; `NOT PROVEN` | Both faults count as one second where copies fit and all have met. `Behind` of `>` is no false alarm while they last. A run that owes nothing is not proven, which the swarm accepts as before | Stricter. Such a desk is rightly told `Behind` of `>`, and was excused as impaired | Yes. Each span of impairment is the same or shorter, the new excuse for `>` lies within the old one, and the swarm accepts only the empty runs that it passed before |
 | `with_sources_named_the_switch_sends_a_desk_nothing_from_any_other_host` | The intruder's own `sources` list it. The desk's do not, as before | A publisher that its own list leaves out is now refused | Yes. The desk's settings and every assertion are the same |
 | `the_block_time_falls_again_though_one_desk_is_still_strained` | The block time must be exactly the longest, and fall within 3 s again, not 4 | Stricter: as it was at first | Yes. Both bounds are tighter |
 | The random model's judge, as it was taken into the project | It allows a message between two subscriptions that were joined, a `Loss` with no `NewEpoch`, `PublisherGone` of a lingering life that has been replaced, and the notice for `>` as cover for topics of which nothing was told | The first was only a note before. The bus now gives the others | **Was not as strict.** `Expired` could come with no `NewEpoch`, and an announced life could be called gone. Worse, an open notice went on excusing its stream after `Back`, so nothing was owed after a long cut. The next row mends all three |
-| The random model's judge, again | `Back` withdraws open notices. Only a life that was never announced, or has had `Closed`, may be called gone while it is well. A rewind is owed what a lingering life holds | Stricter | |
-| `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, or the replacement of a life that lingers, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | |
-| The checker's rule on open notices, again | It needs a window of faults that could hide the publisher, each with 2 s to end | Stricter. `an_open_notice_needs_a_fault_that_could_hide_the_publisher` fails under the rule before | |
+| The random model's judge, again | `Back` withdraws open notices. Only a life that was never announced, or has had `Closed`, may be called gone while it is well. A rewind is owed what a lingering life holds | Stricter | Yes. Each rule demands as much or more, but for what the next row allows |
+| `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, or the replacement of a life that lingers, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | Looser by just what the promise now allows: only notices, and only after such a rewind. `outside/` was read and not run |
+| The checker's rule on open notices, again | It needs a window of faults that could hide the publisher, each with 2 s to end | Stricter. `an_open_notice_needs_a_fault_that_could_hide_the_publisher` fails under the rule before | Yes. The old condition stands, and one is added to it |
 | `outside/`: `epoch`, `gap`, `end-untold` and `current-untold`, again | Only a cut or a pause counts as unheard. What an epoch skips as it resumes is a `gap`. A lack of multicast, a tunnel or lost heartbeats put off no end | Stricter: they were wider than they need be | |
 | `a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing` | It is no longer expected to fail | The bug is mended | |
 | `desks_that_start_beside_a_tunnel_…` | Before its draws, it demands a freeze of at most 50 ms, and is expected to fail there | Only one draw in some hundreds loses, so finding one is slow and rests on luck. The old demand still follows | |

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_line_that_its_feed_did_not_finish_deletes_no_key`.
 
 **Cost.** A feed must end its last line.
+
+**Attacked by someone else:** with Ctrl-C in mid-line, and with a value that was cut short. Neither was applied.

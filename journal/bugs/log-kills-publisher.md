@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `operators/logs.rs`, and `a_publisher_whose_thread_has_died_accepts_no_more_messages`.
 
 **Cost.** Two warnings of the same moment may come in either order, and one from the last moment of a process may not come.
+
+**Attacked by someone else:** with standard error full, and with it closed, while the interface went down for 200 ms. All 300 messages came.

@@ -12,3 +12,5 @@ So it does if the life was taken for dead, and is then heard to linger. One that
 **Test.** `a_rewind_into_a_life_that_has_had_its_turn_and_still_lingers_is_named_once` and `a_rewind_into_a_life_that_was_taken_for_dead_and_still_lingers_is_named`, in `scenarios/epochs.rs`. The model now owes a rewind whatever a lingering life holds.
 
 **Cost.** A `Loss` can follow `Closed`, but only after a rewind. It may name messages that are older than the rewind, since the publisher is no longer asked.
+
+**Attacked by someone else:** 1,500 random worlds with four rewinds each around a close, with loss, successors, shared streams and dropped topics, and 1,000 fresh worlds of the model. Nothing went unnamed, and nothing was delivered twice.

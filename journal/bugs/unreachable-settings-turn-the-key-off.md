@@ -10,3 +10,5 @@ mounted yet. The process started with the defaults, published in clear, and said
 **Fix.** The file is absent only if the name itself is not found. Anything else is read, and failing to is an error. Every language loads its settings here.
 
 **Test.** `a_system_file_that_cannot_be_reached_does_not_turn_encryption_off`, in `lineside-cli --test operators`.
+
+**Attacked by someone else:** a link to nowhere, a loop of links, a directory, a missing key, and empty `LINESIDE_CONFIG` and `LINESIDE_KEY_FILE`. Each was refused.

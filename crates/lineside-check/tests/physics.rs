@@ -91,6 +91,13 @@ fn a_paused_desk_keeps_a_socketful_and_a_paused_publisher_owes_its_own_share() {
 }
 
 #[test]
+fn a_pause_of_a_desk_that_has_dropped_every_topic_changes_nothing_before_it() {
+    let drop = "kind = 'resubscribe', on = 'desk', pick = [0, 0], topics = 8, at_s = 14";
+    let pause = "kind = 'pause', on = 'desk', pick = [0, 0], at_s = 15, for_s = 1";
+    assert_times(&[drop, pause, CUT], 1.0, 1.8);
+}
+
+#[test]
 fn a_narrowed_resource_owes_what_it_could_not_carry() {
     assert_times(&["kind = 'link', on = 'desk', gbit = 0.006152, at_s = 2, for_s = 6"], 1.0, 1.8);
     assert_times(&["kind = 'link', on = 'desk', loss = 0.875, at_s = 2, for_s = 6"], 1.0, 1.8);

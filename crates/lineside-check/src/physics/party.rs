@@ -66,11 +66,11 @@ impl<'a> Party<'a> {
         };
         let held_at = |at: Nanos| &holdings[holdings.partition_point(|held| held.0 <= at).max(1) - 1].1;
         let socket_fills = |pause: Span| match is_desk {
-            true => {
-                // That of a desk which holds no topic never does.
-                let bytes_per_s = demand.bytes_per_s(held_at(pause.from), pause.from.max(0));
-                pause.from.saturating_add(nanos(plan.network.socket_kib * 1024.0 / bytes_per_s))
-            }
+            true => match demand.bytes_per_s(held_at(pause.from), pause.from.max(0)) {
+                // The sum for no topics is minus zero, which must not be divided by.
+                0.0 => pause.until,
+                bytes_per_s => pause.from + nanos(plan.network.socket_kib * 1024.0 / bytes_per_s),
+            },
             false => pause.from,
         };
 
