@@ -3,12 +3,14 @@
 One file for each decision: the problem, the options with their numbers, and what we got wrong. Each names files and gives figures as they were
 when it was written. [docs/architecture.md](../docs/architecture.md) describes the code as it is.
 
+[Bugs](bugs/README.md) have a file each, mended or not.
+
 ## Ten to read first
 
 1. [Two layers](two-layers.md): promises are kept on streams, so that lanes are free to be fast and to fail.
 2. [Parity by deadline](parity.md): why the tail is a millisecond when somebody loses nearly every packet.
 3. [One recovery design](one-recovery.md): five invariants, leases and shadows, in place of a mechanism for each failure.
-4. [Trunks and branches](topic-map.md): 2,000 topics on 1,024 groups, with nobody in charge.
+4. [Trunks and branches](topic-map.md): 2,000 topics on 1,024 groups, with nobody in charge. Trunks have since gone.
 5. [Backoff](backoff.md): desks wait before a NAK only when their losses are shared.
 6. [Epochs without clocks](epochs-without-clocks.md): how a restart is told from a straggler.
 7. [The join point](join-point.md): a subscription begins at a time, so a lost first message is a gap like any other.
