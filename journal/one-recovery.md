@@ -99,7 +99,7 @@ the pace. Numbering the fetches lost 1.
   diagnosed. Seven ran out of 28 GiB: desks now hold live data while they catch up, and the simulator stores every desk's copy.
 - **Two rows got slower.** `core-outage` went from 4.5 s to 5.6 (7.3 on another seed, at 4e739f7), and `hiccups` from 2.75 s to 3.5. We suspect flooded shadows in the
   first, and in the second a crowd that newcomers keep pulling back. Neither is shown.
-- **Small seeds that lose messages:** `--promises-only --replay 7413319221367`. At 4e739f7, [9800710](bugs/killed-with-a-message-on-its-way.md) and 10120794 did too.
+- **Small seeds that lose messages:** `--promises-only --replay 7413319221367`. At 4e739f7, [9800710](bugs/slow-start-on-a-reordering-path.md) and 10120794 did too.
 - **A crowd goes at its busiest member's speed.** In `half-away` the mean desk uses 0.55 of its core while the busiest uses 0.9.
 - **Leaving and rejoining the lanes** has more rules than any other part, and is where most slow recoveries end up.
 - **Some rules were added to get one scene through,** which is how the old recovery grew. They mend no invariant, and should go when the mechanism under them is mended:
