@@ -8,13 +8,16 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
 - [Forty busy publishers that start together may swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
+- [A busy publisher that runs in fits after a long pause never gets through its backlog](fits-after-a-long-pause.md)
 - [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
+- [A switch that forgets only the control group still makes a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [One host can pose as many desks, and one desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
 - [Desks without multicast lose messages once their copies pass the budget](over-the-unicast-budget.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
+- [A desk without multicast can still miss the successor of a publisher that closed](successor-missed-as-multicast-fails.md)
 
 ## Partly fixed
 

@@ -12,3 +12,5 @@ They had lost none before publishers in fits were [allowed for](publisher-that-r
 **Test.** `a_publisher_that_runs_in_fits_does_not_overflow_a_link_that_could_take_them`.
 
 **Cost.** Such a publisher's messages wait a few fits longer. One whose fits are too short for its link and queue to take the feed still loses messages, with notices.
+
+**Attacked by someone else:** 35 simulated mixes of fits and pauses on wide links, at 5,000 and 75,000 messages a second. A busy publisher in fits [after a long pause](fits-after-a-long-pause.md) now loses messages that it saved before, which is open.

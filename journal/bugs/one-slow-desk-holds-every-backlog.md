@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `one_slow_application_does_not_hold_up_a_crowds_backlog_for_good`.
 
 **Cost.** A desk whose trouble comes back within that time has no fresh say.
+
+**Attacked by someone else:** 12 simulated worlds with one or two applications that take from 3 to 10,000 messages a second, beside a rack that is cut off for 8 s. The rack lost nothing.

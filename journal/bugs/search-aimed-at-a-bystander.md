@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_few_heartbeats_that_name_a_bystander_draw_only_a_few_knocks` in `scenarios/forged_sources.rs`, and `a_group_that_is_named_gets_none` in `peers.rs`.
 
 **Left.** With no key, such heartbeats still put `>` behind for 15 s.
+
+**Attacked by someone else:** With the fewer knocks, a publisher that is shut out was still found at the first, sixth and thirteenth port, among up to 12 other hosts, and nothing was lost. No new forgery was tried.

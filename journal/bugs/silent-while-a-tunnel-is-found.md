@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** While it is being found, a filler counts as an answer. It does not end a silence that has been told.
 
 **Test.** `a_desk_that_rewinds_through_a_tunnel_does_not_call_its_publisher_silent`, in `scenarios/chaos.rs`, which is that world.
+
+**Attacked by someone else:** With only fillers answered, `Silent` and the loss notice still came. Of 150 rewinds through a tunnel, 3 were still called silent, all at 10% loss with a round trip of 80 ms or more.

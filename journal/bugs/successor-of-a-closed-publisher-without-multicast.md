@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_desk_on_copies_finds_the_successor_of_its_only_publisher_that_has_closed` in `scenarios/unicast.rs`, and `a_host_whose_multicast_was_missing_is_searched_…` in `peers.rs`.
 
 **Cost.** If such a host never has a publisher again, each desk that was on its copies goes on sending it four knocks a second, and four more for each port that it had used.
+
+**Attacked by someone else:** 84 timings of a failure of multicast around a close or a crash. The successor is [still missed](successor-missed-as-multicast-fails.md) if multicast fails about the time of the close, or if it starts on another host.

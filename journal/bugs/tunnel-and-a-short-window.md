@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_tunnel_is_found_though_the_backlog_shrinks_by_expiring` in `scenarios/unicast.rs`, and the world itself, `a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing`.
 
 **Cost.** A desk that comes back after more than a window draws a pair of fillers, 2.7 kB, from each publisher, and at most another each second while it goes on losing.
+
+**Attacked by someone else:** 144 cuts of up to 12 s that end behind a tunnel, with delay and loss. No gap was silent, and at most 0.7 s of the feed expired after the cut.

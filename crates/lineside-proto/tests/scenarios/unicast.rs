@@ -462,6 +462,19 @@ fn a_switch_that_forgets_only_the_control_group_is_reminded_before_anyone_is_cal
     }
 }
 
+#[test]
+#[should_panic(expected = "it was called silent")]
+fn so_is_one_that_forgets_it_while_the_only_feed_has_four_messages_a_second() {
+    for offset in (0..200).step_by(13) {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.keep_publishing(feed, "a", 100, ms(260));
+        bus.run(ms(2000 + offset));
+        bus.net.forget(desk, Group::CONTROL);
+        bus.run(ms(2000));
+        assert!(!bus.story(desk).contains(&Silent(feed)), "it was called silent");
+    }
+}
+
 /// One gap is shown by the messages after it, and the other by a last heartbeat.
 #[test]
 fn gaps_that_cannot_be_repaired_are_named_in_time_though_only_heartbeats_are_lost() {
@@ -558,6 +571,37 @@ fn a_desk_on_copies_finds_the_successor_of_its_only_publisher_that_has_closed() 
         bus.run(ms(8000));
         finish(&mut bus, successor, &[desk]);
     }
+}
+
+fn assert_finds_a_successor(mut bus: Bus, desk: Node) {
+    bus.subscriber(desk).0.set_publisher_ports(0..=15);
+    let successor = bus.start_publisher("feed");
+    bus.keep_publishing(successor, "a", 100, ms(10));
+    bus.run(ms(8000));
+    assert!(bus.story(desk).contains(&NewEpoch(successor)), "the successor was never found");
+    finish(&mut bus, successor, &[desk]);
+}
+
+#[test]
+#[should_panic(expected = "the successor was never found")]
+fn so_does_one_whose_multicast_fails_between_the_two_lives() {
+    let (mut bus, feed, desk) = busy_pair(true);
+    bus.close(feed);
+    bus.run(ms(100));
+    bus.net.lose(move |it| it.is_multicast && it.to == desk);
+    assert_finds_a_successor(bus, desk);
+}
+
+/// The closed life lingers, and hears its successor.
+#[test]
+#[should_panic(expected = "the successor was never found")]
+fn so_does_one_on_copies_when_the_successor_is_on_another_host() {
+    let (mut bus, feed, desk) = busy_pair(true);
+    bus.net.lose(move |it| it.is_multicast && it.to == desk);
+    bus.run(ms(1000));
+    bus.close(feed);
+    bus.net.host = 2;
+    assert_finds_a_successor(bus, desk);
 }
 
 #[test]
