@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [Behind a link with 1.3 times the room that it needs, desks with no fault still lose messages](a-rack-with-little-room-loses-messages.md)
 - [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
+- [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
 - [Forty busy publishers that start together may swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
 - [A busy publisher that runs in fits after a long pause never gets through its backlog](fits-after-a-long-pause.md)
