@@ -9,7 +9,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
 - [Forty busy publishers that start together may swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
-- [A busy publisher that runs in fits after a long pause never gets through its backlog](fits-after-a-long-pause.md)
 - [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
 - [A switch that forgets only the control group still makes a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
@@ -77,6 +76,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A publisher that comes back to a crowded desk is delivered twice](epoch-told-twice.md)
 - [`pub` and `put` told of an error ten seconds late, and `replay --onto` not at all](errors-told-after-the-close.md)
 - [A subscription's first messages are named though they arrived, or come though they are older than it](first-notice-names-what-arrived.md)
+- [A busy publisher that runs in fits after a long pause never gets through its backlog](fits-after-a-long-pause.md)
 - [A publisher that runs in fits overflows a link that could have carried it](fits-overflow-a-narrow-link.md)
 - [Forged heartbeats made every desk flood a bystander, and grow without bound](forged-heartbeats-flood-a-bystander.md)
 - [A switch that forgets only the control group makes a healthy publisher silent](forgotten-control-group-called-silent.md)

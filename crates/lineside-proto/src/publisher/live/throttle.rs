@@ -25,17 +25,33 @@ pub(super) struct Throttle {
     /// In messages a second: before the stop, or during it if the backlog shows that to be more.
     usual: f64,
     speed: f64,
+    has_strained: bool,
 }
 
 impl Throttle {
     pub fn new(now: Instant, stopped_for: Duration, usual_per_second: f64) -> Self {
-        Self { resumed_at: now, stopped_for, usual: usual_per_second.max(QUIET_RATE / 200.0), speed: FIRST_SPEED }
+        Self {
+            resumed_at: now,
+            stopped_for,
+            usual: usual_per_second.max(QUIET_RATE / 200.0),
+            speed: FIRST_SPEED,
+            has_strained: false,
+        }
     }
 
     /// The share of each wait that a publisher in fits can afford. By itself it is too slow, and the speed then rises with
     /// the backlog until that just fills each fit. Anything quicker would be a burst, which a narrow link may not take.
     pub fn share_in_fits(fit: Duration, stop: Duration) -> f64 {
         (FITS_TOO_SLOW_BY * fit.div_duration_f64(fit + stop)).min(1.0)
+    }
+
+    /// The backlog of a long stop must shrink as the fits go by, or the speed rises. Measured against that stop for
+    /// good, it would have to grow first, and would leave the window. But once listeners are strained, it is safer here.
+    pub fn note_fit(&mut self, fit: Duration, stop: Duration) {
+        let period = fit + stop;
+        if !self.has_strained && Self::share_in_fits(fit, stop) < 1.0 && self.stopped_for >= 2 * period {
+            self.stopped_for -= period;
+        }
     }
 
     /// A message that was due at `due_at` has gone, and so many wait. Says when the next is due, after that `share` of the usual wait.
@@ -47,6 +63,7 @@ impl Throttle {
 
     /// Says whether the stop has been made up for. The application needs a moment to publish what it owes.
     pub fn review(&mut self, now: Instant, pressure: Pressure, waiting: usize) -> bool {
+        self.has_strained |= pressure == Pressure::Strained;
         let factor = match pressure {
             Pressure::Easy => 1.7,
             Pressure::Busy => 1.08,
