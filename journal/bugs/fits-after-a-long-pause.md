@@ -13,3 +13,5 @@ without this lost ten times as much behind a link that could not carry the feed 
 Behind that link (1.5 times too slow), 2 draws of 6 lose up to 10,000 messages, with the fix or without.
 
 **Test.** `a_busy_publisher_that_runs_in_fits_after_a_long_pause_gets_through_its_backlog`, in the simulator's `strained.rs`.
+
+**Attacked by someone else:** 400 random workloads, with the fix and without. It saves some and [makes others lose](fits-hurry-a-backlog.md) that did not, which is open.

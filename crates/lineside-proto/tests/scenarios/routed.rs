@@ -164,6 +164,30 @@ fn a_dead_host_that_a_paused_publisher_names_on_waking_greys_no_screen() {
 }
 
 #[test]
+#[should_panic(expected = "a healthy screen was grey")]
+fn nor_does_one_that_two_paused_publishers_name_in_turn() {
+    let (mut bus, first, desk) = Bus::pair();
+    bus.net.host = 2;
+    let second = bus.start_publisher("second");
+    bus.net.host = 3;
+    let third = bus.start_publisher("third");
+    bus.run(ms(2000));
+    bus.pause(first);
+    bus.pause(second);
+    bus.run(ms(200));
+    bus.crash(third);
+    bus.net.host = 4;
+    bus.start_publisher("third");
+    bus.run(ms(800));
+    bus.resume(first);
+    bus.run(ms(400));
+    bus.resume(second);
+    bus.run(ms(5000));
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(!subscriber.freshness(now, "a").unwrap().is_behind, "a healthy screen was grey");
+}
+
+#[test]
 fn a_host_that_was_heard_once_and_is_shut_out_now_is_still_missed() {
     let (mut bus, _, desk) = routed_bus().with_pair();
     bus.net.host = 2;
