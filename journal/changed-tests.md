@@ -25,7 +25,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered`, now `a_message_that_is_newer_than_the_drop_is_not_delivered_…` | The notice ends at 7, not 8 | Message 8 arrived, and its stamp now shows that it is newer than the drop. It is still not delivered, and the notice is narrower | As strict: the account is still exact, and 8 was never owed |
 | `a_subscription_starts_when_it_began_and_never_later` | A rewind of a minute, asked about 5 s late, starts by 15,250 and not at 20,000. Asked in time it still starts at 20,000 | The old answer skipped five seconds that were in the window at the call | As strict: both answers are pinned |
 | The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and begin and end with messages that were never told | The cause is new | As strict: such a notice settles no message |
-| `only_a_majority_raises_the_block_time` | It is now `it_takes_two_desks_to_raise_the_block_time`: one desk changes nothing, and two do (it was three when checked; two desks with no fault then lost messages) | A minority behind a full link lost messages because it could not make the lanes cheap | **Not as strict.** Checked at three and at two. Five strained desks of nine could not slow the rest, and now any two can. That is a cost of the fix, to promise 4, and no mistake in the old test |
+| `only_a_majority_raises_the_block_time` | It is now `it_takes_two_desks_to_raise_the_block_time`: one desk changes nothing, and two do (it was three when checked; two desks with no fault then lost messages) | A minority behind a full link lost messages because it could not make the lanes cheap | **Not as strict.** Checked at three and at two. Five strained desks of nine could not slow the rest, and now any two can. That is a cost of the fix, to promise 4, and no mistake in the old test. Checked again at two, against the old test and the code: that stands. Among over 200 desks it takes one in a hundred |
 | `desks_behind_a_nearly_full_link_get_over_a_stall` | It keeps its workload and its checks on loss, and allows a freeze of 250 ms. Its limit of 50 ms is in `desks_on_other_links_hardly_notice_that_stall`, which is expected to fail | Loss outranks speed: the strained rack now lengthens everybody's blocks | **Not as strict.** The limit went from 50 to 250 ms, and the old test was right. The expected failure keeps it in view, as a bug that the fix brought. The attempt to meet it was checked: the stall's holes raise the alarm for cheap lanes, and neither a cap of 8 or 16 ms for a minority, nor a later alarm, nor both brings the freeze under 130 ms. The workload and the limit are unchanged |
 | `cover.rs`'s test; the trunks in `layout.rs`'s tests and in `wire.rs` | Gone, with trunks. The literal bytes are those of wire format 4 | Each stream is on one lane | Sound: what they tested is gone |
 | `a_replay_prints_every_event_again_and_no_sooner_than_it_came`, and the recording that it shares | The last line must be `end`, which is not an event. The file is cut in the line before | Recordings now say how they ended. The same events are compared, and the cut is at the same place | As strict |
@@ -67,4 +67,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_desk_that_cannot_find_it_is_behind_until_nobody_names_it` | `Current` is due 10.2 s after the crash, and not 15.2 s | The alarm now ends after a window | Stricter: the same signs are due sooner. Neither version shows that the alarm lasts that long |
 | `a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing` | It is no longer expected to fail | The bug is mended | |
 | `desks_that_start_beside_a_tunnel_…` | Before its draws, it demands a freeze of at most 50 ms, and is expected to fail there | Only one draw in some hundreds loses, so finding one is slow and rests on luck. The old demand still follows | |
-| The tests of a crowd with full holds, of a lossy path that becomes longer, and of `merging` | They accept the verdict `LATE` | They were written when a freeze was a pass, and demand that nothing is lost, as they did then | As strict as when they were written |
+| The tests of a crowd with full holds, of a lossy path that becomes longer, and of `merging` | They accept the verdict `LATE` | They were written when a freeze was a pass, and demand what they did then: that nothing is lost, or of the longer path's first workload, no freeze of a second | As strict. Compared with the first drafts, the workloads, seeds and limits are the same, and a pass or `LATE` implies what was then a pass. All three also pass without the extra second that a lasting fault is now given |

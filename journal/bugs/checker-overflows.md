@@ -11,3 +11,4 @@ Status: fixed
 **Tests.** `a_paused_desk_that_holds_no_topic_can_be_judged` and `a_pause_of_a_desk_that_has_dropped_every_topic_changes_nothing_before_it`.
 
 **Attacked by someone else:** the first fix made the sum saturate, which ended the panic and kept the wrong answer. The fix above replaced it.
+That one was read for overflow at tiny rates, which `nanos` bounds, and its second test fails without it.
