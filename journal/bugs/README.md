@@ -9,7 +9,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
 - [Forty busy publishers that start together may swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
-- [A publisher that runs in fits after a long pause sends its backlog faster than desks can take it](fits-hurry-a-backlog.md)
 - [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
 - [A switch that forgets only the control group still makes a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
@@ -30,6 +29,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
+- [A publisher that runs in fits after a long pause sends its backlog faster than desks can take it](fits-hurry-a-backlog.md)
 - [A desk whose machine was frozen skips the start of what began meanwhile](frozen-machine-joins-late.md)
 - [A subscription just after its publisher's machine was frozen skips its first messages](frozen-publisher-joined-late.md)
 - [A publisher that is heard but cannot be asked is passed over without a word](heard-and-never-admitted.md)

@@ -1,15 +1,18 @@
 # A publisher that runs in fits after a long pause sends its backlog faster than desks can take it
 
-Status: open
+Status: partly fixed
 
 **How it shows.** Simulated: a publisher of 50,000 messages a second pauses for 1.4 s of a window of 2, and then runs for 15 ms in every 100. Two desks behind a link of 0.8 Gbit/s lose 82,000 to 98,000 messages
 between them, with notices, in each of 7 draws. With a window of 10 s, a pause of 7 s and a link with 1.7 times the room, two lose 39,000 to 66,000. On wide links, two desks that can take 1.3 times the feed lose 7,000 to 33,000.
 The mend for [a backlog that never shrank](fits-after-a-long-pause.md) brought this: without it, none of those draws loses anything.
 
-That mend trades one loss for another. Of 400 random workloads with a pause and then fits, one draw each, 15 that had lost nothing now lose over 1,000 messages, and 8 that had lost over 1,000 now lose nothing.
+That mend traded one loss for another. Of 400 random workloads with a pause and then fits, one draw each, 15 that had lost nothing now lose over 1,000 messages, and 8 that had lost over 1,000 now lose nothing.
 The total is the same to 1%. Eight of the 15 were found to lose in each of 6 more draws, after pauses of 0.5 to 0.7 of the window. Five of the 8 that gained did so in each of 6 more, by up to 350,000 messages.
 
 **Cause.** From the code, and the timeline of the first case: each fit raises the throttle's `usual` rate, which never falls, until a listener's strain is heard. The bursts then overflow the link or the desks' sockets.
-What they drop is nearly a window old, and expires before it is fetched. No fix has been tried.
+What they drop is nearly a window old, and expires before it is fetched.
 
-**Tests.** `fits_after_a_long_pause_do_not_overflow_a_link` and `nor_do_those_fits_swamp_busy_desks`, in the simulator's `strained.rs`, are expected to fail. Their workloads lose nothing without that mend.
+**Fix.** The measure shrinks only until the backlog need not grow, so the throttle is no quicker than it would have become by itself. Of 400 fresh workloads (simulated, one draw each, against no mend at all),
+7 newly lose 105,000 messages in all, and 8 stop losing 271,000. The mend is kept, since the old bug was worse, and needed neither a narrow link nor a busy desk. Nobody else has attacked this form of it.
+
+**Tests.** `fits_after_a_long_pause_do_not_overflow_a_link`, in the simulator's `strained.rs`. `nor_do_those_fits_swamp_busy_desks` is still expected to fail.

@@ -26,6 +26,7 @@ pub(super) struct Throttle {
     usual: f64,
     speed: f64,
     has_strained: bool,
+    shortest_measure: Duration,
 }
 
 impl Throttle {
@@ -36,6 +37,7 @@ impl Throttle {
             usual: usual_per_second.max(QUIET_RATE / 200.0),
             speed: FIRST_SPEED,
             has_strained: false,
+            shortest_measure: stopped_for.mul_f64(SPEEDS.end() / FITS_TOO_SLOW_BY),
         }
     }
 
@@ -45,12 +47,11 @@ impl Throttle {
         (FITS_TOO_SLOW_BY * fit.div_duration_f64(fit + stop)).min(1.0)
     }
 
-    /// The backlog of a long stop must shrink as the fits go by, or the speed rises. Measured against that stop for
-    /// good, it would have to grow first, and would leave the window. But once listeners are strained, it is safer here.
+    /// In fits the speed keeps up with the feed only once the backlog has grown well beyond the stop that it is
+    /// measured against, and perhaps beyond the window. So that measure shrinks, until the backlog need not grow.
     pub fn note_fit(&mut self, fit: Duration, stop: Duration) {
-        let period = fit + stop;
-        if !self.has_strained && Self::share_in_fits(fit, stop) < 1.0 && self.stopped_for >= 2 * period {
-            self.stopped_for -= period;
+        if !self.has_strained && Self::share_in_fits(fit, stop) < 1.0 {
+            self.stopped_for = self.stopped_for.saturating_sub(fit + stop).max(self.shortest_measure);
         }
     }
 
