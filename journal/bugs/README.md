@@ -116,6 +116,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that reads in bouts never finds out that a publisher has died](reading-in-bouts-hides-a-death.md)
 - [`record` gave 0, and called its file whole, without the state that it was still fetching](record-stops-without-its-state.md)
 - [Without the key, a few recorded heartbeats a second kept new watches from ever being complete](recorded-heartbeats-hold-up-watches.md)
+- [With a key, a recording greyed every screen for a window after it had stopped](recorded-host-greys-screens.md)
 - [Without the key, recordings made a publisher seal answers that a desk could not open](recordings-spoil-a-publishers-answers.md)
 - [`replay --onto` turns a gap into none, and a crash into a clean close](replay-hides-gaps.md)
 - [A replay shows a dead publisher's state as live](replay-shows-dead-state-as-live.md)

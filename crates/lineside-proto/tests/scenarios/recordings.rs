@@ -150,3 +150,24 @@ fn a_recording_is_not_delivered_when_the_publisher_dies_before_saying_where_to_s
         assert_eq!(delivered, [Got(feed, 21..=25)]);
     }
 }
+
+#[test]
+fn under_a_key_a_recorded_host_that_publishers_name_greys_a_screen_only_while_it_is_played() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let (mut bus, feed, _) = bus.with_pair();
+    bus.net.host = 2;
+    let dead = bus.start_publisher("dead");
+    let tape = bus.net.record(move |it| it.from == dead && it.to == feed && matches!(it.body(), Body::Heartbeat(_)));
+    bus.run(ms(3000));
+    bus.crash(dead);
+    bus.run(ms(1000));
+    bus.net.host = 3;
+    let desk = bus.start_subscriber(">");
+    for datagram in tape.take() {
+        bus.net.inject(bus.now(), datagram);
+        bus.run(ms(50));
+    }
+    bus.run(ms(1000));
+    assert!(!bus.screen(desk).is_behind(">"), "{:?}", bus.screen(desk).signs);
+}
