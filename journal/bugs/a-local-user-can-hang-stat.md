@@ -15,3 +15,5 @@ with a mount namespace any file can have it. A page has at most 64 KiB, 256 coun
 `a_page_with_longer_names_or_more_counters_than_any_process_has_is_passed_over` in `lineside`.
 
 **Cost.** The new label starts every series afresh. Root is shown 512 publishers and subscribers of each other user, and is warned if there are more.
+
+**Attacked by someone else:** Pages with a time in the future, the largest count and values, a sparse terabyte, 256 counters of one name, quotes, and no or odd length were read in all three formats. Nothing hung or panicked. They were the reader's own, so the limit for other users was not tried.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `leaving_a_batch_early_loses_nothing` and `leaving_a_watchers_updates_early_loses_nothing`.
 
 **Cost.** The descriptor is readable after any batch of more than one event, so a foreign event loop polls once more.
+
+**Attacked by someone else:** On real sockets with 5% loss, a subscriber and a watcher read 1 to 9 events of each batch, paused, and began and ended other subscriptions in between. Each got 1,500 changes, once and in order.

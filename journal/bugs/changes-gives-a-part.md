@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_screen_that_looks_seldom_is_given_every_stream_that_has_changed`, `a_slow_screen_is_given_every_stream_at_each_look_and_hears_of_every_removal`.
 
 **Cost.** A batch can be as long as the keys that changed, and the map's thread waits while it is gathered.
+
+**Attacked by someone else:** On real sockets, with two watches of 100 topics that all changed, each of three calls gave all 8,000 changes.

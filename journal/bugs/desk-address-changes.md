@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** Each second it checks that the host still has its address. If not, and the interface has another, it takes a port there and seals for that one. Its table against replays is kept.
 
 **Test.** `a_desk_whose_address_has_changed_misses_nothing`, and its twin with a key and named sources, in `sockets.rs`.
+
+**Attacked by someone else:** A desk had no address for 2 s, then a new one, then its first again, then a promoted secondary. With each address it got the first message of a new publisher.

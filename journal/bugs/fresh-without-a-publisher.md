@@ -15,3 +15,5 @@ A publisher of which no datagram has ever come stays unknown. The desk reads the
 **Test.** `a_watch_is_not_fresh_while_a_publisher_that_may_have_its_topics_is_heard_and_never_answers`, `a_publisher_that_is_cut_off_may_have_new_topics_for_a_window_or_until_it_is_forgotten`.
 
 **Cost.** `get` with a wildcard and no `--expect` fails while any publisher of state is heard and does not answer.
+
+**Attacked by someone else:** In 150 random fake-clock scenes, with pauses, cuts, deaf publishers, new topics, slow screens and watches begun again, no complete and fresh watch lacked a change that was 300 ms old. Both publishers had been met before the faults.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_desk_on_the_network_is_not_handed_what_is_published_on_loopback`.
 
 **Cost.** On an interface that belongs to a VRF, a process must run under `ip vrf exec`. That has not been tried.
+
+**Attacked by someone else:** A desk on `eth0` and one on `lo` shared a host with a publisher on each, beside a remote one, over 100 topics. Each desk got only the publishers of its own interface.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A first change begins a stream only if some watch that selects it is older than the change. Otherwise a snapshot serves.
 
 **Test.** `changes_that_were_waiting_when_a_watch_was_begun_again_are_not_called_live`.
+
+**Attacked by someone else:** In 150 random fake-clock scenes, with pauses, cuts, deaf publishers, new topics, slow screens and watches begun again, no value that had been replaced for 300 ms was called live.

@@ -10,3 +10,5 @@ panicked every watcher whose pattern matched: "invalid key". It takes a bus with
 **Fix.** A stream has one source, and a second is refused.
 
 **Test.** `forged_names::two_topics_of_one_name_do_not_panic_a_watcher`, in `lineside-state`.
+
+**Attacked by someone else:** In 200 random scenes the second name came late or first, with changes to both, twins, `unwatch` and either pace. Nothing panicked.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_replay_onto_a_bus_does_not_turn_a_gap_into_none` and `a_replay_onto_a_bus_loses_what_was_lost_and_crashes_where_its_publisher_did`.
 
 **Cost.** Before either fault the replay waits until the last message is half a second old, so that desks can fetch it.
+
+**Attacked by someone else:** Two gaps, the second of nearly a million messages and just before a clean close, reached a desk as recorded.

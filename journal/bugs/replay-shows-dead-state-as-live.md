@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_replay_onto_a_bus_does_not_show_a_dead_publishers_state_as_live`, and the test after it.
 
 **Cost.** One stale topic makes its publisher's other quiet topics stale in the replay too.
+
+**Attacked by someone else:** Changes went on coming while the recording had their topic stale, and [the replay showed them as live](replay-shows-late-changes-as-live.md).

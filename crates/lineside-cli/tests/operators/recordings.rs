@@ -267,6 +267,28 @@ fn a_replay_onto_a_bus_does_not_show_a_dead_publishers_state_as_live() {
     });
 }
 
+/// The recorder was behind, and changes kept coming. It ends at the first that is shown as live.
+#[test]
+#[should_panic(expected = "was recorded as stale and is shown as live")]
+fn nor_does_it_show_changes_that_were_stale_as_live() {
+    let put = |seq: Value, value, at_us: u64| json!({"event": "put", "key": "N17", "seq": seq, "value": value, "at_us": at_us});
+    let mut lines =
+        vec![put(Value::Null, "clear", 1), json!({"event": "in_step", "seq": 5}), json!({"event": "stale"})];
+    lines.extend((0..400).map(|n| put(json!(6 + n), if n < 399 { "late" } else { "last" }, 1_000_000 + n * 50_000)));
+    rehearse("watch", &lines, |updates| {
+        let mut is_stale = false;
+        for update in updates.take_while(|it| it["value"] != "last") {
+            match update["event"].as_str().unwrap() {
+                event @ ("stale" | "fresh") => is_stale = event == "stale",
+                _ if update["value"] == "late" => {
+                    assert!(is_stale, "{update} was recorded as stale and is shown as live")
+                }
+                _ => {}
+            }
+        }
+    });
+}
+
 #[test]
 fn a_replay_onto_a_bus_shows_state_as_out_of_date_after_a_loss_and_then_as_live_again() {
     let lines = [
