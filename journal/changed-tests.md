@@ -66,4 +66,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `desks_that_start_beside_a_tunnel_…` | Before its draws, it demands a freeze of at most 50 ms, and is expected to fail there | Only one draw in some hundreds loses, so finding one is slow and rests on luck. The old demand still follows | Stricter once it passes, since the old draws follow unchanged. Until then they are not reached, so the test shows the freeze and no longer the loss |
 | `a_desk_that_cannot_find_it_is_behind_until_nobody_names_it` | `Current` is due 10.2 s after the crash, and not 15.2 s | The alarm now ends after a window | Stricter: the same signs are due sooner. Neither version shows that the alarm lasts that long |
 | The tests of a crowd with full holds, of a lossy path that becomes longer, and of `merging` | They accept the verdict `LATE` | They were written when a freeze was a pass, and demand what they did then: that nothing is lost, or of the longer path's first workload, no freeze of a second | As strict. Compared with the first drafts, the workloads, seeds and limits are the same, and a pass or `LATE` implies what was then a pass. All three also pass without the extra second that a lasting fault is now given |
-| `fits_after_a_long_pause_do_not_overflow_a_link` | It is no longer expected to fail | Its case is mended. Nothing else changed | |
+| `fits_after_a_long_pause_do_not_overflow_a_link` | It is no longer expected to fail | Its case is mended. Nothing else changed | Yes. Only the mark went: the workload, seeds and assertions are the same. It also holds in 18 fresh draws |

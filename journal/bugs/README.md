@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Open
 
+- [A crowd on a half-full link stays late for seconds after a short cut](a-crowd-stays-late-after-its-cut.md)
 - [Behind a link with 1.3 times the room that it needs, desks with no fault still lose messages](a-rack-with-little-room-loses-messages.md)
 - [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
 - [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
@@ -17,6 +18,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A replay shows changes that were recorded as stale as live](replay-shows-late-changes-as-live.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
+- [Some shared outages still draw many NAKs](some-shared-outages-still-draw-many-naks.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
 - [A desk without multicast can still miss the successor of a publisher that closed](successor-missed-as-multicast-fails.md)
 - [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)

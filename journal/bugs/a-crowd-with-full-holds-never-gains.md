@@ -10,3 +10,5 @@ But a full hold does take a record that is nearer its turn, and drops the farthe
 **Fix.** The credit comes from the feed's share of the whole hold.
 
 **Test.** `a_member_of_a_crowd_whose_hold_is_full_still_gains`.
+
+**Attacked by someone else:** 19 fresh draws, half with other rates, audiences or buffers, lost nothing (simulated).

@@ -23,3 +23,5 @@ fell from 5.7 to 0.4 million messages, and healthy desks froze for up to 1.7 s. 
 **Cost.** Without trunks a desk gets more and smaller packets. `peak`, simulated at full size for 2.4 s, begins with blocks of 16 ms, and has 1.4 ms from 1.9 s. Over its last 1.2 s p99.9 is 4.5 ms, where the steady figure was 1.17.
 A desk takes 0.40 of a core, and a publisher sends 1.56 bytes for each byte. A quorum of strained desks can put a whole bus on blocks of 16 to 64 ms for seconds: when one rack's link stalls, desks on other links
 freeze for up to 160 ms, where a test allowed 50 (`desks_on_other_links_hardly_notice_that_stall`, expected to fail). A first step of 8 ms kept that limit in an early trial, but made healthy desks behind a narrow link wait 294 ms.
+
+**Attacked by someone else:** Four small copies (`minority`, `merging`, `flooding`, `leaving`), each in 19 fresh draws, half with other rates, audiences or buffers, lost nothing (simulated). But `leaving` [froze desks for up to 1.8 s](a-crowd-stays-late-after-its-cut.md). Nothing was run at full size.

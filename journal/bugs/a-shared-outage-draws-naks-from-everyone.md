@@ -17,3 +17,5 @@ A lane that streams are moving to is probed first, nobody looks back on it, and 
 **Tests.** `an_outage_that_all_share_draws_few_naks` and `streams_that_change_lanes_draw_no_rush_of_naks`.
 
 **Cost.** A desk waits up to 23 ms among a hundred, and 35 ms among a thousand, before it asks for a run of lost packets, even one of its own. It was 5 ms.
+
+**Attacked by someone else:** Of 19 fresh draws, half with other rates, audiences or buffers, 18 drew at most 4.6 NAKs for a shared loss, and [one drew 9.6](some-shared-outages-still-draw-many-naks.md) (simulated).

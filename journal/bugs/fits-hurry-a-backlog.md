@@ -13,6 +13,8 @@ The total is the same to 1%. Eight of the 15 were found to lose in each of 6 mor
 What they drop is nearly a window old, and expires before it is fetched.
 
 **Fix.** The measure shrinks only until the backlog need not grow, so the throttle is no quicker than it would have become by itself. Of 400 fresh workloads (simulated, one draw each, against no mend at all),
-7 newly lose 105,000 messages in all, and 8 stop losing 271,000. The mend is kept, since the old bug was worse, and needed neither a narrow link nor a busy desk. Nobody else has attacked this form of it.
+7 newly lose 105,000 messages in all, and 8 stop losing 271,000. The mend is kept, since the old bug was worse, and needed neither a narrow link nor a busy desk.
 
 **Tests.** `fits_after_a_long_pause_do_not_overflow_a_link`, in the simulator's `strained.rs`. `nor_do_those_fits_swamp_busy_desks` is still expected to fail.
+
+**Attacked by someone else:** The mended test's workload lost nothing in 18 fresh draws, half with other rates, audiences or buffers (simulated). Of 120 fresh random workloads, one draw each, three lost 8,000 to 13,000 messages where an earlier build lost none, and three stopped losing, by up to 1,600. So the trade remains.

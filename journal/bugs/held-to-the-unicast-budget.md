@@ -11,3 +11,5 @@ Status: partly fixed
 **Test.** `desks_that_hear_multicast_again_are_not_held_to_the_unicast_budget`, in the simulator.
 
 **Left.** With a window of 1 s and 5% loss, the workload of seed 9900139009 still loses messages, with notices, in 3 draws of 40, where it was 19 (simulated). In the one that was traced, desks had multicast back after 0.6 s, and then their catch-up stood still for 0.2 to 0.35 s. `a_rack_that_its_switch_forgets_is_always_current_again_…` is expected to fail.
+
+**Attacked by someone else:** 19 fresh draws of the test's workload, half of them varied, lost nothing (simulated). The case that is left was not tried.

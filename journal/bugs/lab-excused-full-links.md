@@ -11,3 +11,5 @@ whose backlog grew to its end.
 exit code 3. A backlog that grows shows as such a freeze. A run that was stopped says how far it got.
 
 **Tests.** `a_healthy_desk_may_lose_only_on_an_overfull_path`, `a_healthy_desk_that_freezes_is_no_pass`.
+
+**Attacked by someone else:** Some 300 simulated runs gave `LATE` for freezes from under 0.4 s up. None lost a message, so the rule on losses was not tried. What a path adds can be generous: `parting.toml`, with a deep queue, is `PASSED` with freezes of up to 877 ms.

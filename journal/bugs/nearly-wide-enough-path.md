@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_path_that_is_only_a_few_bytes_too_narrow_is_found_within_a_second`, in `scenarios/unicast.rs`.
 
 **Cost.** A desk that is stuck behind a full link for half a second draws one more pair of fillers, 2.7 kB, from each publisher.
+
+**Attacked by someone else:** 18 draws with an MTU between 1,440 and 1,499, and one or four desks, lost nothing with a window of 2 s (simulated). The time to find the MTU was not measured.

@@ -13,3 +13,5 @@ None of 202 fresh draws loses a message. But a screen [may still freeze](small-h
 **Tests.** `the_smallest_hold_loses_no_large_message`, `room_that_one_publishers_pieces_have_borrowed_is_given_back_for_anothers_message`.
 
 **Cost.** A large message's room is cleared before it is filled. When a loan is called in, what was held is fetched again.
+
+**Attacked by someone else:** Both workloads, each in 19 fresh draws, half with other rates, audiences or buffers, lost nothing (simulated). One draw froze a screen for 448 ms, as is known.

@@ -14,3 +14,5 @@ Status: partly fixed
 Starting every new load on long blocks was tried. It slowed every bus for 1.6 s, broke five tests of latency, and was dropped.
 
 **Cost.** On such a network a message waits up to about 70 ms for its turn.
+
+**Attacked by someone else:** 19 fresh draws, half with other ticks, rates, audiences and buffers, lost nothing (simulated). Eight were `LATE`, with freezes of up to 377 ms, as is known.

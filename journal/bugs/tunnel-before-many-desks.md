@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_tunnel_before_a_hundred_desks_is_soon_found_by_all`, in `scenarios/unicast.rs`.
 
 **Cost.** SizeProbe has one more flag.
+
+**Attacked by someone else:** 18 draws with 30 or 100 desks behind an MTU of 1,280 or 1,400, and two publishers, lost nothing with a window of 2 s (simulated). The time to find the MTU was not measured.
