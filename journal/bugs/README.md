@@ -15,6 +15,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [One host can pose as many desks, and one desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
 - [Desks without multicast lose messages once their copies pass the budget](over-the-unicast-budget.md)
+- [A desk whose socket always overflows is told very late that a publisher has died](overflow-delays-an-open-notice.md)
 - [A replay shows changes that were recorded as stale as live](replay-shows-late-changes-as-live.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)

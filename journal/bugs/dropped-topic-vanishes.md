@@ -13,3 +13,5 @@ The bound is never earlier than 250 ms before the call, however loosely the publ
 **Tests.** `a_topic_dropped_by_a_desk_that_then_stops_for_a_window_has_all_that_it_was_owed_named`, `a_subscription_that_begins_and_ends_within_a_long_cut_has_all_that_it_was_owed_named`.
 
 **Cost.** A desk that is behind may fetch one credit's worth beyond the drop, and throw it away.
+
+**Attacked by someone else:** 480 mixes of rewind, drop, cut, pause, drift, crash, close and restart. What was owed was delivered or named from first to last.

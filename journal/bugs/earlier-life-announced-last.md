@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A life whose answers are over three heartbeats ahead of its heartbeats takes its turn by the last heartbeat that showed it open.
 
 **Test.** `a_life_whose_close_goes_unheard_does_not_get_behind_its_successor_by_answering`, in `scenarios/epochs.rs`.
+
+**Attacked by someone else:** 48 timings of the successor's start and the desk's waking, with the close unheard. The order held.

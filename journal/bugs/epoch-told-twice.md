@@ -12,3 +12,5 @@ That memory is bounded too, as any must be, by 8 MiB: some 16,000 further lives 
 **Test.** `an_epoch_is_not_delivered_twice_when_the_table_of_epochs_is_crowded` and `an_epoch_that_was_forgotten_goes_on_where_it_was`, in `scenarios/epochs.rs`.
 
 **Cost.** Up to 8 MiB at a desk that has outlived so many.
+
+**Attacked by someone else:** 520 to 2,500 lives that crashed or closed during cuts shorter and longer than the window. Nothing was told twice.

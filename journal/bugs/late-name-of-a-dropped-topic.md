@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `a_dropped_topic_whose_name_comes_a_window_late_is_named`, `a_dropped_topic_whose_name_comes_late_is_named_however_many_have_been_dropped_since`.
 
 **Cost.** A desk that is cut off for over a window and 1,024 drops may get notices for new topics that it never wanted.
+
+**Attacked by someone else:** names up to 25 s late, from publishers that lived on, crashed, closed or restarted. It held. The joining of 1,024 drops was not tried.

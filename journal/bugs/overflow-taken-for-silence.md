@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_desk_whose_own_socket_overflows_between_polls_calls_nobody_silent`, in `scenarios/silence.rs`.
 
 **Cost.** A desk that overflows all the time takes longer to say `Silent`. It is `Behind` meanwhile.
+
+**Attacked by someone else:** breaks of 120 to 1,100 ms raised no false `Silent`. But the cost is greater than stated: [the open notice is late too](overflow-delays-an-open-notice.md).

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It counts those that have ended since the heartbeat was sent.
 
 **Test.** `a_dead_epoch_is_named_for_a_pattern_that_was_dropped_while_its_old_heartbeats_waited_in_the_socket`.
+
+**Attacked by someone else:** pauses of up to 25 s, with and without a cut, and publishers that crashed, closed or restarted. It held.

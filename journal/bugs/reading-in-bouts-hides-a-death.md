@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** When 200 ms have been read and a review could not count them, the next runs as soon as the sockets are empty.
 
 **Test.** `a_desk_whose_socket_overflows_before_every_poll_still_finds_out_that_a_publisher_has_died`, in `scenarios/silence.rs`.
+
+**Attacked by someone else:** breaks of 120 to 1,100 ms at two rates. The death was always found, but [after up to 35 s](overflow-delays-an-open-notice.md).

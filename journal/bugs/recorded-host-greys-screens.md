@@ -11,4 +11,6 @@ The mend for [publishers that are shut out](publisher-shut-out.md) had brought t
 
 **Test.** `under_a_key_a_recorded_host_that_publishers_name_greys_a_screen_only_while_it_is_played`.
 
-**Cost.** With a key, a real publisher that was shut out and has died stops greying screens that much sooner. Nobody else has attacked this fix.
+**Cost.** With a key, a real publisher that was shut out and has died stops greying screens that much sooner.
+
+**Attacked by someone else:** the recording at three speeds, with one publisher and five, and a live publisher that one desk cannot hear for 15 s. The first alarm ended, and the second never lapsed.

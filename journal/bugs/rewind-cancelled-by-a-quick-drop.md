@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** `Progress::unsettled_for` and `Subscriptions::remove` count the rewind.
 
 **Test.** `a_rewind_is_still_owed_when_its_topic_is_dropped_at_once`.
+
+**Attacked by someone else:** rewinds dropped at once or after a second, during cuts of 0.1 to 15 s, with crashes, closes and restarts. None was cancelled.

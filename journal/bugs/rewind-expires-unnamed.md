@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It cuts it at the window as it was at the call, with 250 ms for asking. What has expired since is a hole like any other, and is named.
 
 **Test.** `a_rewind_that_expires_while_the_publisher_is_sought_is_named`.
+
+**Attacked by someone else:** rewinds during cuts of 0.1 to 15 s, with pauses, drift, crashes, closes and restarts. The start was always delivered or named.

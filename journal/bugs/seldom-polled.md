@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_desk_that_polls_less_than_once_a_second_finds_a_new_epoch` in `scenarios/discovery.rs`, and `an_application_that_polls_once_a_second_gets_its_messages` and `an_application_that_is_slow_over_one_feed_still_finds_another` in `lineside/tests/held_up.rs`.
 
 **Cost.** A slow application can have that many more events waiting.
+
+**Attacked by someone else:** a poll each 1 to 12 s, with 10% loss and with a key. The publisher was always found. The driver's half of the fix was not tried.

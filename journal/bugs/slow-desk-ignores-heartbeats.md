@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A heartbeat is measured only against other heartbeats and the first welcome, before which it could be a recording. One that tells of a close is taken even then.
 
 **Test.** In `scenarios/silence.rs`: the three `a_desk_that_stays_two_seconds_behind_…`.
+
+**Attacked by someone else:** multicast 0.5 to 8 s later than unicast, with a lost last message, a lost name and a close. All came.

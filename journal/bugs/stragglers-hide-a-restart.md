@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A copy counts only if it states a later time than any before it.
 
 **Test.** `a_recording_of_a_dead_publishers_copies_does_not_hide_its_successor` in `scenarios/unicast.rs`. In the simulator, `stragglers_do_not_hide_a_restart_from_a_desk_with_peers` and `a_desk_on_copies_finds_a_restarted_publisher`.
+
+**Attacked by someone else:** a second of old copies, in order, reversed and with all other packets, at three speeds. The knock always came after 200 ms.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_topic_declared_while_its_publisher_cannot_be_heard_does_not_pass_for_current` and `unknown_topics_are_behind_again_as_soon_as_their_publisher_is_back` in `scenarios/freshness.rs`. In `scenarios/discovery.rs`: `a_topic_declared_during_a_cut_is_named_when_its_publisher_restarts`, `a_topic_declared_during_a_cut_is_not_passed_over_when_its_publisher_restarts` and `a_topic_that_a_heartbeat_counted_is_named_though_no_other_was_wanted`.
 
 **Cost.** Any publisher may declare any topic. So nearly every desk is told `Behind` of `>` while any publisher is unheard, for 10 s at the most, and gets one notice for `>` at every crash. A slow application is told `Behind` of `>` as well.
+
+**Attacked by someone else:** 180 mixes of cut, pause, drop, crash, close and restart around a new topic. Its message was always delivered or named. `Behind` was not judged.

@@ -157,3 +157,22 @@ fn a_desk_whose_socket_overflows_before_every_poll_still_finds_out_that_a_publis
     }
     assert!(bus.story(desk).contains(&Silent(feed)));
 }
+
+#[test]
+#[should_panic(expected = "no open notice after two windows")]
+fn one_that_polls_once_a_second_has_the_dead_publishers_notice_within_two_windows() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let busy = bus.start_publisher("busy");
+    bus.keep_publishing(busy, "busy", 1300, Duration::from_micros(200));
+    bus.run(ms(500));
+    bus.crash(feed);
+    for _ in 0..20 {
+        bus.pause(desk);
+        bus.run(ms(1100));
+        bus.resume(desk);
+        bus.run(Duration::ZERO);
+    }
+    assert!(bus.screen(desk).is_behind(">"));
+    let story = bus.story_of(desk, feed);
+    assert!(story.contains(&GoneFrom(feed, 1)), "no open notice after two windows: {story:?}");
+}
