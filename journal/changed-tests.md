@@ -59,9 +59,9 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `the_block_time_falls_again_though_one_desk_is_still_strained` | The block time must be exactly the longest, and fall within 3 s again, not 4 | Stricter: as it was at first | Yes. Both bounds are tighter |
 | The random model's judge, as it was taken into the project | It allows a message between two subscriptions that were joined, a `Loss` with no `NewEpoch`, `PublisherGone` of a lingering life that has been replaced, and the notice for `>` as cover for topics of which nothing was told | The first was only a note before. The bus now gives the others | **Was not as strict.** `Expired` could come with no `NewEpoch`, and an announced life could be called gone. Worse, an open notice went on excusing its stream after `Back`, so nothing was owed after a long cut. The next row mends all three |
 | The random model's judge, again | `Back` withdraws open notices. Only a life that was never announced, or has had `Closed`, may be called gone while it is well. A rewind is owed what a lingering life holds | Stricter | Yes. Each rule demands as much or more, but for what the next row allows |
-| `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, or the replacement of a life that lingers, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | Looser by just what the promise now allows: only notices, and only after such a rewind. `outside/` was read and not run |
+| `harness/story.rs`, the model's judge and `outside/`: `epoch` | A notice may follow `Closed`, or the replacement of a life that lingers, if a rewind was asked for after the close | It names what was passed over in silence. No message may follow, and in `outside/` it accounts for nothing that was owed | Looser by just what the promise now allows: only notices, and only after such a rewind. `churn-faults` passes with it. In `outside/` the notice is allowed and not demanded, its range is not held to the rewind's reach, and no selftest covers it |
 | The checker's rule on open notices, again | It needs a window of faults that could hide the publisher, each with 2 s to end | Stricter. `an_open_notice_needs_a_fault_that_could_hide_the_publisher` fails under the rule before | Yes. The old condition stands, and one is added to it |
-| `outside/`: `epoch`, `gap`, `end-untold` and `current-untold`, again | Only a cut or a pause counts as unheard. What an epoch skips as it resumes is a `gap`. A lack of multicast, a tunnel or lost heartbeats put off no end | Stricter: they were wider than they need be | |
+| `outside/`: `epoch`, `gap`, `end-untold` and `current-untold`, again | Only a cut or a pause counts as unheard. What an epoch skips as it resumes is a `gap`. A lack of multicast, a tunnel or lost heartbeats put off no end | Stricter: they were wider than they need be | Yes. Each excuse is a subset of the one before, and `selftest-ends` catches the skip as a `gap`. A cut may be one-way. A slow desk or a narrow port still puts off an end |
 | `a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing` | It is no longer expected to fail | The bug is mended | Yes. Only the mark went: the seed and the assertion are the same |
 | `desks_that_start_beside_a_tunnel_…` | Before its draws, it demands a freeze of at most 50 ms, and is expected to fail there | Only one draw in some hundreds loses, so finding one is slow and rests on luck. The old demand still follows | Stricter once it passes, since the old draws follow unchanged. Until then they are not reached, so the test shows the freeze and no longer the loss |
 | `a_desk_that_cannot_find_it_is_behind_until_nobody_names_it` | `Current` is due 10.2 s after the crash, and not 15.2 s | The alarm now ends after a window | Stricter: the same signs are due sooner. Neither version shows that the alarm lasts that long |

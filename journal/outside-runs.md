@@ -1,9 +1,33 @@
 # Runs of the check from outside
 
 Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy.
-Each scene ran once in each batch, so one pass of a narrow scene proves little.
+Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
 ## The last whole check
+
+Batches 19 to 26: of 60 scenes **47 passed, 11 failed and 2 were starved,** counting the first run of each. Of them 37 ran on eaf2266, and the 23 on epochs and mishaps on 78f233c.
+Two of the failures have since been mended. No commit has had all 60. No run had a duplicate, a wrong message or map, a gap inside a stream, or a loss at a healthy desk that could have been saved.
+
+| Scene | Broke | Figures. Times are a healthy desk's longest wait and p99.9, against limits of 250 and 50 ms |
+|---|---|---|
+| `lives-in-cut` | P2, P7 | As before: 9,155 messages at 4 desks were never told |
+| `rack-1.5x-slow-desk` | P6, P11 | 695 and 559 ms |
+| `narrow-1.5x-join` | P6, P12 | 255 and 138 ms |
+| `narrow-1.5x-slow-desk` | P6, P11 | 210 and 156 ms |
+| `rack-1.7x-big-crowd` | P6 | 70 and 54 ms, with noise of 59 |
+| `desk-faults`, `desk-faults-key` | P6 | 138 and 57 ms, and 139 and 68, with noise of 58 and 63. A build was running on other cores. **Both passed before** |
+| `twins`, `twin-killed` | P6 | 92 and 62 ms, and 105 and 62, with noise of 46 and 75. **Both passed before** |
+| `bad-port` | P6 and P10 are not proven | Starved: 251 and 225 ms, with noise of 131 |
+| `crowd-start` | P6 and P12 are not proven | Starved: 180 and 67 ms, with noise of 118 |
+| `dead-publisher` | P37 | One desk was still `Behind` on `>` 14 s after a crash. **Mended** by 3d52a06, and it has passed since |
+| `recording` | P37 | Nine desks of 12 were still `Behind` on `>` 6 s after the recording had stopped, and ten in batch 25, which kept the records. **Mended** by af4844d, on which it passed twice |
+
+The noise may explain the five scenes whose p99.9 was under 70 ms, but that is not shown, and they count as failed. The limits `joined` and `life-unseen` showed where they had before.
+Batch 22 ran through `make outside`. The promises that the scenes do not reach were not tried again.
+
+**Afterwards,** five scenes ran on af4844d (batch 27). `recording`, `dead-publisher` and `unadmitted` passed. The two that had been starved both **failed:** `bad-port` with 95 and 60 ms, and noise of only 20, and `crowd-start` with 298 and 261 ms, and noise of 91.
+
+## The whole check before it
 
 Batches 11 to 16: of 60 scenes **49 passed, 10 failed and 1 was starved.** The first 16 ran on 26f7328, and the rest on 018be53, which landed meanwhile.
 No run had a duplicate, a wrong message or map, a gap inside a stream, or a loss at a healthy desk that could have been saved.
@@ -36,7 +60,7 @@ Batches 1 and 2 show that the new scenes catch the old faults. `state-close` cau
 `recording` was not run on it, and `many-restarts` showed an epoch delivered twice, but not a desk that stops finding publishers.
 
 These failures were the checker's, and [its rules changed](changed-tests.md) or were mended: `harness-error` and `checker-missed` anywhere but batch 5, `poll-hung` in 1, the three rules on tails and rewinds
-of `churn-faults` in 6, `screen-stale` in 7, and `dead-publisher` in 8 and 9. The last batch has stricter rules for an epoch that resumes.
+of `churn-faults` in 6, `screen-stale` in 7, and `dead-publisher` in 8 and 9. Batches from 18 on have stricter rules for an epoch that resumes.
 
 | | Commit | Passed | Failed, with the rules broken |
 |---|---|---|---|
@@ -58,3 +82,12 @@ of `churn-faults` in 6, `screen-stale` in 7, and `dead-publisher` in 8 and 9. Th
 | 16 | 018be53 | selftest, selftest-state, selftest-ends, control, busy-control, narrow-control, rack-control, all-pubs-away, pubs-past-the-window, churn, key-rotation, recording, state-faults, state-close, narrow-3x-hopeless |  |
 | 17 | 287e76d | churn-faults, crash-loops, multicast-fails, close-in-cut, naks-outages, desk-faults-key | **rack-1.5x-slow-desk**: healthy-late, healthy-p99.9; **narrow-1.5x-slow-desk**: healthy-p99.9 |
 | 18 | 287e76d | selftest-ends, past-the-window, pubs-past-the-window, close-in-cut | **dead-publisher**: current-untold |
+| 19 | eaf2266 | churn-faults | **dead-publisher**: current-untold |
+| 20 | eaf2266 | narrow-control, narrow-1.3x-one-cut, narrow-1.5x-crowd-cut, narrow-2x-rewind, narrow-1.5x-hopeless, narrow-3x-hopeless | **narrow-1.5x-join**: healthy-late, healthy-p99.9; **narrow-1.5x-slow-desk**: healthy-p99.9 |
+| 21 | eaf2266 | rack-control, rack-1.3x-one-cut, rack-1.5x-hopeless, rack-2x-hopeless, rack-1.3x-deep-hopeless, rack-2x-bad-port | **rack-1.7x-big-crowd**: healthy-p99.9; **rack-1.5x-slow-desk**: healthy-late, healthy-p99.9 |
+| 22 | eaf2266 | selftest, selftest-state, control, naks-shared, naks-outages, busy-control, busy-all-pause | **bad-port** *starved*: healthy-late, healthy-p99.9 |
+| 23 | eaf2266 | past-the-window, shared-hosts, churn, key-rotation, multicast-fails, peers-cut, tunnel, state-screen | **desk-faults**: healthy-p99.9; **desk-faults-key**: healthy-p99.9; **crowd-start** *starved*: healthy-p99.9 |
+| 24 | 78f233c | dead-publisher, log-full, log-blocked, desk-moves, publisher-moves, heartbeats-lost, seldom-polls, languages, state-faults, state-twins, state-close | **recording**: current-untold |
+| 25 | 78f233c |  | **recording**: current-untold; **1**:  |
+| 26 | 78f233c | selftest-ends, pub-faults, all-pubs-away, restart-in-cut, crash-loops, pubs-past-the-window, close-in-cut, unadmitted, many-restarts | **lives-in-cut**: life-unseen; **twins**: healthy-p99.9; **twin-killed**: healthy-p99.9 |
+| 27 | af4844d | recording, recording, dead-publisher, unadmitted | **bad-port**: healthy-p99.9; **crowd-start**: healthy-late, healthy-p99.9 |
