@@ -88,6 +88,6 @@ of `churn-faults` in 6, `screen-stale` in 7, and `dead-publisher` in 8 and 9. Ba
 | 22 | eaf2266 | selftest, selftest-state, control, naks-shared, naks-outages, busy-control, busy-all-pause | **bad-port** *starved*: healthy-late, healthy-p99.9 |
 | 23 | eaf2266 | past-the-window, shared-hosts, churn, key-rotation, multicast-fails, peers-cut, tunnel, state-screen | **desk-faults**: healthy-p99.9; **desk-faults-key**: healthy-p99.9; **crowd-start** *starved*: healthy-p99.9 |
 | 24 | 78f233c | dead-publisher, log-full, log-blocked, desk-moves, publisher-moves, heartbeats-lost, seldom-polls, languages, state-faults, state-twins, state-close | **recording**: current-untold |
-| 25 | 78f233c |  | **recording**: current-untold; **1**:  |
+| 25 | 78f233c |  | **recording**: current-untold |
 | 26 | 78f233c | selftest-ends, pub-faults, all-pubs-away, restart-in-cut, crash-loops, pubs-past-the-window, close-in-cut, unadmitted, many-restarts | **lives-in-cut**: life-unseen; **twins**: healthy-p99.9; **twin-killed**: healthy-p99.9 |
 | 27 | af4844d | recording, recording, dead-publisher, unadmitted | **bad-port**: healthy-p99.9; **crowd-start**: healthy-late, healthy-p99.9 |
