@@ -1,12 +1,16 @@
 # A replay shows changes that were recorded as stale as live
 
-Status: open
+Status: fixed
 
 **How it showed.** A recording had a topic stale while its changes kept coming, as when the recorder is behind. With `replay --onto`, a desk was told `Stale`, then `Fresh` at the first change,
 and `Stale` again only after the last. Of 39 such changes it showed all as live. So a rehearsal shows a sound screen where the recorder's was grey.
 
-**Cause.** From reading: `stage_stall` holds back only the time for which heartbeats vouch. A change is published with the present time, which shows the desk that its stream is current.
+**Cause.** A staged stall held back only the time for which heartbeats vouch. A change bore the present time, which shows a desk that its stream is current.
+Besides, desks fall behind only once a stall has lasted `behind_after`, and a `Behind` that came before its topic's first message was dropped.
 
-**Fix.** None has been tried.
+**Fix.** The protocol now owns the stall, and its messages bear the time at which it began, or are half a window old if that is longer ago.
+The replay publishes nothing of a spell until it has lasted `behind_after`, and it remembers which topics are behind.
 
-**Test.** `nor_does_it_show_changes_that_were_stale_as_live`, in `lineside-cli`, is expected to fail.
+**Tests.** `nor_does_it_show_changes_that_were_stale_as_live` and `nor_messages_that_came_while_the_recorder_was_behind`, in `lineside-cli`.
+
+**Cost.** Each stale spell can hold the replay up by `behind_after`. Late in a long spell, a message can be repaired for only half the window.

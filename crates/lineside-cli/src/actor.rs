@@ -17,6 +17,9 @@ pub struct Actor {
     pub streams: HashMap<String, TopicId>,
     pub to_load: HashSet<String>,
     doubts: HashSet<Doubt>,
+    /// While it has any: when desks will have fallen behind.
+    doubt_shows_at: Option<Instant>,
+    behind_after: Duration,
     /// When each stream last had something new. Desks get this long to fetch that, before a fault takes it away.
     busy_at: HashMap<TopicId, Instant>,
     settling_time: Duration,
@@ -37,8 +40,20 @@ impl Actor {
         if to_load.is_empty() {
             publisher.mark_complete();
         }
-        let (topics, streams, doubts, busy_at) = Default::default();
-        Ok(Self { name: name.to_owned(), publisher, topics, streams, to_load, doubts, busy_at, settling_time })
+        let (name, behind_after) = (name.to_owned(), config.behind_after);
+        let (topics, streams, doubts, doubt_shows_at, busy_at) = Default::default();
+        Ok(Self {
+            name,
+            publisher,
+            topics,
+            streams,
+            to_load,
+            doubts,
+            doubt_shows_at,
+            behind_after,
+            busy_at,
+            settling_time,
+        })
     }
 
     pub fn declare(&mut self, stream: &str, topic: &str) -> Result<TopicId> {
@@ -64,6 +79,15 @@ impl Actor {
         let is_news = if holds { self.doubts.insert(doubt) } else { self.doubts.remove(&doubt) };
         if is_news {
             self.publisher.stage_stall(self.is_in_doubt());
+            let shows_at = self.doubt_shows_at.unwrap_or(Instant::now() + self.behind_after);
+            self.doubt_shows_at = self.is_in_doubt().then_some(shows_at);
+        }
+    }
+
+    /// What was recorded in doubt must not reach desks before the doubt does.
+    pub fn let_doubt_show(&self) {
+        if let Some(at) = self.doubt_shows_at {
+            std::thread::sleep(at.saturating_duration_since(Instant::now()));
         }
     }
 

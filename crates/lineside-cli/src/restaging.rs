@@ -23,6 +23,8 @@ pub struct Restaging {
     /// Each stream's first topic to have a message, or `None` if it keeps state.
     first_topics: HashMap<(Epoch, String), Option<String>>,
     closed: HashSet<Epoch>,
+    /// The topics that the recorder was behind on.
+    behind: HashSet<String>,
     picture: Picture,
     actors: HashMap<Epoch, Actor>,
     /// Messages and state are recorded side by side, so the end of an epoch may be told before the last of either.
@@ -71,8 +73,20 @@ impl Restaging {
             Ok(true)
         })?;
         let narrator = Publisher::open(&config, &format!("replay-{}", std::process::id()))?;
-        let (picture, actors, ending, leaving) = Default::default();
-        Ok(Self { config, busy_until, to_load, first_topics, closed, picture, actors, ending, narrator, leaving })
+        let (behind, picture, actors, ending, leaving) = Default::default();
+        Ok(Self {
+            config,
+            busy_until,
+            to_load,
+            first_topics,
+            closed,
+            behind,
+            picture,
+            actors,
+            ending,
+            narrator,
+            leaving,
+        })
     }
 
     pub fn play(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
@@ -94,8 +108,13 @@ impl Restaging {
     fn play_event(&mut self, cue: Cue, event: Event<'_>) -> Result<bool> {
         match event {
             Event::Message(message) => {
+                let is_behind = self.behind.contains(message.topic);
                 let actor = self.actor(cue, message.source)?;
+                if is_behind {
+                    actor.set_doubt(Doubt::Behind(message.topic.to_owned()), true);
+                }
                 let topic = actor.declare(message.stream, message.topic)?;
+                actor.let_doubt_show();
                 actor.publisher.publish(topic, message.payload)?;
                 actor.note_busy(message.stream);
                 return Ok(false);
@@ -106,8 +125,10 @@ impl Restaging {
             Event::Silent(source) => self.set_doubt(source.epoch, Doubt::Silent, true),
             Event::Back(source) => self.set_doubt(source.epoch, Doubt::Silent, false),
             Event::Behind(Behind { topic, .. }) | Event::Current(Current { topic, .. }) => {
+                let is_behind = matches!(event, Event::Behind(_));
+                _ = if is_behind { self.behind.insert(topic.to_owned()) } else { self.behind.remove(topic) };
                 for actor in self.actors.values_mut().filter(|it| it.topics.contains_key(topic)) {
-                    actor.set_doubt(Doubt::Behind(topic.to_owned()), matches!(event, Event::Behind(_)));
+                    actor.set_doubt(Doubt::Behind(topic.to_owned()), is_behind);
                 }
             }
             _ => {}
@@ -144,6 +165,9 @@ impl Restaging {
         let Some((topic, actor)) = loaded else {
             return if matches!(line, StateLine::InStep { .. }) { self.load(cue, stream) } else { Ok(()) };
         };
+        if !matches!(line, StateLine::InStep { .. }) {
+            actor.let_doubt_show();
+        }
         match line {
             StateLine::Put { key, value, .. } => _ = actor.publisher.put(topic, key, &value.bytes()?)?,
             StateLine::Delete { key, .. } => _ = actor.publisher.delete(topic, key)?,

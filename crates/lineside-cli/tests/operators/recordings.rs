@@ -267,9 +267,8 @@ fn a_replay_onto_a_bus_does_not_show_a_dead_publishers_state_as_live() {
     });
 }
 
-/// The recorder was behind, and changes kept coming. It ends at the first that is shown as live.
+/// The recorder was behind, and changes kept coming.
 #[test]
-#[should_panic(expected = "was recorded as stale and is shown as live")]
 fn nor_does_it_show_changes_that_were_stale_as_live() {
     let put = |seq: Value, value, at_us: u64| json!({"event": "put", "key": "N17", "seq": seq, "value": value, "at_us": at_us});
     let mut lines =
@@ -286,6 +285,18 @@ fn nor_does_it_show_changes_that_were_stale_as_live() {
                 _ => {}
             }
         }
+    });
+}
+
+/// The spell begins before the topic's first message, and that follows at once.
+#[test]
+fn nor_messages_that_came_while_the_recorder_was_behind() {
+    let mut lines = vec![json!({"event": "behind", "lag_us": 900_000})];
+    lines.extend((1..=50).map(|seq| json!({"event": "message", "seq": seq, "payload": "late", "at_us": seq * 20_000})));
+    rehearse("sub --rewind 60s", &lines, |events| {
+        let told = events.filter(|it| it["topic"] == "a").map(|it| it["event"].as_str().unwrap().to_owned());
+        let told = Vec::from_iter(told.take(lines.len()));
+        assert_eq!(told, Vec::from_iter(lines.iter().map(|it| it["event"].as_str().unwrap())));
     });
 }
 

@@ -2,18 +2,11 @@
 
 use std::thread::{self, JoinHandle};
 
-use lineside_proto::{Instant, TopicId};
+use lineside_proto::TopicId;
 
 use super::Publisher;
 use super::rhythm::ROUND;
-use crate::{Result, clock};
-
-#[derive(Default)]
-pub(super) struct Staged {
-    /// Heartbeats vouch for no later time.
-    pub(super) stalled_at: Option<Instant>,
-    pub(super) has_crashed: bool,
-}
+use crate::Result;
 
 #[doc(hidden)]
 impl Publisher {
@@ -30,12 +23,15 @@ impl Publisher {
 
     /// While it is stalled its topics fall behind at every subscriber, though it goes on serving what it has.
     pub fn stage_stall(&self, is_stalled: bool) {
-        self.engine.stage(|it| it.stalled_at = is_stalled.then(|| it.stalled_at.unwrap_or_else(clock::now)));
+        _ = self.engine.change(|protocol, _, now| {
+            protocol.stall(now, is_stalled);
+            Ok(())
+        });
     }
 
     /// Ends it without a word.
     pub fn stage_crash(mut self) {
-        self.engine.stage(|it| it.has_crashed = true);
+        self.engine.crash();
         _ = self.thread.take().map(JoinHandle::join);
     }
 }
