@@ -4,8 +4,6 @@ from collections.abc import Callable
 from datetime import timedelta
 from typing import assert_never
 
-import pytest
-
 import lineside
 from lineside import Deaf, Event, Hearing, Message, Publisher, Subscriber
 
@@ -53,7 +51,6 @@ def test_a_loop_that_turns_slow_is_told_before_its_next_message(subscriber: Subs
     turn_slow(subscriber, publisher, lambda: subscriber.subscribe("another"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unsubscribe counts the whole batch as handed over")
 def test_so_is_one_that_has_just_unsubscribed(subscriber: Subscriber, publisher: Publisher) -> None:
     another = subscriber.subscribe("another")
     assert turn_slow(subscriber, publisher, lambda: subscriber.unsubscribe(another))

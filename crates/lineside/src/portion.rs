@@ -63,8 +63,8 @@ impl Taken {
     }
 
     /// How many to discard, now that the application is back. One that reads none polls only to keep the bus going.
-    pub(crate) fn of(&mut self, lent: usize) -> usize {
-        match std::mem::take(self.0.get_mut()) {
+    pub(crate) fn of(&self, lent: usize) -> usize {
+        match self.0.load(Relaxed) {
             0 => lent,
             read => read,
         }

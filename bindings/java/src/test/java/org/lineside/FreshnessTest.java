@@ -36,6 +36,16 @@ class FreshnessTest extends OnPrivateBus {
 
     @Test
     void aHandlerThatTurnsSlowIsToldBeforeItsNextMessage() throws Exception {
+        turnSlow(() -> {});
+    }
+
+    @Test
+    void soIsOneThatHasJustUnsubscribed() throws Exception {
+        long another = subscriber.subscribe("another");
+        turnSlow(() -> subscriber.unsubscribe(another));
+    }
+
+    private void turnSlow(Runnable meanwhile) throws Exception {
         Topic other = publisher.declare("signal.18");
         for (int number = 0; number < 200; number++) {
             (number % 8 == 7 ? other : signal).publish(new byte[] {(byte) number});
@@ -51,6 +61,7 @@ class FreshnessTest extends OnPrivateBus {
                     messages.add(message);
                     if (messages.size() == 3) {
                         assertDoesNotThrow(() -> Thread.sleep(300));
+                        meanwhile.run();
                     }
                 }
             });
