@@ -9,4 +9,7 @@ Status: partly fixed
 **Fix.** The later pages of a heartbeat are followed up together, once the datagrams that are waiting have been read. The same map was fresh after 15 s, and complete after 21 s.
 The time still grows faster than the number of topics, since each step and each review looks at every stream. The brief's whole bus has 2,000.
 
-**Test.** `a_heartbeat_of_many_pages_is_followed_up_only_twice` counts the passes over the streams. What is left has no test: it is in the time that a real core takes, and tests do not measure that.
+**Test.** `a_heartbeat_of_many_pages_is_followed_up_only_twice` counts the passes over the streams. `topics_that_are_quiet_cost_a_desk_no_time` is expected to fail: it counts how many streams a desk at rest looks at.
+
+**Still open.** On a very busy machine 2,000 topics took 0.3 s, 8,000 took 6 s, and 32,000 were not complete in 60 s (real, one run each). No function had a tenth of the profile:
+a dozen regular passes, at both ends, fill a core between them. Only keeping lists of the streams that have changed would mend that, and it was not tried. The map says all the while that it is not complete.
