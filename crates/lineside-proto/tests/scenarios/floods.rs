@@ -82,12 +82,10 @@ fn one_desk_does_not_decide_the_backoff_of_all() {
     assert!(spreads.min().unwrap() >= 50);
 }
 
-/// A desk has no identity but its address, and a host can have as many of those as it likes.
 #[test]
-#[should_panic(expected = "the posers have set the block time")]
 fn one_host_that_poses_as_many_desks_does_not_decide_the_block_time_of_all() {
     let [peace, war] = [Pressure::Easy, Pressure::Strained].map(|pressure| {
-        let mut siege = Siege::new(40);
+        let mut siege = Siege::from_host(40, 2);
         for _ in 0..20 {
             for (poser, token) in siege.mad.clone() {
                 let genuine = siege.hello(token);
