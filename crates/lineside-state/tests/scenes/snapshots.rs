@@ -167,9 +167,7 @@ fn a_snapshot_of_a_life_that_has_closed_does_not_hold_up_the_next() {
 }
 
 /// Each desk has a link of its own. Three start together every 400 ms, and so each three are a crowd with its own snapshot.
-#[test]
-#[should_panic(expected = "crowds waited for each other")]
-fn crowds_that_fetch_different_snapshots_do_not_wait_for_each_other() {
+fn waits_of_crowds_ms() -> [u64; 24] {
     let mut bus = Bus::with_defaults(1);
     let feed = bus.start_feed("box");
     (0..2000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
@@ -189,6 +187,19 @@ fn crowds_that_fetch_different_snapshots_do_not_wait_for_each_other() {
         }
     }
     desks.into_iter().for_each(|(desk, watch)| bus.assert_shows(desk, watch, feed, "track"));
+    waits_ms
+}
+
+#[test]
+fn a_crowd_waits_for_one_other_at_most_however_many_snapshots_are_wanted() {
+    let waits_ms = waits_of_crowds_ms();
+    assert!(waits_ms.iter().all(|&it| it < 2 * waits_ms[0]), "{waits_ms:?}");
+}
+
+#[test]
+#[should_panic(expected = "crowds waited for each other")]
+fn crowds_that_fetch_different_snapshots_do_not_wait_for_each_other() {
+    let waits_ms = waits_of_crowds_ms();
     assert!(waits_ms.iter().all(|&it| it < 5000), "crowds waited for each other: {waits_ms:?}, where 2.5 s would do");
 }
 
