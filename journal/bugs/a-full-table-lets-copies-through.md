@@ -2,14 +2,16 @@
 
 Status: partly fixed
 
-**How it showed.** `replay_unchecked` counts them. The protocol then drops the duplicates, so no desk's events change.
+**How it showed.** Beyond 4,096 senders, or 16,384 windows of groups, a newcomer's datagrams were not checked at all. The protocol then dropped the duplicates, so no desk's events changed.
 
-**Cause.** The table is bounded, at 4,096 senders and 16,384 windows of groups.
+**Cause.** The table is bounded, and refusing newcomers would let recordings shut desks out.
 
-**Fix.** Unicast no longer needs one of those windows, so recordings of a few lives with many lanes do not unguard a publisher's requests.
+**Fix.** A channel that has no room for a window gets a brief one, of its highest eight counters. At least the last 57,344 such channels are kept. Unicast no longer takes one of the groups' windows.
 
-**What is left** cannot be mended in the envelope. With no trusted clock, a recording of a sender is the same as that sender's first datagram, and
-recordings can be of more senders than any table holds. The table must then refuse the newcomer, forget one of the living, or not check. The
-first lets recordings shut desks out, and the other two let a copy through.
+**Tests.** `a_copy_is_refused_though_the_table_is_full_of_senders` and `so_is_one_of_a_sender_that_has_since_found_room`, in `lineside-seal --test replays`.
 
-**Test.** `a_copy_is_refused_though_the_table_is_full_of_senders`, in `lineside-seal --test replays`, is expected to fail.
+**Cost.** Up to 8 MiB, once the table has been full. A datagram with a brief window is refused if eight others overtake it, and is repaired like any other loss.
+
+**What is left** cannot be mended in the envelope. With no trusted clock, a recording of a sender is the same as that sender's first datagram, and recordings can be of more senders than any table holds.
+A brief window is for one address, so that copies cannot use up the counters of a desk with `peers`, whose requests open from anywhere. One such request played from enough addresses therefore fills the table too.
+`so_is_one_that_comes_after_a_hundred_thousand_others` is expected to fail.

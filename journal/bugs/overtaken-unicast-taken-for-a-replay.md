@@ -12,3 +12,5 @@ Status: fixed
 **Tests.** `a_datagram_that_one_other_has_overtaken_...` and `a_queue_that_one_datagram_has_overtaken_...`, in `lineside-seal --test replays`.
 
 **Cost.** Up to 4 KiB for each sender.
+
+**Attacked by someone else:** 20,000 counters with jumps, repeats and overtaking, against a set that forgets nothing. It refused just the repeats, and what more than 960 had overtaken.

@@ -14,3 +14,5 @@ its address cannot displace one that is, heard there within 4 s.
 **Tests.** `a_full_table_...`, `a_table_full_of_senders_...` and `a_request_of_a_desk_with_peers_...`, in `lineside-seal --test replays`.
 
 **Cost.** A desk that is restarted on the same port, with `peers` where it had none, waits up to 4 s for its first answer.
+
+**Attacked by someone else:** it guarded only a desk without `peers`. One with them [could still be displaced](anothers-requests-cut-off-a-desk.md).

@@ -1,8 +1,9 @@
 //! The bus key: AES-256-GCM around whole datagrams, outside the protocol.
 //!
 //! A [`Sealer`] wraps what one socket sends and an [`Opener`] unwraps what one process hears. An opened datagram
-//! was made by a holder of a key in the [`Keyring`], at the address it came from, and has not been opened here
-//! before. Whether it is *recent* is for the protocol's handshake to establish. `docs/security.md` has the whole story.
+//! was made by a holder of a key in the [`Keyring`], at the address it came from unless that is [`ANYWHERE`], and has
+//! not lately been opened here from there. Whether it is *recent* is for the protocol's handshake to establish.
+//! `docs/security.md` has the whole story.
 //!
 //! ```
 //! use lineside_seal::{Keyring, Opener, Route, Sealer};

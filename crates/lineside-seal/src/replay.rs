@@ -2,9 +2,15 @@
 //! any other loss.
 
 use std::collections::VecDeque;
+use std::hash::Hash;
+
+use rustc_hash::FxHashMap;
 
 const WORDS: u32 = 16;
 const REMEMBERED: usize = 960;
+
+/// About 3 MiB for each of the two generations.
+const BRIEF_CHANNELS: usize = 57_344;
 
 /// For unicast, whose sender counts what it sends to everyone: the distance between two counters says nothing of how
 /// many came here between them. So this keeps the counters themselves.
@@ -59,11 +65,51 @@ impl ReplayWindow {
     }
 }
 
+/// For channels that have no room for a window: the highest few counters of each, ascending.
+pub(crate) struct BriefWindows<K> {
+    /// When the first is full it becomes the second. So only a channel is forgotten that so many others have come after.
+    generations: [FxHashMap<K, [u32; 8]>; 2],
+}
+
+impl<K: Hash + Eq> BriefWindows<K> {
+    pub fn new() -> Self {
+        Self { generations: Default::default() }
+    }
+
+    pub fn has_passed(&self, channel: &K, counter: u32) -> bool {
+        let seen = self.generations.iter().find_map(|it| it.get(channel));
+        seen.is_some_and(|seen| counter <= seen[0] || seen.contains(&counter))
+    }
+
+    pub fn note(&mut self, channel: K, counter: u32) {
+        let mut seen = self.generations.iter_mut().find_map(|it| it.remove(&channel)).unwrap_or_default();
+        seen[0] = counter;
+        seen.sort_unstable();
+        if self.generations[0].len() == BRIEF_CHANNELS {
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
+        }
+        self.generations[0].insert(channel, seen);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn so_does_the_sparse_one() {
+        let (mut window, mut seen, mut front) = (SparseWindow::default(), BTreeSet::new(), 1u32);
+        for step in 0..20_000u32 {
+            let chance = step.wrapping_mul(0x9e37_79b9) >> 8;
+            front += if chance % 1000 == 0 { 300_000 } else { chance % 3 };
+            let counter = front.saturating_sub(chance / 3 % 3000).max(1);
+            let is_due = !seen.contains(&counter) && seen.range(counter..).nth(REMEMBERED).is_none();
+            assert_eq!(window.admit(counter), is_due, "{counter}");
+            seen.extend(is_due.then_some(counter));
+        }
+    }
 
     #[test]
     fn agrees_with_a_set_that_forgets_nothing() {
