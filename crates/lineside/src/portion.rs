@@ -24,6 +24,11 @@ impl Portion {
         Self { events: FIRST_EVENTS, lent_at: Instant::default() }
     }
 
+    /// About how many the application takes in [`BATCH_TIME`].
+    pub(crate) fn events(&self) -> usize {
+        self.events
+    }
+
     /// The most that a batch may have.
     pub(crate) fn lend(&mut self, now: Instant) -> usize {
         self.lent_at = now;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lineside::transport::{Datagram, Group, Multicast, Transport};
-use lineside::{Config, Error, Event, Publisher, Seq, Subscriber};
+use lineside::{Config, Error, Event, Publisher, Seq, Subscriber, Update, Watcher};
 use lineside_testnet::{HostPlan, Namespace, Network, Plan};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -247,6 +247,39 @@ fn an_application_that_is_slow_over_one_feed_still_finds_another() {
         }
     }
     panic!("the signal has not come in 22 s, only {told:?}");
+}
+
+/// It needs a snapshot too, which expires if each step of asking for it waits for a whole batch of the other feed.
+#[test]
+fn so_does_a_watcher() {
+    let network = Network::with_hosts(2).unwrap();
+    let open = |name| network.host(0).run(|| Publisher::open(&closing_at_once(), name)).unwrap();
+    let busy = open("positions");
+    let positions = busy.declare_state("position").unwrap();
+    busy.mark_complete();
+    let mut watcher = network.host(1).run(|| Watcher::open(&Config::default())).unwrap();
+    let watch = watcher.watch("*").unwrap();
+    let (started, mut signals, mut published) = (Instant::now(), None, 0);
+    while started.elapsed() < Duration::from_secs(60) {
+        // 500 changes a second, in tens.
+        while published < started.elapsed().as_millis() / 20 * 10 {
+            busy.put(positions, &(published % 50).to_string(), &[0; 100]).unwrap();
+            published += 1;
+        }
+        if signals.is_none() && started.elapsed() > Duration::from_secs(3) {
+            let publisher = signals.insert(open("signals"));
+            publisher.put(publisher.declare_state("signal").unwrap(), "N1", b"danger").unwrap();
+            publisher.mark_complete();
+        }
+        for update in watcher.poll(Duration::from_millis(10)).unwrap() {
+            match update {
+                Update::Put { origin, .. } if origin.topic == "signal" => return,
+                Update::Put { .. } => std::thread::sleep(Duration::from_millis(10)),
+                _ => {}
+            }
+        }
+    }
+    panic!("the signal has not come: {:?}", watcher.status(watch));
 }
 
 fn closing_at_once() -> Config {
