@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too`, on real processes.
 
 **Cost.** Anyone who can reach a keyed publisher's port can learn that it is there, and its key's public id. The answer is a fifth as long as the knock, and there are at most 50 a second.
+
+**Attacked by someone else:** a key that the desk still accepts, at a publisher that had missed a rotation, [got round it](missed-rotation-taken-for-no-publisher.md).

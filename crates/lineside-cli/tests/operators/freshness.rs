@@ -79,7 +79,12 @@ fn a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too() {
         run(&host, &format!("keygen {}", file.display()));
         format!("--set key_file={}", file.display())
     });
-    for (desks_key, strangers_key) in [(&*ours, &*theirs), (&ours, ""), ("", &theirs)] {
+    // This desk still accepts the publisher's key, and seals with one that the publisher has not been given.
+    let file = directory.path().join("promoted");
+    std::fs::copy(directory.path().join("theirs"), &file).unwrap();
+    _ = ["add", "promote"].map(|step| run(&host, &format!("keygen {} --rotate {step}", file.display())));
+    let promoted = format!("--set key_file={}", file.display());
+    for (desks_key, strangers_key) in [(&*ours, &*theirs), (&ours, ""), ("", &theirs), (&promoted, &theirs)] {
         let _stranger = start(&host, &format!("pub a --interface lo --set port=9999 {strangers_key}"));
         let mut desk =
             start(&host, &format!("sub a --json --timeout 60s --interface lo --peers 127.0.0.1 {desks_key}"));
