@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It answers only to `127.0.0.1` and `localhost`.
 
 **Test.** `a_site_that_points_its_own_name_at_this_host_cannot_press_the_buttons`, in `lineside-screen`.
+
+**Attacked by someone else:** by reading only. Other forms of `Host` are refused, but [a frame got round it](another-site-can-frame-the-screen.md).

@@ -24,7 +24,10 @@ pub fn serve(stage: &mut Stage, port: u16, timeout: Duration) -> Result<()> {
             Err(error) => (400, ("text/plain", format!("{error:#}"))),
         };
         let kind = Header::from_bytes("Content-Type", format!("{kind}; charset=utf-8")).expect("it is ASCII");
-        let _browser_has_gone = request.respond(Response::from_string(body).with_status_code(code).with_header(kind));
+        // The page starts a new desk as it loads, and would do so in another site's hidden frame too.
+        let no_frames = Header::from_bytes("Content-Security-Policy", "frame-ancestors 'none'").expect("it is ASCII");
+        let response = Response::from_string(body).with_status_code(code).with_header(kind).with_header(no_frames);
+        let _browser_has_gone = request.respond(response);
     }
     Ok(())
 }

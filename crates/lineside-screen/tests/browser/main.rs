@@ -102,4 +102,8 @@ fn a_site_that_points_its_own_name_at_this_host_cannot_press_the_buttons() {
         let status = BufReader::new(line).lines().next().unwrap().unwrap();
         assert!(status.contains(code), "{name}: {status}");
     }
+    let mut line = host.run(|| TcpStream::connect(address)).unwrap();
+    write!(line, "GET / HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
+    let mut headers = BufReader::new(line).lines().map(Result::unwrap).take_while(|it| !it.is_empty());
+    assert!(headers.any(|it| it == "Content-Security-Policy: frame-ancestors 'none'"), "another site can frame it");
 }
