@@ -80,6 +80,11 @@ impl Observer {
         self.protocol.unheard_hosts(clock::now())
     }
 
+    /// Whether it has no room for more topics and streams, so that some may be missing from its sightings.
+    pub fn is_full(&self) -> bool {
+        self.protocol.is_full()
+    }
+
     /// What else has been heard on the bus's addresses.
     pub fn strangers(&self) -> Strangers {
         self.protocol.strangers()

@@ -12,7 +12,7 @@ use crate::survey::{Surveyor, tables};
 use crate::table::show;
 
 #[derive(clap::Args)]
-#[command(after_help = "The exit code is 1 if there is nothing to list.
+#[command(after_help = "The exit code is 1 if there is nothing to list, or too much.
 
 Examples:
   lineside ls
@@ -41,8 +41,9 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         show(if json { json_lines(&survey.publishers)? } else { tables::roll(&survey).to_string() })?;
     } else {
         survey.topics.retain(|it| patterns.iter().any(|pattern| topic::matches(pattern, &it.topic)));
-        ensure!(!survey.topics.is_empty(), "no live publisher has a topic that matches");
+        ensure!(!survey.topics.is_empty() || surveyor.is_full(), "no live publisher has a topic that matches");
         show(if json { json_lines(&survey.topics)? } else { tables::topics(&survey.topics).to_string() })?;
+        ensure!(!surveyor.is_full(), "the bus has more topics than can be listed, so some are left out");
     }
     Ok(ExitCode::SUCCESS)
 }

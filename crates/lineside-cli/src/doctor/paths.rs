@@ -33,6 +33,10 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let starved = format!("raise `unicast_budget` there, or mend the desks' multicast: {NO_MULTICAST}");
     let unheard = format!("{NO_MULTICAST}. Behind a Linux router, use `sources`");
     let findings = [
+        observer.is_full().then(|| {
+            let cure = "look for a publisher with far more topics than it should have";
+            Check("topics").warning("the bus has more topics than can be listed, so some are left out", cure)
+        }),
         publishers(&|it| it.groups != config.groups, |it| format!("{} has {}", it.name, it.groups))
             .map(|who| groups.failure(format!("`groups` is {} here, but {who}", config.groups), one_value)),
         desks(|it| it.report.has_other_groups)

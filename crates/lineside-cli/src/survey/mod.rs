@@ -41,6 +41,10 @@ impl Surveyor {
         Ok(self.observer.watch(time)?)
     }
 
+    pub fn is_full(&self) -> bool {
+        self.observer.is_full()
+    }
+
     /// Rates are over the time since the last call.
     pub fn survey(&mut self) -> Survey {
         let mut sightings: Vec<_> = self.observer.publishers().cloned().collect();
