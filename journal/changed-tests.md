@@ -67,3 +67,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_desk_that_cannot_find_it_is_behind_until_nobody_names_it` | `Current` is due 10.2 s after the crash, and not 15.2 s | The alarm now ends after a window | Stricter: the same signs are due sooner. Neither version shows that the alarm lasts that long |
 | The tests of a crowd with full holds, of a lossy path that becomes longer, and of `merging` | They accept the verdict `LATE` | They were written when a freeze was a pass, and demand what they did then: that nothing is lost, or of the longer path's first workload, no freeze of a second | As strict. Compared with the first drafts, the workloads, seeds and limits are the same, and a pass or `LATE` implies what was then a pass. All three also pass without the extra second that a lasting fault is now given |
 | `fits_after_a_long_pause_do_not_overflow_a_link` | It is no longer expected to fail | Its case is mended. Nothing else changed | Yes. Only the mark went: the workload, seeds and assertions are the same. It also holds in 18 fresh draws |
+| `one_host_that_poses_as_many_desks_does_not_decide_the_block_time_of_all` | The forty posers are on a host of their own, and it is no longer expected to fail | The harness had put them at the honest desk's address. That is one host most of whose desks are strained, which must lengthen blocks. The reports and the assertion are the same, and it fails on the old code | |
+| `a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too`, `a_site_that_points_its_own_name_at_this_host_…` | Each has one more case | Each was a bug | |

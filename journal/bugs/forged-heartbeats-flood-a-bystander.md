@@ -13,3 +13,5 @@ an epoch's address for good.
 epoch, but unless the new address answers, the next heartbeat from the old one or a silence moves it back. The list is trimmed in one go.
 
 **Tests.** `scenarios/forged_sources.rs`, and `publishers_that_never_answer_take_little_memory_wherever_they_claim_to_be` in `forged_tables.rs`.
+
+**Attacked by someone else:** 48 forgeries, as heartbeats and greetings, under a living name and epoch or none, with a window, an uptime or a close of a day. None drew more than 8 datagrams.

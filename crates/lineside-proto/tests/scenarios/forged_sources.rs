@@ -119,6 +119,25 @@ fn a_trickle_of_forgeries_does_not_make_a_desk_flood_a_bystander() {
     );
 }
 
+/// A desk waits out a window for the dead, and a close for as long as it is said to linger.
+#[test]
+fn nor_does_one_that_claims_a_long_window_or_a_long_close() {
+    let long = Duration::from_secs(100_000);
+    for case in 0..48 {
+        let [has_feed, is_greeting, is_closed, is_old] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut scene = Scene::new(has_feed);
+        let Packet { epoch, body: Body::Heartbeat(beat) } = Packet::parse(&scene.genuine).unwrap() else { panic!() };
+        let (epoch, name) = [(Epoch(1), "x"), (Epoch(1), "feed"), (epoch, "feed")][case / 16];
+        let (uptime, leaving_in) = (if is_old { long } else { Duration::from_millis(1100) }, is_closed.then_some(long));
+        let beat = Heartbeat { name, uptime, window: long, leaving_in, topics: 9, streams: List::default(), ..beat };
+        let (body, mut bytes) = (if is_greeting { Body::Greeting(beat) } else { Body::Heartbeat(beat) }, [0; 200]);
+        let len = body.start(epoch, &mut bytes).finish();
+        scene.desk.handle_datagram(scene.now, SocketAddrV4::new(BYSTANDER, 9), &bytes[..len]);
+        scene.run(30_000);
+        assert!(scene.reflected.0 <= 20, "case {case}: {:?}", scene.reflected);
+    }
+}
+
 /// No genuine heartbeat comes to put the desk right.
 #[test]
 fn one_forged_heartbeat_of_a_dead_epoch_draws_only_a_few_datagrams() {
