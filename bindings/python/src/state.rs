@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use lineside::{Record, Status, WatchId};
@@ -17,22 +18,45 @@ type StatusFields = (bool, bool, Duration, Vec<String>, Vec<String>);
 type EntryFields = (String, String, String, Vec<u8>, bool);
 
 #[pyclass(frozen, module = "lineside._native")]
-pub struct Watcher(Handle<lineside::Watcher>, UpdateMaker);
+pub struct Watcher(Handle<lineside::Watcher>, UpdateMaker, OnceLock<Py<PyAny>>);
+
+impl Watcher {
+    /// Empties the queue that polls fill, and then makes a call. The next poll has those updates again.
+    fn after_batch<R: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut lineside::Watcher) -> R + Send,
+    ) -> PyResult<R> {
+        let watcher = &mut *self.0.lock(py)?;
+        if let Some(queue) = self.2.get().map(|queue| queue.bind(py)) {
+            watcher.give_back(queue.len()?);
+            queue.call_method0("clear")?;
+        }
+        Ok(py.detach(|| call(watcher)))
+    }
+}
 
 #[pymethods]
 impl Watcher {
     #[new]
     fn new(py: Python<'_>, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
         let watcher = py.detach(|| lineside::Watcher::open(&crate::load_config(file, settings)?));
-        Ok(Self(Handle::new(watcher.map_err(exception)?), UpdateMaker::new(py)?))
+        Ok(Self(Handle::new(watcher.map_err(exception)?), UpdateMaker::new(py)?, OnceLock::new()))
     }
 
     fn watch(&self, py: Python<'_>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
-        self.0.call(py, |watcher| Ok(watcher.watch_expecting(pattern, &borrowed(&expected))?.0))
+        Ok(self
+            .after_batch(py, |watcher| watcher.watch_expecting(pattern, &borrowed(&expected)))?
+            .map_err(exception)?
+            .0)
     }
 
     fn unwatch(&self, py: Python<'_>, id: u64) -> PyResult<bool> {
-        self.0.call(py, |watcher| Ok(watcher.unwatch(WatchId(id))))
+        self.after_batch(py, |watcher| watcher.unwatch(WatchId(id)))
+    }
+
+    fn take_back(&self, py: Python<'_>) -> PyResult<()> {
+        self.after_batch(py, |_| ())
     }
 
     fn forget(&self, py: Python<'_>, publisher: &str) -> PyResult<()> {
@@ -46,6 +70,7 @@ impl Watcher {
     fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64) -> PyResult<()> {
         let timeout = Duration::try_from_secs_f64(timeout_s).unwrap_or_default();
         let watcher = &mut *self.0.lock(py)?;
+        self.2.get_or_init(|| queue.clone().unbind());
         py.detach(|| watcher.poll(timeout).map(drop)).map_err(exception)?;
         self.1.extend(queue, watcher.updates())
     }

@@ -1,9 +1,10 @@
 import asyncio
 import pickle
+import time
 
 import pytest
 
-from lineside import Delete, LiveMap, OutOfDate, Publisher, Put, Removed, StateFullError, Synced, Update, Watcher
+from lineside import Delete, Fresh, LiveMap, OutOfDate, Publisher, Put, Removed, Stale, StateFullError, Synced, Update, Watcher
 
 
 def test_a_refused_put_changes_nothing() -> None:
@@ -35,6 +36,29 @@ def test_a_slow_reader_gets_only_the_latest_value(publisher: Publisher) -> None:
         while not (entry := live.get("train.north", "1A23")) or entry.value != b"99":
             pass
         assert [it.value for it in asyncio.run(live.changes_async()) if isinstance(it, Put)] == [b"99"]
+
+
+@pytest.mark.parametrize("changes_watches", [False, True])
+def test_a_watcher_that_turns_slow_is_told_before_its_next_update(publisher: Publisher, changes_watches: bool) -> None:
+    publisher.declare_state("train.north")
+    publisher.mark_complete()
+    with Watcher("train.>", expect=["north"]) as watcher:
+        next(it for it in watcher if isinstance(it, Synced))
+        for metres in range(200):
+            publisher.put("train.north", "1A23", bytes([metres]))
+        values, is_stale = bytearray(), False
+        while len(values) < 200:
+            update = next(watcher)
+            if isinstance(update, Stale | Fresh):
+                is_stale = isinstance(update, Stale)
+            elif isinstance(update, Put):
+                assert is_stale or len(values) < 3
+                values += update.value
+                if len(values) == 3:
+                    if changes_watches:
+                        watcher.unwatch(watcher.watch("another"))
+                    time.sleep(0.3)
+        assert values == bytes(range(200))
 
 
 def test_a_closed_publishers_keys_stay_until_it_is_forgotten(publisher: Publisher) -> None:

@@ -35,6 +35,11 @@ impl Portion {
         self.events
     }
 
+    /// Whether the application has had its batch for much longer than was meant.
+    pub(crate) fn is_overdue(&self, now: Instant) -> bool {
+        now > self.lent_at + BATCH_TIME * 2
+    }
+
     /// The application is back for more, after so many messages. Notices are quickly dealt with, so they show nothing
     /// of its speed, and one quick batch shows little.
     pub(crate) fn note_return(&mut self, now: Instant, messages: usize) {
@@ -67,9 +72,13 @@ impl Taken {
         })
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
     /// How many to discard, now that the application is back. One that reads none polls only to keep the bus going.
     pub(crate) fn of(&self, lent: usize) -> usize {
-        match self.0.load(Relaxed) {
+        match self.count() {
             0 => lent,
             read => read,
         }

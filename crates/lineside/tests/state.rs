@@ -104,6 +104,33 @@ fn a_watcher_in_a_foreign_event_loop_joins_a_moving_state_with_no_gap_and_no_rep
 }
 
 #[test]
+fn a_watcher_that_turns_slow_is_told_before_its_next_update() {
+    let network = Network::with_hosts(2).unwrap();
+    let publisher = signal_box(&network, 0);
+    let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
+    watcher.watch("signal.>").unwrap();
+    poll_until(&mut watcher, |it| matches!(it, Update::Synced { .. }));
+    (0..200).for_each(|n| put(&publisher, "signal.north", "N17", &n.to_string()));
+    let (mut values, mut is_stale) = (Vec::new(), false);
+    while values.len() < 200 {
+        for update in watcher.poll(PATIENCE).unwrap() {
+            match update {
+                Update::Stale { .. } | Update::Fresh { .. } => is_stale = matches!(update, Update::Stale { .. }),
+                Update::Put { value, .. } => {
+                    assert!(is_stale || values.len() < 3, "change {} is old, and passes for live", values.len());
+                    values.push(String::from_utf8_lossy(value).parse::<u32>().unwrap());
+                    if values.len() == 3 {
+                        sleep(PAUSE);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(values, Vec::from_iter(0..200));
+}
+
+#[test]
 fn a_live_map_keeps_itself_up_greys_out_and_heals_across_a_restart() {
     let network = Network::with_hosts(2).unwrap();
     let publisher = signal_box(&network, 200);
@@ -247,7 +274,7 @@ fn stale_does_not_overtake_the_removal_of_an_earlier_stream_of_its_name() {
 
     second.mark_complete();
     sleep(Duration::from_millis(60));
-    assert_eq!(watcher.poll(Duration::ZERO).unwrap().len(), 0);
+    assert_eq!(watcher.poll(Duration::ZERO).unwrap().count(), 0);
     put(&second, "signal.north", "N1", "clear");
     sleep(PAUSE);
     put(&second, "signal.north", "N1", "danger");

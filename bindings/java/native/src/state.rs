@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use jni::EnvUnowned;
 use jni::objects::{JByteArray, JClass, JString};
-use jni::sys::{jboolean, jlong};
+use jni::sys::{jboolean, jint, jlong};
 use lineside::{Lapse, LiveMap, Origin, Record, Update, WatchId, Watcher};
 
 use crate::batch::nanos;
@@ -123,6 +123,15 @@ extern "system" fn updates<'a>(env: EnvUnowned<'a>, _: JClass, mut open: Handle<
         }
         Ok(env.byte_array_from_slice(&out.0)?)
     })
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_giveBack")]
+extern "system" fn give_back(env: EnvUnowned, _: JClass, mut open: Handle<Open>, updates: jint) {
+    guard(env, |_| {
+        let Open::Watcher(watcher) = open.get() else { unreachable!("only a Watcher has the method") };
+        watcher.give_back(updates as usize);
+        Ok(())
+    });
 }
 
 #[unsafe(export_name = "Java_org_lineside_Native_closeWatching")]

@@ -16,7 +16,7 @@ final class Batch {
     private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14;
 
     /** Twice what a batch is meant to take. No notice can come in the middle of one. */
-    private static final long LONGEST_NANOS = 20_000_000;
+    static final long LONGEST_NANOS = 20_000_000;
 
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;

@@ -20,7 +20,11 @@ public final class Watcher extends Watching {
     private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final AtomicBoolean isPolling = new AtomicBoolean();
+
+    /** These two are under the handle's lock. */
     private final Queue<Update> received = new ArrayDeque<>();
+
+    private long receivedAt;
 
     private Watcher(Config config) throws IOException {
         super(false, config);
@@ -48,7 +52,8 @@ public final class Watcher extends Watching {
     /**
      * Gives the next batch of updates to a handler, on this thread.
      *
-     * <p>If the handler throws, that update counts as handled, and the next poll begins with the one after it.
+     * <p>If the handler turns slow the batch ends early, so that {@link Update.Stale} can come, and the next has the rest.
+     * If it throws, that update counts as handled, and the next poll begins with the one after it.
      *
      * @param timeout how long to wait for the first update
      * @param handler takes each update, and may keep it
@@ -62,10 +67,10 @@ public final class Watcher extends Watching {
             throw new IllegalStateException("another call is already polling this watcher");
         }
         try {
-            awaitUpdates(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
+            Update update = awaitUpdate(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
             int count = 0;
-            for (; !received.isEmpty() && handle.isOpen(); count++) {
-                handler.accept(received.remove());
+            for (; update != null; update = next(-1), count++) {
+                handler.accept(update);
             }
             return count > 0 || handle.isOpen() ? count : -1;
         } finally {
@@ -86,19 +91,45 @@ public final class Watcher extends Watching {
         }
     }
 
-    private void awaitUpdates(long timeoutNanos) throws IOException, InterruptedException {
+    @Override
+    long endBatch(long address) {
+        Native.giveBack(address, received.size());
+        received.clear();
+        return address;
+    }
+
+    private Update awaitUpdate(long timeoutNanos) throws IOException, InterruptedException {
         long began = System.nanoTime();
         long left = timeoutNanos;
-        while (left >= 0 && received.isEmpty()) {
+        Update update = next(-1);
+        while (left >= 0 && update == null && handle.isOpen()) {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
-            try {
-                received.addAll(takeUpdates(Math.min(left, LONGEST_WAIT_NANOS)));
-            } catch (Handle.ClosedException closedMeanwhile) {
-                return;
-            }
+            update = next(Math.min(left, LONGEST_WAIT_NANOS));
             left = timeoutNanos - (System.nanoTime() - began) - 1;
+        }
+        return update;
+    }
+
+    /** The batch's next update, or null. Unless the timeout is negative, it begins a new batch. */
+    private Update next(long timeoutNanos) throws IOException {
+        long address;
+        try {
+            address = handle.acquire();
+        } catch (Handle.ClosedException closedMeanwhile) {
+            return null;
+        }
+        try {
+            if (timeoutNanos >= 0) {
+                received.addAll(takeUpdates(timeoutNanos));
+                receivedAt = System.nanoTime();
+            } else if (System.nanoTime() - receivedAt > Batch.LONGEST_NANOS) {
+                endBatch(address);
+            }
+            return received.poll();
+        } finally {
+            handle.release();
         }
     }
 }

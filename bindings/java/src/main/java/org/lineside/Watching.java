@@ -26,7 +26,7 @@ public abstract sealed class Watching implements AutoCloseable permits Watcher, 
     public final long watch(String pattern, String... expected) {
         Objects.requireNonNull(pattern);
         String[] names = List.of(expected).toArray(String[]::new);
-        return handle.call(address -> Native.watch(address, pattern, names));
+        return handle.call(address -> Native.watch(endBatch(address), pattern, names));
     }
 
     /**
@@ -36,7 +36,7 @@ public abstract sealed class Watching implements AutoCloseable permits Watcher, 
      * @return whether it existed
      */
     public final boolean unwatch(long watch) {
-        return handle.call(address -> Native.unwatch(address, watch));
+        return handle.call(address -> Native.unwatch(endBatch(address), watch));
     }
 
     /**
@@ -70,6 +70,11 @@ public abstract sealed class Watching implements AutoCloseable permits Watcher, 
     @Override
     public final void close() {
         handle.close();
+    }
+
+    /** Gives back the updates that have been received and not handed over. It returns the address, which is acquired. */
+    long endBatch(long address) {
+        return address;
     }
 
     final List<Update> takeUpdates(long timeoutNanos) throws IOException {

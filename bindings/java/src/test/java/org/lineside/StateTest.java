@@ -1,5 +1,6 @@
 package org.lineside;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -52,6 +53,36 @@ class StateTest extends OnPrivateBus {
             }
             List<Update> puts = live.changes(LONG).stream().filter(Update.Put.class::isInstance).toList();
             assertEquals(List.of((byte) 99), puts.stream().map(it -> ((Update.Put) it).value().get()).toList());
+        }
+    }
+
+    @Test
+    void aWatcherThatTurnsSlowIsToldBeforeItsNextUpdate() throws Exception {
+        StateTopic trains = publisher.declareState("train.north");
+        publisher.markComplete();
+        for (boolean changesWatches : new boolean[] {false, true}) {
+            try (Watcher watcher = Watcher.open(CONFIG)) {
+                until(watcher, new Update.Synced(watcher.watch("train.>", "north"), List.of("north")));
+                for (byte metres = 0; metres < 100; metres++) {
+                    trains.put("1A23", new byte[] {metres});
+                }
+                int[] count = {0};
+                boolean[] isStale = {false};
+                while (count[0] < 100) {
+                    watcher.poll(LONG, update -> {
+                        if (update instanceof Update.Stale || update instanceof Update.Fresh) {
+                            isStale[0] = update instanceof Update.Stale;
+                        } else if (update instanceof Update.Put put) {
+                            assertTrue(isStale[0] || count[0] < 3, put::toString);
+                            assertEquals(count[0]++, put.value().get());
+                            if (count[0] == 3) {
+                                assertTrue(!changesWatches || watcher.unwatch(watcher.watch("another")));
+                                assertDoesNotThrow(() -> Thread.sleep(300));
+                            }
+                        }
+                    });
+                }
+            }
         }
     }
 
