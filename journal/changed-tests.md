@@ -69,3 +69,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `fits_after_a_long_pause_do_not_overflow_a_link` | It is no longer expected to fail | Its case is mended. Nothing else changed | Yes. Only the mark went: the workload, seeds and assertions are the same. It also holds in 18 fresh draws |
 | `one_host_that_poses_as_many_desks_does_not_decide_the_block_time_of_all` | The forty posers are on a host of their own, and it is no longer expected to fail | The harness had put them at the honest desk's address. That is one host most of whose desks are strained, which must lengthen blocks. The reports and the assertion are the same, and it fails on the old code | |
 | `a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too`, `a_site_that_points_its_own_name_at_this_host_…` | Each has one more case | Each was a bug | |
+| `so_does_one_beside_a_paused_subscriber_under_igmp_v2` | It is replaced by `one_beside_a_paused_subscriber_under_igmp_v2_hears_heartbeats_on_the_standby_group`, and by tests on the fake clock | It demanded a report of the control group, which no process without privileges can cause under IGMPv2, and it had fixed waits. The new ones demand what that report was for: nothing lost, no grey screen, and new publishers met | |
+| `the_spare_group_is_heard_while_the_kernel_holds_up_the_way_back` | It uses the standby group, and is named for that | The spare group is gone | |
+| The lab's `forgotten`, `switch-restart`, `sparse-*` and `ssm-*` | The window is 10 s and not 30, and the routed cases publish 2,000 messages a second and not 400 | They are as the brief has it, and as they were first written | |

@@ -83,6 +83,5 @@ The second of those three shared its cores with a build and tests, as did all bu
 A capture of the second late run showed the publishers themselves all but stopped for over a second, and the first router dropping packets. We take both for want of cores, but did not run the old code under that load.
 
 The `together` cases end before the last dozen publishers have had their turn, so only the `staggered` ones show a full table. A publisher that is too busy to wait has not been tried in a crowd.
-The spare group now comes after the quiet start, so a deaf desk may miss a routed publisher that crashes within it.
 
 Random faults among routed publishers (`scenarios/chaos.rs`) found a publisher that spun, when a shadow's probe fell due just before its lanes opened. The last run in each row came after that was mended.

@@ -1,12 +1,20 @@
-# Forty busy publishers that start together may swamp a router in sparse mode
+# Forty busy publishers that start together swamp a router in sparse mode
 
-Status: open
+Status: fixed
 
-**How it showed.** Before [the quiet start](../routers.md#a-quiet-start), forty publishers across two emulated routers lost 1,079 deliveries of 27,887. A publisher whose copies would pass 64 KiB a second skips the quiet start,
-and every publisher at the peak is one. That has not been run in a crowd.
+**How it showed.** A publisher whose copies would pass 64 KiB a second skipped [the quiet start](../routers.md#a-quiet-start), and every publisher at the peak is one. In a model of a rendezvous point that takes 250 packets a second,
+forty such filled its queue of 16 s at once, and their lanes were not heard for over 20 s. A few desks can fetch everything meanwhile. A thousand cannot, and lose messages, with notices.
 
-**Cause.** Each packet of a new sender and group takes the rendezvous point's processor until its tree stands, and first heartbeats queue behind them.
+**Cause.** Each packet of a new sender and group takes the rendezvous point's processor until its tree stands, and the word that it stands waits in the same queue. So data on a lane with no tree keeps that tree from being built.
 
-**Tried.** Nothing aimed at it. A desk that hears one of them now [looks for the rest by unicast](publisher-shut-out.md), and is `Behind` meanwhile. `sources` avoids the rendezvous point.
+**Fix.** No routed lane carries messages at the start until it has been probed, once (`publisher/quiet_start.rs`). Busy publishers take turns too, but short ones. If desks could not fetch what is published meanwhile, it waits in the window,
+and is then let out as after a pause.
 
-**Test.** None. It takes emulated routers, which [cannot carry such a load](../routers.md#the-routers-in-the-test), and the simulator has none.
+**What failed.** Probing only the lanes of the first map: the second was finer, and flooded. Beginning after 1 or 2 s: heartbeats' trees were not yet built, and one publisher that opens too soon swamps all the rest.
+
+**Tests.** `nor_do_forty_busy_ones`, on the fake clock with that model, and the lab's `sparse-busy` on FRR.
+
+**Cost.** The turns go by the clock, so they cost as much behind quick routers. A busy routed publisher alone opens its lanes after about 0.12 s, and not 0.06 s. Of forty, the first opens after 3 s and the last after 7.3 s, and until then its
+topics may be `Behind`. What is let out then has less than a whole window left in which to be fetched, and a crash meanwhile loses it. With `sources` nobody waits.
+
+**Left.** A rendezvous point that is slower than the model, or a window much under 10 s, can still be swamped. Desks could say when a probe has come, which would also spare quick routers the wait. Shadows and later maps are probed only 70 ms or less ahead.

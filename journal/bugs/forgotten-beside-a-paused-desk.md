@@ -1,12 +1,19 @@
 # A desk that its switch has forgotten stays without multicast, if a paused desk shares its host
 
-Status: open
+Status: partly fixed
 
-**How it shows.** Under IGMPv2, or with routed publishers and no `sources`, the desk lives on copies until the switch's next query, which may take 120 s. It is told `Unicast`, and `Behind` of `>`. If it
-does not fit `unicast_budget` it is told `OverBudget`, and loses messages, with notices. One that starts meanwhile is `Deaf`.
+**How it showed.** Under IGMPv2, or with routed publishers and no `sources`, the desk lived on copies until the switch's next query, which may take 120 s. It was `Behind` of `>` all that time, and if it
+did not fit `unicast_budget` it lost messages, with notices. One that started meanwhile was `Deaf`. So it was beside an unrouted publisher, under IGMPv2.
 
-**Cause.** The kernel reports a group only when what the whole host wants changes, and the paused process goes on wanting it. IGMPv2 has no filter to flip.
+**Cause.** The kernel reports a group only when what the whole host wants changes, and the other process goes on wanting it. IGMPv2 has no filter to flip, and [a report of our own](../forgotten-groups.md) needs privileges.
 
-**Tried.** Nothing new. [What was tried before](../forgotten-groups.md) needs a raw socket, or stops a router's forwarding. Desks could wait on the spare group, if publishers repeated their heartbeats there when asked.
+**Fix.** Every publisher repeats its heartbeats on a standby group, which nobody holds for long. A desk that doubts the control group joins it, and leaves when heartbeats come twice
+(`subscriber/mapping/standby.rs`). It then meets new publishers. Lanes that the neighbour holds come as copies, or are fetched as when a table is full. It takes the place of the spare group.
 
-**Test.** `so_does_one_beside_a_paused_subscriber_under_igmp_v2`, on a Linux bridge with no querier, is expected to fail. The routed case has no test.
+**Tests.** On the fake clock, with hosts that report only their first member: `a_forgotten_desk_loses_nothing_and_meets_new_publishers_though_a_neighbour_holds_the_control_group` and the three after it, unrouted and routed.
+On a Linux bridge, `one_beside_a_paused_subscriber_under_igmp_v2_hears_heartbeats_on_the_standby_group`.
+
+**Cost.** An unrouted publisher sends its heartbeats twice, for all its life and not only for 3 s, and a routed one three times. The second reaches only those who stand by, unless a switch floods groups that have no members. The simulator does not send it.
+
+**Left.** Lanes that the neighbour holds stay on unicast until the query. A neighbour that is paused while it stands by holds both groups, and all is as before: `so_does_one_whose_neighbour_was_paused_while_it_stood_by` is expected to fail.
+Any fixed number of groups has such a case.

@@ -36,9 +36,6 @@ impl Group {
     /// The group that everyone joins. It carries heartbeats and the names of new topics.
     pub const CONTROL: Self = Self(0);
 
-    /// Where a subscriber listens for new publishers while it is out of the control group. Lanes use it too.
-    pub const SPARE: Self = Self(1);
-
     /// Where this lane's streams are sent to subscribers that catch up together, on a bus of so many groups.
     /// Shadows follow the bus's own groups, and a switch has to track one only while it is in use.
     pub fn shadow(self, groups: u16) -> Self {

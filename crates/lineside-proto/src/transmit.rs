@@ -62,7 +62,8 @@ impl Purpose {
     ///
     /// What times a class must wait in the same queues, so a shadow's probes, parity and repairs go with its data.
     pub fn is_catch_up(self, to: Destination, groups: u16) -> bool {
-        self == Self::CatchUp || matches!(to, Destination::Group(group) if group > Group::CONTROL.shadow(groups))
+        let is_on_shadow = matches!(to, Destination::Group(group) if group > Group::CONTROL.shadow(groups));
+        self == Self::CatchUp || (is_on_shadow && self != Self::Control)
     }
 }
 

@@ -321,6 +321,18 @@ fn where_switches_serve_catch_up_last_it_hardly_delays_a_neighbours_live_message
     assert!(p999_ms(&one_desk.replace("classes = 2", "classes = 1")) > 2.0 * calm);
 }
 
+/// The bare load is 0.57 of each port, which leaves room to catch up in 3.3 s.
+#[test]
+#[should_panic(expected = "lost what it had time to fetch")]
+fn a_crowd_in_the_lower_class_catches_up_on_ports_that_live_data_nearly_fills() {
+    let text = include_str!("classes.toml")
+        .replace("duration_s = 10", "duration_s = 16")
+        .replace("host_gbit = 0.2", "host_gbit = 0.07")
+        .replace("[1, 1]\ntopics = 96", "[1, 1]\ntopics = 80\ninterest = 'uniform'");
+    let report = judged(&format!("{text}[[fault]]\nkind = 'link'\non = 'desks'\ndir = 'both'\nloss = 0.01"));
+    assert!(report.kept_promises() && report.owed_lost == 0, "it lost what it had time to fetch: {report}");
+}
+
 /// Its outage made it look like one of those in the jam, and it shared their ration until its backlog had expired.
 #[test]
 fn a_jam_on_one_rack_does_not_starve_a_desk_on_another() {

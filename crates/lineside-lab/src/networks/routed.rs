@@ -1,5 +1,6 @@
 //! Cases across two PIM routers. Publishers are in rack 0, and desks one router away in rack 2 or two away in rack 1.
 
+use lineside_check::{Breach, Violation};
 use lineside_testnet::{Namespace, PimNetwork};
 use lineside_workload::Process;
 
@@ -8,39 +9,48 @@ use super::scene::Scene;
 
 const PUBLISHERS: usize = 40;
 
+/// What they publish together. With the last, none can wait at leisure for its turn.
+pub const LIGHT: &str = "rate = 400";
+pub const USUAL: &str = "rate = 2000";
+pub const BUSY: &str = "rate = 2000, size = [1000, 1200]";
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mode {
     Sparse,
+    /// With one more desk, on the publishers' own network.
+    SparseBeside,
     SourceSpecific,
 }
 
 /// Its last host is the operator's, two routers from the publishers.
 fn build(bench: &Bench, scene: &Scene) -> anyhow::Result<(PimNetwork, Vec<Namespace>)> {
     let racks = Vec::from_iter(scene.plan.hosts.iter().map(|host| host.rack as u8).chain([1]));
-    let network = PimNetwork::build(&bench.equipment.join("router"), &racks)?;
+    let boot = || PimNetwork::build(&bench.equipment.join("router"), &racks);
+    // An emulated machine now and then hangs as it boots, before there is any bus.
+    let network = boot().inspect_err(|error| println!("  booting the routers again: {error}")).or_else(|_| boot())?;
     let hosts = network.hosts.iter().map(|host| Namespace::clone(host)).collect();
     Ok((network, hosts))
 }
 
 /// They start `spacing_s` apart. Then a crowd is paused, so that the routers have shadows to remember too.
-///
-/// An emulated router forwards about 5,000 packets a second, of which heartbeats and reports take 2,000.
-pub fn forty_publishers(bench: &Bench, mode: Mode, spacing_s: f64) -> anyhow::Result<()> {
+pub fn forty_publishers(bench: &Bench, mode: Mode, spacing_s: f64, load: &str) -> anyhow::Result<()> {
+    let beside = "{ name = 'beside', count = 1, racks = [0, 0], topics = 2000 }";
+    let beside = if mode == Mode::SparseBeside { beside } else { "" };
     let start_s = |publisher: usize| 1.0 + spacing_s * publisher as f64;
     let pause_s = start_s(PUBLISHERS) + 7.0;
     let late = |n| format!("{{ kind = 'crash', on = 'feed', pick = [{n}, {n}], for_s = {} }},\n", start_s(n) + 1.0);
     let workload = format!(
         "duration_s = {}\nnetwork = {{ socket_kib = 256 }}
-         feed = [{{ name = 'feed', publishers = {PUBLISHERS}, racks = [0, 0], topics = 2000, rate = 400 }}]
+         feed = [{{ name = 'feed', publishers = {PUBLISHERS}, racks = [0, 0], topics = 2000, {load} }}]
          desks = [{{ name = 'far', count = 4, racks = [1, 1], topics = 2000 }},
-                  {{ name = 'near', count = 1, racks = [2, 2], topics = 300, interest = 'uniform' }}]
+                  {{ name = 'near', count = 1, racks = [2, 2], topics = 300, interest = 'uniform' }}, {beside}]
          fault = [{}{{ kind = 'pause', on = 'far', pick = [1, 3], at_s = {pause_s}, for_s = 3 }}]",
         pause_s + 10.0,
         String::from_iter((0..PUBLISHERS).map(late)),
     );
     let sources = Vec::from_iter((0..PUBLISHERS).map(|host| PimNetwork::address(0, host).to_string())).join(",");
     let settings = [("ttl", "3"), ("first_group", "232.17.0.0"), ("sources", &sources)];
-    let scene = Scene::new(&workload, &settings[..if mode == Mode::Sparse { 1 } else { 3 }])?;
+    let scene = Scene::new(&workload, &settings[..if mode == Mode::SourceSpecific { 3 } else { 1 }])?;
     let (network, hosts) = build(bench, &scene)?;
     let (report, most_entries) = scene.play(hosts, |cue| {
         let mut most = 0;
@@ -102,7 +112,7 @@ pub fn pim_down(bench: &Bench) -> anyhow::Result<()> {
     // The operator sits with a publisher, where multicast still works.
     *hosts.last_mut().expect("there are hosts") = hosts[0].clone();
     let pim = |setting| network.routers[1].shell(&format!("vtysh -c configure -c 'interface eth0' -c '{setting}'"));
-    let (report, mended_s) = scene.play(hosts, |cue| {
+    let (mut report, mended_s) = scene.play(hosts, |cue| {
         cue.wait_until(5.0);
         pim("no ip pim")?;
         cue.wait_until(10.0);
@@ -113,6 +123,14 @@ pub fn pim_down(bench: &Bench) -> anyhow::Result<()> {
         network.wait_until_neighbours()?;
         Ok(cue.now_s())
     })?;
+    // The checker knows of no fault. But without multicast a desk could miss a new publisher, and must say so.
+    let is_owed = |it: &&Violation| {
+        let is_of_far_desk = it.process == "far-0" && it.detail.starts_with("every topic");
+        it.breach == Breach::FalseAlarm && is_of_far_desk && (5.0..mended_s).contains(&it.at_s)
+    };
+    report.violations -= report.examples.iter().filter(is_owed).count() as u64;
+    let alarmed_s = scene.last_s(Process::Subscriber(0), |it| it.get("topics_behind") > 0);
+    bench.expect_within(2.0, alarmed_s.map(|time| (time - mended_s).max(0.0)), "the far desk's alarm ends");
     bench.expect_nothing_lost(&report);
     bench.expect_within(1.0, report.freeze_ms.map(|ms| ms / 1e3), "every message came");
     bench.expect(scene.total("without_multicast") > 0, "the metric without_multicast shows it");

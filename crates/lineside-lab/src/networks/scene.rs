@@ -91,6 +91,11 @@ impl Scene {
         self.samples().get(&process)?.iter().find(|(_, reading)| holds(reading)).map(|sample| sample.0)
     }
 
+    /// When they last did.
+    pub fn last_s(&self, process: Process, holds: impl Fn(&Reading) -> bool) -> Option<f64> {
+        self.samples().get(&process)?.iter().rfind(|(_, reading)| holds(reading)).map(|sample| sample.0)
+    }
+
     /// The sum over all processes of the most that a counter has read.
     pub fn total(&self, name: &str) -> u64 {
         self.samples().values().filter_map(|samples| samples.iter().map(|sample| sample.1.get(name)).max()).sum()

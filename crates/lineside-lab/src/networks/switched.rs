@@ -63,7 +63,7 @@ fn forgetting(
 ) -> anyhow::Result<()> {
     let (paused_s, duration_s) = (lasts_s + 6.0, FAULT_S + lasts_s + 8.0);
     let workload = format!(
-        "duration_s = {duration_s}\nwindow_s = 30\n{BUS}fault = [{more_faults}
+        "duration_s = {duration_s}\n{BUS}fault = [{more_faults}
          {{ kind = 'forget', on = 'racks', at_s = {FAULT_S}, for_s = {lasts_s} }},
          {{ kind = 'pause', on = 'beside-paused', subscriber = 1, at_s = {}, for_s = {paused_s} }}]",
         FAULT_S - 0.5

@@ -3,7 +3,7 @@
 //! In sparse mode each new pair of a sender and a group takes a router's processor, and so does each of its packets
 //! until its tree stands. Publishers often start together, and whatever one sends then queues ahead of the first
 //! heartbeats of the rest. So at first a publisher beats slowly and has no lanes, and desks fetch what it publishes.
-//! Those that started together then open their lanes in turn.
+//! Those that started together then open their lanes in turn. Each is probed first, so that its messages find a tree.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,42 +14,99 @@ use crate::{Epoch, Instant, Settings};
 /// Publishers born closer than this have started together. It takes no longer to hear them all.
 const TOGETHER: Duration = ms(1000);
 
-/// Time for the trees of one publisher's heartbeats. All of those come before anybody's lanes.
-const HEARTBEAT_TREES: Duration = ms(100);
-
-/// Time for the trees of one publisher's lanes.
-const TURN: Duration = ms(500);
-
 /// Any more share their turns.
 const MOST_PEERS: usize = 64;
 
-/// A feed does not wait if copies for all its listeners come to more than this at once, and as much again each second.
-const MOST_COPIED_BYTES: u64 = 64 << 10;
+/// When lanes open: this long after the start, and later for the trees of each peer's heartbeats, and of the lanes of
+/// each whose turn comes first.
+#[derive(Debug)]
+struct Turns {
+    alone: Duration,
+    heartbeat_trees: Duration,
+    lane_trees: Duration,
+}
+
+/// While fetching is cheap, routers are given all the time that they could want. Then only what slow ones need.
+const LEISURELY: Turns = Turns { alone: TOGETHER, heartbeat_trees: ms(100), lane_trees: ms(500) };
+const BRISK: Turns = Turns { alone: PROBES_AHEAD, heartbeat_trees: ms(75), lane_trees: ms(110) };
+
+/// From a lane's probe to its messages: so long, and so much more for each peer, whose probes may be in the way.
+const PROBES_AHEAD: Duration = ms(90);
+const AHEAD_PER_PEER: Duration = ms(10);
+
+/// Fetching is no longer cheap if copies for all listeners come to more than this at once, and as much again each second.
+const CHEAP_BYTES: u64 = 64 << 10;
+
+/// Routers that are building a crowd's trees are asked to carry no more fetched bytes in a second, for all of it together.
+const CROWDS_BYTES: u64 = 4 << 20;
+
+/// Far desks are heard from late, and so many must be reckoned with.
+const LIKELY_LISTENERS: usize = 100;
 
 #[derive(Debug)]
 pub(super) struct QuietStart {
     epoch: Epoch,
     born_at: Instant,
+    /// A busy feed waits no longer: not at all where there are no registers, and else for what its window can spare.
+    longest_wait: Duration,
+    unicast_budget: u64,
     /// The epochs that started with ours. The lower go first.
     peers: BTreeSet<u64>,
-    until: Instant,
+    is_busy: bool,
+    probed_at: Option<Instant>,
 }
 
 impl QuietStart {
     pub fn begin(now: Instant, epoch: Epoch, settings: &Settings) -> Option<Self> {
-        settings.is_routed().then(|| Self { epoch, born_at: now, peers: BTreeSet::new(), until: now + TOGETHER })
+        settings.is_routed().then(|| Self {
+            epoch,
+            born_at: now,
+            longest_wait: if settings.is_source_specific { Duration::ZERO } else { settings.window * 3 / 4 },
+            unicast_budget: settings.unicast_budget as u64,
+            peers: BTreeSet::new(),
+            is_busy: false,
+            probed_at: None,
+        })
     }
 
     /// Takes in another publisher's heartbeat.
     pub fn overhear(&mut self, now: Instant, epoch: Epoch, uptime: Duration) {
-        if uptime.abs_diff(now - self.born_at) < TOGETHER && self.peers.len() < MOST_PEERS && self.peers.insert(epoch.0)
-        {
-            self.until = self.until + HEARTBEAT_TREES + if epoch.0 < self.epoch.0 { TURN } else { Duration::ZERO };
+        if uptime.abs_diff(now - self.born_at) < TOGETHER && self.peers.len() < MOST_PEERS {
+            self.peers.insert(epoch.0);
         }
     }
 
-    pub fn is_over(&self, now: Instant, bytes_published: u64, listeners: usize) -> bool {
+    /// Takes in what has been published so far. Says whether it is more than desks could fetch, and had better wait.
+    pub fn weigh(&mut self, now: Instant, bytes: u64, listeners: usize) -> bool {
         let age = now - self.born_at;
-        now >= self.until || bytes_published * listeners.max(1) as u64 > MOST_COPIED_BYTES * (1 + age.as_secs())
+        self.is_busy |= bytes * listeners.max(1) as u64 > CHEAP_BYTES * (1 + age.as_secs());
+        let copies_for = |desks: usize| (bytes as f64 * desks as f64 / (age + PROBES_AHEAD).as_secs_f64()) as u64;
+        let is_too_much = copies_for(listeners.max(LIKELY_LISTENERS)) > self.unicast_budget
+            || copies_for(listeners * self.peers.len()) > CROWDS_BYTES;
+        self.is_busy && is_too_much && !self.is_over(now)
+    }
+
+    /// Whether it is time to choose the lanes, and probe them.
+    pub fn may_probe(&self, now: Instant) -> bool {
+        self.probed_at.is_some() || now + self.probes_ahead() >= self.turn()
+    }
+
+    pub fn note_probed(&mut self, now: Instant) {
+        self.probed_at.get_or_insert(now);
+    }
+
+    pub fn is_over(&self, now: Instant) -> bool {
+        (self.is_busy && now - self.born_at >= self.longest_wait)
+            || self.probed_at.is_some_and(|at| now >= at + self.probes_ahead())
+    }
+
+    fn probes_ahead(&self) -> Duration {
+        PROBES_AHEAD + AHEAD_PER_PEER * self.peers.len() as u32
+    }
+
+    fn turn(&self) -> Instant {
+        let turns = if self.is_busy { BRISK } else { LEISURELY };
+        let (peers, before_us) = (self.peers.len() as u32, self.peers.range(..self.epoch.0).count() as u32);
+        self.born_at + turns.alone + turns.heartbeat_trees * peers + turns.lane_trees * before_us
     }
 }

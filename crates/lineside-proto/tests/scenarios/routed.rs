@@ -1,12 +1,13 @@
 //! A routed publisher's quiet start, and publishers that routers or switches shut out.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
-use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
+use lineside_proto::{Group, Purpose};
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Node, Sign, ms};
+use crate::harness::{Bus, FAR, NOW, Node, Router, Sign, ms};
 
 fn routed_bus() -> Bus {
     let mut bus = Bus::new();
@@ -69,6 +70,178 @@ fn one_lost_heartbeat_does_not_put_a_new_publishers_topic_behind() {
         bus.run(ms(1000));
         let (signs, latest) = (&bus.screen(desk).signs, bus.worst_latency(desk));
         assert!(signs.is_empty(), "with a ttl of {ttl}: {signs:?}, and a message took {latest:?}");
+    }
+}
+
+/// Forty publishers of thirteen topics start together, behind routers in sparse mode. Each of four desks must get everything.
+fn forty_start_together(seed: u64, every: Duration, has_desk_beside: bool) {
+    let (mut bus, is_busy) = (Bus::seeded(seed), every < ms(100));
+    (bus.settings.ttl, bus.net.has_igmp_v2, bus.net.router) = (3, true, Some(Router::default()));
+    // No two topics have the same audience, so each gets a lane.
+    let wants = |desk: usize, topic: usize| topic >> desk & 1 == 1;
+    let desks = [0, 1, 2, 3].map(|index| {
+        bus.net.host = if has_desk_beside && index == 3 { 50 } else { FAR + index as u8 };
+        let desk = bus.start_subscriber("none");
+        for topic in (1..=13).filter(|&topic| wants(index, topic)) {
+            bus.subscribe(desk, &format!("*.{topic}"), NOW);
+        }
+        desk
+    });
+    bus.run(ms(1200 + 137 * seed));
+    if is_busy {
+        // These stand for a thousand, each of which can have only a little of a publisher to itself.
+        bus.settings.unicast_budget = 100_000;
+        let mut fetched = HashMap::new();
+        bus.net.lose(move |it| {
+            let bytes = fetched.entry((it.from, it.to)).or_insert(0);
+            *bytes += if it.purpose == Purpose::CatchUp && !it.is_multicast { it.bytes.len() } else { 0 };
+            it.purpose == Purpose::CatchUp && !it.is_multicast && *bytes > 150_000
+        });
+    }
+    let mut streams = Vec::new();
+    for host in 1..=40 {
+        bus.net.host = host;
+        let feed = bus.start_publisher(&format!("feed{host}"));
+        for (number, topic) in (1..=13).map(|number| (number, format!("feed{host}.{number}"))) {
+            bus.declare(feed, &topic, &[&topic]);
+            bus.keep_publishing(feed, &topic, 400, every);
+            streams.push((feed, number, topic));
+        }
+        bus.run(ms(2));
+    }
+    for desk in desks {
+        bus.subscriber(desk).0.set_publisher_ports(4..=43);
+    }
+    bus.run(ms(12_000));
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    for (index, desk) in desks.into_iter().enumerate() {
+        let wanted = streams.iter().filter(|stream| wants(index, stream.1));
+        wanted.for_each(|(feed, _, topic)| bus.assert_got_all(desk, *feed, topic));
+        assert_eq!(bus.subscriber(desk).0.counters().without_multicast, 0);
+        assert!(
+            bus.worst_latency(desk) < ms(if is_busy { 8000 } else { 5000 }),
+            "a message took {:?}",
+            bus.worst_latency(desk)
+        );
+    }
+}
+
+#[test]
+fn forty_quiet_publishers_that_start_together_do_not_swamp_the_rendezvous_point() {
+    forty_start_together(0, ms(1300), false);
+}
+
+#[test]
+fn nor_do_forty_busy_ones() {
+    forty_start_together(0, ms(50), false);
+}
+
+#[test]
+fn a_desk_on_the_publishers_network_costs_the_far_ones_nothing() {
+    forty_start_together(0, ms(1300), true);
+}
+
+#[test]
+fn a_desk_that_is_out_of_the_control_group_is_told_of_a_routed_publisher_that_crashes_in_its_quiet_start() {
+    let mut bus = routed_bus();
+    (bus.net.has_igmp_v2, bus.net.router, bus.net.host) = (true, Some(Router::default()), FAR);
+    let desk = bus.start_subscriber(">");
+    bus.run(ms(1010));
+    assert!(!bus.net.groups_of(desk).contains(&Group::CONTROL));
+    bus.net.host = 1;
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 3);
+    bus.run(ms(50));
+    bus.crash(feed);
+    bus.run(bus.settings.window + ms(1000));
+    let story = bus.story(desk);
+    assert!(story.iter().any(|told| matches!(told, GoneFrom(life, _) if *life == feed)), "{story:?}");
+}
+
+/// Its switch forgets a host on which another process holds the control group, and will never let go of it.
+fn forgotten_beside(neighbour: fn(&mut Bus) -> Node, ttl: u8) -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    (bus.settings.ttl, bus.settings.unicast_budget, bus.net.has_igmp_v2) = (ttl, 50_000, true);
+    let feed = bus.start_publisher("feed");
+    bus.net.host = 2;
+    let desk = bus.start_subscriber(">");
+    bus.keep_publishing(feed, "a", 400, ms(2));
+    neighbour(&mut bus);
+    bus.run(ms(2000));
+    bus.net.forget_host(desk);
+    (bus, feed, desk)
+}
+
+fn paused_desk(bus: &mut Bus) -> Node {
+    let neighbour = bus.start_subscriber(">");
+    bus.run(ms(2000));
+    bus.pause(neighbour);
+    neighbour
+}
+
+#[test]
+fn a_forgotten_desk_loses_nothing_and_meets_new_publishers_though_a_neighbour_holds_the_control_group() {
+    let publisher = |bus: &mut Bus| bus.start_publisher("beside");
+    for (neighbour, ttl) in [(paused_desk as fn(&mut Bus) -> Node, 1), (paused_desk, 3), (publisher, 1)] {
+        let (mut bus, feed, desk) = forgotten_beside(neighbour, ttl);
+        bus.net.host = 3;
+        let mut feeds = vec![feed];
+        // The switch has no querier, and so forgets again.
+        for name in ["second", "third"] {
+            bus.run(ms(3000));
+            assert!(!bus.screen(desk).is_warned("a"), "{:?}", bus.screen(desk).signs);
+            feeds.push(bus.start_publisher(name));
+            bus.keep_publishing(feeds[feeds.len() - 1], "a", 100, ms(50));
+            bus.run(ms(12_000));
+            bus.net.forget_host(desk);
+        }
+        run_to_the_end(&mut bus);
+        feeds.into_iter().for_each(|feed| bus.assert_got_all(desk, feed, "a"));
+    }
+}
+
+#[test]
+fn so_does_one_that_starts_beside_a_paused_desk_that_is_forgotten() {
+    for ttl in [1, 3] {
+        let (mut bus, feed, _) = forgotten_beside(paused_desk, ttl);
+        let (before, desk) = (*bus.published(feed, "a").end(), bus.start_subscriber(">"));
+        run_to_the_end(&mut bus);
+        let (account, last) = (bus.account(desk, feed, "a"), *bus.published(feed, "a").end());
+        assert!(
+            matches!(&account[..], [Got(_, got)] if *got.start() <= before + 1 && *got.end() == last),
+            "{account:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "it hears nobody")]
+fn so_does_one_whose_neighbour_was_paused_while_it_stood_by() {
+    let mut bus = Bus::new();
+    bus.net.has_igmp_v2 = true;
+    let neighbour = bus.start_subscriber(">");
+    bus.run(ms(1200));
+    bus.pause(neighbour);
+    bus.net.forget_host(neighbour);
+    let desk = bus.start_subscriber(">");
+    bus.net.host = 2;
+    bus.start_publisher("feed");
+    bus.run(ms(10_000));
+    assert_eq!(bus.subscriber(desk).0.counters().publishers, 1, "it hears nobody");
+}
+
+#[test]
+fn a_desk_leaves_the_standby_group_once_the_control_group_is_back() {
+    let (mut bus, _, desk) = forgotten_beside(paused_desk, 1);
+    let standby = bus.settings.standby_group();
+    bus.run(ms(3000));
+    assert!(bus.net.groups_of(desk).contains(&standby));
+    bus.net.query();
+    bus.run(ms(1200));
+    for _ in 0..100 {
+        assert!(!bus.net.groups_of(desk).contains(&standby));
+        bus.run(ms(50));
     }
 }
 

@@ -3,7 +3,9 @@
 mod groups;
 mod route_table;
 mod silent_lanes;
+mod standby;
 
 pub(super) use self::groups::Groups;
 pub(super) use self::route_table::RouteTable;
 pub(super) use self::silent_lanes::{Listening, SilentLanes};
+pub(super) use self::standby::{Doubt, Standby};

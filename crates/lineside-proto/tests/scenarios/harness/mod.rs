@@ -5,6 +5,7 @@
 pub mod model;
 mod network;
 mod process;
+mod router;
 mod screen;
 pub mod siege;
 mod story;
@@ -17,6 +18,7 @@ use lineside_proto::{Error, Group, Instant, Membership, Publisher, Settings, Sub
 use self::network::Network;
 pub use self::network::{Datagram, Fate, Node};
 use self::process::{Process, Role};
+pub use self::router::{FAR, Router};
 pub use self::screen::{Screen, Sign};
 use self::story::Ledger;
 pub use self::story::Told;
@@ -275,7 +277,8 @@ impl Bus {
         let process = Process::new(node, self.now, &self.settings, |now| role(self.settings.clone(), seed, now));
         if let Role::Publisher(publisher) = &process.role {
             self.ledger.add_epoch(publisher.epoch(), node);
-            self.net.change_membership(node, Membership::Join(Group::CONTROL));
+            let group = if self.net.has_igmp_v2 { self.settings.publishers_group() } else { Group::CONTROL };
+            self.net.change_membership(node, Membership::Join(group));
         }
         self.processes.push(process);
         node

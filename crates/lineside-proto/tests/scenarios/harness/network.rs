@@ -11,6 +11,8 @@ use lineside_proto::{Destination, Group, Membership, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::router::{FAR, Router};
+
 /// One way.
 const LATENCY: Duration = Duration::from_micros(100);
 
@@ -54,6 +56,9 @@ type Filter = Box<dyn FnMut(&Datagram, &mut ChaCha8Rng) -> Fate>;
 pub struct Network {
     /// The host of the processes that start next.
     pub host: u8,
+    /// Whether a host reports a group only when its first process joins, and its processes are driven as the library's are.
+    pub has_igmp_v2: bool,
+    pub router: Option<Router>,
     nodes: Vec<Node>,
     groups: Vec<BTreeSet<Group>>,
     /// Memberships that the switch has lost, until they are reported again.
@@ -70,6 +75,8 @@ impl Network {
         let rng = ChaCha8Rng::seed_from_u64(seed);
         Self {
             host: 1,
+            has_igmp_v2: false,
+            router: None,
             nodes: Vec::new(),
             groups: Vec::new(),
             forgotten: BTreeSet::new(),
@@ -107,6 +114,18 @@ impl Network {
         self.forgotten.insert((node, group));
     }
 
+    /// The switch forgets every group of a node's host.
+    pub fn forget_host(&mut self, node: Node) {
+        for &neighbour in self.nodes.iter().filter(|it| it.1 == node.1) {
+            self.forgotten.extend(self.groups[neighbour.0].iter().map(|&group| (neighbour, group)));
+        }
+    }
+
+    /// Every host reports all its groups.
+    pub fn query(&mut self) {
+        self.forgotten.clear();
+    }
+
     /// Keeps a copy of each datagram that is chosen from now on, and that earlier filters let through.
     pub fn record(&mut self, is_chosen: impl Fn(&Datagram) -> bool + 'static) -> Rc<RefCell<Vec<Datagram>>> {
         let recording = Rc::new(RefCell::new(Vec::new()));
@@ -142,7 +161,13 @@ impl Network {
 
     pub(super) fn change_membership(&mut self, node: Node, change: Membership) {
         if let Membership::Join(group) | Membership::Remind(group, _) = change {
-            self.forgotten.remove(&(node, group));
+            let shares_it = |it: &&Node| it.1 == node.1 && **it != node && self.groups[it.0].contains(&group);
+            let neighbour = self.nodes.iter().find(shares_it).filter(|_| self.has_igmp_v2);
+            if neighbour.is_some_and(|&neighbour| self.forgotten.contains(&(neighbour, group))) {
+                self.forgotten.insert((node, group));
+            } else {
+                self.forgotten.remove(&(node, group));
+            }
         }
         let changed = match change {
             Membership::Join(group) => self.groups[node.0].insert(group),
@@ -155,16 +180,26 @@ impl Network {
 
     pub(super) fn send(&mut self, now: Duration, from: Node, destination: Destination, purpose: Purpose, bytes: &[u8]) {
         let (bytes, is_multicast) = (Rc::<[u8]>::from(bytes), matches!(destination, Destination::Group(_)));
+        let held_up = match (destination, &mut self.router) {
+            (Destination::Group(group), Some(router)) => {
+                let has_members_near = self.nodes.iter().any(|it| it.1 < FAR && self.groups[it.0].contains(&group));
+                router.forward(now, from.1, group, has_members_near)
+            }
+            _ => Some(Duration::ZERO),
+        };
         for index in 0..self.nodes.len() {
             let to = self.nodes[index];
+            let Some(held_up) = (if to.1 < FAR { Some(Duration::ZERO) } else { held_up }) else { continue };
             let hears = match destination {
                 Destination::Group(group) => {
-                    self.groups[to.0].contains(&group) && !self.forgotten.contains(&(to, group))
+                    let is_looped_back = self.has_igmp_v2 && to.1 == from.1;
+                    self.groups[to.0].contains(&group) && (is_looped_back || !self.forgotten.contains(&(to, group)))
                 }
                 Destination::Peer(address) => to.address() == address,
             };
             if hears {
-                self.launch(now + LATENCY, Datagram { from, to, is_multicast, purpose, bytes: Rc::clone(&bytes) });
+                let datagram = Datagram { from, to, is_multicast, purpose, bytes: Rc::clone(&bytes) };
+                self.launch(now + LATENCY + held_up, datagram);
             }
         }
     }

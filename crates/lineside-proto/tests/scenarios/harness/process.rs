@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lineside_proto::{Destination, Instant, Publisher, Settings, Subscriber};
+use lineside_proto::{Destination, Instant, Publisher, Repeater, Settings, Subscriber};
 
 use super::network::{Datagram, Network, Node};
 use super::story::{Ledger, Story};
@@ -32,6 +32,7 @@ pub struct Process {
     /// Each with when it came, in the bus's time.
     socket: VecDeque<(Duration, Datagram)>,
     overflowed: u64,
+    repeater: Repeater,
     buffer: Vec<u8>,
     /// Its clock read `.1` at `.0` of the bus's time.
     origin: (Duration, Instant),
@@ -53,6 +54,7 @@ impl Process {
             node,
             socket,
             overflowed: 0,
+            repeater: Repeater::new(origin, settings),
             buffer,
             origin: (now, origin),
             ticks_per_million: MILLION,
@@ -118,7 +120,10 @@ impl Process {
                     .for_each(|(_, datagram)| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
                 // Only when it asks, so that a deadline that comes too late shows as a delay.
                 if publisher.next_deadline() <= now {
-                    while let Some(sent) = publisher.poll_transmit(now, &mut self.buffer) {
+                    while let Some(sent) = match net.has_igmp_v2 {
+                        true => self.repeater.poll_transmit(now, publisher, &mut self.buffer),
+                        false => publisher.poll_transmit(now, &mut self.buffer),
+                    } {
                         net.send(bus_time, self.node, sent.to, sent.purpose, &self.buffer[..sent.len]);
                     }
                 }
@@ -137,6 +142,9 @@ impl Process {
                         assert!(matches!(sent.to, Destination::Peer(_)), "subscribers never multicast");
                         net.send(bus_time, self.node, sent.to, sent.purpose, &self.buffer[..sent.len]);
                     }
+                }
+                if net.has_igmp_v2 {
+                    subscriber.mind_control_group(now);
                 }
                 while let Some(change) = subscriber.poll_membership() {
                     net.change_membership(self.node, change);

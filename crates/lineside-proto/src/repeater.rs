@@ -1,0 +1,79 @@
+//! Repeats a publisher's heartbeats for those who are not in the control group, or do not hear it.
+//!
+//! Routed publishers listen on [a group of their own](Settings::publishers_group). A subscriber that doubts the control
+//! group, or has left it for a moment, listens on [the standby group](Settings::standby_group). Its kernel may keep it
+//! out for longer than a publisher lives, so a new one repeats its names and first messages there too, if it is unrouted.
+
+use std::time::Duration;
+
+use crate::settings::STANDBY_FROM;
+use crate::time::ms;
+use crate::wire::{Body, Packet};
+use crate::{Destination, Group, Instant, Publisher, Purpose, Settings, Transmit};
+
+/// Once a subscriber has met an epoch, it tells of whatever it misses of it.
+const NEW_FOR: Duration = ms(3000);
+
+/// Between copies in a quiet start, which routers may have to handle in software. This does not yet pass for silence.
+const RARE_INTERVAL: Duration = ms(350);
+
+/// What a driver polls in place of its [`Publisher`], on a network whose switches and routers are real.
+#[derive(Debug)]
+pub struct Repeater {
+    born_at: Instant,
+    is_routed: bool,
+    standby_group: Group,
+    /// Where routed publishers listen.
+    routed_group: Group,
+    rare_copy_at: Instant,
+    copy: Vec<u8>,
+    /// Where the copy has yet to go.
+    due: Vec<Group>,
+}
+
+impl Repeater {
+    /// For a publisher that begins now.
+    pub fn new(now: Instant, settings: &Settings) -> Self {
+        Self {
+            born_at: now,
+            is_routed: settings.is_routed(),
+            standby_group: settings.standby_group(),
+            routed_group: Settings { ttl: 2, ..settings.clone() }.publishers_group(),
+            rare_copy_at: now,
+            copy: Vec::new(),
+            due: Vec::new(),
+        }
+    }
+
+    /// As [`Publisher::poll_transmit`]. Call it until it has no more.
+    #[inline]
+    pub fn poll_transmit(&mut self, now: Instant, publisher: &mut Publisher, buffer: &mut [u8]) -> Option<Transmit> {
+        if let Some(group) = self.due.pop() {
+            buffer[..self.copy.len()].copy_from_slice(&self.copy);
+            return Some(Transmit::multicast(group, self.copy.len(), Purpose::Control));
+        }
+        let transmit = publisher.poll_transmit(now, buffer)?;
+        if transmit.to == Destination::Group(Group::CONTROL) {
+            buffer[..transmit.len].clone_into(&mut self.copy);
+            if matches!(Packet::parse(&self.copy), Ok(Packet { body: Body::Heartbeat(_), .. })) {
+                self.repeat_heartbeat(now, publisher);
+            } else if !self.is_routed && now - self.born_at < NEW_FOR {
+                self.due.push(self.standby_group);
+            }
+        }
+        Some(transmit)
+    }
+
+    fn repeat_heartbeat(&mut self, now: Instant, publisher: &Publisher) {
+        let is_due = now >= self.rare_copy_at || !publisher.is_starting_quietly();
+        let is_first = self.rare_copy_at == self.born_at;
+        if is_due {
+            self.rare_copy_at = now + RARE_INTERVAL;
+        }
+        let may_stand_by = is_first || !publisher.is_starting_quietly() || now - self.born_at >= STANDBY_FROM;
+        self.due.extend(may_stand_by.then_some(self.standby_group));
+        // Its `ttl` may be a mistake. The routed ones then name it to the desks that it does not reach.
+        let is_wanted = self.is_routed || publisher.hears_a_routed_publisher(now);
+        self.due.extend((is_due && is_wanted).then_some(self.routed_group));
+    }
+}

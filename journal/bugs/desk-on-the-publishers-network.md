@@ -1,0 +1,13 @@
+# A desk on the publishers' network makes far desks lose messages, in sparse mode
+
+Status: fixed
+
+**How it showed.** On two FRR routers, with forty publishers that started together at 400 messages a second, far desks lost 39 deliveries of 34,608, with notices. The last publisher was found after 7.6 s.
+
+**Cause.** A Linux router admits one new sender every 3 s to a group that has members on the sender's own network. Far desks had to learn of each of the others from the one that they heard, and then lived on unicast.
+
+**Fix.** A desk that misses any publisher joins the [standby group](forgotten-beside-a-paused-desk.md), where all heartbeats are repeated. The near desk misses nobody, and so is not in it. Nor are publishers, which now have another group.
+
+**Tests.** `a_desk_on_the_publishers_network_costs_the_far_ones_nothing`, on the fake clock with a model of that router, and the lab's `sparse-beside`.
+
+**Cost.** Far desks get two heartbeats from each publisher that both groups bring, until the router has admitted all to the control group, which takes two minutes for forty.
