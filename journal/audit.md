@@ -9,7 +9,7 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 ## Where it stands
 
-**With the new recovery, [the audit fails](../docs/promises.md#what-the-audit-shows).** The rest of this section is of the earlier one.
+**[The audit fails](../docs/promises.md#what-the-audit-shows).** The rest of this section is of the first recovery, two designs ago.
 
 | | |
 |---|---|
@@ -55,13 +55,13 @@ From the requirements, the README, [promises.md](../docs/promises.md), the other
 | Only what was asked for | `Wanted` | Of every message, and every notice that names a stream. After `unsubscribe` nothing comes but through trouble, and a message must be older than the call |
 | 2. No silent gap, from the call to `subscribe` | `NoSilentGap` | Every owed message is delivered or named before its stream moves on or its epoch ends. That includes late topics, rewinds, and what was 250 ms old when its topic was dropped |
 | Notices are exact | `ExactNotice`, `NoHistory` | They name published messages, with the true cause. Nothing starts over 100 ms early |
-| Topics whose names never arrived are told of, as the stream `>` | `ExactNotice`, `Unmixed` | The epoch is over or has a twin, and has a stream that the desk was told nothing of, declared under 500 ms of clear time before. It comes once, and last. It settles no message, and stands in for no other notice, nor for `Silent` |
+| Topics whose names never arrived are told of, as the stream `>` | `ExactNotice`, `Unmixed` | The epoch is over, has a twin or was cut off for a window, and may have a wanted topic that the desk was told nothing of. It is demanded for a topic, or a whole life of 200 ms or more, that had under 500 ms of clear time. It stands in for no other notice, nor for `Silent` |
 | `Silent` within 500 ms; `Back` | `SilenceTold`, `SilenceTrue` | 500 ms of the desk's running time. No false alarm, and `Back` within 1 s |
-| 3. Repairable for 10 s | `FullWindow`, `Repaired` | Nothing expires a microsecond early. With 2 s of clear time in its window, a message is delivered |
+| 3. Repairable for 10 s | `FullWindow`, `Repaired` | Nothing expires a microsecond early. With 1 s of clear time in its window, a message is delivered |
 | A gap stalls for the window at most | `NoStall` | 1 s more, including the known gaps of a dead publisher |
 | The window is never quietly shortened | `RefusedOnlyWhenFull` | `publish` fails only near the cap, and what it took still meets `FullWindow` |
-| 4. No publisher waits | `NeverWaits` | `publish` within 100 ms, `close` within 1 s |
-| A desk's trouble is its own | `Undisturbed`, `Survives` | 250 ms for every message between two with no recent fault, a paused desk's host-mate included |
+| 4. No publisher waits | `NeverWaits` | `publish` within 100 ms. `close` lasts until the last message has left the window, and at most 500 ms more, whatever the desks do |
+| A desk's trouble is its own | `Undisturbed`, `Survives` | 250 ms for every message between two with no recent fault, a paused desk's host-mate included. A fault is recent for twice its length and a second, or a window at most |
 | There is no server, and nothing to fail over | `Undisturbed` | Only clients run, and the same limit holds while any others die |
 | Desks that start together and rewind do not delay the rest | `Undisturbed`, `SilenceTrue` | The same limits, in the first seconds of `crowd`, `rerun` and `jam`. A subscription is held to the 250 ms once it is as old as its rewind |
 | A desk that pulls gets its live topics ahead of its history | `Undisturbed` | The same limit, for a topic added with no rewind to a desk that is still rewinding. Only some seeds of `medley` deal that out, such as 4078586786 with a key |
@@ -72,8 +72,9 @@ From the requirements, the README, [promises.md](../docs/promises.md), the other
 | No window held open; `held_bytes` bounds a desk | `Bounded` | By the bus's own gauges, five times a second |
 | 5. Epochs are seen | `Announced` | Every life is new, and announced once, before its messages |
 | Never mixed, nor revived by stragglers | `Unmixed` | Nothing after a successor, a close or an open notice |
-| A crash ends openly, a close exactly | `Ended` | An open notice for each stream, or `Closed` with none, not even for `>`, if the close could be heard for 300 ms |
+| A crash ends openly, a close exactly | `Ended` | An open notice for each stream, or `Closed` with none, not even for `>`, if the close could be heard for 300 ms. `Closed` comes within 1 s of the last message or notice, and does not wait for the linger |
 | Twins are kept apart and reported | `Twins` | `NameConflict` for both and `has_twin` at both, within 1 s, and never for a restart |
+| An open notice of a living publisher | `ExactNotice` | Only after a window in which it was cut off or stopped. Loss, a slow port and a slow or paused desk are no cause |
 | Behind a narrow link, from 1.3x | `Spared`, `CaughtUp`, `Prompt` | [Below](#the-narrow-family) |
 | A message carries its age, which errs old | `NeverYounger`, `LittleOlder` | Never below the true age, and nothing excuses that. At most 50 ms above it, beside queues and starvation |
 | `Behind` whenever the bus cannot show that all of a topic was handed over up to 250 ms ago, also while nothing is delivered | `BehindTold` | Whenever an owed message is that late, or the publisher has been out of reach so long, `Behind` stands for the topic or for `>`. It may take 50 ms of running time, and the application's work on one message. A topic is taken for known as in promise 2 |
@@ -98,7 +99,7 @@ These rest on the tests that their documents name.
 | | |
 |---|---|
 | Figures for speed or scale | The freeze of 50 ms; NAK implosion and repair storms at 1,000 desks; the shares of one packet in four and in sixteen; the 16 desks that make a jam; a desk's naps; the 150 ms before a new epoch; that one repair serves many desks; the cap on each desk's part in repairs and parity; the rate that new desks' history shares; the 150 and 35 ms after which a starving fetch is fed, and the 200 after which a desk begs; the 1.5 s after which a delay is the path's length; the half second of a rationed fetch; that a new publisher or topic sets off no questions; brisker heartbeats while many fetch history; that lanes which make room add only 10 ms, and only until 5 s after the queue |
-| Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; that the notice for `>` is *always* given, since only the desk knows what heartbeats it heard; an epoch of under 500 ms that a desk never met, such as [one that crashes in its first few milliseconds](#the-twelfth-audit) |
+| Gaps and silence | That a gap holds up only its own stream; `Silent` from a publisher that is heard but does not answer; a stream that gains topics faster than the round trip; an epoch of under 200 ms that a desk never met, such as [one that crashes in its first few milliseconds](#the-twelfth-audit) |
 | Faults that no scene has | Clocks that drift, sleep or are set back; a desk that must catch up *outside* a jam while one goes on; a *running* desk that rewinds; a desk that hears everything but the catch-up group; a path that becomes longer for good, or unsteady, and that a ration which makes no difference is lifted; a queue of seconds; that a light crowd stays on the lanes unless its hole grows, and that lanes drop their parity when most desks are behind a queue; how soon new desks get their history, short of 2 s; several deaf subscribers of one host rejoining together; a kernel that holds up a join, and hearing new publishers meanwhile; a full table of epochs or names |
 | Attack | Floods, made-up desks, and the bounds on tables under them; reflection, and one address's share of a publisher; the envelope's construction; that a key is never printed; the report of a broken key file; the counters of refused datagrams |
 | The wire | That no datagram is fragmented, no subscriber multicasts, and the bus keeps to its groups; that versions ignore each other; routers and source-specific multicast |
@@ -108,10 +109,10 @@ These rest on the tests that their documents name.
 
 ## A run
 
-`make audit` runs seven scenes, each without a key and with one, and then [the narrow family](#the-narrow-family), in about 17 minutes.
-`SCENE=slow` or `CASE=uplink` runs a part. The program needs only `ip`, `bridge`, `tc` and `nft` beside it, and keeps up to 0.6 GB of records for a narrow case that fails.
+`make audit` runs seven scenes, each without a key and with one, and then [the narrow family](#the-narrow-family), in about 22 minutes.
+`SCENE=slow` or `CASE=uplink` runs a part. Feeds linger by default, so a closed life overlaps its successor, and the desks outlast the feeds by 13 s. The program needs only `ip`, `bridge`, `tc` and `nft` beside it, and keeps up to 0.6 GB of records for a narrow case that fails.
 
-**`medley`.** Ten feeds and 25 desks run for 65 s, in namespaces on four racks, with the real window of 10 s. The feeds publish
+**`medley`.** Ten feeds and 25 desks run for 75 s, in namespaces on four racks, with the real window of 10 s. The feeds publish
 about 22,000 messages a second, from empty to 1 MiB. Each desk loses 3%, and 1% more is lost at each feed. A seed deals
 out pauses, kills, clean restarts, cuts (both ways or one), interfaces going down, 40% loss and slow ports. Each lasts
 for a blink, for less than the window or for more. One rack loses its uplink, one feed crashes in a loop, one gets a twin,
@@ -158,16 +159,16 @@ Forty-eight desks in two racks all want all of one feed: 10,000 messages a secon
 `tbf` narrows one rack's uplink or the publisher's own link to a multiple of **21.2 Mbit/s.** That is what `round-1` put on the wire with no fault (`make audit CASE=calm` on its bus: 21.19, 21.20 and 21.35), and it stays fixed.
 There is one fault, and the feed runs on until 2 s after the desks are due to be current. A stopped feed then publishes at once all that fell due.
 
-Four cases are fixed, and in them the desks wait for the feed. A seed draws eight more, in which the desks join a running feed: five cuts, of one desk up to all, two stops, and one cut whose backlog cannot beat the window.
-Widths go from 1.3x to 3x, and queues are 20 or 200 ms. Backlogs that need between 4 and 10 s of all the spare capacity are not drawn, to keep the family to 3.5 minutes.
+Five cases are fixed, and in them the desks wait for the feed. A seed draws eight more, in which the desks join a running feed: five cuts, of one desk up to all, two stops, and one cut whose backlog cannot beat the window.
+Widths go from 1.3x to 3x, and queues are 20 or 200 ms. Backlogs that need between 4 and 10 s of all the spare capacity are not drawn. That of the fixed case `long` needs 6.
 
 | Rule | What is demanded |
 |---|---|
 | `Spared` | A desk with no fault is delivered every message. A publisher's stop is no fault of a desk's |
 | `CaughtUp` | After a fault of length d on a link of m times the wire rate, no desk has a message over 250 ms late from 2d / (m − 1) + 1 s on. So a relapse fails |
-| `Prompt` | From 1.5x, each desk with no fault has a p99.9 within 50 ms and the queue. What is published between a stop and the time to be current is left out |
+| `Prompt` | Each desk with no fault has a p99.9 within the queue and 50 ms, or 250 ms below 1.5x. What is published between a stop and the time to be current is left out |
 
-All other rules bind too, with three differences. `Prompt` takes the place of `Undisturbed`. A desk whose backlog cannot beat the window is let off `Repaired`. A subscription may start earlier, an age be older and `Deaf` come later, by the length of the queue.
+All other rules bind too, with three differences. `Prompt` takes the place of `Undisturbed`. A backlog that cannot beat the window is let off `Repaired`, but not what is published later. A subscription may start earlier, an age be older and `Deaf` come later, by the length of the queue.
 Limits count clear time, and each figure is also printed with nothing excused. A run of any scene is not proven if over a fifth of the time was excused.
 
 **`round-1` failed 11 cases of 12** (seed 9291083, real processes on 24 shared cores). Only a cut of all 48 desks passed. In this run the desks of the fixed cases too joined a running feed.

@@ -29,7 +29,7 @@ enum Command {
         /// Make only the runs of this scene
         #[arg(long)]
         scene: Option<Scene>,
-        /// Make only this case of the narrow scene: uplink, tight, roomy, stop, drawn-1 to drawn-8, or calm
+        /// Make only this case of the narrow scene: uplink, tight, roomy, stop, drawn-1 to drawn-8, long, or calm
         #[arg(long, conflicts_with = "scene")]
         case: Option<String>,
     },

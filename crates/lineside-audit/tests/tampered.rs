@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use lineside::Loss;
 use lineside_audit::judge::{Rule, Verdict, judge};
 use lineside_audit::record::{
-    Bottleneck, Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Scene, Source, Step,
+    Bottleneck, Fact, Fault, Harm, Life, Line, MS, Micros, News, Run, SECOND, Scene, Source, Step, WINDOW,
 };
 
 const OLD: Source = Source { publisher: "signals", epoch: 11 };
@@ -22,6 +22,7 @@ const KEY: &str = "N17";
 const CRASH: Micros = 45_050 * MS;
 const RESTART: Micros = 46 * SECOND;
 const CLOSE: Micros = 50_050 * MS;
+const END: Micros = 64_500 * MS;
 
 /// A feed publishes ten messages a second, crashes, restarts and closes. A desk is cut off for 13 s on the way.
 struct Records {
@@ -103,12 +104,12 @@ impl Records {
     fn honest() -> Self {
         let lives = vec![
             life("old", true, CRASH, CRASH),
-            life("new", true, CLOSE, CLOSE + 500 * MS),
-            life("desk", false, 55 * SECOND, 55 * SECOND),
+            life("new", true, CLOSE, CLOSE + WINDOW),
+            life("desk", false, END, END),
         ];
         let faults = vec![Fault { nodes: vec!["desk".into()], harm: Harm::Cut, at_most: CUT, at_least: CUT }];
         let mut new = feed(NEW, RESTART, 40);
-        new.extend([line(CLOSE, Fact::Closing), line(CLOSE + 500 * MS, Fact::Finished)]);
+        new.extend([line(CLOSE, Fact::Closing), line(CLOSE + WINDOW, Fact::Finished)]);
         let mut desk = vec![
             line(SUBSCRIBED, Fact::Subscribing { pattern: "signal.*", rewind: 0 }),
             line(SUBSCRIBED, Fact::Subscribed),
@@ -121,7 +122,7 @@ impl Records {
             line(RESTART + MS - 1, unnamed(OLD)),
             line(RESTART + MS, Fact::Told(News::NewEpoch, NEW)),
             line(CLOSE + MS, Fact::Told(News::Closed, NEW)),
-            line(55 * SECOND, Fact::Finished),
+            line(END, Fact::Finished),
         ];
         desk.extend(warnings(CUT.0, CUT.1 + 2 * MS).into_iter().chain(warnings(CRASH, RESTART + 2 * MS)));
         desk.push(line(CLOSE + SECOND, DEAF));
@@ -159,15 +160,15 @@ impl Records {
 
     /// The desk is cut for 1 s on a link of 1.5x, which gives it 5 s, and needs 3. A neighbour hears everything at once.
     fn honest_behind_a_bottleneck() -> Self {
-        let (close, end) = (20_050 * MS, 23 * SECOND);
+        let (close, end) = (20_050 * MS, 33 * SECOND);
         let lives = vec![
-            life("old", true, close, close + 500 * MS),
+            life("old", true, close, close + WINDOW),
             life("desk", false, end, end),
             Life { node: "neighbour".into(), ..life("neighbour", false, end, end) },
         ];
         let faults = vec![Fault { nodes: vec!["desk".into()], harm: Harm::Cut, at_most: BLINK, at_least: BLINK }];
         let mut old = feed(OLD, 0, 200);
-        old.extend([line(close, Fact::Closing), line(close + 500 * MS, Fact::Finished)]);
+        old.extend([line(close, Fact::Closing), line(close + WINDOW, Fact::Finished)]);
         let mut neighbour = vec![
             line(0, Fact::Subscribing { pattern: "signal.*", rewind: 0 }),
             line(0, Fact::Subscribed),
@@ -325,7 +326,36 @@ const TAMPERINGS: &[Tampering] = &[
     }),
     (Rule::RefusedOnlyWhenFull, "an empty window refuses", |r| r.old[3].fact = Fact::RefusedAsFull),
     (Rule::NeverWaits, "publish blocks", |r| r.old[3].at += 150 * MS),
-    (Rule::NeverWaits, "close waits", |r| r.new.last_mut().unwrap().at += SECOND),
+    (Rule::NeverWaits, "close waits", |r| r.new.last_mut().unwrap().at += 451 * MS),
+    (Rule::FullWindow, "a close cuts the window short", |r| r.new.last_mut().unwrap().at -= 51 * MS),
+    (Rule::Ended, "Closed waits for the linger", |r| r.event(Fact::Told(News::Closed, NEW)).at += SECOND),
+    (Rule::ExactNotice, "one that lingers is called gone", |r| {
+        r.event(message(NEW, 40)).fact = Fact::Counter { name: "nothing", value: 0 };
+        r.add(CLOSE, Fact::Loss { source: NEW, stream: TOPIC, first: 40, last: Some(40), is_expired: false });
+    }),
+    (Rule::Repaired, "one expires with 1.5 s to fetch it in", |r| {
+        (181..=196).for_each(|seq| r.remove(message(OLD, seq)));
+        r.event(loss(151, Some(180))).fact = loss(151, Some(196));
+        hold_up(&mut r.desk, CUT.1, 29_700 * MS);
+        r.event(loss(151, Some(196))).at = 29_650 * MS;
+    }),
+    (Rule::Undisturbed, "a blink excuses a freeze 2 s later", |r| {
+        let blink = (2_800 * MS, 2_900 * MS);
+        r.run.faults.push(Fault { nodes: vec!["feed".into()], harm: Harm::Cut, at_most: blink, at_least: blink });
+        freeze(r);
+    }),
+    (Rule::NoSilentGap, "a life of 400 ms is never told of", |r| {
+        r.desk.retain(|line| line.at < RESTART + MS || line.fact == Fact::Finished);
+        r.new.retain(|line| line.at < RESTART + 450 * MS);
+        r.run.lives[1] = Life { was_killed: true, ..life("new", true, RESTART + 450 * MS, RESTART + 450 * MS) };
+    }),
+    (Rule::NoSilentGap, "nor is a topic of 100 ms", |r| {
+        r.desk[0].fact = Fact::Subscribing { pattern: "late", rewind: 0 };
+        r.desk.retain(|line| !matches!(line.fact, Fact::Message { .. } | Fact::Loss { .. }));
+        let offer = Fact::Offered { stream: "late", topic: "late", digest: 0, bytes: 0 };
+        let at = CRASH - 100 * MS;
+        r.old.extend([declaration(at, "late"), line(at, offer), line(at, Fact::Accepted { seq: 1 })]);
+    }),
     (Rule::Undisturbed, "a healthy desk freezes", freeze),
     (Rule::Bounded, "a window stays open", |r| {
         r.old.push(line(CRASH, Fact::Counter { name: "window_bytes", value: 9 << 20 }))
@@ -340,7 +370,7 @@ const TAMPERINGS: &[Tampering] = &[
         r.add(CLOSE, Fact::Loss { source: NEW, stream: TOPIC, first: 41, last: None, is_expired: false });
     }),
     (Rule::Ended, "a close that was barely heard is left open", |r| {
-        r.add(CLOSE + 501 * MS, Fact::Starved { since: CLOSE + 2 * MS });
+        r.add(CLOSE + WINDOW + MS, Fact::Starved { since: CLOSE + 2 * MS });
         r.add(CLOSE, Fact::Loss { source: NEW, stream: TOPIC, first: 41, last: None, is_expired: false });
     }),
     (Rule::Ended, "a close goes untold", |r| r.remove(Fact::Told(News::Closed, NEW))),
@@ -435,6 +465,15 @@ const TAMPERINGS_BEHIND_A_BOTTLENECK: &[Tampering] = &[
     (Rule::CaughtUp, "it relapses", |r| hold_up(&mut r.desk, 15 * SECOND, 15_300 * MS)),
     (Rule::CaughtUp, "the neighbour falls behind", |r| hold_up(&mut r.neighbour, 8 * SECOND, 10 * SECOND)),
     (Rule::Prompt, "the neighbour waits 71 ms", |r| hold_up(&mut r.neighbour, 5 * SECOND, 5_071 * MS)),
+    (Rule::Prompt, "on a link of 1.3x it waits 271 ms", |r| {
+        r.run.bottleneck = Some(Bottleneck { width_percent: 130, queue: 20 * MS });
+        hold_up(&mut r.neighbour, 5 * SECOND, 5_271 * MS);
+    }),
+    (Rule::Repaired, "a hopeless backlog excuses the loss of a later message", |r| {
+        r.run.bottleneck = Some(Bottleneck { width_percent: 105, queue: 20 * MS });
+        hold_up(&mut r.desk, 9 * SECOND, 19_002 * MS);
+        *r.event(message(OLD, 90)) = line(19_001 * MS, loss(90, Some(90)));
+    }),
     (Rule::NoSilentGap, "the five promises still bind", |r| r.remove(message(OLD, 35))),
 ];
 
@@ -466,6 +505,10 @@ const TAMPERINGS_WITH_STATE: &[Tampering] = &[
     (Rule::StaleTold, "a crash is not told", |r| r.desk.retain(|line| line.at != CRASH + 200 * MS)),
     (Rule::LookupTrue, "an old map is called live", |r| r.add(time_of(54), looked_up(time_of(54), 50))),
     (Rule::LookupTrue, "so is a dead publisher's", |r| r.add(RESTART, looked_up(RESTART, 450))),
+    (Rule::LookupTrue, "and a lingering one's", |r| {
+        let (since, sum) = (CLOSE + 400 * MS, NEW.epoch * 1_000 + 40);
+        r.add(since, Fact::LookedUp { since, topic: TOPIC, sum });
+    }),
     (Rule::SyncedTrue, "a stream is out of date", |r| r.add(CUT.1 + MS, Fact::Synced { publishers: "signals" })),
     (Rule::SyncedTrue, "one that is expected is not covered", |r| r.add(MS, Fact::Synced { publishers: "" })),
     (Rule::SyncedTrue, "a topic is missing", |r| r.old.push(declaration(0, "signal.south"))),
@@ -539,6 +582,14 @@ fn open_notices_may_come_after_a_window_unheard_and_settle_nothing() {
     };
     assert_eq!(noticed_after(10_400 * MS).broken(), []);
     assert_eq!(noticed_after(9_900 * MS).broken(), [Rule::ExactNotice]);
+    let mut records = noticed_after(10_400 * MS);
+    records.event(Fact::Told(News::Back, OLD)).at += 20 * MS;
+    assert_eq!(records.broken(), [], "its messages may come before its heartbeat");
+    for harm in [Harm::Lossy, Harm::Congested, Harm::Mute, Harm::Pause, Harm::Slow] {
+        let mut records = noticed_after(10_400 * MS);
+        records.run.faults[0].harm = harm;
+        assert!(records.broken().contains(&Rule::ExactNotice), "{harm:?} lets heartbeats through");
+    }
     let mut records = noticed_after(10_400 * MS);
     records.remove(loss(151, Some(180)));
     assert!(records.broken().contains(&Rule::NoSilentGap));

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::hardship::Hardship;
-use super::limits::TIME_TO_NOTICE;
+use super::limits::{TIME_TO_NOTICE, TIME_TO_WARN};
 use super::spans::{NEVER, Spans};
 use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Fact, Life, Line, MS, Micros, Run, SECOND, Source, WINDOW};
 
 const LONGEST_PUBLISH: Micros = 100 * MS;
-/// The feeds' `close_linger` is half of this.
-const LONGEST_CLOSE: Micros = SECOND;
+/// A close lasts until the last message has left the window, or this long if that is longer.
+const LEAST_LINGER: Micros = 500 * MS;
+/// In running time, whatever the desks do.
+const CLOSE_OVERRUN: Micros = 500 * MS;
 /// What the guide says a message costs in the window, beside its bytes.
 const OVERHEAD_BYTES: usize = 24;
 /// The window takes and frees its memory in blocks.
@@ -26,6 +28,8 @@ pub(super) struct Epoch<'a> {
     pub completed: Micros,
     /// When another live process first had its name.
     pub twin_since: Micros,
+    /// When a later life first had it.
+    pub replaced: Micros,
     /// When its own process learned of that.
     knew_of_twin: Option<Micros>,
     pub streams: BTreeMap<&'a str, Stream<'a>>,
@@ -65,6 +69,7 @@ impl<'a> Epoch<'a> {
             closing: None,
             completed: NEVER,
             twin_since: NEVER,
+            replaced: NEVER,
             knew_of_twin: None,
             streams: BTreeMap::new(),
         };
@@ -73,9 +78,15 @@ impl<'a> Epoch<'a> {
         Some(epoch)
     }
 
-    /// Whether the two were alive together under one name.
+    /// When it was certainly dead or closed. One that lingers is nobody's twin, and its keys are not live.
+    pub fn retired(&self) -> Micros {
+        let closed = self.closing.map(|closing| self.hardship.stopped.after_outside(closing, TIME_TO_WARN));
+        closed.unwrap_or(NEVER).min(self.life.ended)
+    }
+
+    /// Whether the two were open together under one name.
     pub fn is_twin_of(&self, other: &Self) -> bool {
-        self.is_namesake_of(other) && self.opened < other.life.ended && other.opened < self.life.ended
+        self.is_namesake_of(other) && self.opened < other.retired() && other.opened < self.retired()
     }
 
     pub fn is_namesake_of(&self, other: &Self) -> bool {
@@ -84,9 +95,10 @@ impl<'a> Epoch<'a> {
             && self.source.epoch != other.source.epoch
     }
 
-    /// It has ended, or might just be away while another takes its name.
+    /// It has ended, or might just be away while another takes its name. One that lingers has not ended.
     pub fn may_be_taken_for_gone(&self, at: Micros) -> bool {
-        self.life.ending <= at || self.twin_since <= at
+        let gone = if self.closing.is_some() { self.life.ended - LEAST_LINGER } else { self.life.ending };
+        gone.max(self.life.ending).min(self.twin_since).min(self.replaced) <= at
     }
 
     /// A publisher learns of a twin that it can hear, and of no other.
@@ -142,9 +154,16 @@ impl<'a> Epoch<'a> {
                 Fact::HasTwin => self.knew_of_twin = Some(at),
                 Fact::Closing => self.closing = Some(at),
                 Fact::Finished => {
-                    let took = self.hardship.stopped.outside(self.closing.unwrap_or(at), at);
-                    verdict.check(Rule::NeverWaits, took <= LONGEST_CLOSE, || {
-                        format!("{who}: close took {}", seconds(took))
+                    let last = self.streams.values().filter_map(|stream| stream.messages.last());
+                    let needed_until = last.map(|message| message.offered + WINDOW).max().unwrap_or(0);
+                    verdict.check(Rule::FullWindow, at >= needed_until, || {
+                        format!("{who}: gone at {}, with messages in its window", seconds(at))
+                    });
+                    let due = self.hardship.stopped.after_outside(self.closing.unwrap_or(at), LEAST_LINGER);
+                    let overrun = self.hardship.stopped.outside(due.max(needed_until), at);
+                    verdict.measure("close beyond its linger", overrun);
+                    verdict.check(Rule::NeverWaits, overrun <= CLOSE_OVERRUN, || {
+                        format!("{who}: close took {} too long", seconds(overrun))
                     });
                 }
                 _ => {}

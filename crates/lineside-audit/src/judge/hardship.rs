@@ -2,7 +2,7 @@
 
 use super::limits::TIME_TO_DETOUR;
 use super::spans::{NEVER, Spans};
-use crate::record::{Fact, Harm, Life, Line, Micros, Run};
+use crate::record::{Fact, Fault, Harm, Life, Line, Micros, Run};
 
 pub(super) struct Hardship {
     /// Paused, or kept from a processor.
@@ -13,6 +13,8 @@ pub(super) struct Hardship {
     pub hindered: Spans,
     /// Certainly unable to be heard if it is a feed, or to hear if it is a desk.
     pub severed: Spans,
+    /// Perhaps so. Loss, a slow port, a slow application and a paused desk all let some heartbeats through.
+    pub maybe_severed: Spans,
 }
 
 impl Hardship {
@@ -32,13 +34,20 @@ impl Hardship {
         let last_seen = lines.iter().map(|line| line.at).max().unwrap_or(began);
         let hindered = stopped.iter().chain(faulted.iter()).chain([(-NEVER, began), (last_seen, NEVER)]).collect();
 
-        let severing = faults().filter(|fault| match fault.harm {
+        let severs = |fault: &&Fault| match fault.harm {
             Harm::Cut | Harm::Unplugged => true,
             Harm::Pause | Harm::Mute => life.is_feed,
             Harm::Deaf => !life.is_feed,
             _ => false,
-        });
+        };
         let dead = life.is_feed.then_some((life.ended, NEVER));
-        Self { stopped, faulted, hindered, severed: severing.map(|fault| fault.at_least).chain(dead).collect() }
+        let severed = faults().filter(severs).map(|fault| fault.at_least).chain(dead).collect();
+        // Copies come only to a desk that can ask for them.
+        let needs_copies = |it: &Fault| it.harm == Harm::NoMulticast && (life.is_feed || it.nodes.contains(&life.node));
+        let stops_copies = |it: &&Fault| {
+            matches!(it.harm, Harm::Mute | Harm::Deaf | Harm::Pause) && run.detours.iter().any(needs_copies)
+        };
+        let maybe_severed = faults().filter(|it| severs(it) || stops_copies(it)).map(|it| it.at_most).collect();
+        Self { stopped, faulted, hindered, severed, maybe_severed }
     }
 }

@@ -54,6 +54,6 @@ impl History<'_, '_> {
 
     /// When the map after this change was surely no longer that of a live publisher.
     pub fn superseded(&self, seq: usize) -> Micros {
-        self.changes.get(seq).and_then(|next| next.accepted).unwrap_or(self.epoch.life.ended)
+        self.changes.get(seq).and_then(|next| next.accepted).unwrap_or(self.epoch.retired())
     }
 }

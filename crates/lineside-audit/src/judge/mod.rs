@@ -65,7 +65,7 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
             verdict.check(Rule::Announced, is_new, || format!("{} reused an epoch", life.record));
         }
     }
-    introduce_twins(&mut epochs);
+    introduce_namesakes(&mut epochs);
     epochs.values().for_each(|epoch| epoch.check_has_twin(epochs.values(), &mut verdict));
 
     let maps = Maps::of(epochs.values());
@@ -79,12 +79,16 @@ pub fn judge<'a, E>(run: &'a Run, mut record_of: impl FnMut(&Life) -> Result<Vec
     Ok(verdict)
 }
 
-fn introduce_twins(epochs: &mut BTreeMap<u64, Epoch<'_>>) {
+fn introduce_namesakes(epochs: &mut BTreeMap<u64, Epoch<'_>>) {
     let twin_since = |epoch: &Epoch<'_>| {
         epochs.values().filter(|other| other.is_twin_of(epoch)).map(|other| other.opened).min().unwrap_or(NEVER)
     };
-    let times: Vec<_> = epochs.values().map(twin_since).collect();
-    epochs.values_mut().zip(times).for_each(|(epoch, time)| epoch.twin_since = time);
+    let replaced = |epoch: &Epoch<'_>| {
+        let namesakes = epochs.values().filter(|other| other.is_namesake_of(epoch));
+        namesakes.map(|other| other.opened).filter(|&opened| opened > epoch.opened).min().unwrap_or(NEVER)
+    };
+    let times: Vec<_> = epochs.values().map(|epoch| (twin_since(epoch), replaced(epoch))).collect();
+    epochs.values_mut().zip(times).for_each(|(epoch, times)| (epoch.twin_since, epoch.replaced) = times);
 }
 
 fn judge_desk<'a>(
@@ -107,8 +111,15 @@ fn judge_desk<'a>(
         });
     }
 
-    let mut reader =
-        Reader { desk, hardship: &hardship, is_keyed: run.is_keyed, epochs, verdict, stories: BTreeMap::new() };
+    let mut reader = Reader {
+        desk,
+        hardship: &hardship,
+        is_keyed: run.is_keyed,
+        epochs,
+        verdict,
+        stories: BTreeMap::new(),
+        unsubscribed_at: 0,
+    };
     lines.iter().for_each(|&line| reader.read(line));
     let stories = reader.stories;
 

@@ -7,7 +7,7 @@ use super::story::Fate;
 use super::verdict::{Figure, Rule, Verdict, seconds};
 use crate::record::{Bottleneck, MS, Micros};
 
-/// From this width on, the latency of desks with no fault has a limit.
+/// From this width on, the latency of desks with no fault has a tighter limit than [`CURRENT`].
 const PROMPT_FROM_PERCENT: i64 = 150;
 /// That limit, beside the queue.
 const PROMPT: Micros = 50 * MS;
@@ -43,7 +43,7 @@ pub(super) fn check<'a>(pair: &Pair<'a, '_>, link: Bottleneck, interest: &mut In
         let is_backlog = |at| stop.is_some_and(|(from, until)| (from..until + allowed.unwrap_or(0)).contains(&at));
         let met = interest.began().unwrap_or(0).max(pair.epoch.opened) + TIME_TO_MEET;
         let live = deliveries.iter().filter(|delivery| delivery.published >= met && !is_backlog(delivery.published));
-        let limit = (link.width_percent >= PROMPT_FROM_PERCENT).then_some(PROMPT + link.queue);
+        let limit = link.queue + if link.width_percent >= PROMPT_FROM_PERCENT { PROMPT } else { CURRENT };
         check_promptness(pair, &live.collect::<Vec<_>>(), limit, verdict);
     }
 }
@@ -76,7 +76,7 @@ fn check_catching_up(pair: &Pair<'_, '_>, all: &[Delivery], lifted: Micros, allo
     let figure = Figure {
         clear: pair.stopped.outside(lifted, current),
         by_the_clock: current_from(&|delivery| delivery.settled - delivery.published) - lifted,
-        limit: Some(allowed),
+        limit: allowed,
     };
     let what = if pair.is_desk_struck() { "Current again, desks that were cut" } else { "Current again, the others" };
     verdict.compare(what, figure);
@@ -90,7 +90,7 @@ fn check_catching_up(pair: &Pair<'_, '_>, all: &[Delivery], lifted: Micros, allo
     }
 }
 
-fn check_promptness(pair: &Pair<'_, '_>, live: &[&Delivery], limit: Option<Micros>, verdict: &mut Verdict) {
+fn check_promptness(pair: &Pair<'_, '_>, live: &[&Delivery], limit: Micros, verdict: &mut Verdict) {
     let p999 = |latency: &dyn Fn(&Delivery) -> Micros| {
         let mut latencies: Vec<_> = live.iter().map(|delivery| latency(delivery)).collect();
         let rank = (latencies.len() * 999).div_ceil(1_000).checked_sub(1)?;
@@ -101,9 +101,7 @@ fn check_promptness(pair: &Pair<'_, '_>, live: &[&Delivery], limit: Option<Micro
         return verdict.doubt("live messages for a desk with no fault");
     };
     verdict.compare("p99.9, desks with no fault", Figure { clear, by_the_clock, limit });
-    if let Some(limit) = limit {
-        verdict.check(Rule::Prompt, clear <= limit, || {
-            format!("{}: a p99.9 of {}, of {}", pair.name(), seconds(clear), seconds(limit))
-        });
-    }
+    verdict.check(Rule::Prompt, clear <= limit, || {
+        format!("{}: a p99.9 of {}, of {}", pair.name(), seconds(clear), seconds(limit))
+    });
 }

@@ -12,7 +12,9 @@ use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Life, MS, Micros, Run, SECOND, WINDOW};
 
 /// Clear time enough to fetch the oldest thing that is missing.
-const TIME_TO_REPAIR: Micros = 2 * SECOND;
+const TIME_TO_REPAIR: Micros = SECOND;
+/// Clear time in which a desk cannot fail to hear a publisher, though it may not learn its topics.
+const TIME_TO_HEAR: Micros = 200 * MS;
 /// How long after the window a gap may still hold its stream: half a second is promised, and it must first be heard of.
 const LONGEST_STALL: Micros = SECOND;
 /// How early a subscription may start on a network that is well.
@@ -31,25 +33,32 @@ pub(super) struct Pair<'a, 'b> {
     pub hindered: Spans,
 }
 
+/// Whether there was no fault in this time, nor so shortly before it that its backlog may be left: twice the length
+/// of the recent faults and a second, or a window at most.
+pub(super) fn is_untroubled(faulted: &Spans, stopped: &Spans, from: Micros, until: Micros) -> bool {
+    faulted.iter().take_while(|(begun, _)| *begun < until).all(|(_, lifted)| {
+        stopped.outside(lifted, from) >= WINDOW.min(TIME_TO_REPAIR + 2 * faulted.within(lifted - WINDOW, lifted))
+    })
+}
+
 impl<'a> Pair<'a, '_> {
     pub fn clear(&self, from: Micros, until: Micros) -> Micros {
         self.hindered.outside(from, until)
     }
 
-    /// Whether neither had a fault in this time, or so shortly before it as still to be catching up.
     fn is_untroubled(&self, from: Micros, until: Micros) -> bool {
-        let latest_fault = self.faulted.iter().take_while(|(begun, _)| *begun < until).last();
-        latest_fault.is_none_or(|(_, lifted)| self.stopped.outside(lifted, from) >= WINDOW)
+        is_untroubled(&self.faulted, &self.stopped, from, until)
     }
 
     pub fn is_desk_struck(&self) -> bool {
         self.desk_hardship.faulted.iter().next().is_some()
     }
 
-    /// Whether its link is too narrow for the desk to fetch what it missed before that leaves the window.
-    fn is_backlog_hopeless(&self) -> bool {
-        let mut outages = self.desk_hardship.faulted.iter().map(|(from, until)| until - from);
-        self.run.bottleneck.is_some_and(|link| outages.any(|outage| link.time_to_be_current(outage).is_none()))
+    /// Whether a message is of a backlog that the link is too narrow to clear before it leaves the window.
+    fn is_hopeless(&self, published: Micros) -> bool {
+        let outages = self.desk_hardship.faulted.iter();
+        let mut its = outages.filter(|&(from, until)| (from - TIME_TO_MEET..until + TIME_TO_MEET).contains(&published));
+        self.run.bottleneck.is_some_and(|link| its.any(|(from, until)| link.time_to_be_current(until - from).is_none()))
     }
 
     pub fn name(&self) -> String {
@@ -182,10 +191,12 @@ impl<'a> Pair<'a, '_> {
         verdict: &mut Verdict,
         case: impl Fn() -> String,
     ) {
-        // Nothing can be said of a topic whose name never reached the desk.
-        let knew_of_it = || self.clear(stream.declared, NEVER) >= TIME_TO_MEET;
-        let is_passed =
-            || moved_on < hold.dropped || self.story.ended().is_some_and(|at| at < hold.dropped && knew_of_it());
+        // A topic whose name had no time to come is told of as `>`. Of a life that was never heard, nothing can be.
+        let is_unnamed = || self.clear(stream.declared, NEVER) < TIME_TO_MEET && !self.story.unnamed.is_empty();
+        let was_heard = || self.story.announced.is_some() || self.clear(0, NEVER) >= TIME_TO_HEAR;
+        let given_up = || self.desk_hardship.hindered.after_outside(self.epoch.life.ended, WINDOW + LONGEST_STALL);
+        let is_over = || self.story.ended().unwrap_or_else(given_up) < hold.dropped;
+        let is_passed = || moved_on < hold.dropped || (is_over() && was_heard() && !is_unnamed());
         verdict.check(Rule::NoSilentGap, is_settled || !is_passed(), case);
     }
 
@@ -212,7 +223,7 @@ impl<'a> Pair<'a, '_> {
             self.faulted.within(published - WINDOW, settled)
         };
         let had_time = self.clear(owed_from, expires.min(settled)) >= TIME_TO_REPAIR + backlog;
-        verdict.check(Rule::Repaired, is_delivered || !had_time || self.is_backlog_hopeless(), case);
+        verdict.check(Rule::Repaired, is_delivered || !had_time || self.is_hopeless(published), case);
 
         // Rewound messages are a backlog too, and so is what waits behind them or behind a predecessor.
         let is_under_way = self.stopped.outside(hold.granted, owed_from) >= hold.rewind

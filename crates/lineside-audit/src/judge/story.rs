@@ -32,6 +32,8 @@ pub(super) struct Story<'a> {
     pub unnamed_for_good: Option<Micros>,
     /// Such a notice stands.
     pub is_left_unnamed: bool,
+    /// So does an open notice of some stream.
+    pub has_open_notices: bool,
 }
 
 /// One stream of a story.
@@ -58,9 +60,13 @@ impl Story<'_> {
         self.closed.or(self.succeeded)
     }
 
+    fn is_left_open(&self) -> bool {
+        self.is_left_unnamed || self.has_open_notices
+    }
+
     /// An epoch that had its open notices and has come back owes all that it owed before.
     fn take_back_open_notices(&mut self, at: Micros) {
-        self.is_left_unnamed = false;
+        (self.is_left_unnamed, self.has_open_notices) = (false, false);
         self.deaths.iter_mut().for_each(|(_, back)| *back = back.or(Some(at)));
         for telling in self.streams.values_mut().filter(|telling| telling.is_left_open) {
             telling.is_left_open = false;
@@ -76,10 +82,14 @@ pub(super) struct Reader<'a, 'b> {
     pub epochs: &'b BTreeMap<u64, Epoch<'a>>,
     pub verdict: &'b mut Verdict,
     pub stories: BTreeMap<u64, Story<'a>>,
+    pub unsubscribed_at: Micros,
 }
 
 impl<'a> Reader<'a, '_> {
     pub fn read(&mut self, line: Line<'a>) {
+        if let Fact::Unsubscribed { .. } = line.fact {
+            self.unsubscribed_at = line.at;
+        }
         let (Fact::Message { source, .. }
         | Fact::Loss { source, .. }
         | Fact::Overtaken { source, .. }
@@ -103,9 +113,17 @@ impl<'a> Reader<'a, '_> {
         let is_announcement = matches!(line.fact, Fact::Told(News::NewEpoch, _));
         let is_in_place = story.announced.is_none() == is_announcement || needs_no_announcement;
         self.verdict.check(Rule::Announced, is_in_place, event);
-        // A later subscription can still get an open notice for a stream.
+        // The messages of one that was only cut off may come before the heartbeat that brings `Back`.
+        let goes_on = matches!(line.fact, Fact::Message { .. } | Fact::Loss { is_expired: true, .. });
+        if goes_on && story.is_left_open() && !epoch.may_be_taken_for_gone(line.at) {
+            story.take_back_open_notices(line.at);
+        }
+        // A later subscription can still get an open notice for a stream, and so can one that was dropped.
+        let is_dropped = |it: &Telling| it.fates.iter().flatten().all(|&(at, _)| at < self.unsubscribed_at);
         let may_follow_unnamed = match line.fact {
-            Fact::Loss { stream, last: None, .. } => stream != Loss::UNNAMED && !story.streams.contains_key(stream),
+            Fact::Loss { stream, last: None, .. } => {
+                stream != Loss::UNNAMED && story.streams.get(stream).is_none_or(is_dropped)
+            }
             fact => matches!(fact, Fact::Told(..)),
         };
         let is_over = story.ended().is_some() || (story.is_left_unnamed && !may_follow_unnamed);
@@ -143,7 +161,12 @@ impl<'a> Reader<'a, '_> {
     }
 
     fn may_get_open_notices(&self, epoch: &Epoch<'a>, at: Micros) -> bool {
-        epoch.may_be_taken_for_gone(at) || self.trouble(epoch, WINDOW + SECOND, at) >= WINDOW
+        let severed = self.hardship.maybe_severed.iter().chain(epoch.hardship.maybe_severed.iter());
+        // A desk that was stopped next to a cut cannot tell what it would have heard.
+        let severed: Spans = severed.chain(epoch.hardship.stopped.iter()).collect();
+        let unheard: Spans = severed.iter().chain(self.hardship.stopped.iter()).collect();
+        let since = at - WINDOW - SECOND;
+        epoch.may_be_taken_for_gone(at) || (severed.within(since, at) >= SECOND && unheard.within(since, at) >= WINDOW)
     }
 
     /// It names no stream, so it settles no message, and stands in for no other notice.
@@ -176,6 +199,11 @@ impl<'a> Reader<'a, '_> {
                 let namesakes = self.epochs.values().filter(|other| other.is_namesake_of(epoch));
                 for other in namesakes.filter(|other| !other.is_twin_of(epoch)) {
                     let Some(other_story) = self.stories.get_mut(&other.source.epoch) else { continue };
+                    // A later life that never answered has had only a notice for `>`, which begins nothing.
+                    if other.opened > epoch.opened && other_story.announced.is_none() && other_story.streams.is_empty()
+                    {
+                        continue;
+                    }
                     self.verdict.check(Rule::Unmixed, other.opened < epoch.opened, event);
                     other_story.succeeded.get_or_insert(at);
                 }
@@ -240,6 +268,7 @@ impl<'a> Reader<'a, '_> {
         {
             story.deaths.push((at, None));
         }
+        story.has_open_notices |= fate == Fate::MaybeLost;
         let telling = story.streams.entry(stream).or_default();
         self.verdict.check(Rule::Unmixed, !telling.is_left_open, event);
         self.verdict.check(Rule::InOrder, first > telling.reached, event);

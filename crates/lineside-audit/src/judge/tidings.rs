@@ -8,7 +8,7 @@ use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Harm, MS, Micros, SECOND, Scene};
 
 const SILENT_WITHIN: Micros = 500 * MS;
-/// Clear time, out of a linger of 500 ms, in which a close cannot be missed.
+/// Clear time in which a close cannot be missed.
 const TIME_TO_HEAR_CLOSE: Micros = 300 * MS;
 
 impl<'a> Pair<'a, '_> {
@@ -92,6 +92,7 @@ impl<'a> Pair<'a, '_> {
         let life = self.epoch.life;
         match self.epoch.closing {
             Some(closing) => {
+                self.check_close_is_prompt(closing, verdict);
                 let could_hear = self.clear(closing, life.ended) >= TIME_TO_HEAR_CLOSE;
                 if could_hear && self.desk_hardship.stopped.outside(life.ended, self.desk_end) >= TIME_TO_NOTICE {
                     let is_exact =
@@ -120,6 +121,17 @@ impl<'a> Pair<'a, '_> {
                 }
             }
         }
+    }
+
+    /// `Closed` does not wait for the linger to end, once the desk has had all that it is going to get.
+    fn check_close_is_prompt(&self, closing: Micros, verdict: &mut Verdict) {
+        let fates = self.story.streams.values().flat_map(|telling| telling.fates.iter().flatten());
+        let had_all = fates.map(|&(at, _)| at).chain(self.story.announced).fold(closing, Micros::max);
+        let waited = self.clear(had_all, self.story.closed.unwrap_or(NEVER));
+        verdict.measure("wait for Closed", waited);
+        verdict.check(Rule::Ended, waited <= TIME_TO_NOTICE, || {
+            format!("{}: had all at {}, and no Closed for {} clear", self.name(), seconds(had_all), seconds(waited))
+        });
     }
 
     /// Either a name had no time to come, or no close was heard and more was asked for than the names that had.

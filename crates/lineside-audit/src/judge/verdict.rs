@@ -53,7 +53,7 @@ rules! {
     NoHistory: "2", "nothing is delivered or noticed from before a subscription and its rewind";
     SilenceTold: "2", "a publisher that cannot be heard is Silent within 500 ms";
     SilenceTrue: "2", "Silent is said only of one in trouble, and Back follows";
-    FullWindow: "3", "nothing expires before the window is over";
+    FullWindow: "3", "nothing expires before the window is over, nor does a close cut it short";
     Repaired: "3", "a message is delivered if its publisher could be reached for long enough";
     NoStall: "3", "a gap holds its stream for little more than the window";
     RefusedOnlyWhenFull: "3", "publish fails only near the cap on memory";
@@ -61,7 +61,7 @@ rules! {
     Undisturbed: "4", "a desk and a feed with no fault of their own stay current";
     Spared: "4", "behind a narrow link, a desk with no fault loses nothing";
     CaughtUp: "4", "behind it, all are current within twice backlog / spare capacity, and 1 s";
-    Prompt: "4", "from 1.5x, a desk with no fault has a p99.9 within 50 ms and the queue";
+    Prompt: "4", "a desk with no fault has a p99.9 within the queue and 50 ms, or 250 below 1.5x";
     Bounded: "4", "no window is held open, and a desk holds no more than it may";
     Survives: "4", "no process fails or hangs";
     Announced: "5", "every life is a new epoch, announced once and before its messages";
@@ -113,7 +113,7 @@ pub(super) struct Figure {
     /// Less starvation. This is what is judged.
     pub clear: Micros,
     pub by_the_clock: Micros,
-    pub limit: Option<Micros>,
+    pub limit: Micros,
 }
 
 #[derive(Default)]
@@ -212,8 +212,8 @@ impl fmt::Display for Verdict {
         writeln!(f, "The machine starved a desk or its feed for {}% of the time", self.starved_percent())?;
         writeln!(f, "Longest, less faults and starvation: {}", longest.join(", "))?;
         for (what, Figure { clear, by_the_clock, limit }) in &self.figures {
-            let limit = limit.map_or("no limit".into(), |limit| format!("limit {}", seconds(limit)));
-            writeln!(f, "{what}: {} ({limit}; {} with nothing excused)", seconds(*clear), seconds(*by_the_clock))?;
+            let [clear, by_the_clock, limit] = [*clear, *by_the_clock, *limit].map(seconds);
+            writeln!(f, "{what}: {clear} (limit {limit}; {by_the_clock} with nothing excused)")?;
         }
         self.totals.iter().try_for_each(|(what, total)| writeln!(f, "{what}: {total}"))
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use super::hardship::Hardship;
 use super::limits::{CURRENT, TIME_TO_MEET};
 use super::maps::{History, Maps};
+use super::pair::is_untroubled;
 use super::spans::{NEVER, Spans};
 use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Fact, Life, Line, MS, Micros, Run, Source, Step, WINDOW};
@@ -165,7 +166,7 @@ impl<'a> Watch<'a, '_> {
                 .filter(|((it, topic), _)| *it == number && epoch.streams[topic].declared < epoch.completed);
             let under_way = firsts.map(|(_, times)| times[0] + TIME_TO_MEET).max().unwrap_or(NEVER);
             for (made, told) in latencies {
-                if made >= under_way && faulted.within(made - WINDOW, told) == 0 {
+                if made >= under_way && is_untroubled(&faulted, &stopped, made, told) {
                     let waited = stopped.outside(made, told);
                     verdict.measure("untroubled latency", waited);
                     verdict.check(Rule::Undisturbed, waited <= CURRENT, || {

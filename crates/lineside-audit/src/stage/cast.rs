@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::clients::Role;
-use crate::record::{Harm, Micros, SECOND};
+use crate::record::{Harm, Micros, SECOND, WINDOW};
 
 pub(super) const FEED_RACK: usize = 0;
 
@@ -85,8 +85,9 @@ impl Cast {
         }
     }
 
+    /// The desks outlast the feeds' linger.
     pub fn desks_end(&self) -> Micros {
-        self.feeds_end + 3 * SECOND
+        self.feeds_end + WINDOW + 3 * SECOND
     }
 
     /// Whether the troubled uplink is between this host and the feeds.

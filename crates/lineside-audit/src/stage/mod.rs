@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::{env, io, thread};
 
@@ -26,13 +27,15 @@ use parking_lot::Mutex;
 
 use crate::clients::Orders;
 use crate::clients::witness::Witness;
-use crate::record::{Clock, Fault, Harm, Life, MS, Micros, Run, SECOND, Scene, duration};
+use crate::record::{Clock, Fault, Harm, Life, MS, Micros, Run, SECOND, Scene, WINDOW, duration};
 use cast::{Cast, Mishap, Node, Standing};
 use keys::Keys;
 use lookout::Lookout;
 pub use narrow::Case;
 
-const TIME_TO_EXIT: Micros = 10 * SECOND;
+const TIME_TO_EXIT: Micros = WINDOW + 10 * SECOND;
+/// A closed feed's next life starts no sooner, and so while the last still lingers.
+const HANDOVER: Micros = 500 * MS;
 const SLOW_PORT: Rate = Rate { bits_per_s: 5_000_000, buffer_bytes: 32 << 10 };
 /// Every client has begun by then, and every feed has settled on its lanes.
 const UNDER_WAY: Micros = 2_500 * MS;
@@ -147,35 +150,56 @@ struct Stage<'a> {
     sightings: Mutex<BTreeMap<String, Micros>>,
 }
 
+/// One life of a node. A closed feed lingers beside its successor, and shares its node's faults.
+struct Player {
+    number: u64,
+    started: Micros,
+    process: Mutex<Process>,
+}
+
+impl Player {
+    fn pause(&self, on: bool) -> io::Result<()> {
+        let mut process = self.process.lock();
+        let outcome = if on { process.pause() } else { process.resume() };
+        if process.try_wait()?.is_some() { Ok(()) } else { outcome }
+    }
+}
+
 impl Stage<'_> {
     fn play(&self, node: &Node) -> Result<()> {
         self.clock.sleep_until(node.starts_at);
-        let mut number = 0;
-        let mut started = self.clock.now();
-        let mut process = self.start(node, number)?;
+        let mut lives = vec![self.start(node, 0)?];
         self.note_start(node);
-        for &mishap in &node.mishaps {
-            self.wait_for(node, mishap);
-            let nodes = vec![node.name.clone()];
-            match mishap.harm {
-                Harm::Kill | Harm::Close => {
-                    self.end(node, (number, started), process, mishap.harm)?;
-                    thread::sleep(duration(mishap.lasts));
-                    (number, started) = (number + 1, self.clock.now());
-                    process = self.start(node, number)?;
+        thread::scope(|scope| {
+            let mut closes = Vec::new();
+            for &mishap in &node.mishaps {
+                self.wait_for(node, mishap);
+                let nodes = vec![node.name.clone()];
+                match mishap.harm {
+                    Harm::Kill | Harm::Close => {
+                        let life = Arc::clone(&lives[lives.len() - 1]);
+                        if mishap.harm == Harm::Close && node.role.is_feed() {
+                            closes.push(scope.spawn(move || self.end(node, &life, Harm::Close)));
+                            thread::sleep(duration(HANDOVER));
+                        } else {
+                            self.end(node, &life, mishap.harm)?;
+                        }
+                        thread::sleep(duration(mishap.lasts));
+                        lives.push(self.start(node, lives.len() as u64)?);
+                    }
+                    Harm::Pause => self.inflict(nodes, mishap, |on| lives.iter().try_for_each(|it| it.pause(on)))?,
+                    // The client does this to itself.
+                    Harm::Slow => self.inflict(nodes, mishap, |_| Ok(()))?,
+                    Harm::Unplugged => {
+                        self.inflict(nodes, mishap, |on| self.network.host(node.host).set_interface_up(!on))?
+                    }
+                    harm => self.inflict(nodes, mishap, |on| self.set_link(Link::Host(node.host), harm, on))?,
                 }
-                Harm::Pause => self.inflict(nodes, mishap, |on| if on { process.pause() } else { process.resume() })?,
-                // The client does this to itself.
-                Harm::Slow => self.inflict(nodes, mishap, |_| Ok(()))?,
-                Harm::Unplugged => {
-                    self.inflict(nodes, mishap, |on| self.network.host(node.host).set_interface_up(!on))?
-                }
-                harm => self.inflict(nodes, mishap, |on| self.set_link(Link::Host(node.host), harm, on))?,
             }
-        }
-        let is_feed = node.role.is_feed();
-        self.clock.sleep_until(if is_feed { self.cast.feeds_end } else { self.cast.desks_end() });
-        self.end(node, (number, started), process, Harm::Close)
+            self.clock.sleep_until(if node.role.is_feed() { self.cast.feeds_end } else { self.cast.desks_end() });
+            self.end(node, &lives[lives.len() - 1], Harm::Close)?;
+            closes.into_iter().try_for_each(|close| close.join().expect("the stage does not panic"))
+        })
     }
 
     fn note_start(&self, node: &Node) {
@@ -293,7 +317,8 @@ impl Stage<'_> {
         }
     }
 
-    fn start(&self, node: &Node, number: u64) -> Result<Process> {
+    fn start(&self, node: &Node, number: u64) -> Result<Arc<Player>> {
+        let started = self.clock.now();
         let orders = Orders {
             role: node.role.clone(),
             settings: self.settings(node).into_iter().map(|(key, value)| (key.into(), value)).collect(),
@@ -303,7 +328,8 @@ impl Stage<'_> {
         };
         let mut command = Command::new(env::current_exe()?);
         command.args(["client", &serde_json::to_string(&orders)?]);
-        Ok(self.network.host(node.host).spawn(&mut command)?)
+        let process = Mutex::new(self.network.host(node.host).spawn(&mut command)?);
+        Ok(Arc::new(Player { number, started, process }))
     }
 
     fn settings(&self, node: &Node) -> Vec<(&str, String)> {
@@ -311,8 +337,6 @@ impl Stage<'_> {
             ("groups", self.cast.groups.to_string()),
             ("first_group", "239.193.0.0".into()),
             ("port", "24000".into()),
-            // A feed's next life starts only when the last has gone.
-            ("close_linger", "500ms".into()),
         ];
         let cap = if node.role.is_feed() { "window_bytes" } else { "held_bytes" };
         settings.extend(node.memory_cap.map(|bytes| (cap, bytes.to_string())));
@@ -331,16 +355,19 @@ impl Stage<'_> {
         settings
     }
 
-    fn end(&self, node: &Node, (number, started): (u64, Micros), mut process: Process, how: Harm) -> Result<()> {
+    fn end(&self, node: &Node, &Player { number, started, ref process }: &Player, how: Harm) -> Result<()> {
         let ending = self.clock.now();
         if how == Harm::Close {
-            process.terminate()?;
-            while process.try_wait()?.is_none() && self.clock.now() < ending + TIME_TO_EXIT {
+            process.lock().terminate()?;
+            // A node may be paused for longer than that, and again and again, for as long as faults are dealt.
+            let is_paused_later = node.mishaps.iter().any(|it| it.harm == Harm::Pause && it.at > ending);
+            let deadline = TIME_TO_EXIT + if is_paused_later { self.cast.feeds_end } else { ending };
+            while process.lock().try_wait()?.is_none() && self.clock.now() < deadline {
                 thread::sleep(duration(2 * MS));
             }
         }
-        process.crash()?;
-        let status = process.wait()?;
+        process.lock().crash()?;
+        let status = process.lock().wait()?;
         // One that had only just been started may not have been listening for SIGTERM yet.
         let expected_signal = if how == Harm::Kill { SIGKILL } else { signal_hook::consts::SIGTERM };
         let is_feed = node.role.is_feed();

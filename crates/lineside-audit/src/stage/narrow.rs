@@ -52,7 +52,7 @@ enum Blow {
 }
 
 impl Case {
-    /// The four that first showed the collapse, and eight that the seed draws.
+    /// The four that first showed the collapse, eight that the seed draws, and one with a long backlog.
     pub fn family(seed: u64) -> Vec<Self> {
         let mut cases = vec![
             Self::new("uplink", Place::Uplink, 200, 20 * MS, Blow::Cut(3), 2 * SECOND),
@@ -78,10 +78,13 @@ impl Case {
             let lasts = random.random_range(100..=longest / MS) * MS;
             cases.push(Self::new(&format!("drawn-{number}"), place, width, queue, blow, lasts));
         }
-        // The last cannot beat the window. Only what it does to the other desks counts.
+        // This one cannot beat the window. Only what it does to the other desks counts.
         let (place, queue) = links[7];
         let blow = Blow::Cut(*[1, 3, 12, 23].choose(random).expect("there are sizes"));
         cases.push(Self::new("drawn-8", place, 130, queue, blow, random.random_range(3_200..=4_000) * MS));
+        // All the spare capacity clears this backlog in 6 s.
+        let long = Self::new("long", Place::Uplink, 150, 20 * MS, Blow::Cut(3), 3 * SECOND);
+        cases.push(Self { feed_starts_at: 1_200 * MS, ..long });
         cases
     }
 
@@ -155,13 +158,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_last_case_of_a_seed_cannot_beat_the_window() {
+    fn only_the_last_drawn_case_of_a_seed_cannot_beat_the_window() {
         for seed in 0..200 {
             let times = Case::family(seed).into_iter().map(|case| case.bottleneck.time_to_be_current(case.lasts));
             let times: Vec<_> = times.collect();
             assert_eq!(times[..4], [5, 5, 4, 3].map(|seconds| Some(seconds * SECOND)));
             assert!(times[4..11].iter().all(|time| time.is_some_and(|time| time < WINDOW)), "{times:?}");
-            assert_eq!(times[11..], [None]);
+            assert_eq!(times[11..], [None, Some(13 * SECOND)]);
         }
     }
 }
