@@ -231,3 +231,48 @@ Each was tried in its old form by someone who had not changed it.
 | `may_lose` demanded that a lack of multicast be got over only with four desks or fewer (303f265) | It now also does with any number whose copies fit, and after a `forget` |
 | `suits_peers` (303f265) | **Not restored,** since kept seeds would change their meaning. Without it, 3 of the 20,000 seeds from 200000000 fail (200004093, 200014817 and 200015316), all with many copies and no crash. The second is kept as [an expected failure](bugs/over-the-unicast-budget.md) |
 | The routed cases went from 2,000 to 400 messages a second (2acfb2e) | **Not restored, nor tried.** It takes emulated routers |
+
+## The judges' excuses
+
+A review listed every test that had changed since `round-1`, and every place where a judge lets off what is promised. This is what became of each. The loosened tests are [above](#tests-that-had-been-loosened).
+
+| Change to a test | Now |
+|---|---|
+| `forget`, `mtu` and passing `drops` impair | For one second where copies fit and all have met. Otherwise they excuse delay, and loss only [as any fault does](../docs/lab.md#what-excuses-a-loss) |
+| `make test` holds its seeds to the promises, and not to stability | **Stays.** They must now also lose nothing needlessly. Narrow worlds are judged in `bystanders.rs` and `crowds.rs`, and no large one is |
+| The command's scenes pass over `Behind`, `Deaf`, `Unicast` and `Multicast` | **Stays:** on a starved machine those are true. The checker judges a false `Behind` |
+| Two tests of silence also block copies | As strict. [Other tests](bugs/only-heartbeats-lost.md) lose the heartbeats alone |
+| Twelve unit tests went with their mechanisms | The crowd with full holds has simulated tests |
+| Both judges accept messages after `unsubscribe` | Stays. It is what keeps a dropped topic from ending in a silent gap |
+| A fault is within par if its spell is | Stays. It is a figure, and no verdict |
+| "Back on multicast"; the rewritten tests of the rerun; `catch-up`; the forged lease | As strict, and unchanged |
+| The figures in performance.md are of runs cut short | **Stays** |
+| A run with a lasting fault went on for a second more, in which a backlog could be paid | **Undone:** such a backlog counts in `owed_lost` |
+
+| The checker's or the swarm's excuse | Now | Shown by |
+|---|---|---|
+| A run that delivers nothing passes | Not proven | `a_run_in_which_nothing_arrives_is_no_pass` |
+| Any notice settles a message at an impaired desk | Only if it could not have been saved | `a_desk_that_loses_what_it_had_time_to_fetch_is_no_pass` |
+| A path over 0.65 full excuses loss | Only one that the bare load does not fit, also if a fault narrows it for good | `a_healthy_desk_may_lose_only_…`, `a_port_that_is_narrow_for_good_…` |
+| A fault with no end excuses a silent tail | Only a desk's own pause, slowness or crash does, or a publisher or name that it hid from the start. **How late a notice is on such a link is still not judged** | `nor_is_one_on_a_slow_port_…`, `nor_is_one_that_is_cut_off_for_good_…` |
+| A life that was never heard of is let off | Only with a notice for `>`, or if faults left no quarter second to hear it in | `an_epoch_may_pass_unseen_only_…` |
+| The notice for `>` and `Silent` are not judged | A false one of either is a breach. **A late `Silent` is judged only by the audit** | `a_notice_for_unnamed_topics_…`, `silent_must_have_a_cause` |
+| Nothing is owed within 250 ms of `subscribe` | Everything after the call is, but for a watch, which begins with a snapshot | `a_new_subscription_is_owed_everything_…` |
+| One loss switches off `false_alarm` | It explains only an alarm while the desk waited for it | `a_loss_explains_only_an_alarm_…` |
+| `publish_waited` needs 0.5 s, and no delay fails a run | A healthy desk's freeze of 250 ms is `LATE`, and counts from when the message was due, so it covers a shorter wait. The 0.5 s stays, since a busy machine explains less. The audit allows 100 ms of running time | `a_healthy_desk_that_freezes_is_no_pass` |
+| One crash or resubscription excuses all loss | Only what it took before that was due | `a_crash_excuses_no_loss_after_another_fault` |
+| A second run with a larger hold excuses the first | Gone. It hid [a bug](bugs/a-hold-under-a-round-trip.md). The run for stability still has a hold of four round trips | `nor_do_those_with_the_smallest_hold` |
+| The format has no wildcards, rewinds, streams of several topics, closes or twins | **Stays.** The audit and the protocol's `model` have them | |
+| Three of twelve planted bugs were not caught | **Not tried again** | |
+
+| The audit's excuse | Now | Shown by the tampering |
+|---|---|---|
+| A starved run is kept | Not proven, in any scene, above 20% | `a_starved_run_proves_nothing_in_any_scene` |
+| `close_linger` is 500 ms | The default | "close waits", "a close cuts the window short", "Closed waits for the linger", "one that lingers is called gone", "and a lingering one's" |
+| Any window of trouble excuses an open notice | Only a window cut off or stopped | `open_notices_may_come_after_a_window_unheard_…` |
+| Under 1.5x a healthy desk's delay has no limit | A p99.9 of 250 ms and the queue | "on a link of 1.3x it waits 271 ms" |
+| `Undisturbed` is off for a window after any fault | For twice the fault and a second | "a blink excuses a freeze 2 s later" |
+| `Repaired` needs 2 s of clear time | 1 s | "one expires with 1.5 s to fetch it in" |
+| A hopeless backlog excuses the whole run | Only its own messages. The case `long` has a backlog of 6 s | "a hopeless backlog excuses the loss of a later message" |
+| Nothing is owed of a topic or life with under 500 ms of clear time | The notice for `>`, from 200 ms for a life | "a life of 400 ms is never told of", "nor is a topic of 100 ms" |
+| No scene has `OverBudget`, NAT, twins with state, Python, Java or over 78 desks, and `make test` does not run it | **Stays** | |

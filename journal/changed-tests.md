@@ -72,3 +72,10 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `so_does_one_beside_a_paused_subscriber_under_igmp_v2` | It is replaced by `one_beside_a_paused_subscriber_under_igmp_v2_hears_heartbeats_on_the_standby_group`, and by tests on the fake clock | It demanded a report of the control group, which no process without privileges can cause under IGMPv2, and it had fixed waits. The new ones demand what that report was for: nothing lost, no grey screen, and new publishers met | |
 | `the_spare_group_is_heard_while_the_kernel_holds_up_the_way_back` | It uses the standby group, and is named for that | The spare group is gone | |
 | The lab's `forgotten`, `switch-restart`, `sparse-*` and `ssm-*` | The window is 10 s and not 30, and the routed cases publish 2,000 messages a second and not 400 | They are as the brief has it, and as they were first written | |
+| The audit: closes | Feeds linger by default, and a successor starts 500 ms after the call, as before. Desks stay 10 s longer. A close must last until the last message has left the window, and at most 500 ms more. `Closed` is due 1 s after a desk has had all. A lingering life is no twin, has no live keys and may not be called gone | The old rules assumed a linger of 500 ms. They allowed the same 500 ms over it. No load, fault, time or seed changed | |
+| The audit: `Unmixed` | Three things are no breach: an earlier life's `NewEpoch` after a mere notice for `>` of a later one that never answered; a living publisher's messages between its open notice and `Back`, which then owes everything again; and a dropped topic's open notice after the notice for `>` | Each failed a run. None mixes epochs, and the documents allow the first two. `Back` is still due within a second | |
+| The audit: its excuses, and the case `long` | See [the reviews](audit-reviews.md#the-judges-excuses) | Stricter | |
+| The checker: `a_new_subscription_may_miss_only_its_first_quarter_second`, `a_tunnel_excuses_only_…`, `so_does_a_lack_of_multicast_…` | The first is now `a_new_subscription_is_owed_everything_after_its_call`. In the others every loss now fails the run, so they ask whether it was a healthy pair's | Stricter | |
+| Every simulated run with a fault that lasts to the end | `owed_lost` again counts a backlog that is paid after the feeds stop. Only what was under 250 ms old then is forgiven | It undoes the extra second above, but for what was really on its way | |
+| `busy_desks_get_over_a_short_pause` | Its assertions are in another order | Its backlog now also counts in `owed_lost`, and it should fail for its stated reason | |
+| The swarm; `the_seeds_that_the_journal_lists_lose_nothing` | No second run with a larger hold, and no needless loss. Seed 7413319221367 passed only by that second run. It is now `distant_desks_that_can_hold_four_round_trips_lose_nothing`, which is that run, and an expected failure | Stricter | |

@@ -1,6 +1,6 @@
 # The lab passed a run in which nothing arrived
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** With an MTU of 100 at every desk, `lineside-lab sim` lost all 1,944 owed messages with no notice, printed "PASSED: every promise kept; 0 deliveries", and gave 0.
 It also passed runs that lost messages seconds after a tunnel of a size that the bus supports had appeared.
@@ -11,7 +11,7 @@ It also passed runs that lost messages seconds after a tunnel of a size that the
 
 **Tests.** `a_run_in_which_nothing_arrives_is_no_pass`, `a_tunnel_excuses_only_its_first_second_and_the_recovery_from_it`.
 
-**Left.** `forget` and `drops` still impair for as long as they last if copies may not fit `unicast_budget`, if anything has crashed, or if trouble began before the feeds.
+`forget` and `drops` still impair for as long as they last if copies may not fit `unicast_budget`, if anything has crashed, or if trouble began before the feeds. That now excuses delay, and loss only as any fault does.
 
 **Attacked by someone else:** A run in which nothing was owed passed with 0 deliveries, and now gives 2 (`nor_is_one_in_which_nothing_is_owed`). `forget` and `drops` were brought under the rule for tunnels
-(`so_does_a_lack_of_multicast_if_all_have_met`). A run in which only some desks get nothing [still passes](lab-excuses-impaired-desks.md).
+(`so_does_a_lack_of_multicast_if_all_have_met`). A run in which only some desks get nothing [passed too](lab-excuses-impaired-desks.md).

@@ -89,6 +89,10 @@ pub struct SubscriberRecord {
     pub(crate) holes: Vec<Hole>,
     /// Each publisher and epoch that it was told of.
     pub(crate) epochs: Vec<(usize, u64)>,
+    /// Each time that it was told that an epoch was silent.
+    pub(crate) silences: Vec<Tiding>,
+    /// Each notice for `>`.
+    pub(crate) unnamed: Vec<Tiding>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,
@@ -146,6 +150,15 @@ pub(crate) struct Hole {
     pub(crate) last: Option<u64>,
     pub(crate) at: Nanos,
     pub(crate) noticed: bool,
+}
+
+/// News of a whole epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Tiding {
+    pub(crate) publisher: usize,
+    pub(crate) epoch: u64,
+    pub(crate) at: Nanos,
+    pub(crate) was_announced: bool,
 }
 
 /// The bus's word that a message was published no earlier than some time.
@@ -211,6 +224,8 @@ pub(crate) struct Timing {
     pub(crate) behind: Vec<Spans>,
     /// Owed pairs that only an impairment can excuse.
     pub(crate) overdue: Vec<Overdue>,
+    /// By publisher: owed pairs that were a backlog when the feeds stopped, and came only afterwards.
+    pub(crate) paid_afterwards: Vec<u64>,
 }
 
 /// The slowest of the overdue messages that a publisher had scheduled at about one time.

@@ -41,7 +41,7 @@ pub enum Breach {
     Stale,
     /// A message was older than its stated age.
     TooYoung,
-    /// `Behind` stood for long without a cause, or it and `Current` did not take turns.
+    /// `Silent` was said or `Behind` stood for long without a cause, or `Behind` and `Current` did not take turns.
     FalseAlarm,
     /// A map that was said to be in step is not one that its publisher had.
     WrongState,

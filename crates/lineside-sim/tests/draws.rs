@@ -104,9 +104,44 @@ fn the_seeds_that_the_journal_lists_lose_nothing() {
         6_025_838_078_495,
         8_800_012_665,
         9_900_083_122,
-        7_413_319_221_367,
         24_127_031,
     ]);
+}
+
+#[test]
+#[should_panic(expected = "it never caught up")]
+fn a_desk_on_a_path_that_jitters_catches_up() {
+    let text = r#"
+        duration_s = 22
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 32, rate = 3000 }]
+        desks = [{ name = "dispatch", count = 2, racks = [1, 1], topics = 32 }]
+        fault = [
+          { kind = "link", on = "publishers", dir = "up", delay_us = 15000, at_s = 1, for_s = 0.04, repeat = 200, every_s = 0.11 },
+          { kind = "link", on = "desks", dir = "down", loss = 0.03 },
+          { kind = "link", on = "desks", pick = [0, 0], dir = "both", loss = 1, at_s = 3, for_s = 7 },
+        ]
+    "#;
+    for (seed, report) in draws(text, 1..=3, None) {
+        assert!(report.kept_promises(), "{report}");
+        assert!(loses_nothing(&report), "it never caught up with --seed {seed}, and lost {}", report.owed_lost);
+    }
+}
+
+/// Twice as much is in flight in a round trip as 64 KiB holds.
+const DISTANT_AND_LOSSY: u64 = 7_413_319_221_367;
+
+#[test]
+fn distant_desks_that_can_hold_four_round_trips_lose_nothing() {
+    let text = scenario(DISTANT_AND_LOSSY);
+    for (_, report) in draws(&text, DISTANT_AND_LOSSY..=DISTANT_AND_LOSSY, Some(507)) {
+        assert!(report.kept_promises() && loses_nothing(&report), "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "healthy desks lost")]
+fn nor_do_those_with_the_smallest_hold() {
+    assert_of_seeds(&[DISTANT_AND_LOSSY]);
 }
 
 #[test]

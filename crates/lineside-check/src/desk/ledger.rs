@@ -9,7 +9,7 @@ use lineside_workload::{Change, FOREVER, MARGIN, Nanos, Plan, Process, Span, Spa
 use super::seen::{Delivery, Notice, Progress};
 use super::slot::{Slot, label};
 use super::stopwatch::Class;
-use crate::record::{Holding, Hole, SubscriberRecord, Visit, Witness};
+use crate::record::{Holding, Hole, SubscriberRecord, Tiding, Visit, Witness};
 use crate::violation::{Breach, stream_name};
 
 /// While a stream's slot is in use, the slot and not the visit knows the next number.
@@ -72,6 +72,23 @@ impl Ledger {
             None => self.flag(Breach::Content, now, format_args!("news of an epoch of {name}, which does not exist")),
         }
         publisher
+    }
+
+    /// Keeps news of an epoch for the judge, in one of the record's lists.
+    pub(super) fn note(
+        &mut self,
+        at: Nanos,
+        name: &str,
+        epoch: u64,
+        list: fn(&mut SubscriberRecord) -> &mut Vec<Tiding>,
+    ) {
+        match self.plan.publishers.iter().position(|publisher| publisher.name == name) {
+            Some(publisher) => {
+                let was_announced = self.record.epochs.contains(&(publisher, epoch));
+                list(&mut self.record).push(Tiding { publisher, epoch, at, was_announced });
+            }
+            None => self.flag(Breach::Content, at, format_args!("news of {name}, which does not exist")),
+        }
     }
 
     /// Checks a message that its slot did not expect. If it counts as a delivery, readies the slot for the next.

@@ -25,6 +25,9 @@ pub(crate) use self::stopwatch::{CURRENT, interval_length, slice_length};
 use crate::record::{PUNCTUAL, SubscriberRecord, Visit};
 use crate::violation::Breach;
 
+/// The stream of a notice that stands for topics whose names never came.
+const UNNAMED: &str = ">";
+
 /// Checks everything that one life of one subscriber is handed. Every `now` is run time on that process's clock.
 #[derive(Debug)]
 pub struct Checker {
@@ -71,9 +74,16 @@ impl Checker {
         }
     }
 
+    /// The application has been told that an epoch is silent.
+    pub fn silent(&mut self, now: Nanos, publisher: &str, epoch: u64) {
+        self.ledger.note(now, publisher, epoch, |record| &mut record.silences);
+    }
+
     /// The application has a loss notice.
     pub fn loss(&mut self, now: Nanos, notice: Notice) {
-        if let Some(stream) = self.ledger.loss(&mut self.slots, now, notice) {
+        if notice.stream == UNNAMED {
+            self.ledger.note(now, notice.publisher, notice.epoch, |record| &mut record.unnamed);
+        } else if let Some(stream) = self.ledger.loss(&mut self.slots, now, notice) {
             self.screen.loss(&self.plan, (stream, notice.epoch, notice.first));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lineside_workload::{MILLISECOND, Nanos, Plan, Process, SECOND, START, Span, Spans, Stamp};
+use lineside_workload::{MARGIN, MILLISECOND, Nanos, Plan, Process, SECOND, START, Span, Spans, Stamp};
 
 use crate::histogram::{BUCKETS, Histogram, bucket_of};
 use crate::path::Paths;
@@ -72,6 +72,7 @@ impl Stopwatch {
                 timed: vec![Histogram::default(); feeds],
                 warming: vec![Histogram::default(); feeds],
                 behind: vec![Spans::default(); plan.publishers.len()],
+                paid_afterwards: vec![0; plan.publishers.len()],
                 ..Timing::default()
             },
         }
@@ -110,6 +111,8 @@ impl Stopwatch {
     fn delivered_late(&mut self, plan: &Plan, now: Nanos, stamp: Stamp, class: Class) {
         let publisher = plan.streams[stamp.stream].publisher;
         self.timing.behind[publisher].insert(Span { from: stamp.at, until: now });
+        let was_backlog = stamp.at + MARGIN.max(self.current) < plan.duration && now > plan.duration;
+        self.timing.paid_afterwards[publisher] += u64::from(class == Class::Impaired && was_backlog);
         if class != Class::NotOwed && now - stamp.at > plan.window + SECOND {
             let this = Overdue { stream: stamp.stream, scheduled: stamp.at, delivered: now };
             let slowest = self.overdue.entry((publisher, stamp.at / TICK)).or_insert(this);

@@ -4,11 +4,14 @@ use std::collections::HashMap;
 use std::fmt;
 use std::ops::Range;
 
-use lineside_workload::{FOREVER, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, Timetable, seconds};
+use lineside_workload::{
+    Effect, FOREVER, Fault, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, Timetable, seconds,
+};
 
 use super::lives::{Life, next_crash};
 use super::world::World;
-use crate::record::{Holding, Hole, SubscriberRecord, Visit};
+use crate::path::Paths;
+use crate::record::{Holding, Hole, SubscriberRecord, Tiding, Visit};
 use crate::violation::{Breach, Violations, stream_name};
 
 /// What one life of a subscriber comes to.
@@ -25,6 +28,8 @@ pub(super) struct Audit<'a> {
     /// Whether some owed pair might still be settled if the run went on.
     pub(super) waiting: bool,
     pub(super) losses: Vec<Lost<'a>>,
+    /// By publisher: when it was waiting for something that never came.
+    pub(super) waited: Vec<Spans>,
     pub(super) violations: Violations,
 }
 
@@ -39,6 +44,8 @@ pub(super) struct Lost<'a> {
     pub(super) given_up: Nanos,
     /// When it dropped their topic or died, if it was still waiting then.
     pub(super) abandoned: Option<Nanos>,
+    /// The run ended before they could have come.
+    pub(super) is_pending: bool,
     timetable: &'a Timetable,
     indices: Range<u64>,
 }
@@ -59,6 +66,7 @@ impl Lost<'_> {
 }
 
 /// What one holding is owed by one life of one stream. Indices are the timetable's.
+#[derive(Clone)]
 struct Debt<'a> {
     stream: usize,
     publisher: usize,
@@ -67,7 +75,10 @@ struct Debt<'a> {
     held: Span,
     /// The index of the life's message number 1.
     base: u64,
+    /// Everything that was published after the call to subscribe.
     owed: Range<u64>,
+    /// Those of them that the format counts.
+    scored: Range<u64>,
 }
 
 impl Debt<'_> {
@@ -94,6 +105,7 @@ impl<'a> Audit<'a> {
             let_off: 0,
             waiting: false,
             losses: Vec::new(),
+            waited: vec![Spans::default(); plan.publishers.len()],
             violations: record.violations.clone(),
         };
 
@@ -107,8 +119,8 @@ impl<'a> Audit<'a> {
             visits.entry(key(&record.visits[hole.visit])).and_modify(|(_, holes)| holes.push(hole));
         }
         for (index, holding) in record.holdings.iter().enumerate() {
-            for debt in debts(world, holding.topic, audit.held(holding)) {
-                audit.owed += length(&debt.owed);
+            for debt in debts(world, holding.topic, audit.held(holding), record.clock_error) {
+                audit.owed += length(&debt.scored);
                 let visit_in = |holding: usize| visits.get(&(holding, debt.stream, debt.life.epoch));
                 let mut tail = match visit_in(index) {
                     Some((visit, holes)) => audit.check_visit(&debt, visit, holes),
@@ -121,13 +133,22 @@ impl<'a> Audit<'a> {
                 {
                     let is_of_tail = |hole: &&Hole| debt.index(hole.first) < tail.end;
                     let holes: Vec<_> = holes.iter().copied().filter(is_of_tail).collect();
-                    tail = audit.check_visit(&Debt { owed: tail.clone(), ..debt }, visit, &holes);
+                    tail = audit.check_visit(&Debt { owed: tail.clone(), ..debt.clone() }, visit, &holes);
                 }
                 audit.check_tail(&debt, tail);
             }
         }
         audit.check_overdue();
+        record.unnamed.iter().for_each(|notice| audit.check_unnamed(notice));
         audit
+    }
+
+    /// Owed pairs that were not delivered. Where a fault never ends, a backlog that only the feeds' stop cleared counts.
+    pub(super) fn owed_lost(&self) -> u64 {
+        let plan = self.plan();
+        let is_for_good = |impaired: &Spans| impaired.around(plan.duration).is_some_and(|span| span.until > plan.end);
+        let backlogs = self.impaired.iter().zip(&self.record.timing.paid_afterwards).filter(|(it, _)| is_for_good(it));
+        self.losses.iter().map(Lost::count).chain(backlogs.map(|(_, &count)| count)).sum()
     }
 
     /// When a holding was in force, as far as the record can tell.
@@ -170,6 +191,7 @@ impl<'a> Audit<'a> {
                 continue;
             }
             let named = debt.index(hole.first)..hole.last.map_or(u64::MAX, |last| debt.index(last + 1));
+            self.waited[debt.publisher].insert(Span { from: debt.timetable.time_of(named.start), until: hole.at });
             let lost = self.lose(debt, common(&debt.owed, &named), Some(hole.at));
             if hole.noticed {
                 self.check_notice(debt, hole, lost);
@@ -179,15 +201,16 @@ impl<'a> Audit<'a> {
     }
 
     /// Whether a publisher may have been unheard for the window before this time.
-    fn was_unheard(&self, debt: &Debt, at: Nanos) -> bool {
-        self.impaired[debt.publisher].gaps_in(Span { from: at - self.plan().window, until: at }).is_empty()
-            && self.plan().may_hide_for_a_window(debt.publisher, self.record.subscriber, at)
+    fn was_unheard(&self, publisher: usize, at: Nanos) -> bool {
+        self.impaired[publisher].gaps_in(Span { from: at - self.plan().window, until: at }).is_empty()
+            && self.plan().may_hide_for_a_window(publisher, self.record.subscriber, at)
     }
 
     /// An open notice of a life that outlasts that impairment is no breach, but it settles nothing.
     fn was_only_cut_off(&self, debt: &Debt, at: Nanos) -> bool {
         let impairment = self.impaired[debt.publisher].around(at - 1);
-        self.was_unheard(debt, at) && impairment.is_some_and(|span| span.until <= debt.life.span.until)
+        self.was_unheard(debt.publisher, at)
+            && impairment.is_some_and(|span| span.until <= debt.life.span.until.min(FOREVER - 1))
     }
 
     /// `owed` is when the owed messages among those that it names were scheduled.
@@ -205,7 +228,7 @@ impl<'a> Audit<'a> {
 
         let (breach, why) = if newest.is_some_and(|newest| newest > debt.life.dead_by.min(notice.at + error)) {
             (Breach::WrongRange, "names messages that had not been published".to_owned())
-        } else if publisher_lives && newest.is_none() && !self.was_unheard(debt, notice.at) {
+        } else if publisher_lives && newest.is_none() && !self.was_unheard(debt.publisher, notice.at) {
             (Breach::EarlyNotice, "is open-ended, but that life had not ended".to_owned())
         } else if let Some(newest) =
             newest.filter(|newest| publisher_lives && notice.at + error < newest + self.plan().window)
@@ -235,23 +258,91 @@ impl<'a> Audit<'a> {
 
         // No bus can deliver what an impaired publisher has not sent, so that excuses a subscriber's leaving too.
         let left_first = left <= due && (self.stopped == Some(left) || impaired.contains(left));
-        let in_earshot = debt.life.span.overlap(debt.held);
-        let never_heard_of = debt.life.span.until < FOREVER
-            && !self.record.epochs.contains(&(debt.publisher, debt.life.epoch))
-            && impaired.gaps_in(in_earshot).is_empty();
-        let impaired_to_the_end = impaired.contains(plan.end);
+        let is_unknown = !self.record.epochs.contains(&(debt.publisher, debt.life.epoch));
+        let never_heard_of = debt.life.span.until < FOREVER && is_unknown && self.may_have_missed(debt);
+        let is_unnamed = || self.has_unnamed(debt) && tail.start == debt.owed.start;
+        // A link that is bad to the end excuses no silence: a publisher that is unheard for a window gets open notices.
+        let is_out_of_reach = impaired.contains(plan.end) && (is_unknown && self.is_hidden(debt) || is_unnamed());
+        let is_away = self.is_away_at_the_end(debt.publisher);
         // What is merely on its way when the feeds stop is given time to come, or it would count as lost.
         let has_had_time = self.record.until >= plan.duration + SECOND;
-        let hopeless = has_had_time && impaired.around(oldest).is_some_and(|span| span.until > plan.end);
+        let is_for_good = impaired.around(oldest).is_some_and(|span| span.until > plan.end);
+        let hopeless = has_had_time && is_for_good && (is_away || is_out_of_reach);
 
         self.waiting |= (left == FOREVER || !left_first && self.stopped.is_none()) && !never_heard_of && !hopeless;
+        let is_unfinished = impaired.contains(plan.end) && self.record.until <= oldest + plan.window + SECOND;
+        let is_let_off = left_first || never_heard_of || is_away || is_out_of_reach || is_unfinished;
+        let known = self.losses.len();
         self.lose(debt, tail.clone(), Some(if never_heard_of { debt.life.span.until } else { left }));
-        if left_first || never_heard_of || impaired_to_the_end {
-            self.let_off += length(&tail);
+        if is_let_off {
+            self.let_off += length(&common(&tail, &debt.scored));
+            self.losses[known..].iter_mut().for_each(|lost| lost.is_pending = !left_first && !never_heard_of);
         } else {
             let detail = format_args!("{} were owed, and neither delivered nor noticed", debt.numbers(&tail));
             self.flag(Breach::Unsettled, oldest, debt.stream, detail);
         }
+    }
+
+    fn has_unnamed(&self, debt: &Debt) -> bool {
+        self.record.unnamed.iter().any(|it| (it.publisher, it.epoch) == (debt.publisher, debt.life.epoch))
+    }
+
+    /// Whether one end was impaired for all of the time that the topic was held in a life, and that life was either
+    /// hidden or told of by a notice for `>`.
+    fn may_have_missed(&self, debt: &Debt) -> bool {
+        self.impaired[debt.publisher].gaps_in(debt.life.span.overlap(debt.held)).is_empty()
+            && (self.has_unnamed(debt) || self.is_hidden(debt))
+    }
+
+    /// Whether faults never left the subscriber long enough to hear a life. Catching up hides nothing.
+    fn is_hidden(&self, debt: &Debt) -> bool {
+        let (plan, subscriber) = (self.plan(), Process::Subscriber(self.record.subscriber));
+        let faults = plan.faults_of(subscriber).chain(plan.faults_of(Process::Publisher(debt.publisher)));
+        let hiding =
+            faults.filter(|fault| plan.impairment_by(fault).is_some()).filter_map(|fault| match fault.effect {
+                Effect::Slow { .. } | Effect::Crash => None,
+                Effect::Link(link)
+                    if link.gbit.is_some() && fault.span.until >= FOREVER && link.loss <= 0.05 && !fault.filters() =>
+                {
+                    None
+                }
+                _ => Some(fault.span),
+            });
+        let path = Paths::new(plan).worst_of(subscriber);
+        let search = if plan.needs_peers(self.record.subscriber) { SECOND } else { 0 };
+        let in_earshot = debt.life.span.overlap(debt.held).overlap(Span { from: -FOREVER, until: self.record.until });
+        let clear = hiding.collect::<Spans>().gaps_in(in_earshot);
+        clear.iter().all(|span| span.until - span.from < MARGIN + path.round_trip + path.outage + search)
+    }
+
+    /// Whether the run ends before the subscriber is over a fault, other than a link that stays as it is.
+    fn is_away_at_the_end(&self, publisher: usize) -> bool {
+        let (plan, subscriber) = (self.plan(), Process::Subscriber(self.record.subscriber));
+        let is_still_on = |fault: &&Fault| plan.impairment_by(fault).is_some_and(|span| span.contains(plan.end));
+        let is_settled = |fault: &Fault| fault.span.from <= plan.duration && fault.span.until > plan.end;
+        let mut own = plan.faults_of(subscriber).filter(is_still_on);
+        own.any(|fault| !(is_settled(fault) && matches!(fault.effect, Effect::Link(_) | Effect::Forget)))
+            || plan.faults_of(Process::Publisher(publisher)).filter(is_still_on).any(|fault| !is_settled(fault))
+    }
+
+    /// A notice for `>` is of a life that has ended, or that faults hid for a window, or before it had answered.
+    fn check_unnamed(&mut self, &Tiding { publisher, epoch, at, was_announced }: &Tiding) {
+        let life = self.world.lives[publisher].iter().find(|life| life.epoch == epoch);
+        let recently = Span { from: at - SECOND, until: at };
+        let (breach, why) = match life {
+            None if self.world.has_every_life[publisher] => (Breach::WrongRange, "never was"),
+            Some(life)
+                if at + self.record.clock_error < life.span.until
+                    && !self.was_unheard(publisher, at)
+                    && (was_announced || self.impaired[publisher].gaps_in(recently) == [recently]) =>
+            {
+                (Breach::EarlyNotice, "had not ended")
+            }
+            _ => return,
+        };
+        let (name, theirs) =
+            (&self.plan().subscribers[self.record.subscriber].name, &self.plan().publishers[publisher].name);
+        self.violations.add(breach, name, at, format_args!("a notice for > named a life of {theirs} that {why}"));
     }
 
     fn check_overdue(&mut self) {
@@ -281,12 +372,28 @@ impl<'a> Audit<'a> {
             return None;
         }
         let Debt { publisher, timetable, .. } = *debt;
-        let scheduled = Span { from: timetable.time_of(indices.start), until: timetable.time_of(indices.end - 1) + 1 };
-        let given_up = given_up.unwrap_or(scheduled.until);
+        let span_of =
+            |it: &Range<u64>| Span { from: timetable.time_of(it.start), until: timetable.time_of(it.end - 1) + 1 };
+        let (all, indices) = (span_of(&indices), common(&indices, &debt.scored));
+        let given_up = given_up.unwrap_or(all.until);
+        self.waited[publisher].insert(Span { from: all.from, until: given_up });
+        if indices.is_empty() {
+            return Some(all);
+        }
+        let scheduled = span_of(&indices);
         let orphaned = debt.life.span.until <= given_up.min(self.plan().end);
         let abandoned = (given_up == debt.held.until && given_up < FOREVER).then_some(given_up);
-        self.losses.push(Lost { publisher, orphaned, scheduled, given_up, abandoned, timetable, indices });
-        Some(scheduled)
+        self.losses.push(Lost {
+            publisher,
+            orphaned,
+            scheduled,
+            given_up,
+            abandoned,
+            is_pending: false,
+            timetable,
+            indices,
+        });
+        Some(all)
     }
 
     fn flag(&mut self, breach: Breach, at: Nanos, stream: usize, detail: fmt::Arguments) {
@@ -295,14 +402,19 @@ impl<'a> Audit<'a> {
     }
 }
 
-fn debts<'a>(world: &'a World<'a>, topic: usize, held: Span) -> impl Iterator<Item = Debt<'a>> {
+fn debts<'a>(world: &'a World<'a>, topic: usize, held: Span, error: Nanos) -> impl Iterator<Item = Debt<'a>> {
     let plan = world.plan;
+    // A watch begins with a snapshot, which stands for the changes before it.
+    let first_margin =
+        if plan.workload.feeds[plan.topics[topic].feed].keys > 0 { MARGIN } else { (error + 1).min(MARGIN) };
     plan.topics[topic].streams.clone().flat_map(move |stream| {
         let (publisher, timetable) = (plan.streams[stream].publisher, plan.timetable(stream));
         world.lives[publisher].iter().map(move |life| {
-            let owed = life.span.overlap(Span { from: held.from + MARGIN, until: held.until - MARGIN });
+            let [owed, scored] = [first_margin, MARGIN].map(|margin| {
+                indices_in(timetable, life.span.overlap(Span { from: held.from + margin, until: held.until - MARGIN }))
+            });
             let base = timetable.count_before(life.span.from);
-            Debt { stream, publisher, timetable, life, held, base, owed: indices_in(timetable, owed) }
+            Debt { stream, publisher, timetable, life, held, base, owed, scored }
         })
     })
 }

@@ -1,11 +1,12 @@
-//! Holds ages, `Behind` and `Current` against the true clock.
+//! Holds ages, `Behind`, `Current` and `Silent` against the true clock.
 
 use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Spans, nanos, seconds};
 
 use super::audit::Audit;
 use super::world::World;
 use crate::desk::LONG_ALARM;
-use crate::record::{Claim, PublisherRecord};
+use crate::path::Paths;
+use crate::record::{Claim, PublisherRecord, Tiding};
 use crate::violation::{Breach, Violations, stream_name};
 
 /// A quiet topic lags by a heartbeat and a round trip, so behind a longer link it may rightly be called behind.
@@ -26,14 +27,21 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
             violations.add(breach, name, at, detail);
         }
     }
-    // How late a lost message was is not recorded, so it could be the cause of any alarm.
-    if !record.long_alarms.is_empty() && audit.losses.is_empty() {
-        let late = record.timing.behind.iter().fold(Spans::default(), |all, late| all.union(late));
+    if !record.long_alarms.is_empty() || !record.silences.is_empty() {
+        let late = record.timing.behind.iter().chain(&audit.waited).fold(Spans::default(), |all, late| all.union(late));
         let own = late.union(&distant(world, Process::Subscriber(record.subscriber)));
         let causes: Vec<Spans> = (audit.impaired.iter().enumerate())
             .map(|(index, impaired)| own.union(impaired).union(&distant(world, Process::Publisher(index))))
             .collect();
         let without_multicast = without_multicast(plan, record.subscriber);
+        let has_outages = Paths::new(plan).worst_of(Process::Subscriber(record.subscriber)).outage > 0;
+        for &Tiding { publisher, at, .. } in record.silences.iter().filter(|it| it.at < plan.duration && !has_outages) {
+            let before = Span { from: at - SECOND, until: at };
+            if [&causes[publisher], &without_multicast].iter().all(|cause| cause.gaps_in(before) == [before]) {
+                let detail = format_args!("{} was called silent, with nothing late", plan.publishers[publisher].name);
+                violations.add(Breach::FalseAlarm, name, at, detail);
+            }
+        }
         for alarm in &record.long_alarms {
             let streams = alarm.topic.map_or(0..plan.streams.len(), |topic| plan.topics[topic].streams.clone());
             // Once the feeds have stopped, no message is there to show that something is wrong.

@@ -79,6 +79,8 @@ struct PathEnd {
 #[derive(Clone, Copy, Debug, Default)]
 struct Fullness {
     outside_faults: f64,
+    /// The same, but counting a narrowing that never ends.
+    for_good: f64,
     /// Load or a fault leaves it fuller than is feasible for good.
     stays_full: bool,
 }
@@ -151,6 +153,11 @@ impl Physics {
         self.between(publisher, desk).map(|fullness| fullness.outside_faults).fold(0.0, f64::max)
     }
 
+    /// The same, counting links and cores that a fault narrows for good.
+    pub(crate) fn fullest_for_good_between(&self, publisher: usize, desk: usize) -> f64 {
+        self.between(publisher, desk).map(|fullness| fullness.for_good).fold(0.0, f64::max)
+    }
+
     /// Whether that path is never fuller than is feasible, except in faults that end.
     pub(crate) fn has_room_between(&self, publisher: usize, desk: usize) -> bool {
         self.fullest_between(publisher, desk) <= FEASIBLE_FULLNESS && self.ends_with_room_between(publisher, desk)
@@ -174,13 +181,19 @@ fn examine(scene: &Scene, resource: &Resource, ways_differ: bool) -> Finding {
     let while_fed = stretches.iter().filter(|stretch| !stretch.throttled && stretch.from < plan.duration);
     let starved = stretches.last().is_some_and(|last| last.throttled && fill(last) > FEASIBLE_FULLNESS);
     let outside_faults = while_fed.map(fill).fold(0.0, f64::max);
+    let narrowed_since = resource.narrowings.iter().filter(|it| it.span.until >= FOREVER).map(|it| it.span.from).min();
+    let is_narrowed = |it: &&Stretch| it.throttled && narrowed_since.is_some_and(|since| it.from >= since);
+    let for_good = stretches.iter().filter(is_narrowed).map(fill).fold(outside_faults, f64::max);
     let is_over = |stretch: &Stretch| !stretch.throttled && fill(stretch) > FEASIBLE_FULLNESS;
     let overload = stretches.iter().position(is_over).zip(stretches.iter().rposition(is_over));
     let overload = overload
         .and_then(|(first, last)| Some(Span { from: stretches[first].from, until: stretches.get(last + 1)?.from }))
         .filter(|span| span.until < plan.duration);
-    let fullness =
-        Fullness { outside_faults, stays_full: starved || outside_faults > FEASIBLE_FULLNESS && overload.is_none() };
+    let fullness = Fullness {
+        outside_faults,
+        for_good,
+        stays_full: starved || outside_faults > FEASIBLE_FULLNESS && overload.is_none(),
+    };
 
     let ending =
         |cause, fault: &Fault| Ending { at: fault.span.until, began: fault.span.from, cause, entry: Some(fault.entry) };
@@ -226,6 +239,7 @@ fn path_ends(side: Side, parties: &[Party], resources: &[Resource], findings: &[
         for &user in &resource.users {
             let fullness = if resource.kind == Kind::Uplink { &mut ends[user].uplink } else { &mut ends[user].own };
             fullness.outside_faults = fullness.outside_faults.max(finding.fullness.outside_faults);
+            fullness.for_good = fullness.for_good.max(finding.fullness.for_good);
             fullness.stays_full |= finding.fullness.stays_full;
         }
     }

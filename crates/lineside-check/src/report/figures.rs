@@ -67,7 +67,7 @@ pub struct Report {
     pub notices: u64,
     /// Owed pairs, healthy or not.
     pub owed_pairs: u64,
-    /// Those not delivered.
+    /// Those not delivered. Where a fault never ends, so is a backlog that was paid only after the feeds had stopped.
     pub owed_lost: u64,
     /// Those neither delivered nor noticed, with an excuse.
     pub let_off: u64,
@@ -81,6 +81,9 @@ pub struct Report {
     /// Owed pairs that were lost by desks which no fault struck while the feeds ran. A link may have been narrow all along.
     #[serde(default)]
     pub lost_with_no_fault: u64,
+    /// The worst loss of what there was the time and the room to fetch, at any desk. It fails the run.
+    #[serde(default)]
+    pub needless_loss: Option<String>,
     /// Median latency of healthy pairs after the warm-up.
     pub p50_ms: Option<f64>,
     /// Their 99th percentile.
@@ -288,7 +291,7 @@ pub struct HostLoad {
 pub enum Verdict {
     /// None of the others.
     Passed = 0,
-    /// A promise or a rule of stability was broken, a record is missing, or a healthy desk lost what its path had room for.
+    /// A promise or a rule of stability was broken, a record is missing, or a desk lost what it had the time and room for.
     Failed = 1,
     /// Nothing that was owed arrived, whatever the excuse, or there was nothing to judge.
     NotProven = 2,
@@ -304,7 +307,8 @@ impl Report {
 
     /// What it all comes to.
     pub fn verdict(&self) -> Verdict {
-        if !self.kept_promises() || self.healthy_lost_with_room > 0 || !self.instabilities().is_empty() {
+        let lost_needlessly = self.healthy_lost_with_room > 0 || (self.needless_loss.is_some() && !self.is_hollow());
+        if !self.kept_promises() || lost_needlessly || !self.instabilities().is_empty() {
             Verdict::Failed
         } else if self.frozen.is_some() {
             Verdict::Late

@@ -44,6 +44,9 @@ impl Report {
                 let with_room = grouped(self.healthy_lost_with_room);
                 format!("FAILED: healthy desks lost {lost} messages, {with_room} on paths with room")
             }
+            Verdict::Failed if self.needless_loss.is_some() => {
+                format!("FAILED: {}", self.needless_loss.as_deref().unwrap_or_default())
+            }
             Verdict::Failed if !self.instabilities().is_empty() => "FAILED: no promise broken, but not stable".into(),
             Verdict::Failed if self.ended_s < self.duration_s => {
                 format!("INCOMPLETE: it was stopped at {:.1} s of {} s", self.ended_s, self.duration_s)
@@ -56,7 +59,9 @@ impl Report {
             }
             Verdict::Passed if self.owed_lost > 0 => {
                 let (lost, unnamed) = (grouped(self.owed_lost), grouped(self.let_off));
-                format!("PASSED, except where a fault excused it: {lost} messages were lost, {unnamed} with no notice")
+                format!(
+                    "PASSED, except where a fault excused it: {lost} messages were lost or still overdue, {unnamed} with no notice"
+                )
             }
             Verdict::Passed => "PASSED: every promise kept".into(),
         };

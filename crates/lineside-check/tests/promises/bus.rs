@@ -20,12 +20,30 @@ feed = [{ name = "feed", publishers = 2, racks = [0, 0], topics = 8, rate = 400 
 pub enum Event {
     Subscribe(usize),
     Unsubscribe(usize),
-    NewEpoch { publisher: usize, epoch: u64 },
+    NewEpoch {
+        publisher: usize,
+        epoch: u64,
+    },
     Message(Message),
-    Loss { stream: usize, epoch: u64, first: u64, last: Option<u64> },
+    Loss {
+        stream: usize,
+        epoch: u64,
+        first: u64,
+        last: Option<u64>,
+    },
+    /// Both are of publisher 0.
+    Unnamed {
+        epoch: u64,
+    },
+    Silent,
     Poll,
-    Told { topic: usize, is_behind: bool },
-    ToldOfAll { is_behind: bool },
+    Told {
+        topic: usize,
+        is_behind: bool,
+    },
+    ToldOfAll {
+        is_behind: bool,
+    },
 }
 
 /// A message as published, and what the bus says about it.
@@ -204,6 +222,10 @@ impl Bus {
                     let age = (now - sent.at).min(self.oldest_age);
                     checker.message(now, Delivery { publisher, epoch, topic, seq, payload: &payload, age });
                 }
+                Event::Unnamed { epoch } => {
+                    checker.loss(now, Notice { publisher: names(0).0, epoch, stream: ">", first: 1, last: None });
+                }
+                Event::Silent => checker.silent(now, names(0).0, epoch_of(0, 0)),
                 Event::Poll => checker.polled(now),
                 Event::Told { topic, is_behind } => checker.freshness(now, Some(&plan.topics[topic].name), is_behind),
                 Event::ToldOfAll { is_behind } => checker.freshness(now, None, is_behind),

@@ -3,8 +3,8 @@
 use lineside_check::Breach::*;
 use lineside_workload::{MILLISECOND, nanos};
 
-use crate::assert_breaches;
 use crate::bus::{Bus, Event};
+use crate::{DESK_CUT, assert_breaches};
 
 /// Its desk polls every 10 ms, and its publishers are never late.
 fn attentive() -> Bus {
@@ -87,4 +87,23 @@ fn behind_must_have_a_cause_and_take_turns_with_current() {
     let mut bus = attentive();
     bus.add(4.0, Event::Told { topic: 0, is_behind: false });
     assert_breaches(&bus, &[FalseAlarm]);
+}
+
+#[test]
+fn a_loss_explains_only_an_alarm_of_its_own_time() {
+    for (until_s, breaches) in [(4.2, &[][..]), (9.0, &[FalseAlarm])] {
+        let mut bus = attentive();
+        bus.lose(2.0, 2.1, 4.2);
+        warn(&mut bus, 2.2, until_s);
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn silent_must_have_a_cause() {
+    for (faults, breaches) in [(&[DESK_CUT][..], &[][..]), (&[], &[FalseAlarm])] {
+        let mut bus = Bus::with(faults);
+        bus.add(3.4, Event::Silent);
+        assert_breaches(&bus, breaches);
+    }
 }

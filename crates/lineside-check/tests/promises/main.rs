@@ -92,8 +92,8 @@ fn impairment_does_not_excuse_a_silent_gap() {
 }
 
 #[test]
-fn a_new_subscription_may_miss_only_its_first_quarter_second() {
-    for (missed_until_s, breaches) in [(5.25, &[][..]), (5.4, &[SilentGap])] {
+fn a_new_subscription_is_owed_everything_after_its_call() {
+    for (missed_until_s, breaches) in [(5.0, &[][..]), (5.1, &[SilentGap]), (5.4, &[SilentGap])] {
         let mut bus = Bus::with(&[]);
         bus.withhold(0, 3.75, missed_until_s);
         bus.add(4.0, Event::Unsubscribe(0));
@@ -242,6 +242,21 @@ fn an_open_notice_needs_a_fault_that_could_hide_the_publisher() {
 }
 
 #[test]
+fn a_notice_for_unnamed_topics_is_of_a_life_that_is_over_or_hidden() {
+    for (faults, at_s, epoch, breaches) in [
+        (&[PUBLISHER_CRASH][..], 6.0, epoch_of(0, 0), &[][..]),
+        (&[PUBLISHER_CRASH], 4.9, epoch_of(0, 0), &[EarlyNotice]),
+        (&[DESK_CUT], 5.5, epoch_of(0, 0), &[]),
+        (&[DESK_CUT], 4.0, epoch_of(0, 0), &[EarlyNotice]),
+        (&[], 4.0, 77, &[WrongRange]),
+    ] {
+        let mut bus = Bus::with(faults);
+        bus.add(at_s, Event::Unnamed { epoch });
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
 fn a_notice_for_an_epoch_that_never_was() {
     let mut bus = Bus::with(&[]);
     bus.add(5.0, Event::Loss { stream: 0, epoch: 77, first: 1, last: None });
@@ -291,7 +306,11 @@ fn an_epoch_that_was_not_announced() {
 #[test]
 fn an_epoch_may_pass_unseen_only_while_a_desk_cannot_hear() {
     let twice = "kind = 'crash', on = 'feed', pick = [0, 0], at_s = 4, for_s = 1, repeat = 2, every_s = 2";
-    for (faults, breaches) in [(&[twice, DESK_CUT][..], &[][..]), (&[twice], &[Unsettled])] {
+    // After this one it is impaired for all of that life, but hears it.
+    let earlier_cut = "kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 3, for_s = 1.5";
+    for (faults, breaches) in
+        [(&[twice, DESK_CUT][..], &[][..]), (&[twice], &[Unsettled]), (&[twice, earlier_cut], &[Unsettled])]
+    {
         let mut bus = Bus::with(faults);
         bus.events.retain(|&(_, event)| match event {
             Event::NewEpoch { epoch, .. } | Event::Loss { epoch, .. } | Event::Message(Message { epoch, .. }) => {

@@ -88,34 +88,31 @@ fn a_healthy_desk_that_freezes_is_no_pass() {
 
 #[test]
 fn a_tunnel_excuses_only_its_first_second_and_the_recovery_from_it() {
-    for (mtu, at_s, verdict) in
-        [(1280, 3.5, Verdict::Passed), (1280, 8.0, Verdict::Failed), (1279, 8.0, Verdict::Passed)]
-    {
+    for (mtu, at_s, is_healthy) in [(1280, 3.5, false), (1280, 8.0, true), (1279, 8.0, false)] {
         let mut bus = Bus::with(&[&format!("kind = 'link', on = 'desk', mtu = {mtu}, at_s = 3")]);
         bus.lose(at_s, at_s + 0.5, at_s + 2.6);
-        assert_eq!(bus.report().verdict(), verdict, "{mtu} at {at_s}");
+        assert_eq!(bus.report().healthy_lost_with_room > 0, is_healthy, "{mtu} at {at_s}");
     }
 }
 
 #[test]
 fn so_does_a_lack_of_multicast_if_all_have_met() {
     let drops = "kind = 'link', on = 'desk', drops = 'multicast'";
-    for (fault, from_s, at_s, verdict) in [
-        (drops, 3.0, 3.5, Verdict::Passed),
-        (drops, 3.0, 8.0, Verdict::Failed),
-        (drops, -0.9, 8.0, Verdict::Passed),
-        ("kind = 'forget', on = 'racks'", 3.0, 8.0, Verdict::Failed),
+    for (fault, from_s, at_s, is_healthy) in [
+        (drops, 3.0, 3.5, false),
+        (drops, 3.0, 8.0, true),
+        (drops, -0.9, 8.0, false),
+        ("kind = 'forget', on = 'racks'", 3.0, 8.0, true),
     ] {
         let mut bus = Bus::with(&[&format!("{fault}, at_s = {from_s}")]);
         bus.lose(at_s, at_s + 0.5, at_s + 2.6);
         let report = bus.report();
-        assert_eq!(report.verdict(), verdict, "{fault} from {from_s}, at {at_s}");
-        assert!(!report.to_string().contains("every promise kept"), "{report}");
+        assert_eq!(report.healthy_lost_with_room > 0, is_healthy, "{fault} from {from_s}, at {at_s}");
+        assert_eq!(report.verdict(), Verdict::Failed, "there was time to fetch it: {report}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the loss is excused")]
 fn a_desk_that_loses_what_it_had_time_to_fetch_is_no_pass() {
     let mut bus = Bus::with(&["kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 3, for_s = 0.1"]);
     bus.lose(3.0, 3.1, 5.2);
@@ -123,11 +120,45 @@ fn a_desk_that_loses_what_it_had_time_to_fetch_is_no_pass() {
 }
 
 #[test]
-#[should_panic(expected = "the silent gap is excused")]
 fn nor_is_one_on_a_slow_port_that_is_never_told_what_it_missed() {
     let mut bus = Bus::with(&["kind = 'link', on = 'desk', pick = [0, 0], gbit = 1, at_s = 3"]);
     bus.withhold(0, 4.0, 12.0);
     assert!(!bus.report().passed(), "the silent gap is excused");
+}
+
+#[test]
+fn nor_is_one_that_is_cut_off_for_good_and_gets_no_open_notice() {
+    let mut bus = Bus::with(&["kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 4"]);
+    let first = bus.withhold(0, 4.0, 12.0)[0];
+    assert_eq!(bus.report().verdict(), Verdict::Failed);
+    bus.add(6.1, Event::Loss { stream: 0, epoch: first.epoch, first: first.seq, last: None });
+    assert!(bus.report().passed(), "{}", bus.report());
+}
+
+#[test]
+fn a_port_that_is_narrow_for_good_excuses_a_loss_only_if_the_load_does_not_fit() {
+    // The desk takes about 1 Mbit/s.
+    for (gbit, verdict) in [(0.0013, Verdict::Failed), (0.0008, Verdict::Passed)] {
+        let mut bus = Bus::with(&[&format!("kind = 'link', on = 'desk', pick = [0, 0], gbit = {gbit}, at_s = 0")]);
+        bus.lose(4.0, 4.1, 6.2);
+        assert_eq!(bus.report().verdict(), verdict, "at {gbit}");
+    }
+}
+
+#[test]
+fn a_crash_excuses_no_loss_after_another_fault() {
+    let mut bus = Bus::with(&[PUBLISHER_CRASH, "kind = 'pause', on = 'desk', pick = [0, 0], at_s = 1, for_s = 0.1"]);
+    bus.lose(1.0, 1.1, 3.2);
+    assert!(bus.report().needless_loss.is_some());
+}
+
+#[test]
+fn a_backlog_that_only_the_feeds_stop_clears_counts_as_lost() {
+    for (from_s, is_lost) in [(11.0, true), (11.8, false)] {
+        let mut bus = Bus::with(&["kind = 'link', on = 'desk', pick = [0, 0], gbit = 1, at_s = 3"]);
+        bus.stall(from_s, 12.5);
+        assert_eq!(bus.report().owed_lost > 0, is_lost);
+    }
 }
 
 #[test]

@@ -93,16 +93,10 @@ fn prolonged(text: &str) -> World {
 pub fn trial(text: &str) -> Result<Report, Failure> {
     let run = || -> Result<(Report, bool), Box<dyn std::error::Error>> {
         let plan = Arc::new(Plan::new(&Workload::parse(text)?, Scale::default()));
-        let judged = |options| simulate(&plan, &options, |_| {}).map(|outcome| outcome.report(&plan));
-        let lost_nothing = |report: &Report| report.healthy_lost == 0 && (may_lose(&plan) || report.owed_lost == 0);
         let options = Options { limits: LIMITS, ..Conditions::of_small_seed(plan.seed).options() };
-        let enough = bytes_to_hold(&plan);
-        let mut report = judged(options)?;
-        // With too little memory for the distance a desk must still keep the promises, and with enough, lose nothing.
-        if report.kept_promises() && !lost_nothing(&report) && options.held_bytes.is_some_and(|bytes| bytes < enough) {
-            report = judged(Options { held_bytes: Some(enough), ..options })?;
-        }
-        let passed = report.kept_promises() && lost_nothing(&report);
+        let report = simulate(&plan, &options, |_| {})?.report(&plan);
+        let lost_nothing = report.healthy_lost == 0 && (may_lose(&plan) || report.owed_lost == 0);
+        let passed = report.kept_promises() && lost_nothing && report.needless_loss.is_none();
         Ok((report, passed))
     };
     let (report, passed) = catching_panics(run)?;
@@ -121,7 +115,8 @@ fn catching_panics<T>(run: impl FnOnce() -> Result<T, Box<dyn std::error::Error>
 }
 
 /// Notices keep the promises, but a bus could hide behind them. They are needed only if a process died or dropped a
-/// topic with messages on their way, or trouble lasted for nearly a window.
+/// topic with messages on their way, or trouble lasted for nearly a window. Which messages that excuses is the
+/// checker's business.
 fn may_lose(plan: &Plan) -> bool {
     let impairing = || plan.faults.iter().filter(|fault| plan.impairment_by(fault).is_some());
     let from = impairing().map(|fault| fault.span.from.max(0)).min().unwrap_or(0);
@@ -185,7 +180,10 @@ impl fmt::Display for Failure {
                 None if report.missing.is_empty() && report.healthy_lost > 0 => {
                     write!(f, "healthy desks lost {} messages", report.healthy_lost)
                 }
-                None if report.missing.is_empty() => write!(f, "{} messages were lost needlessly", report.owed_lost),
+                None if report.missing.is_empty() => {
+                    let worst = report.needless_loss.iter().map(|worst| format!(": {worst}"));
+                    write!(f, "{} messages were lost needlessly{}", report.owed_lost, String::from_iter(worst))
+                }
                 None => write!(f, "no record of {}", report.missing.join(", ")),
             },
             Self::Aborted(reason) => f.write_str(reason),

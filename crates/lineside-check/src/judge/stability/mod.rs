@@ -73,6 +73,12 @@ fn is_within_par(terms: &Terms, recoveries: &Recoveries, fault: &FaultReport) ->
     fault.catch_up_s.is_some_and(is_quick) || !recoveries.over_par.contains(&fault.entry)
 }
 
+/// The worst loss of what there was the time and the room to fetch, if there was any. Every run is held to this.
+pub(super) fn needless_loss(plan: &Plan, physics: &Physics, audits: &[Audit]) -> Option<String> {
+    let terms = audits.iter().any(|audit| !audit.losses.is_empty()).then(|| Terms::new(plan, physics, Hold::Small))?;
+    Recoveries::new(&terms, audits).needless_loss(&terms)
+}
+
 /// The healthy desk that froze for longest, if any did whose path could carry its load. Every run is held to this.
 pub(super) fn frozen(plan: &Plan, physics: &Physics, report: &Report) -> Option<String> {
     let terms = Terms::new(plan, physics, Hold::Default);

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use super::terms::Terms;
 use crate::judge::audit::{Audit, Lost};
 use crate::judge::recovery::{behind, catch_up};
+use crate::judge::score::OVERFULL;
 use crate::judge::world::BATCH;
 
 /// A message must be saved if it has this long left in the window when the trouble ends.
@@ -80,8 +81,23 @@ impl Recoveries {
             (0..theirs.len()).map(|publisher| spells_with(publisher, &|fault| terms.deadline(fault))).collect();
         let has_room = |publisher| terms.physics.has_room_between(publisher, desk);
 
-        for lost in audit.losses.iter().filter(|lost| has_room(lost.publisher)) {
-            let excused: Spans = spells[lost.publisher].iter().map(|spell| spell.excuses(lost, plan.window)).collect();
+        // What was still awaited when the run ended counts only if it was due before the feeds stopped.
+        let was_due = |publisher: usize| {
+            let mut deadlines = spells[publisher].iter().map(|spell| spell.deadline);
+            has_room(publisher) && deadlines.all(|deadline| deadline <= plan.duration || deadline >= FOREVER)
+        };
+        for lost in audit.losses.iter().filter(|lost| !lost.is_pending || was_due(lost.publisher)) {
+            let fullness = terms.physics.fullest_for_good_between(lost.publisher, desk);
+            let cramped;
+            let spells = match has_room(lost.publisher) {
+                true => &spells[lost.publisher],
+                false if fullness <= OVERFULL => {
+                    cramped = spells_with(lost.publisher, &|fault| terms.deadline_when_cramped(fault, fullness));
+                    &cramped
+                }
+                false => continue,
+            };
+            let excused: Spans = spells.iter().map(|spell| spell.excuses(lost, plan.window)).collect();
             for span in excused.gaps_in(lost.scheduled) {
                 let count = lost.count_in(span);
                 found.savable_lost += count;

@@ -1,6 +1,6 @@
 //! The times by which a run is judged. They follow from the file and the size of the hold, before anything runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lineside_workload::{Effect, FOREVER, Fault, Nanos, Plan, Process, SECOND, START, Span, nanos, seconds};
 
@@ -42,6 +42,17 @@ pub(super) struct Terms<'a> {
     /// Par with its allowances, for each `[[fault]]` that impairs, ends and is feasible.
     pub(super) pars: BTreeMap<usize, Nanos>,
     overload_par: Option<Nanos>,
+    /// The lengths of all the faults that must be got over, counting those of the same time once.
+    struck_s: f64,
+}
+
+fn is_strike(plan: &Plan, fault: &Fault) -> bool {
+    let must_end = match fault.effect {
+        Effect::Slow { .. } => true,
+        Effect::Link(link) => link.loss < 1.0,
+        _ => false,
+    };
+    plan.impairment_by(fault).is_some() && (!must_end || fault.span.until < FOREVER)
 }
 
 impl<'a> Terms<'a> {
@@ -61,7 +72,10 @@ impl<'a> Terms<'a> {
         let pars =
             feasible.filter_map(|fault| Some((fault.entry, allowed(fault.par_s?, *round_trips.get(&fault.entry)?))));
         let longest = worst.iter().map(|path| path.round_trip).max().unwrap_or(0);
+        let strikes = plan.faults.iter().filter(|fault| is_strike(plan, fault));
+        let strikes: BTreeSet<_> = strikes.map(|fault| (fault.span.from, fault.span.until)).collect();
         Terms {
+            struck_s: strikes.iter().map(|&(from, until)| seconds(until - from)).sum(),
             plan,
             physics,
             pars: pars.collect(),
@@ -72,16 +86,14 @@ impl<'a> Terms<'a> {
 
     /// The faults after which a process has to recover. A narrowing that never ends is just the network that it has.
     pub(super) fn strikes_of(&self, process: Process) -> Vec<&'a Fault> {
-        let is_strike = |fault: &&Fault| match fault.effect {
-            Effect::Slow { .. } => fault.span.until < FOREVER,
-            Effect::Link(link) if link.loss < 1.0 => fault.span.until < FOREVER,
-            _ => true,
-        };
-        self.plan
-            .faults_of(process)
-            .filter(|fault| self.plan.impairment_by(fault).is_some())
-            .filter(is_strike)
-            .collect()
+        self.plan.faults_of(process).filter(|fault| is_strike(self.plan, fault)).collect()
+    }
+
+    /// What [`deadline`](Self::deadline) is on a path too full to have a par: twice the time that the bare backlogs of
+    /// all the run's faults need, and a second, if that is within the window.
+    pub(super) fn deadline_when_cramped(&self, fault: &Fault, fullness: f64) -> Nanos {
+        let needed_s = 2.0 * self.struck_s * fullness / (1.0 - fullness) + 1.0;
+        if self.struck_s + needed_s < seconds(self.plan.window) { fault.span.until + nanos(needed_s) } else { FOREVER }
     }
 
     /// When those struck by a fault that impairs must be current again, which is [`FOREVER`] if that is too much to ask.

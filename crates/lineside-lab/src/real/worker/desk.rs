@@ -91,8 +91,8 @@ impl Desk<'_> {
             self.checker.unsubscribed(self.clock.now(), *topic);
         }
         for &topic in added {
-            self.checker.subscribed(self.clock.now(), topic);
             self.subscriptions.insert(topic, self.bus.subscribe(&self.plan.topics[topic].name)?);
+            self.checker.subscribed(self.clock.now(), topic);
         }
         Ok(())
     }
@@ -120,8 +120,6 @@ impl Desk<'_> {
                     let age = message.age.as_nanos() as Nanos + (now - before);
                     self.checker.message(now, Delivery { publisher, epoch, topic, seq, payload, age });
                 }
-                // It names no stream, so it excuses nothing.
-                Event::Loss(loss) if loss.stream == Loss::UNNAMED => {}
                 Event::Loss(loss) => {
                     let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);
                     let (stream, first, last) = (loss.stream, loss.first.0, loss.last.map(|seq| seq.0));
@@ -132,9 +130,11 @@ impl Desk<'_> {
                     let was_known = self.publishers.is_silent.insert(source.publisher.to_owned(), false).is_some();
                     self.publishers.restarts += u64::from(was_known);
                 }
-                Event::Silent(source) | Event::Back(source) => {
-                    self.publishers.is_silent.insert(source.publisher.to_owned(), matches!(event, Event::Silent(_)));
+                Event::Silent(source) => {
+                    self.checker.silent(now, source.publisher, source.epoch.0);
+                    self.publishers.is_silent.insert(source.publisher.to_owned(), true);
                 }
+                Event::Back(source) => _ = self.publishers.is_silent.insert(source.publisher.to_owned(), false),
                 _ => {}
             }
         }
