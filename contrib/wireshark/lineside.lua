@@ -6,7 +6,7 @@
 -- envelope is shown. Topics are named if the capture holds their catalog, which `lineside ls` makes publishers send.
 
 local lineside = Proto("lineside", "Lineside")
-local MAGIC, VERSION, SEALED = 0x4c, 4, 0xe5
+local MAGIC, VERSION, SEALED = 0x4c, 5, 0xe5
 -- Added to the kind of a packet that goes by unicast in place of multicast.
 local COPY = 0x80
 
@@ -27,9 +27,14 @@ local layouts = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
         "lane_cost number", "closed_at !time", "has_backlogs flag", "needs_cheap_lanes flag", "needs_right_of_way flag", "is_urgent flag",
-        "is_hurried flag", "groups number", "ttl number", "neighbour ?address",
+        "is_hurried flag", "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
+    Sighting = { "other_epoch tag", "other_address address", "other_port number", "has_answered flag" },
+    LastEnd = { "ends number", "other_epoch tag" },
+    Recall = { "token tag", "first_end number", "ended_since time" },
+    End = { "other_epoch tag", "other_name text", "gone_by time", "lived time", "lingered time" },
+    Ends = { "first_end number", "until_end number", "life *End" },
     StateSummary = { "snapshot_topics number", "complete_topics ?number" },
     Move = { "still number", "newest number" },
     Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
@@ -82,7 +87,7 @@ local kinds = {
     [16] = { "Heartbeat" }, [17] = { "Hello" }, [18] = { "Welcome" }, [19] = { "Lookup" }, [20] = { "Catalog" },
     [21] = { "Locate" }, [22] = { "Located" }, [23] = { "Digest" },
     [24] = { "Knock" }, [25] = { "Greeting", "Heartbeat" }, [26] = { "SizeProbe" }, [27] = { "Filler" },
-    [28] = { "Fragment" },
+    [28] = { "Fragment" }, [29] = { "Recall" }, [30] = { "Ends" },
     [32] = { "Fetch" }, [33] = { "Replay" }, [40] = { "SnapshotRequest" }, [41] = { "SnapshotOffer" },
     [48] = { "Inquiry" }, [49] = { "Status" },
 }

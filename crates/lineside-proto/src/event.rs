@@ -108,6 +108,10 @@ impl<'a> Loss<'a> {
     pub fn new(source: Source<'a>, stream: &'a str, first: Seq, last: Option<Seq>, cause: Cause) -> Self {
         Self { source, stream, first, last, cause }
     }
+
+    pub(crate) fn of_unnamed(source: Source<'a>) -> Self {
+        Self::new(source, Self::UNNAMED, Seq(1), None, Cause::PublisherGone)
+    }
 }
 
 /// Why a gap became a loss.

@@ -6,7 +6,7 @@ use super::feed::Feed;
 use super::freshness::Notice;
 use super::streams::{Inbox, QueuedEvent};
 use crate::wire::Service;
-use crate::{Cause, Event, Instant, Loss, Message, Seq};
+use crate::{Event, Instant, Loss, Message, Seq};
 
 /// The events that are waiting, oldest first.
 #[derive(Debug, Clone)]
@@ -52,13 +52,7 @@ impl<'a> Iterator for Events<'a> {
                 let stream = feed.directory().stream_name(stream);
                 Event::Loss(Loss { source, stream, first: Seq(first), last: last.map(Seq), cause })
             }
-            QueuedEvent::LossOfUnnamed => Event::Loss(Loss {
-                source,
-                stream: Loss::UNNAMED,
-                first: Seq(1),
-                last: None,
-                cause: Cause::PublisherGone,
-            }),
+            QueuedEvent::LossOfUnnamed => Event::Loss(Loss::of_unnamed(source)),
             QueuedEvent::NewEpoch => Event::NewEpoch(source),
             QueuedEvent::Silent => Event::Silent(source),
             QueuedEvent::Back => Event::Back(source),

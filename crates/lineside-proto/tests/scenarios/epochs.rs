@@ -813,7 +813,87 @@ fn a_life_that_crashes_within_a_pause_is_named() {
     assert_brief_life_is_named(Bus::new(), Bus::pause);
 }
 
-/// The desk gets the same datagrams from a recording, which under a key must cause no loss notice.
+/// Which ways a desk can miss a whole life.
+const ABSENCES: [fn(&mut Bus, Node); 3] =
+    [Bus::pause, |bus, desk| bus.net.cut(desk), |bus, desk| bus.net.lose(move |it| it.from == desk)];
+
+/// Returns the life, and a desk that was away for so long after it.
+fn with_missed_life(bus: &mut Bus, go_away: fn(&mut Bus, Node), end: fn(&mut Bus, Node), away_ms: u64) -> (Node, Node) {
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(100));
+    go_away(bus, desk);
+    let brief = start_again(bus);
+    bus.run(ms(20));
+    end(bus, brief);
+    bus.run(ms(away_ms));
+    bus.net.heal();
+    bus.resume(desk);
+    bus.run(ms(2500));
+    (brief, desk)
+}
+
+#[test]
+fn a_life_that_a_desk_missed_is_named_once_if_other_publishers_heard_it() {
+    let ends = [(Bus::crash as fn(&mut Bus, Node), 100), (Bus::crash, 30_000), (Bus::close, 30_000)];
+    for (go_away, is_keyed) in ABSENCES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for (end, away_ms) in ends {
+            let mut bus = Bus::new();
+            bus.settings.is_keyed = is_keyed;
+            _ = ["x", "y"].map(|name| bus.start_publisher(name));
+            let (brief, desk) = with_missed_life(&mut bus, go_away, end, away_ms);
+            assert_eq!(bus.story_of(desk, brief), [unnamed(brief)], "after {away_ms} ms");
+            assert!(!bus.screen(desk).is_behind(">"));
+        }
+    }
+}
+
+#[test]
+fn so_it_is_if_the_only_one_that_did_has_closed_and_lingers() {
+    for go_away in ABSENCES {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = true;
+        lingering(&mut bus);
+        let (brief, desk) = with_missed_life(&mut bus, go_away, Bus::crash, 2000);
+        assert_eq!(bus.story_of(desk, brief), [unnamed(brief)]);
+    }
+}
+
+#[test]
+fn hundreds_of_missed_lives_are_each_named_through_loss_and_none_to_a_later_desk() {
+    let mut bus = Bus::new();
+    let (_, desk) = (bus.start_publisher("witness"), bus.start_subscriber("a"));
+    bus.net.cut(desk);
+    let lives = Vec::from_iter((0..200).map(|_| {
+        let life = start_again(&mut bus);
+        bus.run(ms(50));
+        bus.crash(life);
+        life
+    }));
+    bus.run(ms(150));
+    let later = bus.start_subscriber("a");
+    bus.subscribe(later, ">", ms(10_000));
+    bus.net.heal();
+    bus.net.lose_at_random(0.1);
+    bus.run(ms(4000));
+    lives.into_iter().for_each(|life| assert_eq!(bus.story_of(desk, life), [unnamed(life)]));
+    assert_eq!(bus.story(later), []);
+}
+
+#[test]
+fn a_publisher_that_was_cut_off_itself_does_not_bury_the_living() {
+    let mut bus = Bus::new();
+    let (witness, desk) = (bus.start_publisher("witness"), bus.start_subscriber("a"));
+    bus.net.cut(desk);
+    let feed = start_again(&mut bus);
+    bus.run(ms(500));
+    bus.net.cut(witness);
+    bus.run(ms(3000));
+    bus.net.heal();
+    bus.run(ms(3000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=2)]);
+}
+
+/// No other publisher heard it. The desk gets the same datagrams from a recording, which under a key must cause no loss notice.
 #[test]
 #[should_panic(expected = "no notice covers the brief life")]
 fn a_life_that_crashes_within_a_pause_is_named_under_a_key() {
@@ -822,7 +902,7 @@ fn a_life_that_crashes_within_a_pause_is_named_under_a_key() {
     assert_brief_life_is_named(bus, Bus::pause);
 }
 
-/// The desk gets the same datagrams as if it had never lived.
+/// No other publisher heard it. The desk gets the same datagrams as if it had never lived.
 #[test]
 #[should_panic(expected = "no notice covers the brief life")]
 fn a_life_that_crashes_within_a_cut_is_named() {

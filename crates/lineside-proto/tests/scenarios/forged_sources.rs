@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use lineside_proto::wire::{Body, Heartbeat, List, Packet};
+use lineside_proto::wire::{Body, Heartbeat, List, Packet, Sighting, Tag};
 use lineside_proto::{Destination, Epoch, Instant, Publisher, Settings, Subscriber};
 
 const FEED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 4000);
@@ -165,7 +165,9 @@ fn a_few_heartbeats_that_name_a_bystander_draw_only_a_few_knocks() {
     scene.desk.set_publisher_ports(4000..=4000);
     let Packet { epoch, body: Body::Heartbeat(beat) } = Packet::parse(&scene.genuine).unwrap() else { panic!() };
     let mut bytes = [0; 200];
-    let len = Body::Heartbeat(Heartbeat { neighbour: Some(BYSTANDER), ..beat }).start(epoch, &mut bytes).finish();
+    let sighting = Some(Sighting { epoch: Tag(1), address: SocketAddrV4::new(BYSTANDER, 4000), has_answered: true });
+    let len =
+        Body::Heartbeat(Heartbeat { neighbour: Some(BYSTANDER), sighting, ..beat }).start(epoch, &mut bytes).finish();
     for _ in 0..3 {
         scene.desk.handle_datagram(scene.now, FEED, &bytes[..len]);
         scene.run(600);

@@ -171,3 +171,21 @@ fn under_a_key_a_recorded_host_that_publishers_name_greys_a_screen_only_while_it
     bus.run(ms(1000));
     assert!(!bus.screen(desk).is_behind(">"), "{:?}", bus.screen(desk).signs);
 }
+
+#[test]
+fn under_a_key_no_publisher_vouches_for_a_recording() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let (witness, dead) = (bus.start_publisher("witness"), bus.start_publisher("dead"));
+    let tape = bus.net.record(move |it| it.from == dead && it.to == witness);
+    bus.publish(dead, "a", 1);
+    bus.run(ms(3000));
+    bus.crash(dead);
+    bus.run(ms(2000));
+    let (newcomer, desk) = (bus.start_publisher("newcomer"), bus.start_subscriber("a"));
+    let tape = tape.take();
+    [witness, newcomer, desk].into_iter().for_each(|to| play(&mut bus, &tape, to));
+    bus.run(ms(3000));
+    assert_eq!(bus.story(desk), []);
+    assert!(!bus.screen(desk).is_behind(">"));
+}

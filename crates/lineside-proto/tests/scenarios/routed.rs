@@ -294,16 +294,15 @@ fn a_listed_source_that_nobody_hears_is_found_by_unicast() {
 }
 
 #[test]
-#[should_panic(expected = "its topic passes for current")]
 fn a_publisher_that_nobody_hears_or_lists_is_not_missed_without_a_word() {
-    let (mut bus, _, desk) = with_one_shut_out(false);
+    let (mut bus, second, desk) = with_one_shut_out(false);
     run_to_the_end(&mut bus);
+    bus.assert_got_all(desk, second, "a");
     let (subscriber, now) = bus.subscriber(desk);
     assert!(subscriber.freshness(now, "a").unwrap().is_behind, "its topic passes for current");
 }
 
 #[test]
-#[should_panic(expected = "its topic passes for current")]
 fn nor_is_one_that_is_shut_out_beside_another_on_its_host() {
     let (mut bus, _, desk) = routed_bus().with_pair();
     bus.subscriber(desk).0.set_publisher_ports(2..=17);
@@ -312,6 +311,7 @@ fn nor_is_one_that_is_shut_out_beside_another_on_its_host() {
     bus.net.lose(move |it| it.is_multicast && it.from == second && it.to == desk);
     bus.keep_publishing(second, "a", 100, ms(10));
     run_to_the_end(&mut bus);
+    bus.assert_got_all(desk, second, "a");
     let (subscriber, now) = bus.subscriber(desk);
     assert!(subscriber.freshness(now, "a").unwrap().is_behind, "its topic passes for current");
 }
@@ -337,7 +337,6 @@ fn a_dead_host_that_a_paused_publisher_names_on_waking_greys_no_screen() {
 }
 
 #[test]
-#[should_panic(expected = "a healthy screen was grey")]
 fn nor_does_one_that_two_paused_publishers_name_in_turn() {
     let (mut bus, first, desk) = Bus::pair();
     bus.net.host = 2;

@@ -594,7 +594,6 @@ fn so_does_one_whose_multicast_fails_between_the_two_lives() {
 
 /// The closed life lingers, and hears its successor.
 #[test]
-#[should_panic(expected = "the successor was never found")]
 fn so_does_one_on_copies_when_the_successor_is_on_another_host() {
     let (mut bus, feed, desk) = busy_pair(true);
     bus.net.lose(move |it| it.is_multicast && it.to == desk);

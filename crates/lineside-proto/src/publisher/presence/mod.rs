@@ -7,6 +7,7 @@ mod heartbeat_timer;
 mod rate_limiter;
 mod replies;
 mod status;
+mod witness;
 
 pub(super) use self::announcer::Announcer;
 pub(super) use self::catalog::Catalog;
@@ -15,3 +16,4 @@ pub(super) use self::heartbeat_timer::HeartbeatTimer;
 pub(super) use self::rate_limiter::RateLimiter;
 pub(super) use self::replies::{Replies, Reply};
 pub(super) use self::status::{StatusCache, figures};
+pub(super) use self::witness::Witness;

@@ -52,6 +52,7 @@ impl RateLimiter {
             Body::SizeProbe(probe) if probe.token == token => ANSWER * 50,
             Body::Hello(hello) => ANSWER * 4 + reading(hello.lanes.as_bytes(), 20),
             Body::Lookup(lookup) if lookup.token == token => ANSWER * 16,
+            Body::Recall(recall) if recall.token == token => ANSWER * 16,
             Body::Locate(locate) if locate.token == token => ANSWER + reading(locate.streams.as_bytes(), 50),
             Body::SnapshotRequest(it) if it.token == token => ANSWER + reading(it.needs.as_bytes(), 50),
             Body::Nak(nak) if nak.token == token => ANSWER + reading(nak.missing.as_bytes(), 20),

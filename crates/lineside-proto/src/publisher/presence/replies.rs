@@ -20,8 +20,8 @@ const PAGES_PER_LOOKUP: u8 = 16;
 #[derive(Debug)]
 pub enum Reply {
     Welcome(Welcome),
-    /// Already written.
-    Greeting(Vec<u8>),
+    /// A whole datagram.
+    Written(Vec<u8>),
     Filler {
         is_full: bool,
     },
@@ -88,7 +88,7 @@ impl Replies {
         let (peer, reply) = self.waiting.pop_front_if(|_| self.budget.try_spend(now))?;
         let buffer = if matches!(reply, Reply::Filler { is_full: true }) { buffer } else { wire::base_of(buffer) };
         let len = match reply {
-            Reply::Greeting(datagram) => {
+            Reply::Written(datagram) => {
                 buffer[..datagram.len()].copy_from_slice(&datagram);
                 datagram.len()
             }

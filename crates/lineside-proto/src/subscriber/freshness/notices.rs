@@ -1,11 +1,11 @@
-//! What the application has yet to be told about freshness. It is about the present, so it waits behind no message.
+//! What the application has yet to be told about freshness, or a life that it never met. It waits behind no message.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use compact_str::CompactString;
 
-use crate::{Behind, Current, Deafness, Event};
+use crate::{Behind, Current, Deafness, Epoch, Event, Loss, Source};
 
 pub type Notices = VecDeque<Notice>;
 
@@ -15,13 +15,14 @@ pub enum Notice {
     Current { topic: CompactString },
     Deaf(Deafness),
     Hearing,
+    Missed { publisher: CompactString, epoch: Epoch },
 }
 
 impl Notice {
     pub fn topic(&self) -> Option<&str> {
         match self {
             Self::Behind { topic, .. } | Self::Current { topic } => Some(topic),
-            Self::Deaf(_) | Self::Hearing => None,
+            Self::Deaf(_) | Self::Hearing | Self::Missed { .. } => None,
         }
     }
 
@@ -31,6 +32,7 @@ impl Notice {
             Self::Current { topic } => Event::Current(Current::new(topic)),
             Self::Deaf(why) => Event::Deaf(*why),
             Self::Hearing => Event::Hearing,
+            Self::Missed { publisher, epoch } => Event::Loss(Loss::of_unnamed(Source { publisher, epoch: *epoch })),
         }
     }
 }

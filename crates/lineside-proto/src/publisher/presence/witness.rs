@@ -1,0 +1,280 @@
+//! The other lives that a publisher hears, and those that it has seen end.
+//!
+//! A subscriber cannot know of a life that does not reach it, and cannot tell one that has died unasked from a recording.
+//! So publishers greet each other as subscribers do, and tell of those that have answered.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddrV4;
+use std::ops::Bound;
+use std::time::Duration;
+
+use compact_str::CompactString;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use super::Reply;
+use crate::budget::Budget;
+use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
+use crate::time::ms;
+use crate::wire::{Body, End, Ends, Heartbeat, Hello, LastEnd, List, Recall, Sighting, Tag, Welcome, Writer};
+use crate::{Epoch, Instant, Purpose, Transmit, topic};
+
+/// In a full table, a newcomer takes the place of one that has not answered, or else is passed over.
+const MAX_LIVES: usize = 512;
+
+/// Beyond this many the oldest are forgotten.
+const MAX_ENDS: usize = 4096;
+
+/// A life that has been unheard for so long is asked, which is all that shows one whose multicast does not come.
+const ASK_AFTER: Duration = ms(150);
+const ASK_EVERY: Duration = ms(90);
+const MOST_UNANSWERED: u8 = 8;
+
+/// Any heartbeat may have a forged source.
+const FIRST_HELLOS_PER_SECOND: u32 = 200;
+const FIRST_HELLOS_AT_ONCE: u32 = 128;
+
+/// A longer round trip is more likely a pause of our own.
+const LONGEST_ROUND_TRIP: Duration = ms(200);
+
+/// Two clocks drift apart by under 30 ms in this time. Then a life is asked again.
+const PROOF_LASTS: Duration = Duration::from_secs(60);
+
+/// A life is named only this soon after it was last heard, and for as long again as it takes to ask one that answers.
+const FRESH_FOR: Duration = ms(100);
+const ASKING_TAKES: Duration = ms(200);
+
+/// One that nobody has named for so long may be unheard, and greets its neighbours in turn by unicast.
+const UNNAMED_FOR: Duration = ms(500);
+
+#[derive(Debug)]
+struct Life {
+    name: CompactString,
+    address: SocketAddrV4,
+    nonce: Tag,
+    /// It had uptime `.1` by `.0` of ours, as its last answer shows.
+    proof: Option<(Instant, Duration)>,
+    /// Its latest uptime, and when it had that. Without a proof, when that was read.
+    uptime: Duration,
+    alive_at: Instant,
+    /// Once it has closed, the uptimes at which it did so and at which it will leave.
+    closing: Option<(Duration, Duration)>,
+    asked_at: Option<Instant>,
+    unanswered: u8,
+}
+
+#[derive(Debug)]
+struct Ended {
+    epoch: Epoch,
+    name: CompactString,
+    gone_by: Duration,
+    lived: Duration,
+    lingered: Duration,
+    /// It has answered again since.
+    is_back: bool,
+}
+
+#[derive(Debug)]
+pub struct Witness {
+    epoch: Epoch,
+    born_at: Instant,
+    lives: BTreeMap<Epoch, Life>,
+    ends: VecDeque<Ended>,
+    forgotten_ends: u64,
+    hellos_due: VecDeque<Epoch>,
+    first_hellos: Budget,
+    last_named: Epoch,
+    last_greeted: Epoch,
+    named_at: Instant,
+    rng: ChaCha12Rng,
+}
+
+impl Witness {
+    pub fn new(now: Instant, epoch: Epoch, seed: [u8; 32]) -> Self {
+        Self {
+            epoch,
+            born_at: now,
+            lives: BTreeMap::new(),
+            ends: VecDeque::new(),
+            forgotten_ends: 0,
+            hellos_due: VecDeque::new(),
+            first_hellos: Budget::new(FIRST_HELLOS_PER_SECOND, FIRST_HELLOS_AT_ONCE),
+            last_named: epoch,
+            last_greeted: epoch,
+            named_at: now,
+            rng: ChaCha12Rng::from_seed(seed),
+        }
+    }
+
+    /// Takes in a heartbeat or greeting of this bus.
+    pub fn hear(&mut self, now: Instant, from: SocketAddrV4, epoch: Epoch, beat: &Heartbeat<'_>) {
+        if beat.sighting.is_some_and(|it| it.epoch.0 == self.epoch.0 && it.has_answered) {
+            self.named_at = now;
+        }
+        if epoch == self.epoch || (!self.lives.contains_key(&epoch) && !self.meet(now, from, epoch, beat)) {
+            return;
+        }
+        let Some(life) = self.lives.get_mut(&epoch) else { return };
+        life.closing = life.closing.or(beat.closed_at.0.zip(beat.leaving_in.map(|left| beat.uptime + left)));
+        if beat.uptime > life.uptime {
+            life.hear(now, beat.uptime);
+            if life.proof.is_none() {
+                life.address = from;
+            }
+        }
+        let may_ask = life.proof.is_none() && life.asked_at.is_none_or(|at| now - at >= ASK_EVERY / 4);
+        if may_ask && life.unanswered < MOST_UNANSWERED && self.first_hellos.try_spend(now) {
+            self.hellos_due.push_back(life.ask(now, epoch));
+        }
+    }
+
+    pub fn hear_welcome(&mut self, now: Instant, epoch: Epoch, welcome: &Welcome) {
+        let asked_at = Instant::from_nanos(welcome.stamp.0);
+        let Some(life) = self.lives.get_mut(&epoch).filter(|it| it.nonce == welcome.nonce) else { return };
+        if life.proof.replace((now.min(asked_at + LONGEST_ROUND_TRIP), welcome.uptime)).is_none() {
+            self.ends.iter_mut().filter(|end| end.epoch == epoch).for_each(|end| end.is_back = true);
+        }
+        life.hear(now, life.uptime.max(welcome.uptime));
+        (life.nonce, life.unanswered) = (Tag(self.rng.random()), 0);
+    }
+
+    /// Once for each beat. Returns a neighbour that should be sent a greeting.
+    pub fn review(&mut self, now: Instant) -> Option<SocketAddrV4> {
+        self.lives.retain(|&epoch, life| {
+            if now - life.alive_at < ASK_AFTER {
+                let is_idle = life.asked_at.is_none_or(|at| now - at > UNNAMED_FOR * 2);
+                if is_idle && life.proof.is_some_and(|(at, _)| now - at > PROOF_LASTS) {
+                    self.hellos_due.push_back(life.ask(now, epoch));
+                }
+                // One that has never answered is asked again now and then, for as long as it is heard.
+                life.unanswered = if life.proof.is_some() || is_idle { 0 } else { life.unanswered };
+                return true;
+            }
+            if life.proof.is_none() || life.asked_at.is_some_and(|at| now - at < ASK_EVERY) {
+                return now - life.alive_at < UNNAMED_FOR * 2 || life.proof.is_some();
+            }
+            let has_left = life.closing.is_some_and(|(_, leaves_at)| life.uptime + ASK_AFTER > leaves_at);
+            if has_left || life.unanswered >= MOST_UNANSWERED {
+                self.ends.push_back(life.end(epoch, self.born_at));
+                return false;
+            }
+            self.hellos_due.push_back(life.ask(now, epoch));
+            true
+        });
+        let excess = self.ends.len().saturating_sub(MAX_ENDS);
+        self.forgotten_ends += self.ends.drain(..excess).count() as u64;
+        if now - self.named_at < UNNAMED_FOR {
+            return None;
+        }
+        let (epoch, life) = in_turn(&self.lives, self.last_greeted).find(|(_, life)| life.proof.is_some())?;
+        self.last_greeted = epoch;
+        Some(life.address)
+    }
+
+    /// The life for our next heartbeat to name.
+    pub fn name_next(&mut self, now: Instant) -> Option<Sighting> {
+        let is_staying = |life: &Life| life.closing.is_none_or(|(_, at)| at > life.uptime + LEAST_CLOSE_LINGER);
+        let (epoch, life) = in_turn(&self.lives, self.last_named).find(|(_, it)| it.is_fresh(now) && is_staying(it))?;
+        self.last_named = epoch;
+        Some(Sighting { epoch: Tag(epoch.0), address: life.address, has_answered: life.proof.is_some() })
+    }
+
+    pub fn last_end(&self) -> Option<LastEnd> {
+        let count = self.forgotten_ends + self.ends.len() as u64;
+        self.ends.back().map(|end| LastEnd { count, epoch: Tag(end.epoch.0) })
+    }
+
+    /// An answer of at most so many bytes.
+    pub fn recall(&self, recall: &Recall, max_bytes: usize) -> Reply {
+        let mut lives = vec![0; max_bytes - Ends::HEADER_BYTES];
+        let (mut writer, mut until) = (Writer::new(&mut lives), recall.first.max(self.forgotten_ends));
+        for it in self.ends.iter().skip((until - self.forgotten_ends).try_into().unwrap_or(usize::MAX)) {
+            let Ended { epoch: Epoch(epoch), gone_by, lived, lingered, .. } = *it;
+            let end = End { epoch: Tag(epoch), name: &it.name, gone_by, lived, lingered };
+            if !it.is_back && gone_by >= recall.since && !writer.try_put(&end) {
+                break;
+            }
+            until += 1;
+        }
+        let (len, mut datagram) = (writer.finish(), vec![0; max_bytes]);
+        let ends = Ends { first: recall.first, until, lives: List::new(&lives[..len]) };
+        let len = Body::Ends(ends).start(self.epoch, &mut datagram).finish();
+        datagram.truncate(len);
+        Reply::Written(datagram)
+    }
+
+    pub fn is_due(&self) -> bool {
+        !self.hellos_due.is_empty()
+    }
+
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        let (epoch, life) =
+            std::iter::from_fn(|| self.hellos_due.pop_front()).find_map(|it| Some((it, self.lives.get(&it)?)))?;
+        let hello = Hello {
+            nonce: life.nonce,
+            stamp: Tag(now.as_nanos()),
+            token: Tag::default(),
+            report: Default::default(),
+            needs: Default::default(),
+            interests: &[],
+            lanes: List::default(),
+        };
+        Some(Transmit::unicast(life.address, Body::Hello(hello).start(epoch, buffer).finish(), Purpose::Control))
+    }
+
+    /// Says whether it has been added.
+    fn meet(&mut self, now: Instant, address: SocketAddrV4, epoch: Epoch, beat: &Heartbeat<'_>) -> bool {
+        if self.lives.len() == MAX_LIVES {
+            // Beginning at a random place, so that a flood costs little, and pushes out no newcomer in particular.
+            let unproven = in_turn(&self.lives, Epoch(self.rng.random())).find(|(_, life)| life.proof.is_none());
+            unproven.map(|(epoch, _)| epoch).map(|epoch| self.lives.remove(&epoch));
+        }
+        let is_taken = self.lives.len() < MAX_LIVES && topic::check_name(beat.name).is_ok();
+        if is_taken {
+            let life = Life {
+                name: beat.name.into(),
+                address,
+                nonce: Tag(self.rng.random()),
+                proof: None,
+                uptime: beat.uptime,
+                alive_at: now,
+                closing: None,
+                asked_at: None,
+                unanswered: 0,
+            };
+            self.lives.insert(epoch, life);
+        }
+        is_taken
+    }
+}
+
+impl Life {
+    /// A heartbeat may have lain in our socket for any time, so it counts for when it was sent.
+    fn hear(&mut self, now: Instant, uptime: Duration) {
+        let sent_at = self.proof.map_or(now, |(at, proven)| at + uptime.saturating_sub(proven));
+        (self.uptime, self.alive_at) = (uptime, sent_at.min(now));
+    }
+
+    fn is_fresh(&self, now: Instant) -> bool {
+        now - self.alive_at < if self.proof.is_some() { FRESH_FOR + ASKING_TAKES } else { FRESH_FOR }
+    }
+
+    fn ask(&mut self, now: Instant, epoch: Epoch) -> Epoch {
+        (self.asked_at, self.unanswered) = (Some(now), self.unanswered + 1);
+        epoch
+    }
+
+    fn end(&self, epoch: Epoch, born_at: Instant) -> Ended {
+        let unheard = HEARTBEAT_INTERVAL * 2;
+        let lived = self.uptime + unheard;
+        let lingered = self.closing.map_or(Duration::ZERO, |(closed_at, _)| lived.saturating_sub(closed_at));
+        let gone_by = self.alive_at + unheard - born_at;
+        Ended { epoch, name: self.name.clone(), gone_by, lived, lingered, is_back: false }
+    }
+}
+
+/// All the lives, beginning after this one.
+fn in_turn(lives: &BTreeMap<Epoch, Life>, last: Epoch) -> impl Iterator<Item = (Epoch, &Life)> {
+    let later = lives.range((Bound::Excluded(last), Bound::Unbounded));
+    later.chain(lives.range(..=last)).map(|(&epoch, life)| (epoch, life))
+}

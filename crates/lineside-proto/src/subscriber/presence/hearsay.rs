@@ -1,0 +1,134 @@
+//! What publishers say of lives that we do not hear ourselves: those that they hear now, and those that they saw end.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::time::ms;
+use crate::wire::{Ends, LastEnd, Sighting};
+use crate::{Epoch, Instant};
+
+/// Others are not kept track of. One is enough to put `>` behind.
+const MAX_SOUGHT: usize = 256;
+
+/// Beyond this many, a life that another publisher tells of again has its notice again.
+const MAX_TOLD: usize = 16_384;
+
+/// After an outage, a life may be named just before its own heartbeat comes.
+const UNHEARD_AFTER: Duration = ms(300);
+const KNOCK_EVERY: Duration = ms(250);
+
+/// Whatever window a heartbeat states, this is long enough for one publisher to name all the others.
+const LONGEST_DOUBT: Duration = Duration::from_secs(15);
+
+const ASK_EVERY: Duration = ms(90);
+
+#[derive(Debug, Clone, Copy)]
+struct Sought {
+    missed_at: Instant,
+    knocked_at: Instant,
+    /// One that we have heard ourselves may have just died, and must be named again.
+    is_in_doubt: bool,
+    /// Until then it may be publishing unheard.
+    doubted_until: Instant,
+}
+
+#[derive(Debug, Default)]
+pub struct Hearsay {
+    sought: BTreeMap<Epoch, Sought>,
+    /// The lives that never answered us and have had their notice, and the same in that order.
+    told: HashSet<Epoch>,
+    order: VecDeque<Epoch>,
+}
+
+impl Hearsay {
+    /// A publisher with this window, among so many, hears a life that we do not. Returns its address if a knock is due.
+    pub fn hear_of(
+        &mut self,
+        now: Instant,
+        (life, is_known): (Sighting, bool),
+        window: Duration,
+        among: usize,
+    ) -> Option<SocketAddrV4> {
+        let (epoch, count) = (Epoch(life.epoch.0), self.sought.len());
+        if count == MAX_SOUGHT && !self.sought.contains_key(&epoch) {
+            return None;
+        }
+        // The time that naming all of them takes, at a quiet start's pace. A recording may have no effect beyond that.
+        let round = 2 * HEARTBEAT_INTERVAL * (among + count + 1) as u32 + ms(500);
+        let doubt = if life.has_answered { window.min(LONGEST_DOUBT).max(round) } else { round.min(LONGEST_DOUBT) };
+        let new = Sought { missed_at: now, knocked_at: now, is_in_doubt: false, doubted_until: now };
+        let sought = self.sought.entry(epoch).or_insert(new);
+        sought.is_in_doubt |= !is_known || now - sought.missed_at > UNHEARD_AFTER;
+        sought.doubted_until = sought.doubted_until.max(now + doubt);
+        // A name may be forged, so each buys one knock at the most.
+        let ip = life.address.ip();
+        (now - sought.knocked_at >= KNOCK_EVERY && !ip.is_multicast() && !ip.is_broadcast()).then(|| {
+            sought.knocked_at = now;
+            life.address
+        })
+    }
+
+    /// Says whether any life is shut out.
+    pub fn review(&mut self, now: Instant, is_found: impl Fn(Epoch) -> bool) -> bool {
+        self.sought.retain(|&epoch, it| now < it.doubted_until && !is_found(epoch));
+        self.sought.values().any(|it| it.is_in_doubt && now - it.missed_at > UNHEARD_AFTER)
+    }
+
+    pub fn is_told(&self, epoch: Epoch) -> bool {
+        self.told.contains(&epoch)
+    }
+
+    pub fn note_end(&mut self, epoch: Epoch) {
+        self.sought.remove(&epoch);
+    }
+
+    /// A life that never answered us is taken for dead. Says whether that is news.
+    pub fn tell(&mut self, epoch: Epoch) -> bool {
+        self.note_end(epoch);
+        let is_news = self.told.insert(epoch);
+        self.order.extend(is_news.then_some(epoch));
+        if self.order.len() > MAX_TOLD {
+            self.order.pop_front().map(|oldest| self.told.remove(&oldest));
+        }
+        is_news
+    }
+}
+
+/// How much has been read of one publisher's list of ends.
+#[derive(Debug, Default)]
+pub struct EndsRead {
+    count: u64,
+    ask_at: Option<Instant>,
+    is_due: bool,
+}
+
+impl EndsRead {
+    /// Takes in a heartbeat, and says whether its last end is the only one that was unread. If that life `is_known`, as
+    /// nearly all are, nothing need be asked. Else the lives that are still there get time to be met first.
+    pub fn hear(&mut self, now: Instant, last: LastEnd, is_known: bool, stagger: Duration) -> bool {
+        let is_next = is_known && last.count == self.count + 1;
+        self.count += u64::from(is_next);
+        self.ask_at = (last.count > self.count).then(|| self.ask_at.unwrap_or(now + UNHEARD_AFTER + stagger));
+        self.is_due = self.ask_at.is_some_and(|at| now >= at);
+        is_next
+    }
+
+    /// The first end to ask for, if a request is due.
+    pub fn poll(&mut self, now: Instant) -> Option<u64> {
+        std::mem::take(&mut self.is_due).then(|| {
+            self.ask_at = Some(now + ASK_EVERY);
+            self.count
+        })
+    }
+
+    /// Says whether this answers the present question.
+    pub fn accept(&mut self, ends: &Ends<'_>) -> bool {
+        let is_answer = self.ask_at.is_some() && ends.first == self.count && ends.until > self.count;
+        if is_answer {
+            self.count = ends.until;
+        }
+        is_answer
+    }
+}

@@ -1,0 +1,76 @@
+//! What publishers say of each other's lives, for the subscribers that do not hear those.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use super::codec::layout;
+use super::{List, Tag};
+
+layout! {
+    /// Another life, which a heartbeat's sender has just heard.
+    #[derive(Copy)]
+    pub struct Sighting {
+        /// Its epoch.
+        pub epoch: Tag,
+        /// Where it takes requests.
+        pub address: SocketAddrV4,
+        /// Whether it has answered the sender's nonce. Otherwise it could be a recording.
+        pub has_answered: bool,
+    }
+}
+
+layout! {
+    /// The last life that a heartbeat's sender has seen end.
+    #[derive(Copy)]
+    pub struct LastEnd {
+        /// How many ends it has seen, with this one.
+        pub count: u64,
+        /// That life's epoch.
+        pub epoch: Tag,
+    }
+}
+
+layout! {
+    /// Asks which lives a publisher has seen end.
+    pub struct Recall {
+        /// From the publisher's welcome.
+        pub token: Tag,
+        /// The first that is asked for, counting from 0.
+        pub first: u64,
+        /// Those that were gone before this uptime are left out.
+        pub since: Duration,
+    }
+}
+
+layout! {
+    /// Answers a recall.
+    pub struct Ends<'a> {
+        /// The recall's.
+        pub first: u64,
+        /// The first that this answer does not cover.
+        pub until: u64,
+        /// The lives.
+        pub lives: List<'a, End<'a>>,
+    }
+}
+
+layout! {
+    /// A life that had answered the publisher's nonce, and is no longer heard.
+    pub struct End<'a> {
+        /// Its epoch.
+        pub epoch: Tag,
+        /// Its name.
+        pub name: &'a str,
+        /// The publisher's uptime at which it should have been heard again.
+        pub gone_by: Duration,
+        /// For how long it had lived by then.
+        pub lived: Duration,
+        /// For how much of that it had been closed.
+        pub lingered: Duration,
+    }
+}
+
+impl Ends<'_> {
+    /// The most that comes before its lives.
+    pub(crate) const HEADER_BYTES: usize = 29;
+}
