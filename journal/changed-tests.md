@@ -79,3 +79,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | Every simulated run with a fault that lasts to the end | `owed_lost` again counts a backlog that is paid after the feeds stop. Only what was under 250 ms old then is forgiven | It undoes the extra second above, but for what was really on its way | |
 | `busy_desks_get_over_a_short_pause` | Its assertions are in another order | Its backlog now also counts in `owed_lost`, and it should fail for its stated reason | |
 | The swarm; `the_seeds_that_the_journal_lists_lose_nothing` | No second run with a larger hold, and no needless loss. Seed 7413319221367 passed only by that second run. It is now `distant_desks_that_can_hold_four_round_trips_lose_nothing`, which is that run, and an expected failure | Stricter | |
+| `a_publisher_that_nobody_hears_or_lists_…`, `nor_is_one_that_is_shut_out_beside_…`, `nor_does_one_that_two_paused_publishers_…`, `so_does_one_on_copies_when_the_successor_is_on_another_host` | They are no longer expected to fail. The first two also demand every message | The bugs are mended | |
+| `a_few_heartbeats_that_name_a_bystander_…` | The forged heartbeats name the bystander as a life too | A host's name alone now draws no knock, and the test demands at least one. Its limit is the same | |
+| `wire.rs`, and the parser's corpus | Version 5, and a heartbeat's two new fields | The wire changed | |

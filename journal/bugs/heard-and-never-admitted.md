@@ -7,11 +7,15 @@ Status: partly fixed
 **Cause.** Only epochs that had been admitted counted for `Behind`, and one that never answered was dropped in silence.
 
 **Fix.** An epoch that has not answered is `Behind` as `>`, and one that waits for its turn is behind on its own topics. If it falls silent before it answers, a bus with no key gives the open notice for `>`. A life that closes now lingers for the window, and is delivered.
-Under a key it gets `Behind` alone. Nothing more is possible: the desk gets the same datagrams from a recording, and whoever lacks the key must not be able to cause a loss notice.
-Nor can anything be said of a life that begins and crashes while none of its datagrams arrive, as in a full cut, or while the kernel holds up a rejoin. Nobody else keeps its past.
+That left a life that crashes within a cut, or under a key within a pause, untold (real processes, `lives-in-cut`). It was thought that nobody else keeps its past, but the other publishers can.
+Each now has the others answer a nonce, and lists those that it has seen end. A desk reads that list, and gives the open notice for `>` for a life that it never met and was owed something of. A recording answers no nonce, so it is in no list.
 
-**Test.** `a_publisher_that_is_heard_and_cannot_be_asked_does_not_pass_for_current` and `a_successor_that_waits_for_its_turn_is_behind` in `scenarios/freshness.rs`, `a_life_that_is_heard_and_dies_before_it_answers_is_told_of` in `scenarios/epochs.rs`, and `a_publisher_that_comes_and_goes_between_two_polls_is_not_missed_without_a_word` in `lineside/tests/api.rs`. What cannot be mended is shown by `a_life_that_crashes_within_a_pause_is_named_under_a_key` and `a_life_that_crashes_within_a_cut_is_named`, which are expected to fail.
+**What no bus can mend.** Suppose that no process which the desk hears afterwards was alive together with that life. After a cut, the desk then has the same datagrams as if it had never lived.
+After a pause it has the life's own datagrams. But none of them can depend on anything that was chosen since the subscription, for neither the desk nor anyone whom it can ask had sent that life a word.
+So a recording from last year, played during the pause, gives the same bytes at the same times in the kernel. Whoever lacks the key must not be able to cause a loss notice, so neither may cause one.
+Only a clock that all hosts trust, or a publisher's disk, could tell them apart, and the bus has neither.
+
+**Test.** `a_publisher_that_is_heard_and_cannot_be_asked_does_not_pass_for_current` and `a_successor_that_waits_for_its_turn_is_behind` in `scenarios/freshness.rs`, `a_life_that_is_heard_and_dies_before_it_answers_is_told_of` in `scenarios/epochs.rs`, and `a_publisher_that_comes_and_goes_between_two_polls_is_not_missed_without_a_word` in `lineside/tests/api.rs`. Witnesses are shown by `a_life_that_a_desk_missed_is_named_once_if_other_publishers_heard_it` and the three after it, and `under_a_key_no_publisher_vouches_for_a_recording`. What cannot be mended is shown by `a_life_that_crashes_within_a_pause_is_named_under_a_key` and `a_life_that_crashes_within_a_cut_is_named`, which are expected to fail.
 
 **Cost.** A recording of heartbeats causes `Behind` of `>` while it is played. With no key, it or a forgery also causes a notice for `>`.
-
-**Attacked by someone else:** Under a key, recordings of six lives that crashed or closed were played at old and new desks, forwards and backwards, with 60 seeds. They caused no event of any epoch, and no `Behind` was left half a second later.
+Witnesses changed the wire: a heartbeat is up to 28 bytes longer. A new publisher trades a hello with each other one, and again each minute. A subscription from within 100 ms after a crash can get the notice for that life. A desk with `peers` gets it for lives that it did not list.

@@ -7,10 +7,8 @@ The mend for [publishers that are shut out](publisher-shut-out.md) had brought t
 
 **Cause.** A publisher cannot tell a recorded heartbeat from a live one, and names its host. Desks took that for a publisher that they could not hear, and went on doubting for a window.
 
-**Fix.** With a key the alarm ends once a round of names has passed without that host: half a second, and 100 ms for each host.
+**Fix.** Unless that life has answered the publisher that names it, the alarm ends once a round of names has passed without it: half a second, and 100 ms for each publisher.
 
 **Test.** `under_a_key_a_recorded_host_that_publishers_name_greys_a_screen_only_while_it_is_played`.
-
-**Cost.** With a key, a real publisher that was shut out and has died stops greying screens that much sooner.
 
 **Attacked by someone else:** the recording at three speeds, with one publisher and five, and a live publisher that one desk cannot hear for 15 s. The first alarm ended, and the second never lapsed.

@@ -1,9 +1,13 @@
 # Two publishers that wake from a pause in turn can make every screen grey for a window
 
-Status: open
+Status: fixed
 
-**How it shows.** On the fake clock, two publishers are paused while a third crashes and is replaced on a spare host. They wake 400 ms apart. A desk that lacks nothing is told `Behind` of `>` for 10 s.
+**How it showed.** On the fake clock, two publishers were paused while a third crashed and was replaced on a spare host. They woke 400 ms apart. A desk that lacked nothing was told `Behind` of `>` for 10 s.
 
-**Cause.** Each reads the dead host's last heartbeats from its socket, and names it. [The mend for one such publisher](dead-host-greys-every-screen.md) takes two names over 300 ms apart for proof of life, whoever gives them. No fix has been tried.
+**Cause.** Each read the dead host's last heartbeats from its socket, and named it. The first mend for [one such publisher](dead-host-greys-every-screen.md) took two names over 300 ms apart for proof of life, whoever gave them.
 
-**Test.** `nor_does_one_that_two_paused_publishers_name_in_turn` is expected to fail.
+**Fix.** A publisher knows each neighbour's clock from its answer to a hello, so a heartbeat counts for when it was sent, and an old one is not passed on. Of a life that never answered it, it says so, and a desk that has met that life takes no notice.
+
+**Test.** `nor_does_one_that_two_paused_publishers_name_in_turn`.
+
+**Cost.** A life that began and ended within the pause can still put a desk that started after it behind, for a round of names: half a second, and 100 ms for each publisher.
