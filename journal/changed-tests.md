@@ -82,3 +82,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_publisher_that_nobody_hears_or_lists_…`, `nor_is_one_that_is_shut_out_beside_…`, `nor_does_one_that_two_paused_publishers_…`, `so_does_one_on_copies_when_the_successor_is_on_another_host` | They are no longer expected to fail. The first two also demand every message | The bugs are mended | |
 | `a_few_heartbeats_that_name_a_bystander_…` | The forged heartbeats name the bystander as a life too | A host's name alone now draws no knock, and the test demands at least one. Its limit is the same | |
 | `wire.rs`, and the parser's corpus | Version 5, and a heartbeat's two new fields | The wire changed | |
+| `nor_if_that_publisher_closes_before_…`, `nor_if_no_older_publisher_is_left_…`, `so_is_what_was_skipped_of_one_that_closed_…`, `nor_does_it_at_a_desk_that_knew_no_publisher`, `one_that_polls_once_a_second_has_the_dead_…` | They are no longer expected to fail | The bugs are mended. Nothing else changed | |
+| `what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named` | The older publisher is also cut off for 300 ms before the freeze | In the old scene nothing is skipped now: all three messages are delivered. The expectation is the same | |

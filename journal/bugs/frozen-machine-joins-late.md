@@ -10,13 +10,15 @@ A suspended machine is not, since `CLOCK_BOOTTIME` counts that time.
 **Fix.** An uptime that is later than the publisher's last answer allows shows the freeze. Calls from before it are then converted as they would have been before it.
 A publisher that first answers after the freeze has no earlier answer to be held against, so the desk lends it what the others have shown. If it was joined before they did, it is joined again, as by a rewind.
 
-**Tests.** `a_desk_whose_clock_stood_still_misses_nothing_of_a_stream_that_began_meanwhile`, `nor_of_a_publisher_that_began_meanwhile`, `what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named`.
+If it has ended by then, the notices follow its `Closed`.
+
+When no older publisher is left, a freeze still has a look of its own: all that were heard fall silent at one moment, and at that moment one is found that seems to have lived unheard beside them.
+The desk holds that one back until an older one is heard or all are silent. In the second case it gives older subscriptions the whole of that life (`subscriber/unseen_freeze.rs`).
+
+**Tests.** `a_desk_whose_clock_stood_still_misses_nothing_of_a_stream_that_began_meanwhile`, and those after it in `scenarios/join_points.rs`.
 
 **Cost.** One publisher whose clock jumps forward is taken for a freeze of the desk's. An older subscription then begins early at a publisher that it meets afterwards.
+So it does at one that had been shut out, if that gets through within 150 ms of all the others being lost. Such a one is admitted up to 400 ms later.
 
-**Still open.** If no publisher from before the freeze is heard again, nothing can be done: the desk gets the same datagrams as if the new one had been older than the subscription, and cut off.
-`nor_if_no_older_publisher_is_left_to_show_the_freeze` is expected to fail. By reading, a life that closed within the freeze is also passed over if it is met before an older publisher is heard.
-
-**Attacked by someone else:** the freeze was moved to the publisher, which showed [another silent gap](frozen-publisher-joined-late.md), and the lending above was added.
-That lending was attacked with a newcomer that ends before an older publisher shows the freeze. If it crashes, what was skipped is named. If it closes, it is not: `so_is_what_was_skipped_of_one_that_closed_before_that` is expected to fail.
-The notice would have to follow `Closed` with no rewind, which has not been tried.
+**What no bus can mend.** A desk that heard no publisher as it froze, and never hears an older one again, cannot know. Take a desk that subscribes, is frozen for a minute before its first heartbeat, and then meets a publisher that is half a minute old.
+Its clock and its datagrams are exactly those of a desk that has simply started beside that publisher. Whatever it did for the first, every desk would do at every start: name or deliver all that was ever published. `nor_if_the_desk_heard_nobody_when_it_froze` is expected to fail.

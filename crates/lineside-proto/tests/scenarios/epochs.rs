@@ -6,7 +6,7 @@ use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::{self, *};
-use crate::harness::{Bus, Datagram, Fate, Node, ms, unnamed};
+use crate::harness::{Bus, Datagram, Fate, NOW, Node, ms, unnamed};
 
 /// A pair whose subscriber has had three messages.
 fn three_delivered() -> (Bus, Node, Node) {
@@ -1002,11 +1002,65 @@ fn a_life_that_is_born_as_a_cut_ends_does_not_cost_the_one_before_its_turn() {
     assert_lives_keep_their_turns_as_a_cut_ends(&["other"]);
 }
 
-/// Nothing tells this desk that it was cut off, so the earlier life is only named.
 #[test]
-#[should_panic(expected = "the earlier life is not delivered first")]
 fn nor_does_it_at_a_desk_that_knew_no_publisher() {
     assert_lives_keep_their_turns_as_a_cut_ends(&[]);
+}
+
+#[test]
+fn jobs_of_one_name_that_overlap_by_less_than_the_delay_are_both_delivered() {
+    for (born_ms, overlap_ms) in (0..50).step_by(7).flat_map(|born| [1, 20, 40, 60, 90].map(|overlap| (born, overlap)))
+    {
+        let mut bus = Bus::new();
+        bus.net.filter(|_, _| Fate::Late(ms(60)));
+        let (desk, first) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.run(ms(1000 + born_ms));
+        let second = start_again(&mut bus);
+        bus.run(ms(1));
+        bus.close(second);
+        bus.run(ms(overlap_ms));
+        bus.close(first);
+        bus.run(ms(2000));
+        [first, second].into_iter().for_each(|job| bus.assert_got_all(desk, job, "a"));
+    }
+}
+
+#[test]
+fn a_successor_of_which_nothing_has_been_told_gives_way_to_a_life_that_is_found_later() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    bus.net.cut(desk);
+    let old = lingering(&mut bus);
+    bus.net.heal();
+    bus.net.cut(old);
+    bus.run(ms(100));
+    let new = bus.start_publisher("feed");
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.run(ms(500));
+    bus.publish(new, "a", 1);
+    bus.run(ms(100));
+    assert_eq!(bus.story(desk), [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=1)]);
+}
+
+#[test]
+fn a_life_that_was_taken_for_dead_and_lived_on_unheard_is_named_to_a_later_subscription() {
+    let mut bus = Bus::new();
+    let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.publish(old, "b", 1);
+    bus.run(ms(250));
+    bus.net.lose(move |it| it.from == old && it.to == desk);
+    bus.run(ms(100));
+    start_again(&mut bus);
+    bus.run(ms(1000));
+    bus.subscribe(desk, "b", NOW);
+    bus.publish(old, "b", 1);
+    bus.run(ms(1000));
+    assert!(bus.screen(desk).is_behind(">"));
+    bus.crash(old);
+    bus.run(ms(2000));
+    assert_eq!(bus.account(desk, old, ">"), [unnamed(old)]);
+    assert!(!bus.screen(desk).is_behind(">"));
 }
 
 #[test]

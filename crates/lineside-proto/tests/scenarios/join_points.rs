@@ -108,7 +108,6 @@ fn nor_does_a_subscription_just_after_that_skip_its_first_messages_in_silence() 
 }
 
 #[test]
-#[should_panic(expected = "it closes with a silent gap")]
 fn nor_if_that_publisher_closes_before_it_has_answered_again() {
     let mut bus = Bus::new();
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
@@ -127,12 +126,54 @@ fn nor_if_that_publisher_closes_before_it_has_answered_again() {
     assert!(!bus.account(desk, feed, "route").is_empty(), "it closes with a silent gap: {:?}", bus.story(desk));
 }
 
+#[test]
+fn nor_if_it_never_answers_again() {
+    for end in [Bus::close, Bus::crash] {
+        let mut bus = Bus::new();
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
+        bus.declare(feed, "route", &["route.set", "route.clear"]);
+        bus.run(ms(2500));
+        bus.pause(feed);
+        bus.set_drift(feed, -999_999);
+        bus.run(ms(100));
+        bus.set_drift(feed, 0);
+        bus.resume(feed);
+        bus.net.lose(move |it| it.from == desk);
+        bus.subscribe(desk, "route.clear", NOW);
+        bus.run(ms(10));
+        bus.publish(feed, "route.clear", 2);
+        bus.run(ms(60));
+        end(&mut bus, feed);
+        bus.run(ms(15_000));
+        assert_eq!(bus.settled(desk, feed, "route"), 1..=2);
+    }
+}
+
 /// The desk's machine stands still for five seconds with its clock, just after subscribing to "new".
 /// Returns the publisher that it knew, the desk, and the publisher of "new".
 fn freeze(meanwhile: impl FnOnce(&mut Bus, Node) -> Node) -> (Bus, [Node; 3]) {
+    freeze_after(|bus, _| bus.run(ms(500)), meanwhile)
+}
+
+/// The same, but the publisher that it knew has been unheard since before, so that nothing hints at the freeze.
+fn freeze_unseen() -> (Bus, [Node; 3]) {
+    let before = |bus: &mut Bus, feed| {
+        bus.run(ms(200));
+        bus.net.cut(feed);
+        bus.run(ms(300));
+    };
+    let (mut bus, nodes) = freeze_after(before, |bus, _| bus.start_publisher("another"));
+    bus.net.cut(nodes[0]);
+    (bus, nodes)
+}
+
+fn freeze_after(
+    before: impl FnOnce(&mut Bus, Node),
+    meanwhile: impl FnOnce(&mut Bus, Node) -> Node,
+) -> (Bus, [Node; 3]) {
     let (mut bus, feed, _) = Bus::pair();
     let desk = bus.start_subscriber("new");
-    bus.run(ms(500));
+    before(&mut bus, feed);
     bus.net.cut(desk);
     bus.pause(desk);
     bus.set_drift(desk, -999_999);
@@ -162,9 +203,7 @@ fn nor_of_a_publisher_that_began_meanwhile() {
     assert_misses_nothing(freeze(|bus, _| bus.start_publisher("another")));
 }
 
-/// The desk gets the same datagrams as if the publisher had been older than the subscription, and cut off.
 #[test]
-#[should_panic(expected = "it was joined late")]
 fn nor_if_no_older_publisher_is_left_to_show_the_freeze() {
     assert_misses_nothing(freeze(|bus, feed| {
         bus.crash(feed);
@@ -172,10 +211,31 @@ fn nor_if_no_older_publisher_is_left_to_show_the_freeze() {
     }));
 }
 
+/// The desk gets the same datagrams as if the publisher had been older than the subscription, and cut off.
+#[test]
+#[should_panic(expected = "it was joined late")]
+fn nor_if_the_desk_heard_nobody_when_it_froze() {
+    assert_misses_nothing(freeze_unseen());
+}
+
+#[test]
+fn a_publisher_that_is_found_late_beside_another_is_not_taken_for_a_freeze() {
+    let (mut bus, _, desk) = Bus::pair();
+    let late = bus.start_publisher("late");
+    bus.net.cut(late);
+    bus.publish(late, "b", 2);
+    bus.run(ms(1000));
+    let second = bus.start_subscriber("b");
+    bus.run(ms(1000));
+    bus.publish(late, "b", 1);
+    bus.net.heal();
+    bus.run(ms(200));
+    assert_eq!([desk, second].map(|it| bus.account(it, late, "b")), [[Got(late, 1..=3)], [Got(late, 3..=3)]]);
+}
+
 #[test]
 fn what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named() {
-    let (mut bus, [feed, desk, publisher]) = freeze(|bus, _| bus.start_publisher("another"));
-    bus.net.cut(feed);
+    let (mut bus, [_, desk, publisher]) = freeze_unseen();
     bus.run(ms(400));
     bus.net.heal();
     bus.run(ms(2000));
@@ -183,7 +243,6 @@ fn what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "it closes with a silent gap")]
 fn so_is_what_was_skipped_of_one_that_closed_before_that() {
     let (mut bus, [feed, desk, publisher]) = freeze(|bus, _| bus.start_publisher("another"));
     bus.net.cut(feed);
@@ -193,6 +252,18 @@ fn so_is_what_was_skipped_of_one_that_closed_before_that() {
     bus.net.heal();
     bus.run(ms(15_000));
     assert_ne!(bus.account(desk, publisher, "new"), [Got(publisher, 3..=3)], "it closes with a silent gap");
+}
+
+#[test]
+fn even_if_nothing_had_hinted_at_the_freeze() {
+    let (mut bus, [_, desk, publisher]) = freeze_unseen();
+    bus.run(ms(400));
+    bus.close(publisher);
+    bus.run(ms(400));
+    bus.expect_late_notices(desk);
+    bus.net.heal();
+    bus.run(ms(2000));
+    assert_eq!(bus.account(desk, publisher, "new"), [Got(publisher, 3..=3), Overtaken(publisher, 1..=2)]);
 }
 
 #[test]

@@ -354,3 +354,27 @@ fn a_dead_epoch_is_named_for_a_pattern_that_was_dropped_while_its_old_heartbeats
     bus.run(ms(1000));
     assert_eq!(bus.account(desk, old, ">"), [GoneFrom(old, 1)]);
 }
+
+#[test]
+fn what_is_held_of_a_dropped_topic_is_let_go_though_its_publisher_has_died() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("other"));
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(500));
+    for round in 0..3 {
+        bus.net.cut(desk);
+        bus.publish(feed, "a", 1);
+        bus.run(ms(150));
+        bus.net.heal();
+        bus.net.lose(move |it| it.from == desk);
+        bus.publish(feed, "a", 1);
+        bus.run(ms(200));
+        if round == 0 {
+            bus.unsubscribe(desk, id);
+        }
+    }
+    bus.crash(feed);
+    bus.run(ms(12_000));
+    assert_eq!(bus.subscriber(desk).0.counters().held_bytes, 0);
+}

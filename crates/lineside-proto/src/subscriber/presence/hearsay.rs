@@ -37,7 +37,7 @@ struct Sought {
 #[derive(Debug, Default)]
 pub struct Hearsay {
     sought: BTreeMap<Epoch, Sought>,
-    /// The lives that never answered us and have had their notice, and the same in that order.
+    /// The lives that have had their notice with no feed to remember it, and the same in that order.
     told: HashSet<Epoch>,
     order: VecDeque<Epoch>,
 }
@@ -76,6 +76,10 @@ impl Hearsay {
         self.sought.values().any(|it| it.is_in_doubt && now - it.missed_at > UNHEARD_AFTER)
     }
 
+    pub fn is_sought(&self, epoch: Epoch) -> bool {
+        self.sought.contains_key(&epoch)
+    }
+
     pub fn is_told(&self, epoch: Epoch) -> bool {
         self.told.contains(&epoch)
     }
@@ -84,15 +88,14 @@ impl Hearsay {
         self.sought.remove(&epoch);
     }
 
-    /// A life that never answered us is taken for dead. Says whether that is news.
-    pub fn tell(&mut self, epoch: Epoch) -> bool {
+    /// A life has had its notice.
+    pub fn tell(&mut self, epoch: Epoch) {
         self.note_end(epoch);
         let is_news = self.told.insert(epoch);
         self.order.extend(is_news.then_some(epoch));
         if self.order.len() > MAX_TOLD {
             self.order.pop_front().map(|oldest| self.told.remove(&oldest));
         }
-        is_news
     }
 }
 

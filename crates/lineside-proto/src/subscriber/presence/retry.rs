@@ -32,6 +32,10 @@ impl Retry {
         self.attempts > 0
     }
 
+    pub fn attempts(&self) -> u32 {
+        self.attempts
+    }
+
     /// Brings the request forward, unless it is already out.
     pub fn request_by(&mut self, at: Instant) {
         if !self.is_waiting() {

@@ -203,6 +203,13 @@ impl Bus {
         self.processes[node.0].set_drift(self.now, parts_per_million);
     }
 
+    /// Lets notices follow the closes that a subscriber has had so far, as it may yet find that its clock stood still.
+    pub fn expect_late_notices(&mut self, node: Node) {
+        if let Role::Subscriber(_, story) = &mut self.processes[node.0].role {
+            story.note_rewind();
+        }
+    }
+
     /// All that a subscriber has been told, with runs of consecutive messages joined.
     pub fn story(&self, node: Node) -> Vec<Told> {
         self.processes[node.0].story().about(|_, _| true)
