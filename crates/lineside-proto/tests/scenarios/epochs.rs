@@ -1064,6 +1064,21 @@ fn a_life_that_was_taken_for_dead_and_lived_on_unheard_is_named_to_a_later_subsc
 }
 
 #[test]
+fn a_life_that_was_taken_for_dead_is_behind_on_its_new_topics_as_soon_as_it_is_back() {
+    let (mut bus, old, desk) = Bus::pair();
+    bus.net.cut(old);
+    bus.run(ms(100));
+    start_again(&mut bus);
+    bus.publish(old, "new", 1);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.net.lose(|it| matches!(it.body(), Body::Catalog(_)));
+    let is_back = |bus: &Bus| bus.story(desk).contains(&NameConflict(old));
+    (0..500).for_each(|_| bus.run(ms(u64::from(!is_back(&bus)))));
+    assert!(is_back(&bus) && bus.screen(desk).is_behind(">"), "{:?}", bus.story(desk));
+}
+
+#[test]
 fn a_life_whose_close_goes_unheard_does_not_get_behind_its_successor_by_answering() {
     for is_known in [false, true] {
         let mut bus = Bus::new();
