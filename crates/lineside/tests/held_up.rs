@@ -2,7 +2,7 @@
 //! thread may also be stopped for good.
 
 use std::io;
-use std::net::SocketAddrV4;
+use std::net::{SocketAddrV4, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -216,6 +216,45 @@ fn an_application_that_polls_once_a_second_gets_its_messages() {
 }
 
 /// Each read of 64 datagrams brings it more than a second's work, so it must go on reading and asking while events wait.
+/// After a cut, live datagrams give no event either, since they wait behind the gap.
+#[test]
+fn an_empty_batch_means_that_nothing_is_left_to_read() {
+    Namespace::new().unwrap().run(|| {
+        let config = Config { interface: Some("lo".parse().unwrap()), ..closing_at_once() };
+        let sockets = Multicast::open_for_subscriber(&config).unwrap();
+        let address = sockets.local_address();
+        let mut subscriber = Subscriber::with_transport(&config, sockets).unwrap();
+        let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+        (0..150).for_each(|_| _ = stranger.send_to(b"anything", address).unwrap());
+        while subscriber.poll(Duration::ZERO).unwrap().count() > 0 {}
+        assert_eq!(subscriber.counters().packets_received, 150);
+    });
+}
+
+/// Plain messages give a watcher no update, and nor do those of a snapshot until it is whole.
+#[test]
+fn so_does_a_watchers() {
+    Namespace::new().unwrap().run(|| {
+        let config = Config { interface: Some("lo".parse().unwrap()), window: PATIENCE, ..closing_at_once() };
+        let (publisher, mut watcher) = (Publisher::open(&config, "box").unwrap(), Watcher::open(&config).unwrap());
+        let (plain, signals) = (publisher.declare("a.plain").unwrap(), publisher.declare_state("a.signals").unwrap());
+        publisher.mark_complete();
+        watcher.watch_expecting("a.>", &["box"]).unwrap();
+        while !watcher.poll(PATIENCE).unwrap().any(|it| matches!(it, Update::Synced { .. })) {}
+        (0..10_000).for_each(|_| _ = publisher.publish(plain, b"").unwrap());
+        publisher.put(signals, "N17", b"danger").unwrap();
+        publisher.flush();
+        for _frame in 0..20 {
+            std::thread::sleep(Duration::from_millis(200));
+            while watcher.poll(Duration::ZERO).unwrap().count() > 0 {}
+            if watcher.get("a.signals", "N17").is_some() {
+                return;
+            }
+        }
+        panic!("the change is still waiting behind messages that give no update");
+    });
+}
+
 #[test]
 fn an_application_that_is_slow_over_one_feed_still_finds_another() {
     let network = Network::with_hosts(2).unwrap();
