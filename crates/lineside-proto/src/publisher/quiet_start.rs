@@ -52,7 +52,7 @@ pub(super) struct QuietStart {
     unicast_budget: u64,
     /// The epochs that started with ours. The lower go first.
     peers: BTreeSet<u64>,
-    is_busy: bool,
+    pub is_busy: bool,
     probed_at: Option<Instant>,
 }
 
