@@ -74,8 +74,8 @@ fn one_lost_heartbeat_does_not_put_a_new_publishers_topic_behind() {
 }
 
 /// Forty publishers of thirteen topics start together, behind routers in sparse mode. Each of four desks must get everything.
-fn forty_start_together(seed: u64, every: Duration, has_desk_beside: bool) {
-    let (mut bus, is_busy) = (Bus::seeded(seed), every < ms(100));
+fn forty_start_together(mut bus: Bus, every: Duration, has_desk_beside: bool) {
+    let is_busy = every < ms(100);
     (bus.settings.ttl, bus.net.has_igmp_v2, bus.net.router) = (3, true, Some(Router::default()));
     // No two topics have the same audience, so each gets a lane.
     let wants = |desk: usize, topic: usize| topic >> desk & 1 == 1;
@@ -87,7 +87,7 @@ fn forty_start_together(seed: u64, every: Duration, has_desk_beside: bool) {
         }
         desk
     });
-    bus.run(ms(1200 + 137 * seed));
+    bus.run(ms(1200));
     if is_busy {
         // These stand for a thousand, each of which can have only a little of a publisher to itself.
         bus.settings.unicast_budget = 100_000;
@@ -129,17 +129,25 @@ fn forty_start_together(seed: u64, every: Duration, has_desk_beside: bool) {
 
 #[test]
 fn forty_quiet_publishers_that_start_together_do_not_swamp_the_rendezvous_point() {
-    forty_start_together(0, ms(1300), false);
+    forty_start_together(Bus::new(), ms(1300), false);
 }
 
 #[test]
 fn nor_do_forty_busy_ones() {
-    forty_start_together(0, ms(50), false);
+    forty_start_together(Bus::new(), ms(50), false);
+}
+
+#[test]
+#[should_panic(expected = "Expired")]
+fn nor_do_they_with_a_window_that_is_shorter_than_their_turns() {
+    let mut bus = Bus::new();
+    bus.settings.window = ms(5000);
+    forty_start_together(bus, ms(50), false);
 }
 
 #[test]
 fn a_desk_on_the_publishers_network_costs_the_far_ones_nothing() {
-    forty_start_together(0, ms(1300), true);
+    forty_start_together(Bus::new(), ms(1300), true);
 }
 
 #[test]
