@@ -35,7 +35,7 @@ In source-specific mode, each lane is now joined for its own publisher: the seco
 ## The routers in the test
 
 They are emulated, and forward about 10,000 packets a second. The first workload, of 2,000 messages a second, offered more than that with its probes and heartbeats: the first router dropped 113,858 packets
-in 24 s, and most messages were lost. The cases now publish 400. KVM did not boot the guest here. A second emulated processor, and passing packets in batches, about doubled what they carry.
+in 24 s, and most messages were lost. The cases then published 400, and now publish 2,000 again. KVM did not boot the guest here. A second emulated processor, and passing packets in batches, about doubled what they carry.
 
 ## Shadows made it worse
 
@@ -82,6 +82,49 @@ The second of those three shared its cores with a build and tests, as did all bu
 
 A capture of the second late run showed the publishers themselves all but stopped for over a second, and the first router dropping packets. We take both for want of cores, but did not run the old code under that load.
 
-The `together` cases end before the last dozen publishers have had their turn, so only the `staggered` ones show a full table. A publisher that is too busy to wait has not been tried in a crowd.
+The `together` cases end before the last dozen publishers have had their turn, so only the `staggered` ones show a full table. Busy publishers now [take turns too](bugs/busy-routed-publishers-start-together.md).
 
 Random faults among routed publishers (`scenarios/chaos.rs`) found a publisher that spun, when a shadow's probe fell due just before its lanes opened. The last run in each row came after that was mended.
+
+## Every run on the present recovery
+
+Real processes and emulated routers, on 8 cores of a virtual machine whose other cores were very busy. *Load* is its load average, for 32 cores. At a load of 120, a third of the 8 cores' time was stolen by the machine's host.
+*Before* and *after* are of the standby group and the turns of busy publishers. Builds *before* are release builds, and those *after* have assertions on. Windows are 10 s, and the forty publish 2,000 messages a second unless it says otherwise.
+
+| Case | Code | Load | Result |
+|---|---|---|---|
+| `sparse-together` | Before | 67 | Passed. Heard within 1.2 s, latest message 1.1 s, 479 entries. The first router took in about 10,000 packets a second |
+| `forgotten`, `switch-restart`, `no-querier`, `full-table`, `small-ttl` | Before | 66 | Passed. Back on multicast within 0.8 s |
+| `tunnel` | Before, after | 66, 98 | **Failed** both times: [all packets were split](bugs/unsteady-tunnel-splits-for-all.md). Nothing lost |
+| `pim-down` | Before | 66 | **Failed** for `Behind` of `>`, which is owed: the case had not told the checker of its fault. It now allows for that alone. Nothing lost |
+| `pim-down` | After | 98 | **Failed:** a message took 1.28 s, of 1 s allowed. Nothing lost |
+| `sparse-busy` | Before | 69 | **No run:** a router hung as it booted. The lab now boots them a second time |
+| `sparse-busy` | Before | 96 | **Lost 122,961** of 140,781 |
+| `sparse-busy` | After, two drafts | 98, 120 | **Lost 126,190 and 119,198** |
+| `light-beside`, at 400 a second | Before, after | 55, 116 | **Lost 39 and 936** of 34,608 |
+| `light-beside`, with twelve publishers, on shared cores | After | 120 | Nothing lost, and all on multicast within 6 s. **Failed:** a message took 12.5 s |
+| `sparse-beside` | After | 98 | **Lost 77,995** of 174,718 |
+| `sparse-together` | After | 116 | **Lost 82,571** of 140,781 |
+| `ssm-staggered` | After | 120 | **Lost 33,822** of 227,038 |
+
+`classes`, `sparse-staggered` and `ssm-together` were not run, for want of cores. **So `make test-networks` has not passed.** What the emulation can carry was not measured with plain UDP.
+
+## What is known of each case
+
+| Case | Test | State |
+|---|---|---|
+| The control group is lost and lanes are not | `a_desk_that_lacks_only_heartbeats_loses_nothing`, and its kin | [Fixed](bugs/only-heartbeats-lost.md) |
+| Multicast has failed, and a new publisher starts | `a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows` | [Fixed](bugs/new-publisher-without-multicast.md). See also [successors](bugs/successor-missed-as-multicast-fails.md) |
+| A tunnel with loss, or after congestion | `found/tunnel_with_loss.toml`, `found/tunnel_after_congestion.toml`, the lab's `tunnel` | [No loss](bugs/tunnel-found-late.md). [May split for all](bugs/unsteady-tunnel-splits-for-all.md) |
+| A switch forgets, with many desks and large messages | `a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one_second`; `forgotten` and `switch-restart`, now with a window of 10 s | Those two pass. [With a window of 1 s](bugs/held-to-the-unicast-budget.md), see there |
+| Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Partly fixed](bugs/busy-routed-publishers-start-together.md): in a model, and not seen on FRR |
+| 2,000 messages a second across the routers | `sparse-*`, `ssm-*` | Restored. Passed once, and lost messages on a busier machine |
+| A desk on the publishers' network | `a_desk_on_the_publishers_network_costs_the_far_ones_nothing`, `sparse-beside`, `light-beside` | [Partly fixed](bugs/desk-on-the-publishers-network.md) |
+| Over 32 `sources` through a Linux bridge | `a_desk_hears_the_last_of_forty_sources_though_a_bridge_keeps_only_32` | Fixed |
+| A publisher that `sources` or `ttl` shuts out | `a_publisher_that_only_other_publishers_hear_is_found_by_unicast`, and its kin; `small-ttl` | [See there](bugs/publisher-shut-out.md) |
+| Beside a paused desk or a publisher, under IGMPv2 or in sparse mode | `a_forgotten_desk_loses_nothing_and_meets_new_publishers_though_a_neighbour_holds_the_control_group` | [Fixed, unless the neighbour was paused while deaf](bugs/forgotten-beside-a-paused-desk.md) |
+| Multicast fails for more desks than the budget | `some_thirty_desks_with_no_multicast_lose_nothing_of_a_light_feed` | [See there](bugs/over-the-unicast-budget.md) |
+| A full table that floods | `a_crowd_that_fills_its_switchs_table_costs_its_neighbours_nothing` | [See there](bugs/full-table-floods.md) |
+| `ssm-staggered` | That case | Open: its one run, on a starved machine, lost messages |
+| A routed publisher crashes in its quiet start | `a_desk_that_is_out_of_the_control_group_is_told_of_a_routed_publisher_that_crashes_in_its_quiet_start` | [Fixed](bugs/crash-in-a-quiet-start.md) |
+| Two classes, where live data fills the link | `a_crowd_in_the_lower_class_catches_up_on_ports_that_live_data_nearly_fills` | [Open](bugs/lower-class-starves.md) |
