@@ -203,6 +203,24 @@ fn crowds_that_fetch_different_snapshots_do_not_wait_for_each_other() {
     assert!(waits_ms.iter().all(|&it| it < 5000), "crowds waited for each other: {waits_ms:?}, where 2.5 s would do");
 }
 
+/// Each datagram takes up to 40 ms, however few there are.
+#[test]
+fn a_snapshot_comes_in_good_time_over_a_wide_path_whose_delay_swings() {
+    for seed in 0..4 {
+        let mut bus = Bus::with_defaults(seed);
+        bus.jitter_ms = 40;
+        let feed = bus.start_feed("box");
+        (0..1000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+        bus.complete(feed);
+        bus.run(11_000);
+        let desk = bus.start_desk(Pace::Every);
+        let watch = bus.watch(desk, "track", &["box"]);
+        bus.run(10_000);
+        let keys = bus.desk(desk).subscriber.counters().messages_delivered;
+        assert!(bus.shows(desk, watch, feed, "track"), "it is still fetching, and has {keys} keys of 1,000");
+    }
+}
+
 /// It fetches the whole window's changes first, which takes time but always ends if its link is quicker than the feed.
 #[test]
 fn after_a_long_cut_a_desk_with_little_room_to_spare_gets_back_into_step() {
