@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It saturates.
 
 **Test.** `a_stamp_halfway_round_does_not_panic`, in `forged_tables.rs`.
+
+**Attacked by someone else:** by the fuzzer of fields on fresh seeds, and by reading: the writer clamps the step to what the reader accepts, and a run has room for its longest form.

@@ -13,3 +13,5 @@ keeps its last values, is out of date, and is tried again every 5 s. Streams are
 **Tests.** `keys_beyond_a_desks_cap_...` and `streams_beyond_a_desks_cap_...`, in `lineside-state`.
 
 **Cost.** A desk that watches more than 1 GiB must raise `state_bytes`.
+
+**Attacked by someone else:** 100 `storms` worlds with caps of 8 to 128 KiB. No count overflowed, and nothing old was called live. Memory itself was not measured.

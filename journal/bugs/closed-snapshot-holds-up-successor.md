@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** The snapshots of a closed life are given up as soon as another of its name is heard. Its changes are still delivered.
 
 **Test.** `a_snapshot_of_a_life_that_has_closed_does_not_hold_up_the_next`.
+
+**Attacked by someone else:** 40 worlds of up to three restarts in a row, with lives that overlap, pauses and loss, during a fetch of 5 MB. The last life was always shown within 1.5 s.

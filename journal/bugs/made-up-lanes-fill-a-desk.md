@@ -10,3 +10,5 @@ Status: fixed
 a publisher whose window has expired gives up its lanes.
 
 **Tests.** `the_lanes_of_made_up_publishers_...` and `dead_publishers_give_up_their_lanes_...`, in `forged_tables.rs`.
+
+**Attacked by someone else:** 74 scenarios of delivery, windows, fetching and subscriptions pass with room for only two lanes.

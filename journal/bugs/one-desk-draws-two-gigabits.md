@@ -15,4 +15,7 @@ Status: partly fixed
 `nor_does_it_get_more_when_the_window_is_full` shows it, and is expected to fail. No cap can keep both this promise and the window: a desk that was paused, or is off the lanes,
 sends the same fetches, and loses messages unless it is served faster than the feed. Shadows are not charged to anyone: they take a crowd.
 
+**Tried.** A cap from the first byte, of 10 MB/s or three times the feed. That test then passes, but a desk that comes back a second before a burst of 40 MB expires loses much of it.
+`a_desk_that_missed_a_burst_gets_it_all_in_the_last_second_of_the_window` now shows that. To ration only what is asked for twice would pass both, and stop nobody who asks for the window in order.
+
 **Attacked by someone else:** the test passed only while the window was nearly empty, and the ration [held back honest desks in a burst](ration-slows-a-burst.md). Desks behind one NAT have a ration each.

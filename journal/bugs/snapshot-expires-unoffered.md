@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `with_a_short_window_a_desk_whose_first_requests_were_lost_still_gets_a_snapshot`, `a_state_that_takes_longer_than_a_window_to_write_is_still_offered`.
 
 **Cost.** Snapshots are kept for longer, within the same bound.
+
+**Attacked by someone else:** 40 worlds with windows of 100 to 600 ms, a full state, loss, mute desks and a stream of newcomers. Snapshots were always offered, but [were fetched at a crawl where delay swings](snapshot-crawls-where-delay-swings.md).

@@ -10,3 +10,5 @@ Status: fixed
 **Fix.** `work` returns as soon as the review has made updates. The scenes now make their calls as `Watcher` does.
 
 **Test.** `stale_does_not_overtake_the_removal_of_an_earlier_stream_of_its_name`, `synced_does_not_come_between_a_new_streams_stale_and_its_first_in_step`.
+
+**Attacked by someone else:** 100 `storms` worlds with faults about four times as often, and up to 150 ms of jitter. Nothing old was called live.

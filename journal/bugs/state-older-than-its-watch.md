@@ -10,3 +10,5 @@ and any snapshot since that start will do. So the state could be older than the 
 **Fix.** The lag of state also counts from where its stream's cursor really is.
 
 **Test.** `state_is_no_younger_for_its_subscription_having_begun_early`.
+
+**Attacked by someone else:** 100 `storms` worlds with faults about four times as often, and up to 150 ms of jitter. Nothing old was called live.

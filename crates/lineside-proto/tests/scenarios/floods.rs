@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use lineside_proto::Purpose;
 use lineside_proto::wire::{Body, List, Locate, Packet, Pressure, Tag};
 
-use crate::harness::siege::{Siege, stranger};
-use crate::harness::{Datagram, ms};
+use crate::harness::siege::{Siege, TICK, stranger};
+use crate::harness::{Bus, Datagram, ms};
 
 /// A flood lasts for 2,500 packets. One desk may have a repair for a tenth of them, and all desks for a third, besides
 /// what was saved up. The lower bounds show that it was these limits that held the flood back.
@@ -178,6 +178,22 @@ fn nor_does_it_get_more_when_the_window_is_full() {
     let mut siege = Siege::new(1);
     siege.bus.run(ms(10_000));
     ask_for_everything(siege);
+}
+
+/// This is why it gets more: at a twentieth of the publisher's time, most of the burst would expire.
+#[test]
+fn a_desk_that_missed_a_burst_gets_it_all_in_the_last_second_of_the_window() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 1000, ms(10));
+    bus.run(ms(10_000));
+    bus.net.cut(desk);
+    bus.keep_publishing(feed, "a", 1000, TICK / 10);
+    bus.run(ms(400));
+    bus.stop_publishing();
+    bus.run(ms(8600));
+    bus.net.heal();
+    bus.run(ms(2000));
+    bus.assert_got_all(desk, feed, "a");
 }
 
 fn ask_for_everything(mut siege: Siege) {
