@@ -48,6 +48,31 @@ fn desks_that_start_one_after_another_do_not_keep_each_other_from_their_snapshot
     assert_eq!(waiting.count(), 0, "of the 20 desks that have had more than a window");
 }
 
+/// Nothing changes, so for half a window they are all offered one snapshot. The first needs under 3 s alone.
+#[test]
+#[should_panic(expected = "they waited for each other")]
+fn nor_do_they_keep_the_first_from_a_snapshot_that_they_share() {
+    let mut bus = Bus::with_defaults(1);
+    let feed = bus.start_feed("box");
+    (0..2000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+    bus.complete(feed);
+    bus.run(11_000);
+    let (mut desks, mut waits_ms) = (Vec::new(), [0; 12]);
+    for round in 0..200 {
+        if round % 5 == 0 && desks.len() < waits_ms.len() {
+            let desk = bus.start_desk(Pace::Every);
+            bus.nodes[desk].bytes_per_ms = Some(1250);
+            desks.push((desk, bus.watch(desk, "track", &["box"])));
+        }
+        bus.run(100);
+        for (&(desk, watch), wait) in desks.iter().zip(&mut waits_ms) {
+            *wait += if bus.synced(desk, watch).is_none() { 100 } else { 0 };
+        }
+    }
+    desks.into_iter().for_each(|(desk, watch)| bus.assert_shows(desk, watch, feed, "track"));
+    assert!(waits_ms.iter().all(|&it| it < 5000), "they waited for each other: {waits_ms:?}");
+}
+
 /// Twice a second they all miss 100 ms of changes, which would make a crowd of them.
 #[test]
 fn desks_that_lack_the_same_changes_do_not_share_their_different_snapshots() {

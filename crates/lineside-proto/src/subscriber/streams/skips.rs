@@ -48,3 +48,16 @@ impl Skips {
         taken
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a delivered message would be named")]
+    fn a_stream_that_is_dropped_many_times_names_only_what_it_skipped() {
+        let (mut skips, skipped) = (Skips::default(), Vec::from_iter((1..=20).map(|n| 10 * n..10 * n + 5)));
+        skipped.iter().for_each(|range| skips.add(range.clone()));
+        assert_eq!(skips.take(0..u64::MAX), skipped, "a delivered message would be named");
+    }
+}
