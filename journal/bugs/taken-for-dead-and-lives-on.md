@@ -1,6 +1,6 @@
 # A life that was taken for dead, and lives on unheard, says nothing to a later subscription
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** In a random world on the fake clock, a publisher was cut off from a desk and another took its name. The desk then subscribed to another of its topics, and got neither its messages nor a notice.
 
@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** While [other publishers hear it](heard-and-never-admitted.md), the desk is behind on `>`. When they see it end, later subscriptions get the open notice for `>`. If no publisher hears it either, every process gets the same datagrams as if it were dead, and nothing can be said.
 
-**Test.** `a_life_that_was_taken_for_dead_and_lived_on_unheard_is_named_to_a_later_subscription`.
+**Test.** `a_life_that_was_taken_for_dead_and_lived_on_unheard_is_named_to_a_later_subscription`. What cannot be mended is shown by `so_it_is_if_no_publisher_hears_it_either`, which is expected to fail. The random worlds draw it now and then (seed 9302676), and their judge counts it as a breach.

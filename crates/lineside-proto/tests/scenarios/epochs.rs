@@ -1063,6 +1063,25 @@ fn a_life_that_was_taken_for_dead_and_lived_on_unheard_is_named_to_a_later_subsc
     assert!(!bus.screen(desk).is_behind(">"));
 }
 
+/// Every other process gets the same datagrams as if it had died when it was cut off.
+#[test]
+#[should_panic(expected = "no notice covers the later subscription")]
+fn so_it_is_if_no_publisher_hears_it_either() {
+    let mut bus = Bus::new();
+    let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.publish(old, "b", 1);
+    bus.run(ms(250));
+    bus.net.cut(old);
+    bus.run(ms(100));
+    start_again(&mut bus);
+    bus.run(ms(1000));
+    bus.subscribe(desk, "b", NOW);
+    bus.publish(old, "b", 1);
+    bus.run(ms(12_000));
+    let notices = [">", "b"].map(|stream| bus.account(desk, old, stream));
+    assert!(!notices.concat().is_empty(), "no notice covers the later subscription");
+}
+
 #[test]
 fn a_life_that_was_taken_for_dead_is_behind_on_its_new_topics_as_soon_as_it_is_back() {
     let (mut bus, old, desk) = Bus::pair();

@@ -175,3 +175,18 @@ fn one_that_polls_once_a_second_has_the_dead_publishers_notice_within_two_window
     let story = bus.story_of(desk, feed);
     assert!(story.contains(&GoneFrom(feed, 1)), "no open notice after two windows: {story:?}");
 }
+
+#[test]
+#[should_panic(expected = "no open notice a second after the window")]
+fn an_application_that_was_slow_for_a_while_has_it_within_the_window() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let busy = bus.start_publisher("busy");
+    bus.keep_publishing(busy, "busy", 100, ms(1));
+    bus.slow_down(desk, ms(4));
+    bus.run(ms(1000));
+    bus.crash(feed);
+    bus.run(ms(3000));
+    bus.slow_down(desk, Duration::ZERO);
+    bus.run(ms(8000));
+    assert!(bus.story_of(desk, feed).contains(&GoneFrom(feed, 1)), "no open notice a second after the window");
+}
