@@ -34,6 +34,41 @@ fn a_subscriber_that_starts_later_is_live_within_250_ms_even_with_loss() {
     }
 }
 
+/// A desk joins a running publisher that is starved, and has a socket full of requests. It is owed messages 4 to 203.
+fn joining_one_that_answers_after(delay: Duration) -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 3);
+    bus.run(ms(20_000));
+    bus.net.filter(move |datagram, _| if datagram.to == feed { Fate::Late(delay) } else { Fate::Arrives });
+    let desk = bus.start_subscriber("a");
+    bus.keep_publishing(feed, "a", 100, ms(100));
+    bus.run(ms(20_000));
+    bus.stop_publishing();
+    bus.run(ms(250));
+    (bus, feed, desk)
+}
+
+#[test]
+fn a_publisher_that_takes_seconds_to_answer_is_followed_all_the_same() {
+    let (bus, feed, desk) = joining_one_that_answers_after(ms(1_100));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)]);
+    let (bus, feed, desk) = joining_one_that_answers_after(ms(4_000));
+    let account = bus.account(desk, feed, "a");
+    let told = account.iter().flat_map(|told| match told {
+        Got(_, numbers) | Expired(_, numbers) => numbers.clone(),
+        other => panic!("{other:?}"),
+    });
+    assert!(told.eq(4..=203) && matches!(account.last(), Some(Got(..))), "{account:?}");
+}
+
+#[test]
+#[should_panic(expected = "its first messages expired")]
+fn nor_does_one_that_takes_four_cost_a_new_desk_its_first_messages() {
+    let (bus, feed, desk) = joining_one_that_answers_after(ms(4_000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
+}
+
 #[test]
 fn discovery_does_not_fade_in_an_outage_of_an_hour() {
     let (mut bus, known, desk) = Bus::pair();
