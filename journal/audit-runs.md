@@ -2,6 +2,44 @@
 
 Newest first, with the failures. [audit.md](audit.md) says what a run is, and what *excused* means.
 
+## With the default linger, and a stricter judge
+
+Real processes on 8 cores of a shared machine, whose other cores were overloaded, and whose hypervisor at times took a third of those 8. **Every run was too starved to judge speed by,** and none was kept.
+No run was repeated. The other scenes and cases of these seeds were not run, for want of time. Each row is as it was first judged.
+
+| Bus | Seed | Run | Excused | Result |
+|---|---|---|---|---|
+| b0d63e6 | 9291083 | `slow` | 31% | Not proven |
+| b0d63e6 | 9291083 | `unicast` | 47% | `SilenceTold` 1, `Repaired` 269,139, `Undisturbed` 124,267, `Unmixed` 1 |
+| b0d63e6 | 9291083 | `state` | 71% | `Undisturbed` 8,589 |
+| b0d63e6 | 9291083 | `medley` | 85% | `SilenceTrue` 1, `Repaired` 523,720, `Undisturbed` 276,772, `Unmixed` 117, `BehindTold` 33 |
+| b0d63e6 | 9291083 | `uplink` | 75% | `Repaired` 6,615, `Prompt` 21 |
+| 373c578 | 9291083 | `crowd` | 85% | `NoHistory` 150, `Repaired` 10,340, `Undisturbed` 53 |
+| 373c578 | 9291083 | `tight-crowd`, with a key | 80% | `Repaired` 529, `Undisturbed` 47, `DeafTrue` 1 |
+| 373c578 | 9291083 | `catch-up` | 83% | `Wanted` 3, `NoHistory` 184, `Repaired` 15,005, `NoStall` 127, `Undisturbed` 1,492 |
+| 373c578 | 9291083 | `tight` | 75% | `Repaired` 66,411, `Spared` 44, `CaughtUp` 48, `Prompt` 44, `BehindTold` 2. Lost with no fault: 32,376 |
+| 373c578 | 9291083 | `roomy` | 70% | `Repaired` 5,448, `CaughtUp` 2, `Prompt` 46 |
+| 373c578 | 9291083 | `stop` | 75% | `Repaired` 2,933, `Spared` 48, `CaughtUp` 48, `Prompt` 48. Lost with no fault: 2,933 |
+| 373c578 | 9291083 | `long` | 70% | `Repaired` 82,172, `Prompt` 21 |
+| 373c578 | 675338742 | `drawn-8` | 71% | `Repaired` 37,619, `Spared` 25, `Prompt` 32. Lost with no fault: 37,451 |
+| 373c578 | 675338742 | `drawn-5` | 71% | `Repaired` 826,065 |
+| 373c578 | 675338742 | `drawn-3` | 72% | `Repaired` 76,745, `Spared` 13, `Prompt` 23. Lost with no fault: 6,264 |
+| 373c578 | 9291083 | `slow`, with a key | 28% | Not proven |
+| 373c578 | 9291083 | `unicast`, with a key | 39% | `NoSilentGap` 704, `Repaired` 118,780, `Undisturbed` 116,084 |
+| 373c578 | 9291083 | `state`, with a key | 66% | `Undisturbed` 8,332, `Heals` 24 |
+
+No run showed a wrong message or map, a duplicate, an early expiry or mixed epochs. No close was short, or over 255 ms too long. These were traced:
+
+| Rule | What the record showed |
+|---|---|
+| `Repaired`, in `unicast` | A desk that was back from a cut fetched more slowly than its feed ran, on a wide link. Jitter alone [does that in the simulator](bugs/jitter-stops-a-catch-up.md), also behind the link of `uplink`. The other runs' losses were not traced |
+| `NoStall`, in `catch-up` | A restarted desk did not follow a starved publisher for 14 s, and was `Behind` meanwhile. The likely cause [is partly mended](bugs/a-slow-publisher-is-never-followed.md) |
+| `NoSilentGap` | A desk with no multicast came back from a cut 0.65 s before a life crashed, and was told nothing of it. Publishers have since [come to vouch for each other](bugs/heard-and-never-admitted.md), which should cover it. The run was not repeated |
+| `Unmixed`, `DeafTrue`, and `BehindTold` in `medley` | In the records that we read, [the judge was wrong](changed-tests.md). With its first three corrections 2 of the 118 breaches of `Unmixed` were left, and the last three were not tried on these records |
+| `Wanted` | Messages of up to 94 ms after `unsubscribe` came, on a starved path. The end of a subscription errs late by the network's delay, as its start errs early. The rule still counts it |
+| `Heals`, `SilenceTold` (by 9 ms), `SilenceTrue`, and `BehindTold` in `tight` (by 8 ms) | Not traced |
+| `NoHistory` | Not read. It is at desks that keep dropping a topic and taking it up again, so probably the stated limit on joined subscriptions |
+
 ## With the new recovery, keyed state and unicast
 
 Real processes on one shared machine of 32 cores. 118 runs: 33 kept, 5 not proven. The rest broke a rule. No run was repeated on the same commit and seed.

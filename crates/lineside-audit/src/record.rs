@@ -309,6 +309,9 @@ impl Bottleneck {
 /// What the stage did in one run.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Run {
+    /// The desks to which packets are played again after their key has been replaced.
+    #[serde(default)]
+    pub hear_retired_key: Vec<String>,
     /// The longest that the stage was late in starting a node.
     #[serde(default)]
     pub latest_start: Micros,

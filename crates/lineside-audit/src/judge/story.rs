@@ -121,9 +121,9 @@ impl<'a> Reader<'a, '_> {
         // A later subscription can still get an open notice for a stream, and so can one that was dropped.
         let is_dropped = |it: &Telling| it.fates.iter().flatten().all(|&(at, _)| at < self.unsubscribed_at);
         let may_follow_unnamed = match line.fact {
-            Fact::Loss { stream, last: None, .. } => {
-                stream != Loss::UNNAMED && story.streams.get(stream).is_none_or(is_dropped)
-            }
+            // One that has never answered gets it each time that it falls silent.
+            Fact::Loss { stream: Loss::UNNAMED, .. } => story.announced.is_none(),
+            Fact::Loss { stream, last: None, .. } => story.streams.get(stream).is_none_or(is_dropped),
             fact => matches!(fact, Fact::Told(..)),
         };
         let is_over = story.ended().is_some() || (story.is_left_unnamed && !may_follow_unnamed);
@@ -197,8 +197,14 @@ impl<'a> Reader<'a, '_> {
             News::NewEpoch => {
                 story.announced = Some(at);
                 let namesakes = self.epochs.values().filter(|other| other.is_namesake_of(epoch));
-                for other in namesakes.filter(|other| !other.is_twin_of(epoch)) {
+                for other in namesakes {
                     let Some(other_story) = self.stories.get_mut(&other.source.epoch) else { continue };
+                    if other.is_twin_of(epoch) {
+                        // One that has had its open notices is taken for dead without more.
+                        let is_new = other_story.deaths.last().is_none_or(|(_, back)| back.is_some());
+                        other_story.deaths.extend((other_story.has_open_notices && is_new).then_some((at, None)));
+                        continue;
+                    }
                     // A later life that never answered has had only a notice for `>`, which begins nothing.
                     if other.opened > epoch.opened && other_story.announced.is_none() && other_story.streams.is_empty()
                     {
