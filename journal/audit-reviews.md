@@ -229,7 +229,7 @@ Each was tried in its old form by someone who had not changed it.
 | A flood may draw repairs for a third of the packets, not a quarter (0a692c7) | **Not restored.** The bus sends 1,270 for 2,500 packets, and the old bound was 1,137. That is `REPAIR_SHARE`, 0.3, and what was saved up. Both bounds restate a constant, and nothing promises a quarter |
 | `a_small_hole_does_not_wait_behind_history_that_is_giving_way` lost its check that history is held back (f9d958b) | **Not restored:** it fails, and is wrong. Its path is longer by 15 ms but has no queue, so nothing need hold the history back. `…_that_fills_the_port` has a real queue, and makes the check |
 | `may_lose` demanded that a lack of multicast be got over only with four desks or fewer (303f265) | It now also does with any number whose copies fit, and after a `forget` |
-| `suits_peers` (303f265) | **Not restored,** since kept seeds would change their meaning. Without it, 3 of the 20,000 seeds from 200000000 fail (200004093, 200014817 and 200015316), all with many copies and no crash. The second is kept as [an expected failure](bugs/over-the-unicast-budget.md) |
+| `suits_peers` (303f265) | Restored for seeds from 10^13, so that kept seeds mean what they did, except where a feed's bare messages for all subscribers pass `unicast_budget`. Without it, 3 of the 20,000 seeds from 200000000 failed, for [a bug](bugs/over-the-unicast-budget.md) that is mended. With no exception at all, 1 of the 16,840 from 10^13 then failed, in which nine desks needed three times the budget |
 | The routed cases went from 2,000 to 400 messages a second (2acfb2e) | **Not restored, nor tried.** It takes emulated routers |
 
 ## The judges' excuses

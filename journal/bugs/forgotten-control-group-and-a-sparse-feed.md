@@ -1,9 +1,11 @@
-# A switch that forgets only the control group still makes a sparse publisher silent
+# A switch that forgot only the control group still made a sparse publisher silent
 
-Status: open
+Status: fixed
 
-**How it shows.** On the fake clock, a desk's only publisher sends a message every 260 or 350 ms. In about half of 16 timings it is called `Silent`, though it is well. With a message every 200 ms or less, every second, or beside two idle publishers, it never was.
+**How it showed.** On the fake clock, a desk's only publisher sent a message every 260 or 350 ms. In about half of 16 timings it was called `Silent`, though it was well.
 
-**Cause.** Not traced. [The reminder](forgotten-control-group-called-silent.md) needs lanes that go on with no break of 200 ms, and a lane's packet also cancels the confirmation that multicast is missing. No fix has been tried.
+**Cause.** The count towards [the reminder](forgotten-control-group-called-silent.md) began again after 200 ms with no packet, and each packet put off the other remedy, which is to ask for copies.
 
-**Test.** `so_is_one_that_forgets_it_while_the_only_feed_has_four_messages_a_second`, in `scenarios/unicast.rs`, is expected to fail.
+**Fix.** The count goes on for as long as the publisher shows in any way that it lives. It waits for the answer to one knock, and begins again only when a second is needed.
+
+**Test.** `so_is_one_that_forgets_it_while_the_only_feed_has_four_messages_a_second`, in `scenarios/unicast.rs`, now at four rates.

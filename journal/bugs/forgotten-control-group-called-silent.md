@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** `a_switch_that_forgets_only_the_control_group_is_reminded_before_anyone_is_called_silent`, in `scenarios/unicast.rs`. The real run was not repeated, and why the switch forgot was not traced.
 
-**Attacked by someone else:** Eleven rates, alone and beside idle publishers. A lone feed of three or four messages a second is [still called silent](forgotten-control-group-and-a-sparse-feed.md).
+**Attacked by someone else:** Eleven rates, alone and beside idle publishers. A lone feed of three or four messages a second was still called silent, which is [mended](forgotten-control-group-and-a-sparse-feed.md).

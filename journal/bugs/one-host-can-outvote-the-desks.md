@@ -2,13 +2,11 @@
 
 Status: open
 
-**How it shows.** On the fake clock:
-
-- A desk without multicast that takes every topic spends `unicast_budget`, and a later one that wants less is told `OverBudget`.
-- One desk with a small MTU, whose copies would exceed that budget, has long packets split for everybody. Nobody loses a message by it.
+**How it shows.** On the fake clock, a desk without multicast that takes every topic spends `unicast_budget`, and a later one that wants less is told `OverBudget`.
 
 **Cause.** The budget is finite, and goes to whoever asked first.
 
-**Why it is open.** No fix was tried. Some desk must go without, and to serve the cheapest first would let any newcomer take a served desk's place. To refuse to split would lose the narrow desk's messages.
+**Why it is open.** No bus could serve both desks of the test: their messages alone come to 4.17 MB a second of the budget's 4.19, and headers add over 0.2. The test also demands that the first is served while it is alone.
+So to pass, a publisher would have to drop a desk that it is serving because another has no multicast, and the fourth promise forbids that: as it is, the newcomer's trouble stays its own. Where the messages do fit, [both are now served](over-the-unicast-budget.md).
 
-**Tests,** both expected to fail. `one_desk_that_takes_everything_does_not_keep_a_modest_one_without_copies` and `nor_does_it_when_its_copies_would_exceed_the_budget`, in `scenarios/unicast.rs`.
+**Test,** expected to fail. `one_desk_that_takes_everything_does_not_keep_a_modest_one_without_copies`, in `scenarios/unicast.rs`.

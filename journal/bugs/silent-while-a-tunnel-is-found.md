@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** `a_desk_that_rewinds_through_a_tunnel_does_not_call_its_publisher_silent`, in `scenarios/chaos.rs`, which is that world.
 
-**Attacked by someone else:** With only fillers answered, `Silent` and the loss notice still came. Of 150 rewinds through a tunnel, 3 were still called silent, all at 10% loss with a round trip of 80 ms or more.
+**Attacked by someone else:** With only fillers answered, `Silent` and the loss notice still came. Of 150 rewinds through a tunnel, 3 were still called silent, all at 10% loss with a round trip of 80 ms or more, which is [mended](long-lossy-path-called-silent.md).

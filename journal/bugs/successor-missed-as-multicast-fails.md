@@ -1,12 +1,18 @@
-# A desk without multicast can still miss the successor of a publisher that closed
+# A desk without multicast could still miss the successor of a publisher that closed
 
-Status: open
+Status: fixed
 
-**How it shows.** On the fake clock, a desk with no `peers` is told `Closed`, and gets none of the next life's messages and no loss notice while its multicast is missing. With no other publisher, it is told `Deaf`. There are two ways:
+**How it showed.** On the fake clock, a desk with no `peers` was told `Closed`, and got none of the next life's messages and no loss notice while its multicast was missing. There were two ways:
 
-- Its multicast fails after the close, or up to about half a second before it, and the successor takes another port of the same host.
-- It is on copies, and the successor starts on a host that it does not know, while the closed life still lingers.
+- Its multicast failed after the close, or just before it, and the successor took another port of the same host.
+- It was on copies, and the successor started on a host that it did not know, while the closed life still lingered.
 
-**Cause.** From the code: [a host is searched](successor-of-a-closed-publisher-without-multicast.md) only if an open publisher there had lacked multicast for half a second. And a name is followed only while some open publisher lacks it. No fix has been tried.
+**Cause.** Only an open publisher could show that multicast was missing, or name another host. And no publisher named the host of its own successor.
 
-**Tests.** `so_does_one_whose_multicast_fails_between_the_two_lives` and `so_does_one_on_copies_when_the_successor_is_on_another_host`, in `scenarios/unicast.rs`, are expected to fail.
+**Fix.** A closed life is knocked at like any other for as long as it lingers, so it shows that multicast has failed. One on another host is found since publishers vouch for each other's lives.
+A desk that has no publisher left, and hears no heartbeat, searches every host that it has known.
+
+**Tests.** The four `so_does_one_…` after `a_desk_on_copies_finds_the_successor_of_its_only_publisher_that_has_closed`, in `scenarios/unicast.rs`.
+
+**Cost.** A desk that hears nobody sends each host four more knocks a second. One that lacks a closed life's multicast is `Behind` of `>` while that lingers.
+A successor on a new host, after the closed life has gone, is named by no datagram: the desk is then `Deaf`.

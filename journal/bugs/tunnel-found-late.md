@@ -1,6 +1,6 @@
 # A tunnel is found seconds late, or never, if the path also loses packets
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** With a fifth of round trips lost, or just after congestion, desks behind a tunnel lost hundreds of messages. With a third lost, the tunnel was never found.
 
@@ -12,6 +12,5 @@ Status: partly fixed
 
 **Cost.** A desk that is stuck behind a full link probes each publisher every 3 s or so, where it had slowed to every 8 s.
 
-**Left.** In about 1 draw of 40 (simulated), a tunnel that also loses and reorders packets keeps a topic behind for over a second, though nothing is lost. `a_tunnel_that_also_loses_and_reorders_…` is expected to fail. A tunnel also [holds up its neighbours](stuck-members-starve-a-shadow.md).
-
-**Attacked by someone else:** A backlog that shrank by expiring drew no probe at all, which is [mended](tunnel-and-a-short-window.md).
+**And through reordering.** In about 1 draw of 40 (simulated), a tunnel that also reordered packets still kept a topic behind for over a second. Late fillers count as lost, so all 32 were needed, three at a time.
+Now the first probe goes after 100 ms and not 200, and bursts grow with the evidence, to eight. None of 1,800 draws fails `a_tunnel_that_also_loses_and_reorders_…`. A desk whose holes stand for 100 ms for any reason draws 2.7 kB of fillers, once a second at most.

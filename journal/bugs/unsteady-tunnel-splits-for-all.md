@@ -10,3 +10,5 @@ and the multicast is split instead. The mark is cleared only while a desk is on 
 **Tried.** A fake-clock test with a delay that wanders between 0 and 40 ms did not show it in eight draws, so no fix was made. Copies could be spared for the 2 s after a tunnel is met.
 
 **Test.** None but that case of the lab.
+
+**Since then,** the simulator has shown it too, and there it is [mended](one-tunnel-splits-everybodys-packets.md). The routed case has not been run again.

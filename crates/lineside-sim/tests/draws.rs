@@ -77,7 +77,6 @@ fn assert_of_seeds(seeds: &[u64]) {
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
 fn some_thirty_desks_with_no_multicast_lose_nothing_of_a_light_feed() {
     for (_, report) in draws(include_str!("found/more_desks_with_peers_than_the_budget.toml"), 1..=3, None) {
         assert!(report.healthy_lost == 0, "healthy desks lost {} messages", report.healthy_lost);
@@ -167,7 +166,6 @@ fn a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one
 }
 
 #[test]
-#[should_panic(expected = "FalseAlarm")]
 fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
     try_draws(include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml"));
 }
@@ -180,4 +178,16 @@ fn desks_that_start_beside_a_tunnel_are_prompt_and_have_their_messages_before_th
         assert!(report.freeze_ms.is_some_and(|it| it <= 50.0), "--seed {seed}: held up beside a tunnel");
     }
     try_draws(&scenario(555_000_158_943));
+}
+
+/// Its own holes, from before the tunnel was found, passed for the distress of a neighbour.
+#[test]
+fn one_desk_behind_a_tunnel_that_reorders_does_not_have_the_multicast_split() {
+    let text = r#"
+        duration_s = 8
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 200, size = [1000, 3000] }]
+        desks = [{ name = "far", count = 1, racks = [1, 1], topics = 8 }, { name = "near", count = 2, racks = [0, 0], topics = 8 }]
+        fault = [{ kind = "link", on = "far", mtu = 1400, at_s = 2 }, { kind = "link", on = "far", reorder = 0.3, reorder_ms = 8 }]
+    "#;
+    assert_of_draws(text, 1..=60, None, |report| report.publishers.counters["splits_multicast"] == 0);
 }

@@ -1,7 +1,8 @@
 //! A fixed set of the swarm's seeds, and the failures that it has found.
 
 use lineside_sim::swarm::{
-    Demands, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_STATE, FIRST_SEED_WITH_SWITCHES, scenario, trial, trial_of,
+    Demands, FIRST_SEED_WITH_ANY_PEERS, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_STATE, FIRST_SEED_WITH_SWITCHES,
+    scenario, trial, trial_of,
 };
 
 /// Recovery does not yet pass [`Demands::Stability`] on every seed.
@@ -11,7 +12,9 @@ const DEMANDS: Demands = Demands::Promises;
 fn the_first_seeds_keep_every_promise() {
     let failure =
         |seed| Some(format!("lineside-lab swarm --replay {seed}  # {}", trial_of(&scenario(seed), DEMANDS).err()?));
-    let later = [FIRST_SEED_WITH_SWITCHES, FIRST_SEED_WITH_PATHS].into_iter().flat_map(|first| first..first + 400);
+    let later = [FIRST_SEED_WITH_SWITCHES, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_ANY_PEERS]
+        .into_iter()
+        .flat_map(|first| first..first + 400);
     let failures: Vec<_> = (0..1500).chain(later).filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

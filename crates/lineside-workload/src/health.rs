@@ -89,6 +89,15 @@ impl Plan {
         self.workload.feeds.iter().map(cost).fold(0.0, f64::max) * self.subscribers.len() as f64 <= UNICAST_BUDGET
     }
 
+    /// Whether it has room for the bare messages of any feed at its busiest, if every subscriber takes them all.
+    pub fn messages_fit(&self) -> bool {
+        self.workload.feeds.iter().all(|feed| {
+            let peak = feed.profile.iter().map(|&(_, factor)| factor).fold(1.0, f64::max);
+            let bytes = feed.rate / self.scale.rate_div as f64 * (feed.size.start() + feed.size.end()) as f64 / 2.0;
+            bytes * peak * self.subscribers.len() as f64 <= UNICAST_BUDGET
+        })
+    }
+
     /// Whether all had met before the feeds began, and nobody restarts until this time is over.
     fn are_publishers_known_during(&self, span: Span) -> bool {
         self.faults.iter().take_while(|fault| fault.span.from < span.until).all(|fault| match fault.effect {

@@ -127,6 +127,30 @@ fn when_multicast_fails_for_all_the_budget_holds_and_those_left_out_are_told() {
     assert!(left_out.iter().all(|&desk| notices(&bus, desk).last() == Some(&Multicast(feed))));
 }
 
+/// Each message is a datagram of its own, with probes after it, so copies for all would come to thrice the budget.
+#[test]
+fn desks_whose_copies_of_a_light_feed_do_not_fit_fetch_it_within_the_budget_and_the_first_keep_theirs() {
+    const BUDGET: usize = 4 << 20;
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = BUDGET;
+    bus.net.lose(|it| it.is_multicast);
+    let feed = bus.start_publisher("feed");
+    let first = start_peer(&mut bus, &[feed]);
+    bus.run(ms(500));
+    let desks = [(); 20].map(|()| start_peer(&mut bus, &[feed]));
+    bus.run(ms(500));
+    bus.keep_publishing(feed, "a", 100, ms(2));
+    let sent = bus.net.record(move |it| it.from == feed);
+    bus.run(ms(4000));
+    let cost: usize = sent.take().iter().map(|it| (it.bytes.len() + 66).max(500)).sum();
+    assert!(cost <= 4 * BUDGET, "{cost} in four seconds");
+    let fetches = bus.net.record(move |it| it.from == first && it.purpose == Purpose::Fetch);
+    bus.run(ms(500));
+    finish(&mut bus, feed, &desks);
+    desks.iter().for_each(|&desk| assert_eq!(notices(&bus, desk), [NewEpoch(feed), Unicast(feed)]));
+    assert!(fetches.borrow().is_empty() && desks.iter().all(|&desk| bus.worst_latency(desk) < ms(250)));
+}
+
 #[test]
 #[should_panic(expected = "the modest desk is left out")]
 fn one_desk_that_takes_everything_does_not_keep_a_modest_one_without_copies() {
@@ -288,7 +312,6 @@ fn one_desks_tunnel_loses_nothing_and_shrinks_nobody_elses_packets() {
 }
 
 #[test]
-#[should_panic(expected = "the others' packets are split")]
 fn nor_does_it_when_its_copies_would_exceed_the_budget() {
     let mut bus = Bus::new();
     bus.settings.unicast_budget = 1 << 20;
@@ -299,6 +322,8 @@ fn nor_does_it_when_its_copies_would_exceed_the_budget() {
     bus.keep_publishing(feed, "a", 20_000, ms(20));
     bus.run(ms(3000));
     assert!(split_for_others.borrow().is_empty(), "the others' packets are split");
+    finish(&mut bus, feed, &desks);
+    assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
 }
 
 #[test]
@@ -463,11 +488,11 @@ fn a_switch_that_forgets_only_the_control_group_is_reminded_before_anyone_is_cal
 }
 
 #[test]
-#[should_panic(expected = "it was called silent")]
 fn so_is_one_that_forgets_it_while_the_only_feed_has_four_messages_a_second() {
-    for offset in (0..200).step_by(13) {
+    let offsets = |period| (0..200).step_by(13).map(move |offset| (period, offset));
+    for (period, offset) in [260, 230, 350, 500].into_iter().flat_map(offsets) {
         let (mut bus, feed, desk) = Bus::pair();
-        bus.keep_publishing(feed, "a", 100, ms(260));
+        bus.keep_publishing(feed, "a", 100, ms(period));
         bus.run(ms(2000 + offset));
         bus.net.forget(desk, Group::CONTROL);
         bus.run(ms(2000));
@@ -583,12 +608,34 @@ fn assert_finds_a_successor(mut bus: Bus, desk: Node) {
 }
 
 #[test]
-#[should_panic(expected = "the successor was never found")]
 fn so_does_one_whose_multicast_fails_between_the_two_lives() {
     let (mut bus, feed, desk) = busy_pair(true);
     bus.close(feed);
     bus.run(ms(100));
     bus.net.lose(move |it| it.is_multicast && it.to == desk);
+    assert_finds_a_successor(bus, desk);
+}
+
+#[test]
+fn so_does_one_whose_multicast_fails_after_the_first_life_has_gone() {
+    let (mut bus, feed, desk) = busy_pair(true);
+    bus.close(feed);
+    bus.run(ms(15_000));
+    bus.net.lose(move |it| it.is_multicast && it.to == desk);
+    assert_finds_a_successor(bus, desk);
+}
+
+/// Nobody hears the successor, so nobody names it, and the desk is not deaf.
+#[test]
+fn so_does_one_that_hears_another_host_while_multicast_fails_at_that_of_the_two_lives() {
+    let (mut bus, feed, desk) = busy_pair(true);
+    let host = std::mem::replace(&mut bus.net.host, 2);
+    let other = bus.start_publisher("other");
+    bus.net.host = host;
+    bus.run(ms(500));
+    bus.close(feed);
+    bus.run(ms(100));
+    bus.net.lose(move |it| it.is_multicast && it.from != other);
     assert_finds_a_successor(bus, desk);
 }
 
@@ -733,6 +780,26 @@ fn a_small_mtu_is_found_though_half_the_round_trips_are_lost() {
         bus.run(ms(3000));
         bus.assert_got_all(desk, feed, "a");
     }
+}
+
+#[test]
+fn a_rewind_through_a_long_and_lossy_tunnel_is_not_called_silent() {
+    let is_called_silent = |&seed: &u64| {
+        let mut bus = Bus::seeded(seed);
+        let feed = bus.start_publisher("feed");
+        bus.keep_publishing(feed, "a", 1400, ms(20));
+        bus.run(ms(1000));
+        bus.stop_publishing();
+        bus.net.lose(|it| it.bytes.len() > TUNNEL_BYTES);
+        bus.net.lose_at_random(0.1);
+        bus.net.filter(|_, _| Fate::Late(ms(40)));
+        let desk = bus.start_subscriber("other");
+        bus.run(ms(1000));
+        bus.subscribe(desk, "a", ms(5000));
+        bus.run(ms(2000));
+        bus.story(desk).contains(&Silent(feed))
+    };
+    assert_eq!(Vec::from_iter((0..100).filter(is_called_silent)), []);
 }
 
 /// The window's edge eats the backlog, which therefore shrinks though nothing gets through.

@@ -19,7 +19,7 @@ mod world;
 pub use self::harsh::{harsh, held, site};
 pub use self::large::{Class, Size, large};
 pub use self::narrow::narrow;
-pub use self::paths::FIRST_SEED_WITH_PATHS;
+pub use self::paths::{FIRST_SEED_WITH_ANY_PEERS, FIRST_SEED_WITH_PATHS};
 pub use self::scenario::scenario;
 pub use self::state::FIRST_SEED_WITH_STATE;
 pub use self::switches::FIRST_SEED_WITH_SWITCHES;

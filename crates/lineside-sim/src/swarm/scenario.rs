@@ -144,9 +144,9 @@ impl Scenario {
     }
 
     /// Some desks never have multicast. They come last, so that the rest is drawn as without them.
-    fn paths(&mut self, Paths { keys, mut dice }: Paths) {
+    fn paths(&mut self, Paths { is_gentle, keys, mut dice }: Paths) {
         for key in keys {
-            let is_for_good = key.starts_with("drops") && dice.one_in(3) && self.suits_peers();
+            let is_for_good = key.starts_with("drops") && dice.one_in(3) && self.suits_peers(is_gentle);
             let (on, count) = dice.pick(&[
                 ("desks", self.desks),
                 ("desks", self.desks),
@@ -162,12 +162,16 @@ impl Scenario {
         }
     }
 
-    /// Desks that never have multicast count as healthy, so the world must be one that `peers` is promised to serve: copies
-    /// for all fit the budget, and every publisher lives long enough to be found.
-    fn suits_peers(&self) -> bool {
+    /// Desks that never have multicast count as healthy, so their messages must fit the budget. In a gentle world their
+    /// copies do too, and every publisher lives long enough to be found with ease.
+    fn suits_peers(&self, is_gentle: bool) -> bool {
         let plan = Plan::new(&Workload::parse(&self.text).expect("it is whole by now"), Scale::default());
         let mut lives = (0..plan.publishers.len()).flat_map(|index| plan.lives(Process::Publisher(index)));
-        plan.copies_fit() && lives.all(|life| life.until >= life.from + SECOND / 2)
+        if is_gentle {
+            plan.copies_fit() && lives.all(|life| life.until >= life.from + SECOND / 2)
+        } else {
+            plan.messages_fit()
+        }
     }
 
     fn network(&mut self) {

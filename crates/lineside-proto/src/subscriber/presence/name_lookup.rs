@@ -48,7 +48,7 @@ impl NameLookup {
 
     pub fn poll(&mut self, now: Instant, token: Tag, answer_time: Duration) -> Option<Lookup> {
         (now >= self.deadline()).then(|| {
-            self.request.sent(now, answer_time);
+            self.request.sent_in_haste(now, answer_time);
             Lookup { token, first_topic: self.first_topic }
         })
     }

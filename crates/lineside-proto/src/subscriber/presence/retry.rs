@@ -49,4 +49,10 @@ impl Retry {
         self.due_at = now + expected * 2 + wait;
         self.attempts = self.attempts.saturating_add(1);
     }
+
+    /// The same for one whose lack of an answer counts as silence. On a long path, several must then be under way at once.
+    pub fn sent_in_haste(&mut self, now: Instant, expected: Duration) {
+        let slack = expected.min(SHORTEST_WAIT * 2);
+        self.sent(now, if self.is_waiting() { slack } else { (expected + slack) / 2 });
+    }
 }

@@ -121,7 +121,7 @@ impl Draft {
             let mut troublemaker = Troublemaker { dice: &mut switches.dice, centre: &draft.centre };
             draft.troubles.push(troublemaker.forgetting(demand, class.has_crowd));
         }
-        let Paths { keys, dice: mut own_dice } = Paths::of(seed);
+        let Paths { keys, dice: mut own_dice, .. } = Paths::of(seed);
         let mut troublemaker = Troublemaker { dice: &mut own_dice, centre: &draft.centre };
         draft.troubles.extend(keys.iter().map(|key| troublemaker.filter(key, demand, class.has_crowd)));
         let factor = if class.has_ramp { dice.between(0.7, 1.4) / fullest } else { dice.sometimes(6, 1.0, 0.02, 0.7) };
