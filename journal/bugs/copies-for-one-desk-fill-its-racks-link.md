@@ -12,4 +12,8 @@ Status: partly fixed
 
 **Left.** It takes an overflow to find this out, so the neighbours freeze for 0.4 to 6 s. At 1.3 times the room they can still lose hundreds of messages, or tens of thousands if several desks lose multicast together.
 
+**Tried.** A trial before copies: a desk first fetches its feed under its lease, and gets copies only once it has no backlog and sees no queue. While its path stays congested it gets one heartbeat in three.
+At 1.3 times the room that did not help: the neighbours lost about 70,000 messages either way (simulated, three draws), so it was not kept. There the lanes leave about 110 kB a second, and the sixteen smallest leases of four desks and four publishers come to 256.
+It is worth trying again once the sum of leases is bounded. It was not measured with more room.
+
 **Attacked by someone else:** on fresh worlds. With 1.3 times the room, four desks that lose multicast still cost their neighbours as much as before, and two with a small MTU cost them hundreds of messages ([the test](a-rack-with-little-room-loses-messages.md)).
