@@ -12,6 +12,6 @@ The multicast is still split for one desk if its traffic fills a link that healt
 **Test.** `nor_does_it_when_its_copies_would_exceed_the_budget`, in `scenarios/unicast.rs`, which now also demands that nothing is lost.
 
 **A second way.** Behind a jittery router, the holes that the desk had before its tunnel was found passed for a neighbour's distress, and the multicast was split for good (real, and in 3 simulated draws of 60).
-Those holes now count as a backlog: `one_desk_behind_a_tunnel_that_reorders_does_not_have_the_multicast_split`.
+Such a desk's holes now count as a backlog, which has no right of way: `one_desk_behind_a_tunnel_that_reorders_does_not_have_the_multicast_split`.
 
 **Cost.** That desk's messages wait for a heartbeat, up to 50 ms.

@@ -1,6 +1,6 @@
 # A tunnel is found seconds late, or never, if the path also loses packets
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** With a fifth of round trips lost, or just after congestion, desks behind a tunnel lost hundreds of messages. With a third lost, the tunnel was never found.
 
@@ -13,4 +13,6 @@ Status: fixed
 **Cost.** A desk that is stuck behind a full link probes each publisher every 3 s or so, where it had slowed to every 8 s.
 
 **And through reordering.** In about 1 draw of 40 (simulated), a tunnel that also reordered packets still kept a topic behind for over a second. Late fillers count as lost, so all 32 were needed, three at a time.
-Now the first probe goes after 100 ms and not 200, and bursts grow with the evidence, to eight. None of 1,800 draws fails `a_tunnel_that_also_loses_and_reorders_…`. A desk whose holes stand for 100 ms for any reason draws 2.7 kB of fillers, once a second at most.
+Now the first probe goes after 100 ms and not 200, and bursts grow with the evidence, to eight. The test is `a_tunnel_that_also_loses_and_reorders_…`. A desk whose holes stand for 100 ms for any reason draws 2.7 kB of fillers, once a second at most.
+
+**Left.** With a `held_bytes` of 64 KiB, 1 draw of 1,200 was still behind for 1.02 s (simulated). It found the tunnel in 0.4 s, and then its lease stayed at 100 kB a second, since fragments double a path's loss.
