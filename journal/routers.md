@@ -106,6 +106,7 @@ Real processes and emulated routers, on 8 cores of a virtual machine whose other
 | `sparse-beside` | After | 98 | **Lost 77,995** of 174,718 |
 | `sparse-together` | After | 116 | **Lost 82,571** of 140,781 |
 | `ssm-staggered` | After | 120 | **Lost 33,822** of 227,038 |
+| `sparse-together`, twice running | Before, after | 113, 99 | **Lost 46,827 and 54,291** of 140,781, with about a third of the time stolen. So the code that passed the first run fails alike on a starved machine |
 
 `classes`, `sparse-staggered` and `ssm-together` were not run, for want of cores. **So `make test-networks` has not passed.** What the emulation can carry was not measured with plain UDP.
 
@@ -115,7 +116,7 @@ Real processes and emulated routers, on 8 cores of a virtual machine whose other
 |---|---|---|
 | The control group is lost and lanes are not | `a_desk_that_lacks_only_heartbeats_loses_nothing`, and its kin | [Fixed](bugs/only-heartbeats-lost.md) |
 | Multicast has failed, and a new publisher starts | `a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows` | [Fixed](bugs/new-publisher-without-multicast.md). See also [successors](bugs/successor-missed-as-multicast-fails.md) |
-| A tunnel with loss, or after congestion | `found/tunnel_with_loss.toml`, `found/tunnel_after_congestion.toml`, the lab's `tunnel` | [No loss](bugs/tunnel-found-late.md). [May split for all](bugs/unsteady-tunnel-splits-for-all.md) |
+| A tunnel with loss, or after congestion | `found/tunnel_with_loss.toml`, `found/tunnel_after_congestion.toml`, the lab's `tunnel` | [No loss](bugs/tunnel-found-late.md). [No longer splits for all](bugs/unsteady-tunnel-splits-for-all.md) |
 | A switch forgets, with many desks and large messages | `a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one_second`; `forgotten` and `switch-restart`, now with a window of 10 s | Those two pass. [With a window of 1 s](bugs/held-to-the-unicast-budget.md), see there |
 | Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Partly fixed](bugs/busy-routed-publishers-start-together.md): in a model, and not seen on FRR |
 | 2,000 messages a second across the routers | `sparse-*`, `ssm-*` | Restored. Passed once, and lost messages on a busier machine |

@@ -311,6 +311,31 @@ fn one_desks_tunnel_loses_nothing_and_shrinks_nobody_elses_packets() {
     assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
 }
 
+/// The holes that the tunnel itself had made were taken for harm done by its copies.
+#[test]
+fn nor_does_a_tunnel_whose_delay_swings() {
+    for seed in 0..8 {
+        let mut bus = Bus::seeded(seed);
+        let (feed, desks) = (bus.start_publisher("feed"), [(); 3].map(|()| bus.start_subscriber(">")));
+        let (desk, delay) = (desks[0], std::rc::Rc::new(std::cell::Cell::new(Duration::ZERO)));
+        let late_by = delay.clone();
+        bus.net.lose(move |it| it.to == desk && it.bytes.len() > TUNNEL_BYTES);
+        bus.net.filter(move |it, _| if it.to == desk { Fate::Late(late_by.get()) } else { Fate::Arrives });
+        let split_for_others = bus.net.record(move |it| it.to != desk && is_fragment(it));
+        bus.keep_publishing(feed, "a", 200, ms(20));
+        bus.keep_publishing(feed, "a", 2500, ms(20));
+        // A queue fills and drains.
+        let steps = 10 + 5 * seed;
+        for step in 0..800 {
+            delay.set(ms((step % (2 * steps)).min(2 * steps - step % (2 * steps)) * 3));
+            bus.run(ms(10));
+        }
+        bus.run(ms(2000));
+        finish(&mut bus, feed, &desks);
+        assert!(split_for_others.borrow().is_empty(), "the others' packets are split with seed {seed}");
+    }
+}
+
 #[test]
 fn nor_does_it_when_its_copies_would_exceed_the_budget() {
     let mut bus = Bus::new();
