@@ -8,6 +8,29 @@ use lineside_proto::{Loss, MAX_TOPICS, Purpose};
 use crate::harness::Told::*;
 use crate::harness::{Bus, Fate, NOW, Node, ms};
 
+/// Heartbeats wait behind a slow application's other feeds, and answers have a socket of their own.
+#[test]
+fn a_desk_that_is_behind_its_socket_settles_what_old_heartbeats_tell_of() {
+    for behind_by in [ms(5000), ms(12_000)] {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber("a");
+        bus.expect_late_notices(desk);
+        bus.net.filter(move |it, _| match it.body() {
+            _ if !it.is_multicast => Fate::Arrives,
+            Body::Heartbeat(_) => Fate::Late(behind_by),
+            // The desk was on no lane then.
+            _ => Fate::Lost,
+        });
+        let feed = bus.start_publisher("feed");
+        bus.run(ms(100));
+        bus.declare(feed, "a", &["a"]);
+        bus.publish(feed, "a", 1);
+        bus.run(behind_by + ms(1000));
+        let told = if behind_by < bus.settings.window { Got(feed, 1..=1) } else { Expired(feed, 1..=1) };
+        assert_eq!(bus.account(desk, feed, "a"), [told]);
+    }
+}
+
 #[test]
 fn a_publisher_that_starts_later_is_heard_from_its_first_message() {
     let mut bus = Bus::new();
