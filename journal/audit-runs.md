@@ -35,7 +35,7 @@ No run showed a wrong message or map, a duplicate, an early expiry or mixed epoc
 | `Repaired`, in `unicast` | A desk that was back from a cut fetched more slowly than its feed ran, on a wide link. Jitter alone [does that in the simulator](bugs/jitter-stops-a-catch-up.md), also behind the link of `uplink`. The other runs' losses were not traced |
 | `NoStall`, in `catch-up` | A restarted desk did not follow a starved publisher for 14 s, and was `Behind` meanwhile. The likely cause [is partly mended](bugs/a-slow-publisher-is-never-followed.md) |
 | `NoSilentGap` | A desk with no multicast came back from a cut 0.65 s before a life crashed, and was told nothing of it. Publishers have since [come to vouch for each other](bugs/heard-and-never-admitted.md), which should cover it. The run was not repeated |
-| `Unmixed`, `DeafTrue`, and `BehindTold` in `medley` | In the records that we read, [the judge was wrong](changed-tests.md). With its first three corrections 2 of the 118 breaches of `Unmixed` were left, and the last three were not tried on these records |
+| `Unmixed`, `DeafTrue`, and `BehindTold` in `medley` | In the records that we read, [the judge was wrong](changed-tests.md). Judged again, `medley` and `unicast` break neither of their two. The record of `DeafTrue` lacks what its correction needs |
 | `Wanted` | Messages of up to 94 ms after `unsubscribe` came, on a starved path. The end of a subscription errs late by the network's delay, as its start errs early. The rule still counts it |
 | `Heals`, `SilenceTold` (by 9 ms), `SilenceTrue`, and `BehindTold` in `tight` (by 8 ms) | Not traced |
 | `NoHistory` | Not read. It is at desks that keep dropping a topic and taking it up again, so probably the stated limit on joined subscriptions |
