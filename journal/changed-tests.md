@@ -88,3 +88,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `outside/`: `end-untold`, `named-only`, `life-untold`, `life-unseen`, and a notice after `Closed` | Only a pause puts off an end, and no longer a slow desk or port. `named-only` fails without `STRICT`, and its loss is judged too. A closed life that could be reached must be announced. Only a life that *crashes* within a cut is a limit. A notice after `Closed` must lie within the rewind's reach | Stricter: each was an excuse that the first judge did not have, and that no promise gives | |
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The unrouted publisher is killed before the routed one starts. Before that the desk must turn deaf with no packet received | It demanded that a desk miss a publisher that is shut out beside another on its host, which was a bug: the desk now finds it by unicast. That a `ttl` of 1 does not cross is now shown directly | |
 | The audit: `Unmixed`, `BehindTold`, `DeafTrue` | A life that has never answered may get the notice for `>` each time that it falls silent. One that has had its open notices is taken for dead when a twin is announced. The tapped desk may report another key in a scene that replaces the key | Each failed a run. Both notices were true; such a life already counted as dead if the twin came first; and that desk is played packets under the retired key, now that it outlasts the feeds | |
+| `wire.rs`, the fuzzer's layouts, and fetches that tests write by hand | A fetch has two more flags, a replay an allowance, and a heartbeat `is_strained` for `is_urgent` | The wire changed | |

@@ -26,7 +26,7 @@ local layouts = {
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
-        "lane_cost number", "closed_at !time", "has_backlogs flag", "needs_cheap_lanes flag", "needs_right_of_way flag", "is_urgent flag",
+        "lane_cost number", "closed_at !time", "has_backlogs flag", "needs_cheap_lanes flag", "needs_right_of_way flag", "is_strained flag",
         "is_hurried flag", "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
@@ -67,9 +67,9 @@ local layouts = {
     Want = { "stream number", "from Position", "messages number", "until_piece number" },
     ShadowEcho = { "group number", "echo time" },
     Fetch = { "token tag", "number number", "lease number", "is_limit flag", "credit number", "interval time", "echo time",
-              "can_share flag", "is_congested flag", "is_queued flag", "patience time", "is_backlog flag",
-              "shadow #ShadowEcho", "want *Want" },
-    Replay = { "sent_at time", "number number", "is_shared flag", "record *record" },
+              "can_share flag", "is_narrow flag", "is_congested flag", "is_queued flag", "patience time", "is_backlog flag",
+              "is_lagging flag", "shadow #ShadowEcho", "want *Want" },
+    Replay = { "sent_at time", "number number", "is_shared flag", "allowance number", "record *record" },
 
     Inquiry = { "token tag", "nonce tag" },
     Figures = {

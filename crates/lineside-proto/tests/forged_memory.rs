@@ -145,7 +145,13 @@ fn numbers_and_fragments_that_never_join_up() -> usize {
         });
         victim.hear(&encode(
             epoch,
-            Body::Replay(Replay { sent_at: Duration::ZERO, is_shared: false, number: 0, records: List::default() }),
+            Body::Replay(Replay {
+                sent_at: Duration::ZERO,
+                is_shared: false,
+                allowance: 0,
+                number: 0,
+                records: List::default(),
+            }),
             records.take(8),
         ));
     }

@@ -323,7 +323,6 @@ fn where_switches_serve_catch_up_last_it_hardly_delays_a_neighbours_live_message
 
 /// The bare load is 0.57 of each port, which leaves room to catch up in 3.3 s.
 #[test]
-#[should_panic(expected = "lost what it had time to fetch")]
 fn a_crowd_in_the_lower_class_catches_up_on_ports_that_live_data_nearly_fills() {
     let text = include_str!("classes.toml")
         .replace("duration_s = 10", "duration_s = 16")

@@ -108,7 +108,6 @@ fn the_seeds_that_the_journal_lists_lose_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "it never caught up")]
 fn a_desk_on_a_path_that_jitters_catches_up() {
     let text = r#"
         duration_s = 22

@@ -1,6 +1,6 @@
 //! Which sweep goes next: small debts before backlogs, and otherwise whichever has been due the longest.
 //!
-//! Shadows keep the same pace, and would all send in the same instant. So they also wait for each other.
+//! Shadows, and sweeps to desks on narrow paths, would often all send in the same instant. So they also wait for each other.
 
 use std::time::Duration;
 
@@ -10,20 +10,20 @@ use crate::timers::Timers;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Queue {
     pub is_backlog: bool,
-    pub is_shadow: bool,
+    pub is_spaced: bool,
 }
 
 const QUEUES: [Queue; 4] = [
-    Queue { is_backlog: false, is_shadow: false },
-    Queue { is_backlog: false, is_shadow: true },
-    Queue { is_backlog: true, is_shadow: true },
-    Queue { is_backlog: true, is_shadow: false },
+    Queue { is_backlog: false, is_spaced: false },
+    Queue { is_backlog: false, is_spaced: true },
+    Queue { is_backlog: true, is_spaced: true },
+    Queue { is_backlog: true, is_spaced: false },
 ];
 
 #[derive(Debug, Default)]
 pub(super) struct Agenda {
     timers: [Timers; QUEUES.len()],
-    next_shadow_at: Instant,
+    next_spaced_at: [Instant; 2],
 }
 
 impl Agenda {
@@ -33,9 +33,10 @@ impl Agenda {
         }
     }
 
-    /// A shadow has sent a packet that takes this long, at the pace of all of them together.
-    pub fn space_shadows(&mut self, since: Instant, space: Duration) {
-        self.next_shadow_at = self.next_shadow_at.max(since) + space;
+    /// One of those has sent a packet that takes this long, at the pace of all in its queue together.
+    pub fn space(&mut self, queue: Queue, since: Instant, space: Duration) {
+        let next_at = &mut self.next_spaced_at[usize::from(queue.is_backlog)];
+        *next_at = (*next_at).max(since) + space;
     }
 
     pub fn earliest(&self) -> Instant {
@@ -49,6 +50,6 @@ impl Agenda {
     }
 
     fn opens_at(&self, queue: Queue) -> Instant {
-        if queue.is_shadow { self.next_shadow_at } else { Instant::default() }
+        if queue.is_spaced { self.next_spaced_at[usize::from(queue.is_backlog)] } else { Instant::default() }
     }
 }
