@@ -89,3 +89,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The unrouted publisher is killed before the routed one starts. Before that the desk must turn deaf with no packet received | It demanded that a desk miss a publisher that is shut out beside another on its host, which was a bug: the desk now finds it by unicast. That a `ttl` of 1 does not cross is now shown directly | |
 | The audit: `Unmixed`, `BehindTold`, `DeafTrue` | A life that has never answered may get the notice for `>` each time that it falls silent. One that has had its open notices is taken for dead when a twin is announced. The tapped desk may report another key in a scene that replaces the key | Each failed a run. Both notices were true; such a life already counted as dead if the twin came first; and that desk is played packets under the retired key, now that it outlasts the feeds | |
 | `wire.rs`, the fuzzer's layouts, and fetches that tests write by hand | A fetch has two more flags, a replay an allowance, and a heartbeat `is_strained` for `is_urgent` | The wire changed | |
+| `publishers_that_restart_together_do_not_swamp_their_desks`, `waking_delays_a_lone_message_at_both_ends_…` | Each is split. Its limit of 10 ms stays, in a test that is expected to fail. The rest allows 250 ms and no loss, and the first also no missed packet | A new load now begins on long blocks, without which desks on narrow ports froze for over 250 ms. That outranks a limit of 10 ms | |
+| `it_takes_two_desks_to_raise_the_block_time` | It first waits for block time to be at its shortest, and checks that it is | Its own load is new, and so raised the block time with no vote. The assertion is the same | |
+| `a_run_stops_at_a_limit_and_fails_without_blaming_the_bus` | Its limit is 50,000 packets, not 150,000 | The run now has too few packets to reach the old one. It tests the simulator's stopping, and asserts the same | |
+| `a_new_load_on_narrow_ports_freezes_nobody`, `so_it_does_in_an_unlucky_draw` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | |

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lineside_check::judge;
+use lineside_check::{Report, judge};
 use lineside_proto::Purpose;
 use lineside_sim::{Charges, Limit, Limits, Options, Outcome, simulate, swarm};
 use lineside_workload::{Plan, Process, Scale, Workload};
@@ -108,10 +108,22 @@ fn waking_delays_a_lone_message_at_both_ends_and_costs_a_busy_desk_little() {
     let quiet = centre(20, "");
     let median_ms = |wake_ns| run(&quiet, waking(wake_ns)).report(&quiet).p50_ms.unwrap();
     assert!(median_ms(500_000.0) - median_ms(0.0) > 0.5);
-    // Paid for each packet, this would take several cores.
-    let busy = centre(100_000, "");
-    let report = run(&busy, waking(500_000.0)).report(&busy);
-    assert!(report.passed() && report.freeze_ms.unwrap() < 10.0, "{report}");
+    // Paid for each packet, this would take several cores, and the desks would end the run far behind.
+    let report = busy_and_slow_to_wake();
+    assert!(report.passed() && report.owed_lost == 0 && report.freeze_ms.unwrap() < 250.0, "{report}");
+}
+
+/// A new load begins on long blocks.
+#[test]
+#[should_panic(expected = "it was held back")]
+fn nor_is_any_message_of_that_busy_desk_ten_milliseconds_late() {
+    let report = busy_and_slow_to_wake();
+    assert!(report.freeze_ms.unwrap() < 10.0, "it was held back: {report}");
+}
+
+fn busy_and_slow_to_wake() -> Report {
+    let (busy, charges) = (centre(100_000, ""), Charges { wake_ns: 500_000.0, ..Charges::default() });
+    run(&busy, Options { charges, ..Options::default() }).report(&busy)
 }
 
 #[test]
@@ -132,7 +144,7 @@ fn a_run_stops_at_a_limit_and_fails_without_blaming_the_bus() {
     for (limits, limit) in [
         (Limits { memory_bytes: Some(1 << 20), ..none }, Limit::Memory(1 << 20)),
         (Limits { wall: Some(Duration::ZERO), ..none }, Limit::Wall(Duration::ZERO)),
-        (Limits { packets: Some(150_000), ..none }, Limit::Packets(150_000)),
+        (Limits { packets: Some(50_000), ..none }, Limit::Packets(50_000)),
     ] {
         let outcome = run(&plan, Options { limits, ..Options::default() });
         let report = outcome.report(&plan);

@@ -1,0 +1,47 @@
+//! Notices a load that is new: far more than has lately been carried.
+//!
+//! Nothing says that the network can take it on quick lanes, and no desk could say otherwise before much had been lost.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::time::ms;
+use crate::tuning::{LOAD_FORGOTTEN_IN, NEW_LOAD, SMALL_BUS, SMALLEST_SURGE};
+
+const SHOWS_IN: Duration = ms(1000);
+
+/// Messages are counted over periods as long as a heartbeat's interval.
+#[derive(Debug, Default)]
+pub struct Surge {
+    began_at: Instant,
+    messages: f64,
+    bytes: usize,
+    /// The most messages in any recent period.
+    carried: f64,
+    seen_at: Option<Instant>,
+}
+
+impl Surge {
+    /// Counts a message, and says whether it is part of a new load. That of each other publisher may be as great.
+    #[inline]
+    pub fn count(&mut self, now: Instant, bytes: usize, publishers: usize) -> bool {
+        if now >= self.began_at + HEARTBEAT_INTERVAL {
+            let kept = (-(now - self.began_at).div_duration_f64(LOAD_FORGOTTEN_IN)).exp2();
+            self.carried = self.carried.max(self.messages) * kept;
+            (self.began_at, self.messages, self.bytes) = (now, 0.0, 0);
+        }
+        (self.messages, self.bytes) = (self.messages + 1.0, self.bytes + bytes);
+        let is_new = self.messages > self.carried * NEW_LOAD + SMALLEST_SURGE
+            && (self.bytes * publishers) as f64 > SMALL_BUS * HEARTBEAT_INTERVAL.as_secs_f64();
+        if is_new {
+            self.seen_at = Some(now);
+        }
+        is_new
+    }
+
+    /// Whether the streams' rates have yet to show it.
+    pub fn is_recent(&self, now: Instant) -> bool {
+        self.seen_at.is_some_and(|at| now - at < SHOWS_IN)
+    }
+}
