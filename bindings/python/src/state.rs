@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use lineside::{Record, Status, WatchId};
+use parking_lot::MappedMutexGuard;
 use pyo3::prelude::*;
 
 use crate::error::exception;
@@ -21,18 +22,14 @@ type EntryFields = (String, String, String, Vec<u8>, bool);
 pub struct Watcher(Handle<lineside::Watcher>, UpdateMaker, OnceLock<Py<PyAny>>);
 
 impl Watcher {
-    /// Empties the queue that polls fill, and then makes a call. The next poll has those updates again.
-    fn after_batch<R: Send>(
-        &self,
-        py: Python<'_>,
-        call: impl FnOnce(&mut lineside::Watcher) -> R + Send,
-    ) -> PyResult<R> {
-        let watcher = &mut *self.0.lock(py)?;
+    /// Empties the queue that polls fill. The next poll has those updates again.
+    fn end_batch(&self, py: Python<'_>) -> PyResult<MappedMutexGuard<'_, lineside::Watcher>> {
+        let mut watcher = self.0.lock(py)?;
         if let Some(queue) = self.2.get().map(|queue| queue.bind(py)) {
             watcher.give_back(queue.len()?);
             queue.call_method0("clear")?;
         }
-        Ok(py.detach(|| call(watcher)))
+        Ok(watcher)
     }
 }
 
@@ -45,18 +42,17 @@ impl Watcher {
     }
 
     fn watch(&self, py: Python<'_>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
-        Ok(self
-            .after_batch(py, |watcher| watcher.watch_expecting(pattern, &borrowed(&expected)))?
-            .map_err(exception)?
-            .0)
+        let watcher = &mut *self.end_batch(py)?;
+        Ok(py.detach(|| watcher.watch_expecting(pattern, &borrowed(&expected))).map_err(exception)?.0)
     }
 
     fn unwatch(&self, py: Python<'_>, id: u64) -> PyResult<bool> {
-        self.after_batch(py, |watcher| watcher.unwatch(WatchId(id)))
+        let watcher = &mut *self.end_batch(py)?;
+        Ok(py.detach(|| watcher.unwatch(WatchId(id))))
     }
 
     fn take_back(&self, py: Python<'_>) -> PyResult<()> {
-        self.after_batch(py, |_| ())
+        self.end_batch(py).map(drop)
     }
 
     fn forget(&self, py: Python<'_>, publisher: &str) -> PyResult<()> {
@@ -69,7 +65,8 @@ impl Watcher {
 
     fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64) -> PyResult<()> {
         let timeout = Duration::try_from_secs_f64(timeout_s).unwrap_or_default();
-        let watcher = &mut *self.0.lock(py)?;
+        // Another reader may have begun a batch meanwhile, and only the last can be given back.
+        let watcher = &mut *self.end_batch(py)?;
         self.2.get_or_init(|| queue.clone().unbind());
         py.detach(|| watcher.poll(timeout).map(drop)).map_err(exception)?;
         self.1.extend(queue, watcher.updates())

@@ -61,6 +61,27 @@ def test_a_watcher_that_turns_slow_is_told_before_its_next_update(publisher: Pub
         assert values == bytes(range(200))
 
 
+def test_a_watcher_with_two_readers_loses_nothing_when_they_turn_slow(publisher: Publisher) -> None:
+    async def read(watcher: Watcher) -> list[Update]:
+        waiting = asyncio.create_task(anext(watcher))
+        await asyncio.sleep(0.05)
+        for metres in range(200):
+            publisher.put("train.north", "1A23", bytes([metres]))
+        time.sleep(0.05)
+        # This begins a batch, and the task then wakes to find the rest of it.
+        return [next(it for it in watcher if isinstance(it, Put)), await waiting]
+
+    publisher.declare_state("train.north")
+    publisher.mark_complete()
+    with Watcher("train.>", expect=["north"]) as watcher:
+        next(it for it in watcher if isinstance(it, Synced))
+        values = bytearray().join(it.value for it in asyncio.run(read(watcher)) if isinstance(it, Put))
+        time.sleep(0.05)
+        while values[-1] != 199:
+            values += next(it.value for it in watcher if isinstance(it, Put))
+        assert values == bytes(range(200))
+
+
 def test_a_closed_publishers_keys_stay_until_it_is_forgotten(publisher: Publisher) -> None:
     publisher.put("signal.north", "N17", b"clear")
     publisher.mark_complete()
