@@ -22,6 +22,9 @@ pub struct Charges {
 impl Default for Charges {
     /// The cost of coding is that of `lineside-field` with AVX2.
     fn default() -> Self {
+        // A `wake_ns` shows what it costs a process to be woken often. The gain in accuracy was not measured. Off so
+        // that figures stay comparable with those recorded. Set it to study desks that are short of CPU. See
+        // journal/simulator.md.
         Self { receive_ns: 2000.0, send_ns: 3000.0, message_ns: 100.0, coded_byte_ns: 0.04, wake_ns: 0.0 }
     }
 }

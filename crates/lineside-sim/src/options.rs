@@ -34,7 +34,13 @@ impl Default for Options {
             charges: Charges::default(),
             held_bytes: None,
             unshared_bytes: 2 << 20,
+            // Late timers show faults that exact ones hide, such as a pacer whose burst is shorter than a real sleep.
+            // That gain was not measured. Off so that figures stay comparable with those recorded. Set it when a real
+            // run fails and its simulation does not. See journal/simulator.md.
             timer_tick: 0,
+            // With this a socket overflows as soon as a real one does. The gain in accuracy was not measured. Off so
+            // that figures stay comparable with those recorded. Turn it on to study paused or busy desks. See
+            // journal/simulator.md.
             kernel_sockets: false,
             limits: Limits::default(),
         }

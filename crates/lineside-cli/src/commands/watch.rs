@@ -26,6 +26,8 @@ pub struct Arguments {
     /// Publishers without which the state is not complete
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     expect: Vec<String>,
+    // A slow reader then sees the present and not a growing past. That gain was not measured. Off because it skips
+    // changes. Turn it on for a display, and not for a log. See journal/keyed-state.md.
     /// Skip values that are overwritten before they can be printed, and so stay current behind a slow reader
     #[arg(long)]
     latest: bool,

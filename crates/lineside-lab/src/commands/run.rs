@@ -21,6 +21,9 @@ pub struct Arguments {
     /// in its environment, and each host's address and name in $HOSTS
     #[arg(long, value_name = "COMMAND")]
     operator: Option<String>,
+    // At twice a full desk's load, a pinned desk took 0.54 to 0.71 of a core, and an unpinned one 0.74 to 1.28 (real).
+    // Off because it needs a CPU for each desk, and tails were longer at the normal load. Turn it on to measure a few
+    // desks' CPU on a large machine. See journal/batching.md.
     /// Give each desk a CPU that publishers and switches keep off
     #[arg(long, conflicts_with = "machines")]
     pin_desks: bool,

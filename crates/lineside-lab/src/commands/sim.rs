@@ -54,6 +54,9 @@ struct Simulator {
     /// Print what everyone did in each tenth of a second, as the run goes
     #[arg(long)]
     timeline: bool,
+    // This also fails a run that recovers too slowly or too dearly, which is a verdict and no measured gain. Off
+    // because those bounds go beyond the promises, and a workload may overload the bus on purpose. Turn it on to judge
+    // as the swarms do. See journal/scoring.md.
     /// Judge stability too, as the swarms do
     #[arg(long)]
     stability: bool,

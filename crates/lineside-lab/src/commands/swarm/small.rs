@@ -20,6 +20,8 @@ pub struct Flags {
     /// Give the narrow worlds a fault that may be hopeless, and demand only that desks without it lose nothing
     #[arg(long, requires = "narrow")]
     family: Option<Family>,
+    // This skips a seed's run for stability. The time saved was not measured. Off because it judges less. Turn it on to
+    // try many seeds for lost messages. See journal/swarm.md.
     /// Demand only that promises are kept and nothing is lost needlessly, and not stability. It is much quicker
     #[arg(long, conflicts_with = "narrow")]
     promises_only: bool,
