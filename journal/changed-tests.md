@@ -93,3 +93,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `it_takes_two_desks_to_raise_the_block_time` | It first waits for block time to be at its shortest, and checks that it is | Its own load is new, and so raised the block time with no vote. The assertion is the same | |
 | `a_run_stops_at_a_limit_and_fails_without_blaming_the_bus` | Its limit is 50,000 packets, not 150,000 | The run now has too few packets to reach the old one. It tests the simulator's stopping, and asserts the same | |
 | `a_new_load_on_narrow_ports_freezes_nobody`, `so_it_does_in_an_unlucky_draw` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | |
+| `it_reads_the_shadows_and_the_holes_of_a_fetch` | Its literal fetch has two more flags | The wire changed. It asserts the same | Not yet |

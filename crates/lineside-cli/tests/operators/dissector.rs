@@ -127,7 +127,8 @@ fn it_reads_the_shadows_and_the_holes_of_a_fetch() {
     let file = directory.path().join("bus.pcapng");
     let _dumpcap = capture(&host, "lo", &file);
     let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
-    let (terms, shadows, want) = ([3, 90, 1, 40, 25, 7, 1, 0, 0, 0, 1], [6, 0x85, 8, 3, 0x86, 8, 4], [2, 9, 0, 3, 0]);
+    let (terms, shadows, want) =
+        ([3, 90, 1, 40, 25, 7, 1, 0, 0, 0, 0, 1, 0], [6, 0x85, 8, 3, 0x86, 8, 4], [2, 9, 0, 3, 0]);
     let fetch = [&[b'L', VERSION, 32][..], &[7; 16], &terms, &shadows, &want].concat();
     assert!(matches!(Packet::parse(&fetch).unwrap().body, Body::Fetch(fetch) if fetch.wants.clone().count() == 1));
     let packets = eventually("it is captured", || {
