@@ -94,3 +94,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_run_stops_at_a_limit_and_fails_without_blaming_the_bus` | Its limit is 50,000 packets, not 150,000 | The run now has too few packets to reach the old one. It tests the simulator's stopping, and asserts the same | |
 | `a_new_load_on_narrow_ports_freezes_nobody`, `so_it_does_in_an_unlucky_draw` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | |
 | `it_reads_the_shadows_and_the_holes_of_a_fetch` | Its literal fetch has two more flags | The wire changed. It asserts the same | Not yet |
+| `a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_time` | Its application takes 40 ms for each message. It took 10 ms for each, and 40 ms at least | It took as long over four messages as over one, which is [a frame](bugs/one-message-for-each-frame.md), and to give such a one a single message was the bug. The assertion is unchanged | Not yet |

@@ -1,12 +1,15 @@
 //! How many events to lend at once. No notice can reach an application in the middle of a batch, so batches must be short.
+//!
+//! The time from one poll to the next is a *round*. Part of it is work on the messages, and part is *overhead*, such as
+//! drawing a frame, which a smaller batch does not shorten. Two rounds of different sizes tell them apart.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lineside_proto::Instant;
 
-/// About how long the application should take over a batch.
-pub(crate) const BATCH_TIME: Duration = Duration::from_millis(10);
+/// About how long an application with no overhead should take over a batch.
+const BATCH_TIME: Duration = Duration::from_millis(10);
 
 /// An application that suddenly takes a millisecond for each has finished these before any is too old.
 const MOST_EVENTS: usize = 256;
@@ -14,38 +17,100 @@ const MOST_EVENTS: usize = 256;
 /// Until the application's speed is known.
 const FIRST_EVENTS: usize = 16;
 
+/// After so many rounds of much the same size that left events waiting, the next has another size. That is two messages
+/// after one, but an application that takes over 30 ms for each has by then been told that it is behind.
+const ALIKE_ROUNDS: u32 = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Round {
+    messages: usize,
+    took: Duration,
+}
+
+impl Round {
+    /// What a round of no messages would take, if these two differ enough to show it.
+    fn overhead(self, other: Self) -> Option<Duration> {
+        let (small, large) = if self.messages < other.messages { (self, other) } else { (other, self) };
+        (small.messages > 0 && 2 * large.messages >= 3 * small.messages).then(|| {
+            let (few, many) = (small.messages as u32, large.messages as u32);
+            let overhead = (small.took * many).saturating_sub(large.took * few) / (many - few);
+            // One of the two may have had a pause in it.
+            overhead.min(2 * small.took.min(large.took))
+        })
+    }
+}
+
 pub(crate) struct Portion {
     events: usize,
+    overhead: Duration,
     lent_at: Instant,
+    left_some: bool,
+    last: Round,
+    alike_rounds: u32,
 }
 
 impl Portion {
     pub(crate) fn new() -> Self {
-        Self { events: FIRST_EVENTS, lent_at: Instant::default() }
+        let (overhead, lent_at, last) = Default::default();
+        Self { events: FIRST_EVENTS, overhead, lent_at, left_some: false, last, alike_rounds: 0 }
     }
 
-    /// About how many the application takes in [`BATCH_TIME`].
+    /// The most that a batch may have.
     pub(crate) fn events(&self) -> usize {
         self.events
     }
 
-    /// The most that a batch may have.
-    pub(crate) fn lend(&mut self, now: Instant) -> usize {
-        self.lent_at = now;
-        self.events
+    /// The least that it should have, if so many have arrived.
+    pub(crate) fn wanted(&self) -> usize {
+        self.events.min(1 + self.arrivals())
+    }
+
+    /// The most messages that a desk could be sent during its overhead, at 3 million a second.
+    fn arrivals(&self) -> usize {
+        3 * self.overhead.as_micros() as usize
+    }
+
+    /// About how long the application should work on a batch. One with an overhead may spend as long again.
+    pub(crate) fn time(&self) -> Duration {
+        BATCH_TIME + self.overhead
+    }
+
+    /// Says how many of the waiting events to lend. There may be more behind those.
+    pub(crate) fn lend(&mut self, now: Instant, waiting: usize, has_more: bool) -> usize {
+        (self.lent_at, self.left_some) = (now, has_more || waiting > self.events);
+        waiting.min(self.events)
     }
 
     /// Whether the application has had its batch for much longer than was meant.
     pub(crate) fn is_overdue(&self, now: Instant) -> bool {
-        now > self.lent_at + BATCH_TIME * 2
+        now > self.lent_at + self.time() + BATCH_TIME
+    }
+
+    /// For a portion whose events feed another's.
+    pub(crate) fn keep_up_with(&mut self, other: &Self) {
+        (self.events, self.overhead) = (self.events.max(other.events), other.overhead);
     }
 
     /// The application is back for more, after so many messages. Notices are quickly dealt with, so they show nothing
     /// of its speed, and one quick batch shows little.
     pub(crate) fn note_return(&mut self, now: Instant, messages: usize) {
-        if messages > 0 {
-            let affordable = BATCH_TIME.div_duration_f32(now - self.lent_at) * messages as f32;
-            self.events = (affordable as usize).clamp(1, MOST_EVENTS.min(2 * self.events));
+        if messages == 0 {
+            return;
+        }
+        let round = Round { messages, took: now - self.lent_at };
+        let overhead = round.overhead(self.last);
+        // An application that has had everything may have slept since, and that is no overhead.
+        self.last = if self.left_some { round } else { Round::default() };
+        self.overhead = overhead.map_or(self.overhead, |it| (self.overhead + it) / 2);
+        self.alike_rounds = if overhead.is_none() && self.left_some { self.alike_rounds + 1 } else { 0 };
+
+        // A quick round is judged by its work, and a slow one as a whole, since its overhead may have been twice the usual.
+        let by_work = self.time().div_duration_f32(round.took.saturating_sub(self.overhead));
+        let affordable = by_work.max((self.time() + 2 * self.overhead).div_duration_f32(round.took)) * messages as f32;
+        self.events = (affordable.round() as usize).clamp(1, (MOST_EVENTS + self.arrivals()).min(2 * self.events));
+        if self.alike_rounds == ALIKE_ROUNDS {
+            self.alike_rounds = 0;
+            self.events = if messages == 1 { 2 } else { self.events.min(messages / 2) };
         }
     }
 }
@@ -89,15 +154,60 @@ impl Taken {
 mod tests {
     use super::*;
 
-    #[test]
-    fn it_shrinks_at_once_and_grows_by_doubling() {
+    const MS: Duration = Duration::from_millis(1);
+
+    /// The sizes of the batches of an application that never runs out of events, and takes so long over each round.
+    fn sizes(rounds: u32, mut took: impl FnMut(u32, u32) -> Duration) -> Vec<usize> {
         let (mut portion, mut now) = (Portion::new(), Instant::default());
-        let sizes = [1, 1, 1, 1, 1, 20_000, 1, 1].map(|micros_each| {
-            let size = portion.lend(now);
-            now += Duration::from_micros(micros_each) * size as u32;
+        let round = |number| {
+            let size = portion.lend(now, usize::MAX, false);
+            now += took(number, size as u32);
             portion.note_return(now, size);
             size
-        });
+        };
+        (0..rounds).map(round).collect()
+    }
+
+    #[test]
+    fn it_shrinks_at_once_and_grows_by_doubling() {
+        let micros_each = [1, 1, 1, 1, 1, 20_000, 1, 1];
+        let sizes = sizes(8, |round, size| Duration::from_micros(micros_each[round as usize]) * size);
         assert_eq!(sizes, [16, 32, 64, 128, 256, 256, 1, 2]);
+    }
+
+    #[test]
+    fn an_application_that_draws_once_a_batch_keeps_up_with_a_full_desk_s_load() {
+        for frame in [1, 4, 6, 9, 12, 16, 50, 100, 500].map(|ms| MS * ms) {
+            // It is quick at first, and then its frames take from a fifth to nine fifths of that.
+            for (quick_rounds, jitter) in [(0, 0), (20, 0), (0, 1), (20, 1)] {
+                let (mut draw, mut time) = (1u32, Duration::ZERO);
+                let sizes = sizes(500, |round, size| {
+                    draw = draw.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+                    let fifths = if jitter == 1 { 1 + (draw >> 16) % 9 } else { 5 };
+                    let took = frame * fifths / 5 * u32::from(round >= quick_rounds) + MS / 2000 * size;
+                    time += took * u32::from(round >= 60);
+                    took
+                });
+                let rate = sizes[60..].iter().sum::<usize>() as f64 / time.as_secs_f64();
+                assert!(rate > 423_000.0, "{rate:.0} a second with frames of {frame:?}, {quick_rounds}, {jitter}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_pause_is_not_taken_for_overhead() {
+        for paused in 20..40 {
+            let sizes = sizes(80, |round, size| if round == paused { MS * 5000 } else { MS * 20 * size });
+            assert!(sizes[1..].iter().all(|&size| size <= 4), "{sizes:?}");
+        }
+    }
+
+    #[test]
+    fn one_that_is_slow_over_each_message_gets_short_batches_even_if_it_once_drew_frames() {
+        for each in [1, 6, 20, 300].map(|ms| MS * ms) {
+            let sizes = sizes(100, |round, size| if round < 20 { MS * 16 } else { each * size });
+            let most = (BATCH_TIME.div_duration_f32(each) as usize + 1).max(2);
+            assert!(sizes[60..].iter().all(|&size| size <= most), "{each:?}: {sizes:?}");
+        }
     }
 }

@@ -253,9 +253,30 @@ fn a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_ti
                 if is_behind && has_been_slow {
                     break;
                 }
-                thread::sleep(SLOWLY.max(Duration::from_millis(10) * messages as u32));
+                thread::sleep(SLOWLY * messages as u32);
                 has_been_slow = true;
             }
+        }
+    });
+}
+
+/// Each frame cost it a batch, and each batch had shrunk to one message.
+#[test]
+fn an_application_that_draws_after_each_batch_gets_many_messages_for_each_frame() {
+    const MESSAGES: usize = 20_000;
+    on_two_hosts(0.0, |publisher, mut subscriber| {
+        subscriber.subscribe("a").unwrap();
+        let topic = publisher.declare("a").unwrap();
+        publisher.publish(topic, b"").unwrap();
+        collect(&mut subscriber, 1);
+        let (mut taken, mut frames) = (0, 0);
+        while taken < MESSAGES {
+            assert!(frames < 300, "{taken} messages in {frames} frames");
+            (0..500 * usize::from(frames < MESSAGES / 500))
+                .for_each(|_| _ = publisher.publish(topic, &[0; 200]).unwrap());
+            let messages = subscriber.poll(Duration::from_secs(1)).unwrap().filter_map(message_of).count();
+            (taken, frames) = (taken + messages, frames + usize::from(messages > 0));
+            thread::sleep(Duration::from_millis(16));
         }
     });
 }

@@ -131,6 +131,23 @@ fn a_watcher_that_turns_slow_is_told_before_its_next_update() {
 }
 
 #[test]
+fn a_watcher_that_draws_after_each_batch_gets_many_changes_for_each_frame() {
+    let network = Network::with_hosts(2).unwrap();
+    let publisher = signal_box(&network, 0);
+    let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
+    watcher.watch("signal.>").unwrap();
+    poll_until(&mut watcher, |it| matches!(it, Update::Synced { .. }));
+    let (mut taken, mut frames) = (0, 0);
+    while taken < 20_000 {
+        assert!(frames < 300, "{taken} changes in {frames} frames");
+        (0..500 * usize::from(frames < 40)).for_each(|_| put(&publisher, "signal.north", "N17", "clear"));
+        let changes = watcher.poll(PATIENCE).unwrap().filter(|it| matches!(it, Update::Put { .. })).count();
+        (taken, frames) = (taken + changes, frames + usize::from(changes > 0));
+        sleep(Duration::from_millis(16));
+    }
+}
+
+#[test]
 fn a_live_map_keeps_itself_up_greys_out_and_heals_across_a_restart() {
     let network = Network::with_hosts(2).unwrap();
     let publisher = signal_box(&network, 200);

@@ -168,6 +168,21 @@ fn two_publishers_of_a_topic_have_their_own_keys_and_a_lookup_prefers_the_living
 }
 
 #[test]
+fn a_publisher_can_be_forgotten_as_soon_as_its_close_is_heard() {
+    let (mut bus, feed, desk, watch) = mid_shift(Pace::Every);
+    bus.run(1000);
+    // The desk has yet to get all of that life.
+    (0..20_000).for_each(|n| bus.put(feed, "signal.north", "N1", &format!("{n:400}")));
+    bus.close(feed);
+    while bus.status(desk, watch).is_complete {
+        bus.run(1);
+    }
+    bus.desk(desk).watches.forget("box");
+    bus.run(1000);
+    assert_eq!(bus.get(desk, "signal.north", "N1"), None);
+}
+
+#[test]
 fn of_twins_the_younger_is_followed_and_the_watch_is_not_complete() {
     let (mut bus, elder, desk, watch) = mid_shift(Pace::Every);
     bus.run(250);
