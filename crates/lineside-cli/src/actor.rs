@@ -35,25 +35,15 @@ pub enum Doubt {
 }
 
 impl Actor {
-    pub fn open(config: &Config, name: &str, to_load: HashSet<String>) -> Result<Self> {
-        let (publisher, settling_time) = (Publisher::open(config, name)?, config.close_linger.unwrap_or(SETTLING_TIME));
-        if to_load.is_empty() {
+    /// With nothing `to_load`, not even an empty list, the recording has no whole state of this epoch.
+    pub fn new(config: &Config, name: &str, publisher: Publisher, to_load: Option<HashSet<String>>) -> Self {
+        if to_load.as_ref().is_some_and(HashSet::is_empty) {
             publisher.mark_complete();
         }
+        let (to_load, settling_time) = (to_load.unwrap_or_default(), config.close_linger.unwrap_or(SETTLING_TIME));
         let (name, behind_after) = (name.to_owned(), config.behind_after);
         let (topics, streams, doubts, doubt_shows_at, busy_at) = Default::default();
-        Ok(Self {
-            name,
-            publisher,
-            topics,
-            streams,
-            to_load,
-            doubts,
-            doubt_shows_at,
-            behind_after,
-            busy_at,
-            settling_time,
-        })
+        Self { name, publisher, topics, streams, to_load, doubts, doubt_shows_at, behind_after, busy_at, settling_time }
     }
 
     pub fn declare(&mut self, stream: &str, topic: &str) -> Result<TopicId> {

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
+use lineside::transport::Multicast;
 use lineside::{Behind, Config, Current, Epoch, Event, Loss, Publisher, Source};
 
 use crate::actor::{Actor, Doubt};
@@ -18,6 +19,8 @@ pub struct Restaging {
     config: Config,
     /// The line of each epoch's last message or change.
     busy_until: HashMap<Epoch, u64>,
+    /// The last line that shows each epoch to be heard again. No end that was told before it was real.
+    back_at: HashMap<Epoch, u64>,
     /// The topics on which each epoch had state from the first. It is not complete without them.
     to_load: HashMap<Epoch, HashSet<String>>,
     /// Each stream's first topic to have a message, or `None` if it keeps state.
@@ -25,6 +28,7 @@ pub struct Restaging {
     closed: HashSet<Epoch>,
     /// The topics that the recorder was behind on.
     behind: HashSet<String>,
+    silent: HashSet<Epoch>,
     picture: Picture,
     actors: HashMap<Epoch, Actor>,
     /// Messages and state are recorded side by side, so the end of an epoch may be told before the last of either.
@@ -37,7 +41,7 @@ pub struct Restaging {
 impl Restaging {
     /// Reads the whole recording, since only what comes later tells a restart from two publishers of one name.
     pub fn prepare(config: Config, recording: Recording) -> Result<Self> {
-        let (mut busy_until, mut seen) = (HashMap::new(), HashSet::new());
+        let (mut busy_until, mut back_at, mut seen) = (HashMap::new(), HashMap::new(), HashSet::new());
         let mut to_load: HashMap<_, HashSet<_>> = HashMap::new();
         // Once every pattern is complete with an epoch, any other topic of it was declared later.
         let mut unsynced = HashSet::<_>::from_iter(recording.header.patterns.clone());
@@ -51,13 +55,16 @@ impl Restaging {
                     first_topics.entry(stream).or_insert_with(|| Some(message.topic.to_owned()));
                 }
                 Recorded::Event(Event::Closed(source)) => _ = closed.insert(source.epoch),
+                Recorded::Event(Event::Back(source)) => _ = back_at.insert(source.epoch, cue.line),
                 Recorded::State(StateLine::InStep { stream, seq }) => {
                     let epoch = stream.epoch()?;
                     busy_until.insert(epoch, cue.line);
                     first_topics.insert((epoch, stream.topic.clone()), None);
                     epochs.insert(stream.publisher.clone(), epoch);
+                    back_at.insert(epoch, cue.line);
+                    let to_load = to_load.entry(epoch).or_default();
                     if seen.insert((epoch, stream.topic.clone())) && *seq > 0 && !whole.contains(&epoch) {
-                        to_load.entry(epoch).or_default().insert(stream.topic.clone());
+                        to_load.insert(stream.topic.clone());
                     }
                 }
                 Recorded::State(StateLine::Unsynced { pattern }) => _ = unsynced.insert(pattern.clone()),
@@ -73,14 +80,16 @@ impl Restaging {
             Ok(true)
         })?;
         let narrator = Publisher::open(&config, &format!("replay-{}", std::process::id()))?;
-        let (behind, picture, actors, ending, leaving) = Default::default();
+        let (behind, silent, picture, actors, ending, leaving) = Default::default();
         Ok(Self {
             config,
             busy_until,
+            back_at,
             to_load,
             first_topics,
             closed,
             behind,
+            silent,
             picture,
             actors,
             ending,
@@ -122,8 +131,11 @@ impl Restaging {
             Event::Loss(loss) => self.play_loss(cue, loss)?,
             Event::NewEpoch(source) => _ = self.actor(cue, source)?,
             Event::Closed(source) => self.ending.push(source.epoch),
-            Event::Silent(source) => self.set_doubt(source.epoch, Doubt::Silent, true),
-            Event::Back(source) => self.set_doubt(source.epoch, Doubt::Silent, false),
+            Event::Silent(Source { epoch, .. }) | Event::Back(Source { epoch, .. }) => {
+                let is_silent = matches!(event, Event::Silent(_));
+                _ = if is_silent { self.silent.insert(epoch) } else { self.silent.remove(&epoch) };
+                self.set_doubt(epoch, Doubt::Silent, is_silent);
+            }
             Event::Behind(Behind { topic, .. }) | Event::Current(Current { topic, .. }) => {
                 let is_behind = matches!(event, Event::Behind(_));
                 _ = if is_behind { self.behind.insert(topic.to_owned()) } else { self.behind.remove(topic) };
@@ -148,13 +160,19 @@ impl Restaging {
             }
             StateLine::OutOfDate { cause, .. } => {
                 self.set_doubt(epoch, Doubt::OutOfDate(topic()), true);
-                self.ending.extend((*cause == Cause::EpochEnded).then_some(epoch));
+                self.ending.extend((*cause == Cause::EpochEnded && !self.comes_back(cue, epoch)).then_some(epoch));
             }
             StateLine::Stale(_) => self.set_doubt(epoch, Doubt::Stale(topic()), true),
             _ => {
                 // Keys outlive an epoch, and so does their being stale.
                 let lives = self.actors.values_mut().filter(|it| it.name == stream.publisher);
-                lives.for_each(|actor| actor.set_doubt(Doubt::Stale(topic()), false));
+                for actor in lives {
+                    actor.set_doubt(Doubt::Stale(topic()), false);
+                    // Only a life that has finished loading removes a stream, even if it has none of its own.
+                    if matches!(line, StateLine::Removed(_)) && actor.to_load.is_empty() {
+                        actor.publisher.mark_complete();
+                    }
+                }
             }
         }
         Ok(true)
@@ -182,7 +200,7 @@ impl Restaging {
         let has_more = self.busy_until.get(&epoch).is_some_and(|until| *until > cue.line);
         let Some(last) = loss.last else {
             self.set_doubt(epoch, Doubt::Silent, true);
-            self.ending.extend((!has_more).then_some(epoch));
+            self.ending.extend((!has_more && !self.comes_back(cue, epoch)).then_some(epoch));
             return Ok(());
         };
         if !has_more && !self.actors.contains_key(&epoch) {
@@ -200,6 +218,10 @@ impl Restaging {
         let is_hit = |stream: &str| loss.stream == stream || loss.stream == Loss::UNNAMED;
         let streams = Vec::from_iter(actor.streams.iter().filter(|it| is_hit(it.0)).map(|it| *it.1));
         streams.into_iter().try_for_each(|stream| actor.lose(stream, last.0.saturating_sub(loss.first.0) + 1))
+    }
+
+    fn comes_back(&self, cue: Cue, epoch: Epoch) -> bool {
+        self.back_at.get(&epoch).is_some_and(|line| *line > cue.line)
     }
 
     fn set_doubt(&mut self, epoch: Epoch, doubt: Doubt, holds: bool) {
@@ -231,10 +253,20 @@ impl Restaging {
             let is_done = |epoch| self.busy_until.get(epoch).is_none_or(|until| *until < cue.line);
             let former = self.actors.iter().filter(|(epoch, actor)| actor.name == source.publisher && is_done(*epoch));
             former.map(|(epoch, _)| *epoch).collect::<Vec<_>>().into_iter().for_each(|epoch| self.dismiss(epoch));
-            let to_load = self.to_load.get(&source.epoch).cloned().unwrap_or_default();
-            self.actors.insert(source.epoch, Actor::open(&self.config, source.publisher, to_load)?);
+            let (publisher, to_load) = (self.open(source.publisher)?, self.to_load.get(&source.epoch).cloned());
+            self.actors.insert(source.epoch, Actor::new(&self.config, source.publisher, publisher, to_load));
+            self.set_doubt(source.epoch, Doubt::Silent, self.silent.contains(&source.epoch));
         }
         Ok(self.actors.get_mut(&source.epoch).expect("inserted above"))
+    }
+
+    /// To wait for a closing actor's port would freeze all the others. Desks with `peers` hear of any other from them.
+    fn open(&self, name: &str) -> lineside::Result<Publisher> {
+        let taken = 1 + self.actors.len() + self.leaving.iter().filter(|thread| !thread.is_finished()).count();
+        if self.config.unicast_ports.is_some() || taken < self.config.publisher_ports().iter().count() {
+            return Publisher::open(&self.config, name);
+        }
+        Publisher::with_transport(&self.config, name, Multicast::open(&self.config)?)
     }
 
     /// An epoch that has ended in the recording ends as it did there.

@@ -12,7 +12,7 @@ use crate::survey::{Surveyor, tables};
 use crate::table::show;
 
 #[derive(clap::Args)]
-#[command(after_help = "The exit code is 1 if there is nothing to list, or too much.
+#[command(after_help = "The exit code is 1 if there is nothing to list, or the list is known to be incomplete.
 
 Examples:
   lineside ls
@@ -45,6 +45,11 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         show(if json { json_lines(&survey.topics)? } else { tables::topics(&survey.topics).to_string() })?;
         ensure!(!surveyor.is_full(), "the bus has more topics than can be listed, so some are left out");
     }
+    let missing = surveyor.missing_hosts().join(", ");
+    ensure!(
+        missing.is_empty(),
+        "publishers at {missing} are not heard here, so they are left out; try `lineside doctor`"
+    );
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,5 +1,6 @@
 //! `lineside replay`
 
+use std::collections::{HashMap, HashSet};
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -68,6 +69,8 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     }
     let format = if arguments.json { Format::Json } else { Format::Text };
     let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));
+    let standing = arguments.from.map(|at| standing_notices(Recording::open(&arguments.file)?, at));
+    let standing = standing.transpose()?.unwrap_or_default();
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     let (started, mut saw_loss) = (Instant::now(), false);
     let mut play = |cue, recorded: Recorded<'_>, out: &mut BufWriter<_>| match (&mut restaging, recorded) {
@@ -83,6 +86,8 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         let Some(offset) = cue.at.checked_sub(from) else {
             if let Recorded::State(line) = recorded {
                 past.apply(line);
+            } else if standing.contains(&cue.line) {
+                play(Cue { at: from, ..cue }, recorded, &mut out)?;
             }
             last_skipped.line = cue.line;
             return Ok(true);
@@ -128,6 +133,26 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         Some(restaging) => close_after(outcome, || restaging.finish()),
         None => outcome,
     }
+}
+
+/// The lines of the notices that were told before this time, and still held then.
+fn standing_notices(recording: Recording, at: Duration) -> Result<HashSet<u64>> {
+    let (mut behind, mut silent, mut deaf) = (HashMap::new(), HashMap::new(), None);
+    recording.each(|cue, recorded| {
+        let Recorded::Event(event) = recorded else { return Ok(cue.at < at) };
+        match event {
+            _ if cue.at >= at => return Ok(false),
+            Event::Behind(it) => _ = behind.insert(it.topic.to_owned(), cue.line),
+            Event::Current(it) => _ = behind.remove(it.topic),
+            Event::Silent(it) => _ = silent.insert(it.publisher.to_owned(), cue.line),
+            Event::Back(it) | Event::Closed(it) | Event::NewEpoch(it) => _ = silent.remove(it.publisher),
+            Event::Deaf(_) => deaf = Some(cue.line),
+            Event::Hearing => deaf = None,
+            _ => {}
+        }
+        Ok(true)
+    })?;
+    Ok(behind.into_values().chain(silent.into_values()).chain(deaf).collect())
 }
 
 fn speed(text: &str) -> Result<f64, &'static str> {

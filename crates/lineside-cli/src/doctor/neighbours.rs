@@ -33,6 +33,11 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
         let check = Check("bus");
         match (observer.publishers().count(), unanswered) {
             (0, _) if !findings.is_empty() => {}
+            // A publisher does not answer a knock that it cannot read.
+            (0, _) if !config.peers.is_empty() => findings.push(check.failure(
+                format!("no publisher of `{}` answers at `peers`", config.bus),
+                "if one is running, compare its version and the settings above with this host's, and let UDP through",
+            )),
             (0, _) => findings.push(check.warning(
                 format!("no publisher was heard on `{}`", config.bus),
                 format!("if one is running, compare the settings above with its host's; {}", paths::NO_MULTICAST),

@@ -41,6 +41,12 @@ impl Surveyor {
         Ok(self.observer.watch(time)?)
     }
 
+    /// Hosts whose publishers others hear, and that are not in the survey.
+    pub fn missing_hosts(&self) -> Vec<String> {
+        let is_missing = |host: &_| self.observer.publishers().all(|it| it.address.ip() != host);
+        self.observer.unheard_hosts().filter(is_missing).map(|host| host.to_string()).collect()
+    }
+
     pub fn is_full(&self) -> bool {
         self.observer.is_full()
     }

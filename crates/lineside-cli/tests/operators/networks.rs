@@ -70,6 +70,18 @@ fn one_publisher_of_two_that_does_not_arrive() {
     is_noticed(&network, &desk, "unheard_hosts", ["multicast does not reach 10.201.0.2", "raise `ttl`"]);
     let (code, said) = eventually("doctor names it", || Some(run(network.host(1), "doctor")).filter(|it| it.0 == 1));
     assert!(code == 1 && said.contains("multicast from 10.201.0.4 reaches other publishers"), "{said}");
+    eventually("ls knows that it lacks one", || {
+        let (code, listed) = run(network.host(1), "ls");
+        (code == 1 && listed.contains("box")).then_some(())
+    });
+}
+
+/// So it is when the publishers speak another version.
+#[test]
+fn peers_at_which_nobody_answers() {
+    let network = Network::with_hosts(2).unwrap();
+    let (code, said) = run(network.host(1), "doctor --peers 10.201.0.1 --wait 10ms");
+    assert!(code == 1 && said.contains("compare its version"), "{said}");
 }
 
 #[test]

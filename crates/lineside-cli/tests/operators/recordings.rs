@@ -216,10 +216,9 @@ fn a_replay_onto_a_bus_does_not_turn_a_gap_into_none() {
     assert_eq!(code, 3, "{seen}");
 }
 
-/// Plays these lines of one epoch onto the bus `training`, for a desk that is already there and runs this command.
-fn rehearse(command: &str, lines: &[Value], watch: impl FnOnce(&mut dyn Iterator<Item = Value>)) {
-    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
-    let file = directory.path().join("incident");
+/// Returns its path. Fields that a line lacks are those of one epoch and topic.
+fn write_recording(directory: &Path, lines: &[Value]) -> String {
+    let file = directory.join("incident");
     let mut text =
         format!("{}\n", json!({"format": "lineside-recording-1", "bus": "live", "patterns": ["a"], "started": ""}));
     for line in lines {
@@ -228,10 +227,21 @@ fn rehearse(command: &str, lines: &[Value], watch: impl FnOnce(&mut dyn Iterator
         text += &format!("{whole}\n");
     }
     fs::write(&file, text).unwrap();
+    file.display().to_string()
+}
+
+/// Plays these lines onto the bus `training`, for a desk that is already there and runs this command.
+fn rehearse(command: &str, lines: &[Value], watch: impl FnOnce(&mut dyn Iterator<Item = Value>)) {
+    rehearse_with("", command, lines, watch);
+}
+
+fn rehearse_with(flags: &str, command: &str, lines: &[Value], watch: impl FnOnce(&mut dyn Iterator<Item = Value>)) {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = write_recording(directory.path(), lines);
     let mut desk = start(&host, &format!("{command} a --json --bus training --interface lo --timeout 60s"));
     eventually("the desk is up", || reading(&desk));
     let options = "--interface lo --onto training --hold --set close_linger=2s";
-    let _replay = start(&host, &format!("replay {} {options}", file.display()));
+    let _replay = start(&host, &format!("replay {file} {options} {flags}"));
     watch(&mut follow(&mut desk));
 }
 
@@ -325,4 +335,81 @@ fn a_replay_onto_a_bus_shows_state_as_out_of_date_after_a_loss_and_then_as_live_
         }
         panic!("it ended with {value}, and stale is {is_stale}");
     });
+}
+
+/// The other publisher marks the end of the recording.
+#[test]
+fn a_replay_onto_a_bus_does_not_make_a_load_that_never_finished_complete() {
+    let lines = [
+        json!({"event": "put", "key": "N17", "seq": null, "value": "danger"}),
+        json!({"event": "in_step", "seq": 5}),
+        json!({"event": "out_of_date", "cause": "epoch_ended"}),
+        json!({"event": "new_epoch", "epoch": "02"}),
+        json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 5_000_000}),
+        json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 5_000_000}),
+    ];
+    rehearse("watch", &lines, |updates| {
+        let told = Vec::from_iter(updates.take_while(|it| it["key"] != "end"));
+        assert!(kinds(&told).contains(&"put") && !kinds(&told).contains(&"delete"), "{told:?}");
+    });
+}
+
+#[test]
+fn a_replay_onto_a_bus_does_not_crash_a_publisher_that_came_back() {
+    let lines = [
+        json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
+        json!({"event": "in_step", "seq": 5}),
+        json!({"event": "loss", "first": 6, "last": null, "cause": "publisher_gone"}),
+        json!({"event": "out_of_date", "cause": "epoch_ended"}),
+        json!({"event": "back"}),
+        json!({"event": "in_step", "seq": 5}),
+        json!({"event": "put", "key": "N17", "seq": 6, "value": "danger"}),
+        json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 4_000_000}),
+        json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 4_000_000}),
+    ];
+    rehearse("watch", &lines, |updates| {
+        assert!(updates.filter(|it| it["event"] == "synced").any(|it| it["publishers"] == json!(["box", "other"])));
+    });
+}
+
+#[test]
+fn a_replay_from_the_middle_of_a_stale_spell_begins_behind() {
+    let mut lines = vec![json!({"event": "behind", "lag_us": 900_000})];
+    lines.extend(
+        (1..=50).map(|n| json!({"event": "message", "seq": n, "payload": "late", "at_us": 1_000_000 + n * 20_000})),
+    );
+    rehearse_with("--from 1s", "sub --rewind 60s", &lines, |events| {
+        let first = events.filter(|it| it["topic"] == "a").map(|it| it["event"].clone()).next();
+        assert_eq!(first, Some(json!("behind")));
+    });
+}
+
+/// There are 16 ports for them, and the one that closes keeps its own for a window.
+#[test]
+fn a_restart_among_many_publishers_does_not_freeze_a_replay() {
+    let message = |feed: u32, epoch: u32, seq: u32| {
+        let (publisher, epoch) = (format!("feed{feed}"), format!("{epoch:02x}"));
+        json!({"event": "message", "publisher": publisher, "epoch": epoch, "seq": seq, "payload": seq.to_string()})
+    };
+    let mut lines = Vec::from_iter((1..=17).map(|feed| message(feed, feed, 1)));
+    lines.extend([json!({"event": "closed", "publisher": "feed1"}), message(1, 99, 1), message(2, 2, 2)]);
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = write_recording(directory.path(), &lines);
+    let mut desk = start(&host, "sub a --json --bus training --interface lo --rewind 60s --timeout 60s");
+    let _replay = start(&host, &format!("replay {file} --interface lo --onto training --hold --set window=10m"));
+    assert!(follow(&mut desk).any(|it| it["payload"] == "2"));
+}
+
+#[test]
+fn record_does_not_end_well_if_it_heard_nobody_or_was_full_before_it_had_the_state() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let record = |name, flags| {
+        run(&host, &format!("record {} a --interface lo {flags}", directory.path().join(name).display())).0
+    };
+    assert_eq!(record("deaf", "--timeout 700ms"), 3);
+    let keys = directory.path().join("keys");
+    fs::write(&keys, String::from_iter((0..20_000).map(|n| format!("key{n}=clear\n")))).unwrap();
+    let publisher = start(&host, &format!("put a --load {} --interface lo", keys.display()));
+    eventually("it is loaded", || (counter(&publisher, "messages_published") >= 20_000).then_some(()));
+    assert_eq!(record("full", "--max-size 64KiB --timeout 60s"), 3);
 }

@@ -56,6 +56,8 @@ pub struct Node {
     pub is_mute: bool,
     pub is_paused: bool,
     pub lacks_multicast: bool,
+    /// Its multicast reaches only publishers.
+    pub is_shut_out: bool,
     /// The speed of the link towards it.
     pub bytes_per_ms: Option<u64>,
     link_free_at_us: u64,
@@ -319,12 +321,14 @@ impl Bus {
 
     fn send(&mut self, from: usize, to: Destination, mut bytes: Vec<u8>) {
         let is_mute = self.nodes[from].is_cut || self.nodes[from].is_mute;
+        let is_shut_out = self.nodes[from].is_shut_out;
         if self.forgery > 0.0 && self.dice.f64() < self.forgery {
             let at = self.dice.usize(..bytes.len());
             bytes[at] = if self.dice.bool() { self.dice.u8(..4) } else { self.dice.u8(..) };
         }
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let is_addressed = match to {
+                Destination::Group(_) if is_shut_out && node.desk.is_some() => false,
                 Destination::Group(group) => node.groups.contains(&group) && !node.lacks_multicast,
                 Destination::Peer(peer) => peer == address(index),
             };

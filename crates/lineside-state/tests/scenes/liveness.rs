@@ -242,3 +242,23 @@ fn a_publisher_that_is_cut_off_may_have_new_topics_for_a_window_or_until_it_is_f
         assert!(bus.status(desk, watch).is_fresh);
     }
 }
+
+#[test]
+fn a_watch_is_not_complete_and_fresh_without_a_publisher_that_others_hear() {
+    let (mut bus, ..) = in_step("signal.>");
+    let south = bus.start_feed("south");
+    bus.nodes[south].is_shut_out = true;
+    bus.put(south, "signal.south", "S1", "danger");
+    bus.complete(south);
+    bus.run(1000);
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, "signal.>", &[]);
+    for _ in 0..3000 {
+        bus.run(1);
+        let status = bus.status(desk, watch);
+        if status.is_complete && status.is_fresh {
+            return assert_eq!(status.publishers, ["box", "south"]);
+        }
+    }
+    panic!("it was never complete");
+}

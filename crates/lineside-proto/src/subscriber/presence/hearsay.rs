@@ -76,6 +76,11 @@ impl Hearsay {
         self.sought.values().any(|it| it.is_in_doubt && now - it.missed_at > UNHEARD_AFTER)
     }
 
+    /// Since when some life that others hear has been missed.
+    pub fn missed_since(&self) -> Option<Instant> {
+        self.sought.values().filter(|it| it.is_in_doubt).map(|it| it.missed_at).min()
+    }
+
     pub fn is_sought(&self, epoch: Epoch) -> bool {
         self.sought.contains_key(&epoch)
     }
