@@ -6,7 +6,7 @@ use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Datagram, Node, ms, unnamed};
+use crate::harness::{Bus, Datagram, Fate, Node, ms, unnamed};
 
 /// Plays a tape to one process, at a believable pace, and lets the bus run on.
 fn play(bus: &mut Bus, tape: &[Datagram], to: Node) {
@@ -56,6 +56,28 @@ fn only_the_answer_to_a_desks_own_nonce_begins_an_epoch() {
         bytes[NONCE_AT] ^= change;
         play(&mut bus, &[Datagram { bytes: bytes.into(), ..welcome }], desk);
         assert_eq!(bus.story(desk), if is_believed { vec![NewEpoch(feed), Got(feed, 1..=1)] } else { vec![] });
+    }
+}
+
+/// A first welcome is believed for ten seconds. A life that is heard so late seems younger than its successor.
+#[test]
+fn a_closed_life_that_is_heard_seconds_late_is_no_twin_of_its_successor() {
+    for delay in [3_000, 6_000, 9_800] {
+        let mut bus = Bus::new();
+        let old = bus.start_publisher("feed");
+        bus.run(ms(3000));
+        bus.net.filter(move |it, _| if it.from == old { Fate::Late(ms(delay)) } else { Fate::Arrives });
+        let desk = bus.start_subscriber("a");
+        bus.publish(old, "a", 5);
+        bus.run(ms(100));
+        bus.close(old);
+        bus.run(ms(100));
+        let new = bus.start_publisher("feed");
+        bus.publish(new, "a", 5);
+        bus.run(ms(35_000));
+        assert_eq!(bus.story_of(desk, new), [NewEpoch(new), Got(new, 1..=5)], "{delay} ms late");
+        let story = bus.story_of(desk, old);
+        assert!(!story.is_empty() && !story.contains(&NewEpoch(old)), "{delay} ms late: {story:?}");
     }
 }
 
