@@ -309,9 +309,9 @@ impl Bottleneck {
 /// What the stage did in one run.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Run {
-    /// The desks to which packets are played again after their key has been replaced.
+    /// The desks to which packets are played again after their key has been replaced, and when it is retired.
     #[serde(default)]
-    pub hear_retired_key: Vec<String>,
+    pub hear_retired_key: Vec<(String, Micros)>,
     /// The longest that the stage was late in starting a node.
     #[serde(default)]
     pub latest_start: Micros,

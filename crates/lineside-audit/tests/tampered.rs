@@ -596,6 +596,42 @@ fn open_notices_may_come_after_a_window_unheard_and_settle_nothing() {
 }
 
 #[test]
+fn only_a_dropped_topics_open_notice_may_follow_that_for_unnamed_topics() {
+    for (pattern, is_mixed) in [("signal.*", false), ("track.*", true)] {
+        let mut records = Records::honest();
+        let at = CRASH + 100 * MS;
+        records.add(at, Fact::Subscribing { pattern: "track.*", rewind: 0 });
+        records.add(at + 1, Fact::Subscribed);
+        records.add(at + 2, Fact::Unsubscribed { pattern });
+        records.event(unnamed(OLD)).at -= 2 * MS;
+        assert_eq!(records.broken().contains(&Rule::Unmixed), is_mixed, "{pattern}");
+    }
+}
+
+#[test]
+fn a_life_that_never_answered_is_told_of_again_only_if_it_fell_silent_again() {
+    for (first, second, is_mixed) in [(20_000, 21_000, false), (20_000, 20_001, true), (45_500, 45_950, true)] {
+        let mut records = Records::honest();
+        records.desk.retain(|line| match line.fact {
+            Fact::Message { source, .. } | Fact::Loss { source, .. } | Fact::Told(_, source) => source != OLD,
+            _ => true,
+        });
+        [first, second].into_iter().for_each(|at| records.add(at * MS, unnamed(OLD)));
+        assert_eq!(records.broken().contains(&Rule::Unmixed), is_mixed, "at {first} and {second} ms");
+    }
+}
+
+#[test]
+fn a_retired_key_is_another_only_once_it_is_retired() {
+    for (retired_at, broken) in [(CLOSE, &[][..]), (END, &[Rule::DeafTrue])] {
+        let mut records = Records::honest();
+        (records.run.is_keyed, records.run.hear_retired_key) = (true, vec![("desk".into(), retired_at)]);
+        records.add(CLOSE + 2 * SECOND, Fact::Deaf { is_other_key: true });
+        assert_eq!(records.broken(), broken);
+    }
+}
+
+#[test]
 fn a_detour_is_told_and_excuses_little() {
     assert_eq!(Records::honest_with_a_detour().broken(), []);
     assert_each_breaks_its_rule(TAMPERINGS_WITH_A_DETOUR, Records::honest_with_a_detour);

@@ -48,8 +48,8 @@ pub(super) fn check(pairs: &[Pair<'_, '_>], screen: &Screen<'_>, began: Micros, 
     }
 
     let is_locked_out = any.run.is_keyed && desk.is_stranger;
-    let hears_retired_key = any.run.hear_retired_key.contains(&desk.node);
     for &at in &screen.other_key {
+        let hears_retired_key = any.run.hear_retired_key.iter().any(|(node, from)| *node == desk.node && *from <= at);
         let is_possible = is_locked_out || (any.run.is_keyed && has_stranger_feeds) || hears_retired_key;
         verdict.check(Rule::DeafTrue, is_possible, || format!("{}: another key at {}", desk.record, seconds(at)));
     }

@@ -73,7 +73,7 @@ impl<'a> Interest<'a> {
     }
 }
 
-fn matches(pattern: &str, topic: &str) -> bool {
+pub(super) fn matches(pattern: &str, topic: &str) -> bool {
     let mut tokens = topic.split('.');
     for wanted in pattern.split('.') {
         match (wanted, tokens.next()) {

@@ -118,7 +118,7 @@ fn judge_desk<'a>(
         epochs,
         verdict,
         stories: BTreeMap::new(),
-        unsubscribed_at: 0,
+        unsubscribed: Default::default(),
     };
     lines.iter().for_each(|&line| reader.read(line));
     let stories = reader.stories;

@@ -6,6 +6,7 @@ use lineside::Loss;
 
 use super::epoch::Epoch;
 use super::hardship::Hardship;
+use super::interest::matches;
 use super::limits::CAUSE_FOR_SILENCE;
 use super::spans::Spans;
 use super::verdict::{Rule, Verdict, seconds};
@@ -82,13 +83,14 @@ pub(super) struct Reader<'a, 'b> {
     pub epochs: &'b BTreeMap<u64, Epoch<'a>>,
     pub verdict: &'b mut Verdict,
     pub stories: BTreeMap<u64, Story<'a>>,
-    pub unsubscribed_at: Micros,
+    /// When each pattern was last dropped.
+    pub unsubscribed: HashMap<&'a str, Micros>,
 }
 
 impl<'a> Reader<'a, '_> {
     pub fn read(&mut self, line: Line<'a>) {
-        if let Fact::Unsubscribed { .. } = line.fact {
-            self.unsubscribed_at = line.at;
+        if let Fact::Unsubscribed { pattern } = line.fact {
+            self.unsubscribed.insert(pattern, line.at);
         }
         let (Fact::Message { source, .. }
         | Fact::Loss { source, .. }
@@ -119,11 +121,21 @@ impl<'a> Reader<'a, '_> {
             story.take_back_open_notices(line.at);
         }
         // A later subscription can still get an open notice for a stream, and so can one that was dropped.
-        let is_dropped = |it: &Telling| it.fates.iter().flatten().all(|&(at, _)| at < self.unsubscribed_at);
+        let is_dropped = |stream, telling: &Telling| {
+            let topics = || epoch.streams.get(stream).into_iter().flat_map(|stream| &stream.topics);
+            let mut drops = self.unsubscribed.iter().filter(|(pattern, _)| topics().any(|it| matches(pattern, it)));
+            drops.any(|(_, &dropped)| telling.fates.iter().flatten().all(|&(at, _)| at < dropped))
+        };
+        // One that has never answered gets that notice each time that it falls silent, so it must have been heard again.
+        let fell_silent_again = |&(_, told): &(_, Micros)| {
+            line.at - told >= CAUSE_FOR_SILENCE
+                && self.hardship.hindered.outside(epoch.life.ended, told) < CAUSE_FOR_SILENCE
+        };
         let may_follow_unnamed = match line.fact {
-            // One that has never answered gets it each time that it falls silent.
-            Fact::Loss { stream: Loss::UNNAMED, .. } => story.announced.is_none(),
-            Fact::Loss { stream, last: None, .. } => story.streams.get(stream).is_none_or(is_dropped),
+            Fact::Loss { stream: Loss::UNNAMED, .. } => {
+                story.announced.is_none() && story.unnamed.last().is_some_and(fell_silent_again)
+            }
+            Fact::Loss { stream, last: None, .. } => story.streams.get(stream).is_none_or(|it| is_dropped(stream, it)),
             fact => matches!(fact, Fact::Told(..)),
         };
         let is_over = story.ended().is_some() || (story.is_left_unnamed && !may_follow_unnamed);

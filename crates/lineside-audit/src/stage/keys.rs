@@ -14,6 +14,7 @@ use crate::record::{Clock, Micros, SECOND, WINDOW};
 const ROTATION_BEGINS: Micros = 10 * SECOND;
 /// The guide says to wait two seconds. A paused process cannot read the file, so this outlasts any pause as well.
 const BETWEEN_STEPS: Micros = WINDOW + 6 * SECOND;
+pub(super) const RETIRED_AT: Micros = ROTATION_BEGINS + 2 * BETWEEN_STEPS;
 
 pub(super) struct Keys {
     right: PathBuf,

@@ -79,7 +79,7 @@ fn perform_with(cast: Cast, mut run: Run, seed: u64, folder: &Path) -> Result<Ru
     let keys = run.is_keyed.then(|| Keys::generate(folder)).transpose()?;
     if run.is_keyed && cast.is_key_replaced {
         let tapped = cast.nodes.iter().filter(|node| Some(node.host) == cast.tapped_host);
-        run.hear_retired_key = tapped.map(|node| node.name.clone()).collect();
+        run.hear_retired_key = tapped.map(|node| (node.name.clone(), keys::RETIRED_AT)).collect();
     }
     let losses: Vec<_> = (0..cast.racks.len()).flat_map(|host| usual_losses(&cast, Link::Host(host))).collect();
     network.set_losses(&losses)?;
