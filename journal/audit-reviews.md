@@ -230,7 +230,7 @@ Each was tried in its old form by someone who had not changed it.
 | `a_small_hole_does_not_wait_behind_history_that_is_giving_way` lost its check that history is held back (f9d958b) | **Not restored:** it fails, and is wrong. Its path is longer by 15 ms but has no queue, so nothing need hold the history back. `…_that_fills_the_port` has a real queue, and makes the check |
 | `may_lose` demanded that a lack of multicast be got over only with four desks or fewer (303f265) | It now also does with any number whose copies fit, and after a `forget` |
 | `suits_peers` (303f265) | Restored for seeds from 10^13, so that kept seeds mean what they did, except where a feed's bare messages for all subscribers pass `unicast_budget`. Without it, 3 of the 20,000 seeds from 200000000 failed, for [a bug](bugs/over-the-unicast-budget.md) that is mended. With no exception at all, 1 of the 16,840 from 10^13 then failed, in which nine desks needed three times the budget |
-| The routed cases went from 2,000 to 400 messages a second (2acfb2e) | **Not restored, nor tried.** It takes emulated routers |
+| The routed cases went from 2,000 to 400 messages a second (2acfb2e) | Restored. [Every run](routers.md#every-run-on-the-present-recovery) is on record |
 
 ## The judges' excuses
 
@@ -255,6 +255,9 @@ A review listed every test that had changed since `round-1`, and every place whe
 | Any notice settles a message at an impaired desk | Only if it could not have been saved | `a_desk_that_loses_what_it_had_time_to_fetch_is_no_pass` |
 | A path over 0.65 full excuses loss | Only one that the bare load does not fit, also if a fault narrows it for good | `a_healthy_desk_may_lose_only_…`, `a_port_that_is_narrow_for_good_…` |
 | A fault with no end excuses a silent tail | Only a desk's own pause, slowness or crash does, or a publisher or name that it hid from the start. **How late a notice is on such a link is still not judged** | `nor_is_one_on_a_slow_port_…`, `nor_is_one_that_is_cut_off_for_good_…` |
+| A fault at the end of a run excuses every earlier silence and late notice | Only of what was not yet due | `a_fault_at_the_end_excuses_no_silence_…`, `nor_does_it_excuse_a_late_notice` |
+| An application that is slow for good is owed no notice | Only while it has work | `an_application_that_is_slow_for_good_…` |
+| On a cramped path, any long fault of any desk excuses all loss | Only one whose backlog is there then | `another_desks_fault_excuses_no_loss_…` |
 | A life that was never heard of is let off | Only with a notice for `>`, or if faults left no quarter second to hear it in | `an_epoch_may_pass_unseen_only_…` |
 | The notice for `>` and `Silent` are not judged | A false one of either is a breach. **A late `Silent` is judged only by the audit** | `a_notice_for_unnamed_topics_…`, `silent_must_have_a_cause` |
 | Nothing is owed within 250 ms of `subscribe` | Everything after the call is, but for a watch, which begins with a snapshot | `a_new_subscription_is_owed_everything_…` |

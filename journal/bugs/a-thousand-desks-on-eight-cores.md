@@ -6,8 +6,14 @@ Status: open
 14 publishers opened late, and 209 desks subscribed up to 36 s late. Of 792,095 deliveries 712,023 were lost. The checker counted 246,123 gaps that were untold, told late or named twice, 2,110 notices that came too soon, and **277 messages out of order or repeated.**
 
 **Cause.** The machine cannot carry even the heartbeats and reports, which are 900,000 packets to read in a second whatever the rate. Desks then took living publishers for dead, and gave open notices.
-We infer that the 277 came when those lives were heard again, after notices that had named them. The report showed no example, so that is not traced.
 
-**Tried.** Nothing. It needs a machine with the cores, or `--json` on a starved one, to keep the examples.
+**The 277 were the checker's mistake.** It called anything out of order that followed an open notice which no fault explained, though such a stream rightly goes on when its publisher is heard again.
+It now follows the stream, and says `Resumed` if it goes on in order, and `Order` only if it does not. The first run's record is gone, so it was starved again on purpose, with real processes on 2 cores:
 
-**Test.** None.
+| Desks | `Unsettled` | `Late` | `EarlyNotice` | `Resumed` | `WrongRange` | `Order`, `Duplicate`, `SilentGap` |
+|---|---|---|---|---|---|---|
+| A third | 46,783 | 16,272 | 7,314 | 0 | 0 | 0 |
+| Half | 98,835 | 30,738 | 10,230 | 303 | 1, which began 0.285 s before its subscription | 0 |
+
+**Test.** Of the order: `streams_that_go_on_from_an_open_notice_stay_in_order_and_whole`, on the fake clock. In 4,000 more seeds 8,721 streams went on, all in order and whole.
+`disorder_after_an_early_open_notice_is_told_from_resumption` shows that the checker sees the difference. The collapse has none: it needs a machine with the cores.

@@ -29,6 +29,8 @@ pub enum Breach {
     Late,
     /// A notice came while its messages should still have been repairable.
     EarlyNotice,
+    /// A stream went on, in order, from an open notice that no fault explains. So that notice came too soon.
+    Resumed,
     /// A notice named messages that were delivered, noticed before, never published or never subscribed to.
     WrongRange,
     /// A message came after a later epoch's, or under another life's epoch.
@@ -61,7 +63,7 @@ pub(crate) const PROMISES: [(&str, &[Breach]); 8] = [
     ("Subscribers get what was published", &[Breach::Content, Breach::Unwanted]),
     ("In order, without duplicates", &[Breach::Duplicate, Breach::Order]),
     ("No gap is skipped silently", &[Breach::SilentGap, Breach::Unsettled, Breach::Late, Breach::WrongRange]),
-    ("Repairable for the whole window", &[Breach::EarlyNotice]),
+    ("Repairable for the whole window", &[Breach::EarlyNotice, Breach::Resumed]),
     ("No publisher waits", &[Breach::PublishWaited]),
     ("Epochs are announced and never mixed", &[Breach::MixedEpochs, Breach::UnannouncedEpoch]),
     ("An old screen never passes for a live one", &[Breach::Stale, Breach::TooYoung, Breach::FalseAlarm]),

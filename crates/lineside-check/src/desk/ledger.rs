@@ -30,6 +30,8 @@ pub(super) struct Ledger {
     /// By stream and epoch: an open notice that came after a window of impairment, with its holding, start and time.
     /// Whatever comes next on that stream withdraws it.
     provisional: BTreeMap<(usize, u64), (usize, u64, Nanos)>,
+    /// By visit: the next number, where a stream has gone on from any other open notice.
+    resumed: HashMap<usize, u64>,
 }
 
 impl Ledger {
@@ -43,6 +45,7 @@ impl Ledger {
             holding_of: HashMap::new(),
             visit_of: HashMap::new(),
             provisional: BTreeMap::new(),
+            resumed: HashMap::new(),
             plan,
         }
     }
@@ -174,9 +177,12 @@ impl Ledger {
             return Err((Breach::Unwanted, "was scheduled after its topic was dropped"));
         }
         if let Some((index, visit)) = self.latest_visit(stamp.stream, epoch) {
+            if visit.closed && seq >= visit.next {
+                return Err(self.resume(index, holding, seq, seq + 1));
+            }
             let in_hole =
                 |hole: &Hole| hole.visit == index && hole.first <= seq && hole.last.is_none_or(|last| seq <= last);
-            if visit.closed || seq < visit.next {
+            if seq < visit.next {
                 // Only the latest holes are searched, or a badly broken bus would take quadratic time to check.
                 let is_new = seq < visit.first || self.record.holes.iter().rev().take(1_000).any(in_hole);
                 return Err(if is_new {
@@ -208,9 +214,14 @@ impl Ledger {
         }
         self.take_back(&mut slots[stream]);
         let holding = self.holding_for(stream)?;
-        let repeats = |visit: Visit| first < visit.next || visit.closed && visit.holding == holding;
-        if self.latest_visit(stream, epoch).is_some_and(|(_, visit)| repeats(visit)) {
-            return Err((Breach::WrongRange, "names messages that were already delivered or noticed"));
+        if let Some((index, visit)) = self.latest_visit(stream, epoch) {
+            let is_closed = visit.closed && visit.holding == holding;
+            let is_repeat = is_closed && last.is_none() && !self.resumed.contains_key(&index);
+            if first < visit.next || is_repeat {
+                return Err((Breach::WrongRange, "names messages that were already delivered or noticed"));
+            } else if is_closed {
+                return Err(self.resume(index, holding, first, last.map_or(first, |last| last + 1)));
+            }
         }
         let (window, publisher) =
             (Span { from: now - self.plan.window, until: now }, self.plan.streams[stream].publisher);
@@ -224,6 +235,22 @@ impl Ledger {
             self.add_notice(now, holding, (stream, epoch), first, last);
         }
         Ok(stream)
+    }
+
+    /// What follows an open notice that stands never counts. It is still followed, so that disorder is told from resumption.
+    fn resume(&mut self, index: usize, holding: usize, first: u64, next: u64) -> Refusal {
+        let visit = self.record.visits[index];
+        // A visit may begin anywhere.
+        let begins = if visit.first == visit.next { first } else { visit.next };
+        let expected = self.resumed.get(&index).copied().unwrap_or(begins);
+        self.resumed.insert(index, expected.max(next));
+        if first < expected {
+            (Breach::Order, "came twice or after a later one, on a stream that had gone on from an open notice")
+        } else if first > expected && visit.holding == holding {
+            (Breach::SilentGap, "passed over others, on a stream that went on from an open notice")
+        } else {
+            (Breach::Resumed, "went on in order from an open notice that no fault explains")
+        }
     }
 
     fn add_notice(&mut self, now: Nanos, holding: usize, (stream, epoch): (usize, u64), first: u64, last: Option<u64>) {

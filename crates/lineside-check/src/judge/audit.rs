@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use lineside_workload::{
-    Effect, FOREVER, Fault, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, Timetable, seconds,
+    Effect, FOREVER, Fault, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, Timetable, nanos, seconds,
 };
 
 use super::lives::{Life, next_crash};
@@ -263,7 +263,7 @@ impl<'a> Audit<'a> {
         let is_unnamed = || self.has_unnamed(debt) && tail.start == debt.owed.start;
         // A link that is bad to the end excuses no silence: a publisher that is unheard for a window gets open notices.
         let is_out_of_reach = impaired.contains(plan.end) && (is_unknown && self.is_hidden(debt) || is_unnamed());
-        let is_away = self.is_away_at_the_end(debt.publisher);
+        let is_away = self.is_away_until_the_end(debt.publisher, oldest + plan.window + SECOND);
         // What is merely on its way when the feeds stop is given time to come, or it would count as lost.
         let has_had_time = self.record.until >= plan.duration + SECOND;
         let is_for_good = impaired.around(oldest).is_some_and(|span| span.until > plan.end);
@@ -315,14 +315,22 @@ impl<'a> Audit<'a> {
         clear.iter().all(|span| span.until - span.from < MARGIN + path.round_trip + path.outage + search)
     }
 
-    /// Whether the run ends before the subscriber is over a fault, other than a link that stays as it is.
-    fn is_away_at_the_end(&self, publisher: usize) -> bool {
+    /// Whether faults last from `due` or before to the end of the run. A link that stays as it is is no such fault, nor is
+    /// a slow application that has run out of work.
+    fn is_away_until_the_end(&self, publisher: usize, due: Nanos) -> bool {
         let (plan, subscriber) = (self.plan(), Process::Subscriber(self.record.subscriber));
-        let is_still_on = |fault: &&Fault| plan.impairment_by(fault).is_some_and(|span| span.contains(plan.end));
-        let is_settled = |fault: &Fault| fault.span.from <= plan.duration && fault.span.until > plan.end;
-        let mut own = plan.faults_of(subscriber).filter(is_still_on);
-        own.any(|fault| !(is_settled(fault) && matches!(fault.effect, Effect::Link(_) | Effect::Forget)))
-            || plan.faults_of(Process::Publisher(publisher)).filter(is_still_on).any(|fault| !is_settled(fault))
+        let is_for_good = |fault: &Fault| fault.span.from <= plan.duration && fault.span.until > plan.end;
+        let own = plan.faults_of(subscriber).filter(|fault| match fault.effect {
+            Effect::Link(_) | Effect::Forget => !is_for_good(fault),
+            Effect::Slow { msgs_per_s } if is_for_good(fault) => {
+                let lately = Span { from: self.record.until - SECOND - nanos(1.0 / msgs_per_s), until: FOREVER };
+                self.record.timing.behind.iter().any(|behind| behind.gaps_in(lately) != [lately])
+            }
+            _ => true,
+        });
+        let theirs = plan.faults_of(Process::Publisher(publisher)).filter(|fault| !is_for_good(fault));
+        let away: Spans = own.chain(theirs).filter_map(|fault| plan.impairment_by(fault)).collect();
+        away.around(plan.end).is_some_and(|span| span.from <= due)
     }
 
     /// A notice for `>` is of a life that has ended, or that faults hid for a window, or before it had answered.
@@ -360,10 +368,10 @@ impl<'a> Audit<'a> {
     /// When a pair must be settled by, on this subscriber's clock.
     fn deadline(&self, publisher: usize, scheduled: Nanos) -> Nanos {
         let (impaired, usual) = (&self.impaired[publisher], scheduled + self.plan().window + SECOND);
-        if impaired.contains(self.plan().end) {
-            return FOREVER;
+        match impaired.around(usual.min(self.plan().end)) {
+            Some(span) if span.contains(self.plan().end) => FOREVER,
+            _ => impaired.around(usual).map_or(usual, |span| span.until) + self.record.clock_error,
         }
-        impaired.around(usual).map_or(usual, |span| span.until) + self.record.clock_error
     }
 
     /// Counts owed pairs as lost, and says when they were scheduled.

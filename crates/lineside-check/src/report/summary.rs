@@ -85,13 +85,16 @@ impl Report {
             ("Notes", self.notes.iter().cloned().chain(clock).collect::<Vec<_>>()),
             ("Not as the workload says", self.caveats.clone()),
             ("Missing records", self.missing.clone()),
-            ("First violations", self.examples.iter().map(ToString::to_string).collect()),
         ];
-        lists.retain(|(_, items)| !items.is_empty());
         for (_, items) in lists.iter_mut().filter(|(_, items)| items.len() > LISTED) {
             let more = items.drain(LISTED..).count();
             items.push(format!("and {more} more"));
         }
+        // These are never cut short, or the commonest kinds would hide the worst.
+        let kinds = self.violations_by_kind.iter().map(|(breach, &count)| format!("{breach:?}: {}", grouped(count)));
+        lists.push(("Violations by kind", kinds.collect()));
+        lists.push(("First violations", self.examples.iter().map(ToString::to_string).collect()));
+        lists.retain(|(_, items)| !items.is_empty());
         lists
     }
 

@@ -8,7 +8,7 @@ mod state;
 
 use bus::{Bus, Event, Message, epoch_of};
 use lineside_check::Breach::*;
-use lineside_check::{Breach, is_settled, judge};
+use lineside_check::{Breach, Violation, is_settled, judge};
 use lineside_workload::{MILLISECOND, SECOND, nanos};
 
 const PUBLISHER_CRASH: &str = "kind = 'crash', on = 'feed', pick = [0, 0], at_s = 5, for_s = 1";
@@ -222,10 +222,41 @@ fn an_open_notice_after_a_window_unheard_is_no_breach_and_settles_nothing() {
         bus
     };
     assert_breaches(&noticed_at(5.5), &[]);
-    assert_breaches(&noticed_at(4.0), &[Order, EarlyNotice]);
+    assert_breaches(&noticed_at(4.0), &[EarlyNotice, Resumed]);
     let mut bus = noticed_at(5.5);
     bus.withhold(0, 3.0, 12.0);
     assert_breaches(&bus, &[Unsettled]);
+}
+
+#[test]
+fn disorder_after_an_early_open_notice_is_told_from_resumption() {
+    let first = Bus::with(&[]).withhold(0, 3.0, 12.0)[0].seq;
+    let resumed = || {
+        let mut bus = Bus::with(&[DESK_CUT]);
+        bus.stall(3.0, 8.0);
+        bus.add(4.0, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first, last: None });
+        bus
+    };
+    assert_breaches(&resumed(), &[EarlyNotice, Resumed]);
+
+    let mut bus = resumed();
+    let (&mut at, &mut again) = bus.message_after(9.0);
+    bus.events.push((at, Event::Message(again)));
+    assert_breaches(&bus, &[Order, EarlyNotice, Resumed]);
+
+    let mut bus = resumed();
+    *bus.message_after(9.0).0 += SECOND;
+    assert_breaches(&bus, &[Order, SilentGap, EarlyNotice, Resumed]);
+}
+
+#[test]
+fn the_report_shows_an_example_of_every_kind_of_breach() {
+    let mut report = Bus::with(&[]).report();
+    let kinds = [Unsettled, EarlyNotice, Late, WrongRange, Resumed, Order];
+    let example = |breach| Violation { breach, process: "desk".into(), at_s: 1.0, detail: String::new() };
+    report.examples = kinds.into_iter().flat_map(|breach| [breach; 3]).map(example).collect();
+    let text = report.to_string();
+    assert!(kinds.iter().all(|breach| text.contains(&format!("{breach:?} at desk"))), "{text}");
 }
 
 /// The desk is still impaired, but it has had its publishers' heartbeats all along, or for long enough.
@@ -237,7 +268,7 @@ fn an_open_notice_needs_a_fault_that_could_hide_the_publisher() {
         let mut bus = Bus::with(&[fault]);
         bus.stall(3.0, at_s + 0.5);
         bus.add(at_s, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first, last: None });
-        assert_breaches(&bus, &[Order, EarlyNotice]);
+        assert_breaches(&bus, &[EarlyNotice, Resumed]);
     }
 }
 

@@ -146,6 +146,49 @@ fn a_port_that_is_narrow_for_good_excuses_a_loss_only_if_the_load_does_not_fit()
 }
 
 #[test]
+fn another_desks_fault_excuses_no_loss_there_if_it_leaves_no_backlog_then() {
+    let narrow = "kind = 'link', on = 'desk', pick = [0, 0], gbit = 0.0012, at_s = 0";
+    let blink = "kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 3, for_s = 0.1";
+    for (when, is_excused) in [("at_s = 1", false), ("at_s = 9, for_s = 1", false), ("at_s = 3, for_s = 1", true)] {
+        let mut bus = Bus::with(&[narrow, blink, &format!("kind = 'pause', on = 'desk', pick = [1, 1], {when}")]);
+        bus.lose(3.0, 3.1, 5.2);
+        assert_eq!(bus.report().needless_loss.is_none(), is_excused, "{when}");
+    }
+}
+
+#[test]
+fn a_fault_at_the_end_excuses_no_silence_that_began_long_before() {
+    let port = "kind = 'link', on = 'desk', pick = [0, 0], gbit = 1, at_s = 0";
+    for (from_s, verdict) in [(4.0, Verdict::Failed), (11.8, Verdict::Passed)] {
+        let mut bus = Bus::with(&[port, "kind = 'pause', on = 'desk', pick = [0, 0], at_s = 11.9, for_s = 1.5"]);
+        bus.withhold(0, from_s, 12.0);
+        assert_eq!(bus.report().verdict(), verdict, "from {from_s}");
+    }
+}
+
+#[test]
+fn nor_does_it_excuse_a_late_notice() {
+    for (at_s, verdict) in [(5.2, Verdict::Passed), (8.0, Verdict::Failed)] {
+        let mut bus = Bus::with(&[
+            "kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 2, for_s = 1.5",
+            "kind = 'pause', on = 'desk', pick = [0, 0], at_s = 11.9, for_s = 1.5",
+        ]);
+        bus.lose(2.0, 2.1, at_s);
+        assert_eq!(bus.report().verdict(), verdict, "at {at_s}");
+    }
+}
+
+#[test]
+fn an_application_that_is_slow_for_good_excuses_silence_only_while_it_has_work() {
+    for (busy_until_s, verdict) in [(12.5, Verdict::Failed), (15.9, Verdict::Passed)] {
+        let mut bus = Bus::with(&["kind = 'slow', on = 'desk', pick = [0, 0], msgs_per_s = 300, at_s = 1"]);
+        bus.withhold(0, 4.0, 12.0);
+        bus.stall(11.5, busy_until_s);
+        assert_eq!(bus.report().verdict(), verdict, "until {busy_until_s}");
+    }
+}
+
+#[test]
 fn a_crash_excuses_no_loss_after_another_fault() {
     let mut bus = Bus::with(&[PUBLISHER_CRASH, "kind = 'pause', on = 'desk', pick = [0, 0], at_s = 1, for_s = 0.1"]);
     bus.lose(1.0, 1.1, 3.2);

@@ -140,3 +140,40 @@ fn a_desk_behind_a_tunnel_that_meets_a_busy_publisher_late_soon_stops_losing() {
 fn a_desk_that_rewinds_through_a_tunnel_does_not_call_its_publisher_silent() {
     assert_eq!(model::trial(732_212), BTreeMap::new());
 }
+
+/// As on a machine that has far too few cores: anyone may stand still for over a window, and datagrams are lost, or
+/// come late or twice. The harness checks the order of every message and exact notice.
+#[test]
+fn streams_that_go_on_from_an_open_notice_stay_in_order_and_whole() {
+    let mut resumed = 0;
+    for seed in 0..30 {
+        let (mut bus, mut rng) = (Bus::seeded(seed), ChaCha8Rng::seed_from_u64(seed));
+        bus.settings.window = WINDOW;
+        let (feed, desks) = (bus.start_publisher("feed"), [(); 3].map(|()| bus.start_subscriber(">")));
+        bus.keep_publishing(feed, "a", 100, ms(20));
+        bus.run(ms(500));
+        for _ in 0..8 {
+            let (loss, longest) = (*[0.0, 0.5, 0.98, 1.0].choose(&mut rng).unwrap(), rng.random_range(1..5000));
+            bus.net.filter(move |_, rng| match (rng.random_bool(loss), rng.random(), rng.random_range(0..longest)) {
+                (true, ..) => Fate::Lost,
+                (false, true, delay) => Fate::Late(ms(delay)),
+                (false, false, delay) => Fate::Repeated(ms(delay)),
+            });
+            let starved = *[feed, desks[0], desks[1]].choose(&mut rng).unwrap();
+            bus.pause(starved);
+            bus.run(ms(rng.random_range(0..3500)));
+            bus.resume(starved);
+            bus.net.heal();
+            bus.run(ms(rng.random_range(0..500)));
+        }
+        bus.run(ms(6000));
+        bus.stop_publishing();
+        bus.run(ms(500));
+        for desk in desks {
+            assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"), "seed {seed}");
+            let account = bus.account(desk, feed, "a");
+            resumed += account.windows(2).filter(|it| matches!(it, [GoneFrom(..), Got(..) | Expired(..)])).count();
+        }
+    }
+    assert!(resumed >= 30, "only {resumed} streams went on");
+}

@@ -42,8 +42,8 @@ pub(super) struct Terms<'a> {
     /// Par with its allowances, for each `[[fault]]` that impairs, ends and is feasible.
     pub(super) pars: BTreeMap<usize, Nanos>,
     overload_par: Option<Nanos>,
-    /// The lengths of all the faults that must be got over, counting those of the same time once.
-    struck_s: f64,
+    /// The times of all the faults that leave a backlog, in order.
+    backlogs: BTreeSet<(Nanos, Nanos)>,
 }
 
 fn is_strike(plan: &Plan, fault: &Fault) -> bool {
@@ -72,10 +72,11 @@ impl<'a> Terms<'a> {
         let pars =
             feasible.filter_map(|fault| Some((fault.entry, allowed(fault.par_s?, *round_trips.get(&fault.entry)?))));
         let longest = worst.iter().map(|path| path.round_trip).max().unwrap_or(0);
-        let strikes = plan.faults.iter().filter(|fault| is_strike(plan, fault));
-        let strikes: BTreeSet<_> = strikes.map(|fault| (fault.span.from, fault.span.until)).collect();
+        // One who never comes back asks for nothing, but a switch that never remembers leaves copies on the link.
+        let leaves_backlog = |fault: &&Fault| fault.span.until < FOREVER || fault.effect == Effect::Forget;
+        let strikes = plan.faults.iter().filter(|fault| is_strike(plan, fault)).filter(leaves_backlog);
         Terms {
-            struck_s: strikes.iter().map(|&(from, until)| seconds(until - from)).sum(),
+            backlogs: strikes.map(|fault| (fault.span.from, fault.span.until)).collect(),
             plan,
             physics,
             pars: pars.collect(),
@@ -89,11 +90,22 @@ impl<'a> Terms<'a> {
         self.plan.faults_of(process).filter(|fault| is_strike(self.plan, fault)).collect()
     }
 
-    /// What [`deadline`](Self::deadline) is on a path too full to have a par: twice the time that the bare backlogs of
-    /// all the run's faults need, and a second, if that is within the window.
+    /// What [`deadline`](Self::deadline) is on a path too full to have a par: twice the time that the bare backlogs need,
+    /// and a second, if that is within the window. Faults count together if one begins before the others are got over.
     pub(super) fn deadline_when_cramped(&self, fault: &Fault, fullness: f64) -> Nanos {
-        let needed_s = 2.0 * self.struck_s * fullness / (1.0 - fullness) + 1.0;
-        if self.struck_s + needed_s < seconds(self.plan.window) { fault.span.until + nanos(needed_s) } else { FOREVER }
+        let needed_s = |struck_s: f64| 2.0 * struck_s * fullness / (1.0 - fullness) + 1.0;
+        let (mut struck_s, mut lifted) = (0.0, -FOREVER);
+        for &(from, until) in &self.backlogs {
+            if seconds(from - lifted) > needed_s(struck_s) {
+                if from > fault.span.from {
+                    break;
+                }
+                struck_s = 0.0;
+            }
+            (struck_s, lifted) = (struck_s + seconds(until - from), lifted.max(until));
+        }
+        let is_feasible = fault.span.until < FOREVER && struck_s + needed_s(struck_s) < seconds(self.plan.window);
+        if is_feasible { fault.span.until + nanos(needed_s(struck_s)) } else { FOREVER }
     }
 
     /// When those struck by a fault that impairs must be current again, which is [`FOREVER`] if that is too much to ask.
