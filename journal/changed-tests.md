@@ -95,3 +95,37 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_new_load_on_narrow_ports_freezes_nobody`, `so_it_does_in_an_unlucky_draw` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | |
 | `it_reads_the_shadows_and_the_holes_of_a_fetch` | Its literal fetch has two more flags | The wire changed. It asserts the same | Not yet |
 | `a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_time` | Its application takes 40 ms for each message. It took 10 ms for each, and 40 ms at least | It took as long over four messages as over one, which is [a frame](bugs/one-message-for-each-frame.md), and to give such a one a single message was the bug. The assertion is unchanged | Not yet |
+| `one_host_that_poses_as_many_desks_does_not_decide_the_block_time_of_all` | The forty posers are on a host of their own, and it is no longer expected to fail | The harness had put them at the honest desk's address. That is one host most of whose desks are strained, which must lengthen blocks. The reports and the assertion are the same, and it fails on the old code | Sound. The old scene had one host, so there was no other to harm. The reports and the assertion are the same |
+| `a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too`, `a_site_that_points_its_own_name_at_this_host_…` | Each has one more case | Each was a bug | Stricter: the old cases are all there |
+| `so_does_one_beside_a_paused_subscriber_under_igmp_v2` | It is replaced by `one_beside_a_paused_subscriber_under_igmp_v2_hears_heartbeats_on_the_standby_group`, and by tests on the fake clock | It demanded a report of the control group, which no process without privileges can cause under IGMPv2, and it had fixed waits. The new ones demand what that report was for: nothing lost, no grey screen, and new publishers met | Sound: under IGMPv2 only a host's first member is reported. The real test shows only the join, and delivery is shown on the fake clock. What is left has an expected failure |
+| `the_spare_group_is_heard_while_the_kernel_holds_up_the_way_back` | It uses the standby group, and is named for that | The spare group is gone | As strict: the same stall, and the same demand of a datagram |
+| The lab's `forgotten`, `switch-restart`, `sparse-*` and `ssm-*` | The window is 10 s and not 30, and the routed cases publish 2,000 messages a second and not 400 | They are as the brief has it, and as they were first written | Stricter. `light-beside` is a new case, and replaces none |
+| The audit: closes | Feeds linger by default, and a successor starts 500 ms after the call, as before. Desks stay 10 s longer. A close must last until the last message has left the window, and at most 500 ms more. `Closed` is due 1 s after a desk has had all. A lingering life is no twin, has no live keys and may not be called gone | The old rules assumed a linger of 500 ms. They allowed the same 500 ms over it. No load, fault, time or seed changed | As strict: 500 ms over the linger, as before, and four new demands. Each has a tampering |
+| The audit: `Unmixed` | Three things are no breach: an earlier life's `NewEpoch` after a mere notice for `>` of a later one that never answered; a living publisher's messages between its open notice and `Back`, which then owes everything again; and a dropped topic's open notice after the notice for `>` | Each failed a run. None mixes epochs, and the documents allow the first two. `Back` is still due within a second | The first two are sound: no message is mixed in, and all is owed again. The third **was too wide:** any `unsubscribe` excused every stream. Now only one that matches the stream's topics does |
+| The audit: its excuses, and the case `long` | See [the reviews](audit-reviews.md#the-judges-excuses) | Stricter | Stricter: each rule fires wherever it did, and each has a tampering |
+| The checker: `a_new_subscription_may_miss_only_its_first_quarter_second`, `a_tunnel_excuses_only_…`, `so_does_a_lack_of_multicast_…` | The first is now `a_new_subscription_is_owed_everything_after_its_call`. In the others every loss now fails the run, so they ask whether it was a healthy pair's | Stricter | Stricter: every run that failed still fails |
+| Every simulated run with a fault that lasts to the end | `owed_lost` again counts a backlog that is paid after the feeds stop. Only what was under 250 ms old then is forgiven | It undoes the extra second above, but for what was really on its way | Yes. Only at desks whose fault never ends, which are those that had the extra second |
+| `busy_desks_get_over_a_short_pause` | Its assertions are in another order | Its backlog now also counts in `owed_lost`, and it should fail for its stated reason | **Was not as strict:** the expected failure came first, so a real loss no longer showed. It now first demands that there is no notice. Nor does the old demand hold: 25,774 messages are still owed a second after the feeds stop, which [is that bug](bugs/busy-desks-catch-up-slowly.md) |
+| The swarm; `the_seeds_that_the_journal_lists_lose_nothing` | No second run with a larger hold, and no needless loss. Seed 7413319221367 passed only by that second run. It is now `distant_desks_that_can_hold_four_round_trips_lose_nothing`, which is that run, and an expected failure | Stricter | Stricter. The old run is kept with its hold, and the first is in view as an expected failure |
+| `a_publisher_that_nobody_hears_or_lists_…`, `nor_is_one_that_is_shut_out_beside_…`, `nor_does_one_that_two_paused_publishers_…`, `so_does_one_on_copies_when_the_successor_is_on_another_host` | They are no longer expected to fail. The first two also demand every message | The bugs are mended | Stricter: the scenes are the same |
+| `a_few_heartbeats_that_name_a_bystander_…` | The forged heartbeats name the bystander as a life too | A host's name alone now draws no knock, and the test demands at least one. Its limit is the same | As strict: the same limit, on a forgery that draws more |
+| `wire.rs`, and the parser's corpus | Version 5, and a heartbeat's two new fields | The wire changed | As strict: the bytes are still compared whole |
+| `nor_if_that_publisher_closes_before_…`, `nor_if_no_older_publisher_is_left_…`, `so_is_what_was_skipped_of_one_that_closed_…`, `nor_does_it_at_a_desk_that_knew_no_publisher`, `one_that_polls_once_a_second_has_the_dead_…` | They are no longer expected to fail | The bugs are mended. Nothing else changed | Yes. Only the marks went |
+| `what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named` | The older publisher is also cut off for 300 ms before the freeze | In the old scene nothing is skipped now: all three messages are delivered. The expectation is the same | The new scene is sound, but **nothing held the old one** to its three messages. `nor_if_the_older_publisher_shows_the_freeze_late` now does |
+| The lab's `pim-down` | A `Behind` of `>` that begins at the far desk while PIM is down is no false alarm, and it must end within 2 s of the mend | The checker is not told of that fault. A desk without multicast is owed that alarm, and the checker allows it for a fault that it knows of | Sound: only that desk, that alarm and that time. The alarm must now come, and end |
+| `outside/`: `end-untold`, `named-only`, `life-untold`, `life-unseen`, and a notice after `Closed` | Only a pause puts off an end, and no longer a slow desk or port. `named-only` fails without `STRICT`, and its loss is judged too. A closed life that could be reached must be announced. Only a life that *crashes* within a cut is a limit. A notice after `Closed` must lie within the rewind's reach | Stricter: each was an excuse that the first judge did not have, and that no promise gives | Stricter: each excuse is a subset of the one before |
+| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The unrouted publisher is killed before the routed one starts. Before that the desk must turn deaf with no packet received | It demanded that a desk miss a publisher that is shut out beside another on its host, which was a bug: the desk now finds it by unicast. That a `ttl` of 1 does not cross is now shown directly | As strict: no packet at all is more than no message |
+| The audit: `Unmixed`, `BehindTold`, `DeafTrue` | A life that has never answered may get the notice for `>` each time that it falls silent. One that has had its open notices is taken for dead when a twin is announced. The tapped desk may report another key in a scene that replaces the key | Each failed a run. Both notices were true; such a life already counted as dead if the twin came first; and that desk is played packets under the retired key, now that it outlasts the feeds | `BehindTold` is sound: the desk has open notices, and `Back` owes all again. The others **were too wide:** the notice for `>` could come any number of times, and another key at any time. Now the life must have fallen silent again, and the key must have been retired |
+| `wire.rs`, the fuzzer's layouts, and fetches that tests write by hand | A fetch has two more flags, a replay an allowance, and a heartbeat `is_strained` for `is_urgent` | The wire changed | As strict: the bytes are still compared whole |
+| `publishers_that_restart_together_do_not_swamp_their_desks`, `waking_delays_a_lone_message_at_both_ends_…` | Each is split. Its limit of 10 ms stays, in a test that is expected to fail. The rest allows 250 ms and no loss, and the first also no missed packet | A new load now begins on long blocks, without which desks on narrow ports froze for over 250 ms. That outranks a limit of 10 ms | **Not as strict,** and the old limit was right. It stays in view as two expected failures, as a cost of the fix. Swamping and waking for each packet still fail what is left |
+| `it_takes_two_desks_to_raise_the_block_time` | It first waits for block time to be at its shortest, and checks that it is | Its own load is new, and so raised the block time with no vote. The assertion is the same | As strict: the same votes and assertion, from the same block time |
+| `a_run_stops_at_a_limit_and_fails_without_blaming_the_bus` | Its limit is 50,000 packets, not 150,000 | The run now has too few packets to reach the old one. It tests the simulator's stopping, and asserts the same | As strict: it must still stop, at the limit that it names |
+| `a_new_load_on_narrow_ports_freezes_nobody`, `so_it_does_in_an_unlucky_draw` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Yes. Only the marks went |
+| `it_reads_the_shadows_and_the_holes_of_a_fetch` | Its literal fetch has two more flags | The wire changed. It asserts the same | As strict |
+| In `bystanders.rs`: `a_loss_notice_is_on_time_…`, `desks_in_a_crash_loop_…`, `desks_that_are_cut_off_in_turn_…`, `a_rack_with_little_room_and_a_short_queue_…`. Also `some_thirty_desks_…`, `a_tunnel_that_also_loses_…`, `nor_does_that_crowd_stay_frozen_…`, `desks_with_small_holds_and_few_shadows_…`, `nor_does_it_when_its_copies_…`, `so_is_one_that_forgets_it_…`, `so_does_one_whose_multicast_fails_between_…`, `a_copy_is_refused_though_…`, `nor_does_it_show_changes_that_were_stale_…`, `test_so_is_one_that_has_just_unsubscribed` | They are no longer expected to fail. Two gained cases or assertions | Their bugs are mended | Yes. No scene, seed or limit changed |
+| `crowds_that_fetch_different_snapshots_…`, `a_heartbeat_of_many_pages_…`, `stale_does_not_overtake_…`; the scenarios' network | The first two share their scenes with new tests, and the third counts a batch where it asked its length. The network can have IGMPv2 and a router | | As strict. Both are off in every older scene |
+| The lab's desk; its routers | A subscription counts from the end of the call, and not its start. Routers that hang as they boot are booted once more | Everything after the call is now owed | Stricter, unless the call takes over 250 ms. The second boot comes before there is any bus, and is printed |
+| `outside/`: the fault `fits`, `nomc` in a hopeless scene, and the size of a record | The first two excuse as lost heartbeats and a narrow port do | New scenes | As strict: no older scene has either |
+| The checker: what follows an early open notice; `an_open_notice_after_a_window_…`, `an_open_notice_needs_a_fault_…` | It is `Resumed` if it goes on in order, and no longer `Order`. Either fails the run | Real disorder could not be told from it | Not yet |
+| The checker: a fault at the end of a run, an application that is slow for good, and faults on a cramped path | The first excuses only what was not yet due. The second excuses silence only while it has work. Faults count together only if one begins before the others are got over | Stricter. Each has a test in `scoring.rs` | Not yet |
+| The audit: `Unmixed` and `DeafTrue`, again; `busy_desks_get_over_a_short_pause` | Narrowed as their verdicts above say | Stricter | Not yet |

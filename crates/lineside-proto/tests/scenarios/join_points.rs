@@ -211,6 +211,15 @@ fn nor_if_no_older_publisher_is_left_to_show_the_freeze() {
     }));
 }
 
+#[test]
+fn nor_if_the_older_publisher_shows_the_freeze_late() {
+    let (mut bus, nodes) = freeze(|bus, _| bus.start_publisher("another"));
+    bus.net.cut(nodes[0]);
+    bus.run(ms(400));
+    bus.net.heal();
+    assert_misses_nothing((bus, nodes));
+}
+
 /// The desk gets the same datagrams as if the publisher had been older than the subscription, and cut off.
 #[test]
 #[should_panic(expected = "it was joined late")]
