@@ -33,6 +33,8 @@ const ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
 struct Table {
     /// The payload of each key's last put.
     puts: IndexMap<CompactString, Vec<u8>>,
+    /// What they count against the cap.
+    bytes: usize,
     /// The next snapshot is not begun before this.
     rests_until: Instant,
     /// While a snapshot is being written, the entries from here on are in it. It goes from the last entry to the first,
@@ -102,7 +104,7 @@ impl Keeper {
             return Err(Error::StateFull { limit_bytes: self.cap_bytes });
         }
         let seq = publisher.publish_queued(now, published_at, topic, payload)?;
-        self.bytes = bytes;
+        (table.bytes, self.bytes) = (table.bytes + bytes - self.bytes, bytes);
         match (index, value) {
             (Some(index), Some(_)) => overwrite(&mut table.puts[index], payload),
             (None, Some(_)) => _ = table.puts.insert(key.into(), payload.to_vec()),
@@ -148,11 +150,14 @@ impl Keeper {
         if publisher.snapshot_bytes() > self.cap_bytes.saturating_mul(2 * SNAPSHOTS_KEPT - 1).max(1 << 20) {
             return;
         }
-        let fullness = self.bytes as f64 / self.cap_bytes.max(1) as f64;
-        let rest = SNAPSHOT_INTERVAL.max(self.snapshot_life.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
+        let topics = self.tables.len();
         for topic in Vec::from_iter(publisher.wanted_snapshots()) {
             let table = self.tables[topic.0 as usize].as_mut().expect("only declared topics are wanted");
             if table.written_from.is_none() && now >= table.rests_until {
+                // Topics that are far smaller than the mean rest less, and between them add at most one cap.
+                let fullness =
+                    self.bytes.min(table.bytes * topics * SNAPSHOTS_KEPT) as f64 / self.cap_bytes.max(1) as f64;
+                let rest = SNAPSHOT_INTERVAL.max(self.snapshot_life.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
                 (table.written_from, table.rests_until) = (Some(table.puts.len()), now + rest);
                 publisher.begin_snapshot(now, topic);
                 self.writing.push_back(topic);

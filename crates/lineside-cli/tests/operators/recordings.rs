@@ -392,7 +392,8 @@ fn a_restart_among_many_publishers_does_not_freeze_a_replay() {
         json!({"event": "message", "publisher": publisher, "epoch": epoch, "seq": seq, "payload": seq.to_string()})
     };
     let mut lines = Vec::from_iter((1..=17).map(|feed| message(feed, feed, 1)));
-    lines.extend([json!({"event": "closed", "publisher": "feed1"}), message(1, 99, 1), message(2, 2, 2)]);
+    let pause = json!({"event": "hearing", "at_us": 2_000_000});
+    lines.extend([json!({"event": "closed", "publisher": "feed1"}), pause, message(1, 99, 1), message(2, 2, 2)]);
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = write_recording(directory.path(), &lines);
     let mut desk = start(&host, "sub a --json --bus training --interface lo --rewind 60s --timeout 60s");

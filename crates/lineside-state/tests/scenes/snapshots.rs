@@ -172,6 +172,23 @@ fn a_state_that_takes_longer_than_a_window_to_write_is_still_offered() {
 }
 
 #[test]
+fn a_small_topic_is_not_written_seldom_because_others_are_large() {
+    let mut bus = Bus::with_defaults(1);
+    (bus.settings.window, bus.state_bytes) = (std::time::Duration::from_secs(60), 1 << 20);
+    let feed = bus.start_feed("box");
+    (0..2000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(200)));
+    bus.complete(feed);
+    for n in 0..3 {
+        bus.put(feed, "signal", "N1", &n.to_string());
+        bus.run(300);
+        let desk = bus.start_desk(Pace::Every);
+        let watch = bus.watch(desk, "signal", &["box"]);
+        bus.run(500);
+        bus.assert_shows(desk, watch, feed, "signal");
+    }
+}
+
+#[test]
 fn a_snapshot_of_a_life_that_has_closed_does_not_hold_up_the_next() {
     let mut bus = Bus::with_defaults(1);
     let old = bus.start_feed("box");

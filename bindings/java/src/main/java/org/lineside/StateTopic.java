@@ -33,7 +33,7 @@ public final class StateTopic {
      * @return the change's number, from 1
      */
     public long put(String key, byte[] value) {
-        return publisher.change(id, Objects.requireNonNull(key), Objects.requireNonNull(value));
+        return publisher.change(id, text(key), Objects.requireNonNull(value));
     }
 
     /**
@@ -43,7 +43,15 @@ public final class StateTopic {
      * @return the change's number
      */
     public long delete(String key) {
-        return publisher.change(id, Objects.requireNonNull(key), null);
+        return publisher.change(id, text(key), null);
+    }
+
+    /** Half a surrogate pair has no UTF-8, so keys that differ only in one would become the same. */
+    private static String text(String key) {
+        if (key.codePoints().anyMatch(it -> Character.getType(it) == Character.SURROGATE)) {
+            throw new IllegalArgumentException("a key must not have half of a surrogate pair");
+        }
+        return key;
     }
 
     @Override

@@ -26,6 +26,7 @@ class StateTest extends OnPrivateBus {
             points.put("Weiche \uD83D\uDE86", CLEAR);
             assertThrows(StateFullException.class, () -> points.put("Weiche \uD83D\uDE86", new byte[2000]));
             assertThrows(IllegalArgumentException.class, () -> points.put("", CLEAR));
+            assertThrows(IllegalArgumentException.class, () -> points.put("Weiche \uD83D", CLEAR));
             assertThrows(NullPointerException.class, () -> points.put("P1", null));
             long watch = live.watch("points.>", "south");
             Exception early = assertThrows(TimeoutException.class, () -> live.awaitComplete(watch, Duration.ofMillis(300)));

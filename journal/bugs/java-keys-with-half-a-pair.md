@@ -1,0 +1,13 @@
+# Java keys with half a surrogate pair overwrite each other
+
+Status: fixed
+
+**Found by:** a tester of the clients, on real processes.
+
+**How it showed.** Two puts with different keys succeeded, and left one key.
+
+**Cause.** Such text has no UTF-8, and was converted with replacement characters.
+
+**Fix.** `put` and `delete` refuse it, as their page already said.
+
+**Test.** `StateTest`, where it tries an empty key.

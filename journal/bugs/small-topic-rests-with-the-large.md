@@ -1,0 +1,15 @@
+# With a long window, a desk waits many seconds for a topic of two keys
+
+Status: fixed
+
+**Found by:** a tester of the clients, on real processes.
+
+**How it showed.** With 21 MB of other state and a window of ten minutes, the second `get` in a row took 11 s, or failed.
+
+**Cause.** Every topic waited between snapshots for as long as the whole state needs to stay within its memory.
+
+**Fix.** A topic that is far smaller than the mean waits in proportion to its own size. Large topics wait as before.
+
+**Test.** `a_small_topic_is_not_written_seldom_because_others_are_large`.
+
+**Cost.** Snapshots may take a fifth `state_bytes`, within the same limit of eight.
