@@ -384,7 +384,7 @@ fn a_replay_from_the_middle_of_a_stale_spell_begins_behind() {
     });
 }
 
-/// There are 16 ports for them, and the one that closes keeps its own for a window.
+/// There are 16 ports for them, and the one that closes keeps its own while it lingers.
 #[test]
 fn a_restart_among_many_publishers_does_not_freeze_a_replay() {
     let message = |feed: u32, epoch: u32, seq: u32| {
@@ -397,7 +397,7 @@ fn a_restart_among_many_publishers_does_not_freeze_a_replay() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = write_recording(directory.path(), &lines);
     let mut desk = start(&host, "sub a --json --bus training --interface lo --rewind 60s --timeout 60s");
-    let _replay = start(&host, &format!("replay {file} --interface lo --onto training --hold --set window=10m"));
+    let _replay = start(&host, &format!("replay {file} --interface lo --onto training --hold --set close_linger=10m"));
     assert!(follow(&mut desk).any(|it| it["payload"] == "2"));
 }
 
