@@ -197,3 +197,15 @@ fn a_publisher_that_runs_in_fits_serves_its_desks_at_their_leases() {
         catches_up_in_fits(seed, [40, 40], 0.1);
     }
 }
+
+#[test]
+fn what_clocks_drift_apart_in_a_long_pause_is_not_taken_for_a_queue() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.set_drift(desk, 400);
+    bus.pause(desk);
+    bus.run(ms(120_000));
+    (0..300).for_each(|_| _ = bus.try_publish(feed, "a", 1400).unwrap());
+    bus.run(ms(100));
+    bus.resume(desk);
+    assert_prompt(&mut bus, (feed, desk), "a", ms(1000));
+}
