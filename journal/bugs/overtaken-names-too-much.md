@@ -1,11 +1,15 @@
 # The notice for a rewind can name messages that were delivered
 
-Status: open
+Status: fixed
 
-**How it shows.** A topic is dropped and taken again over 16 times, and a subscription then rewinds past all that. Its `Overtaken` notice spans some messages that the application had. Nothing goes unnamed.
+**Found by:** a review, and the check on real processes (`rewind-on-a-shared-stream`).
 
-**Cause.** A stream remembers 16 stretches that it has skipped, and joins the oldest two beyond that.
+**How it showed.** A desk had one topic of a stream and rewound another, or had dropped a topic over 16 times. Its `Overtaken` notice spanned messages that the application had had.
 
-**Why it is open.** No fix was tried. A larger table only moves the limit. One with no limit needs pruning by the window, and a stream of several topics can add a stretch for every other message.
+**Cause.** A stream remembered 16 stretches that it had skipped, and joined the oldest two beyond that.
 
-**Test.** `a_stream_that_is_dropped_many_times_names_only_what_it_skipped`, in `subscriber/streams/skips.rs`, is expected to fail.
+**Fix.** Only stretches that have left the window are joined. Messages that are skipped one by one take a bit each.
+
+**Test.** `a_rewind_past_forty_drops_names_only_what_was_skipped` and `so_does_one_on_a_stream_of_two_topics`. The random model now allows no such notice to name a message that was told.
+
+**Cost.** A stream of which only some topics are wanted keeps a quarter of a byte for each message in the window. A rewind on it can bring as many notices as it had delivered messages in that time.

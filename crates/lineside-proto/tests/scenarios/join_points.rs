@@ -612,3 +612,42 @@ fn messages_that_arrived_are_delivered_though_no_heartbeat_has_listed_their_stre
     bus.run(ms(1000));
     assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), GoneFrom(feed, 3)]);
 }
+
+#[test]
+fn a_rewind_past_forty_drops_names_only_what_was_skipped() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("other"));
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    for _ in 0..40 {
+        bus.publish(feed, "a", 1);
+        bus.run(ms(60));
+        let id = bus.subscribe(desk, "a", NOW);
+        bus.run(ms(20));
+        bus.publish(feed, "a", 1);
+        bus.run(ms(60));
+        bus.unsubscribe(desk, id);
+        bus.run(ms(20));
+    }
+    bus.subscribe(desk, "a", ms(9000));
+    bus.run(ms(250));
+    let (got, named) = ((1..=40).map(|n| 2 * n..=2 * n), (1..=40).map(|n| 2 * n - 1..=2 * n - 1));
+    let told = got.map(|it| Got(feed, it)).chain(named.map(|it| Overtaken(feed, it)));
+    assert_eq!(bus.account(desk, feed, "a"), Vec::from_iter(told));
+}
+
+#[test]
+fn so_does_one_on_a_stream_of_two_topics() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
+    bus.declare(feed, "route", &["route.set", "route.clear"]);
+    for _ in 0..200 {
+        ["route.clear", "route.set"].iter().for_each(|topic| bus.publish(feed, topic, 1));
+        bus.run(ms(10));
+    }
+    bus.subscribe(desk, "route.clear", ms(9000));
+    bus.run(ms(250));
+    let (got, named) = ((1..=200).map(|n| 2 * n..=2 * n), (1..=200).map(|n| 2 * n - 1..=2 * n - 1));
+    let told = got.map(|it| Got(feed, it)).chain(named.map(|it| Overtaken(feed, it)));
+    assert_eq!(bus.account(desk, feed, "route"), Vec::from_iter(told));
+}

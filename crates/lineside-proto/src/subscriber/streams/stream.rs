@@ -233,7 +233,7 @@ impl Stream {
     /// A message that was waiting for the application has been withdrawn. Each that stays must be shown to `keep`.
     pub fn withdraw(&mut self, seq: u64) {
         self.told_until = self.told_until.min(seq);
-        self.skips.add(seq..seq + 1);
+        self.skips.add_one(seq);
     }
 
     /// The application will be told of the messages before this.
@@ -290,6 +290,7 @@ impl Stream {
     /// By a heartbeat, the window begins with message `oldest` and at this uptime.
     pub fn learn_of_window(&mut self, oldest: u64, uptime: Duration, outlet: &mut Outlet<'_>) {
         self.oldest = oldest;
+        self.skips.expire_before(self.rewind.as_ref().map_or(oldest, |rewind| rewind.within.start));
         self.settle_before(oldest, Cause::Expired, outlet);
         if self.interest == Interest::Following {
             self.progress.note_expiry(uptime);
@@ -512,7 +513,7 @@ impl Stream {
         if is_told {
             self.told_until = seq + 1;
         } else {
-            self.skips.add(seq..seq + 1);
+            self.skips.add_one(seq);
         }
     }
 
