@@ -129,3 +129,8 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker: what follows an early open notice; `an_open_notice_after_a_window_…`, `an_open_notice_needs_a_fault_…` | It is `Resumed` if it goes on in order, and no longer `Order`. Either fails the run | Real disorder could not be told from it | Not yet |
 | The checker: a fault at the end of a run, an application that is slow for good, and faults on a cramped path | The first excuses only what was not yet due. The second excuses silence only while it has work. Faults count together only if one begins before the others are got over | Stricter. Each has a test in `scoring.rs` | Not yet |
 | The audit: `Unmixed` and `DeafTrue`, again; `busy_desks_get_over_a_short_pause` | Narrowed as their verdicts above say | Stricter | Not yet |
+| The random model's judge: `no Behind` | The open notice for `>` covers a topic though an earlier notice for its stream spanned some of its messages, if another topic of that stream had been subscribed to | In seed 9401762 the desk never had that topic's name. The notice was for its sibling's sake, and told nothing of it. A topic that was delivered, or named for its own sake, is judged as before | Not yet |
+| The random model's judge: `lost with time to fetch it` | It only counts a `PublisherGone` for a life that was never announced, if that was cut off or mute from its very birth until after the desk had announced its successor | Seeds 9421197 and 9432448. [No bus could deliver those messages](bugs/a-life-that-is-mute-until-its-successor.md), and the rule `epochs mixed` forbids it. They must still be named | Not yet |
+| `so_does_one_that_hears_another_host_while_multicast_fails_…` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Not yet |
+| `an_application_that_was_slow_for_a_while_…`, `a_stream_that_is_dropped_many_times_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Not yet |
+| The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Not yet |

@@ -1,9 +1,15 @@
 # An application that was slow is told late that a publisher has died
 
-Status: open
+Status: fixed
 
-**How it shows.** On real processes (`dead-publisher`), an application was slow for 4 s, in which a publisher crashed. The open notices came after 13 s or more, though the window is 10 s. The desk was told `Silent` and `Behind`.
+**Found by:** the check on real processes (`dead-publisher`).
 
-**Cause.** The window is counted from when the last heartbeat was read, and not from when it came (`Liveness::has_expired`). No fix has been tried.
+**How it showed.** An application was slow for 4 s, in which a publisher crashed. The open notices came after 13 s or more, though the window is 10 s. The desk was told `Silent` and `Behind`.
 
-**Test.** `an_application_that_was_slow_for_a_while_has_it_within_the_window`, in `scenarios/silence.rs`, is expected to fail.
+**Cause.** The window was counted from when the last heartbeat was read, and not from when it came.
+
+**Fix.** It is counted from when that reached the socket, by the kernel's stamp. The publisher must still have been silent for 400 ms of the desk's own listening.
+
+**Test.** `an_application_that_was_slow_for_a_while_has_it_within_the_window`, in `scenarios/silence.rs`.
+
+**Cost.** A pause that overflows the socket and a cut that follows it now count together towards the window, as one long cut would.

@@ -70,10 +70,16 @@ impl QuietStart {
     }
 
     /// Takes in another publisher's heartbeat.
-    pub fn overhear(&mut self, now: Instant, epoch: Epoch, uptime: Duration) {
-        if uptime.abs_diff(now - self.born_at) < TOGETHER && self.peers.len() < MOST_PEERS {
+    pub fn overhear(&mut self, now: Instant, epoch: Epoch, uptime: Duration, has_answered: bool) {
+        let age = now - self.born_at;
+        if uptime.abs_diff(age) < TOGETHER && self.peers.len() < MOST_PEERS && (has_answered || age < TOGETHER) {
             self.peers.insert(epoch.0);
         }
+    }
+
+    /// A peer that has not answered in time is a recording, or has died, and builds no trees.
+    pub fn review_peers(&mut self, now: Instant, has_answered: impl Fn(Epoch) -> bool) {
+        self.peers.retain(|&peer| now - self.born_at < TOGETHER || has_answered(Epoch(peer)));
     }
 
     /// Takes in what has been published so far. Says whether it is more than desks could fetch, and had better wait.

@@ -45,6 +45,8 @@ layout! {
 layout! {
     /// Answers a recall.
     pub struct Ends<'a> {
+        /// The recall's. An answer to another subscriber may leave out lives that this one is owed.
+        pub token: Tag,
         /// The recall's.
         pub first: u64,
         /// The first that this answer does not cover.
@@ -72,5 +74,5 @@ layout! {
 
 impl Ends<'_> {
     /// The most that comes before its lives.
-    pub(crate) const HEADER_BYTES: usize = 29;
+    pub(crate) const HEADER_BYTES: usize = 37;
 }

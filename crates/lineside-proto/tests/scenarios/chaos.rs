@@ -177,3 +177,15 @@ fn streams_that_go_on_from_an_open_notice_stay_in_order_and_whole() {
     }
     assert!(resumed >= 30, "only {resumed} streams went on");
 }
+
+#[test]
+fn a_topic_that_was_never_named_is_covered_though_a_notice_for_its_stream_spanned_it() {
+    assert_eq!(model::trial(9_401_762), BTreeMap::new());
+}
+
+#[test]
+fn a_life_that_is_mute_until_its_successor_has_begun_is_named() {
+    for seed in [9_421_197, 9_432_448] {
+        assert!(model::trial(seed).keys().all(|rule| rule.starts_with("note: ")), "seed {seed}");
+    }
+}

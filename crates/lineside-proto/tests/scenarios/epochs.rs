@@ -880,6 +880,20 @@ fn hundreds_of_missed_lives_are_each_named_through_loss_and_none_to_a_later_desk
 }
 
 #[test]
+fn a_desk_that_starts_just_after_a_crash_is_not_kept_behind_by_the_dead() {
+    for after_ms in (0..400).step_by(20) {
+        let mut bus = Bus::new();
+        let [_, dead] = ["witness", "dead"].map(|name| bus.start_publisher(name));
+        bus.run(ms(1000));
+        bus.crash(dead);
+        bus.run(ms(after_ms));
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(2000));
+        assert!(!bus.screen(desk).is_behind(">"), "a desk that started {after_ms} ms later is still behind");
+    }
+}
+
+#[test]
 fn a_publisher_that_was_cut_off_itself_does_not_bury_the_living() {
     let mut bus = Bus::new();
     let (witness, desk) = (bus.start_publisher("witness"), bus.start_subscriber("a"));
@@ -1080,6 +1094,45 @@ fn so_it_is_if_no_publisher_hears_it_either() {
     bus.run(ms(12_000));
     let notices = [">", "b"].map(|stream| bus.account(desk, old, stream));
     assert!(!notices.concat().is_empty(), "no notice covers the later subscription");
+}
+
+#[test]
+fn one_that_has_closed_meanwhile_does_not_pass_for_current_as_it_returns() {
+    for phase in (0..50).step_by(5) {
+        let (mut bus, old, desk) = Bus::pair();
+        bus.net.cut(old);
+        bus.run(ms(500));
+        bus.start_publisher("feed");
+        bus.publish(old, "new", 1);
+        bus.run(ms(1000));
+        bus.close(old);
+        bus.run(ms(100 + phase));
+        bus.net.heal();
+        for _ in 0..500 {
+            bus.run(ms(1));
+            let is_owed = bus.story_of(desk, old).contains(&Back(old)) && bus.account(desk, old, "new").is_empty();
+            assert!(!is_owed || bus.screen(desk).is_warned("new"), "it passes for current: {:?}", bus.story(desk));
+        }
+        bus.assert_got_all(desk, old, "new");
+    }
+}
+
+/// Until the cut ends, the desk has the same datagrams as if the successor had been the first of its name.
+#[test]
+#[should_panic(expected = "the earlier life is only named")]
+fn a_life_that_is_cut_off_until_its_successor_has_begun_is_delivered() {
+    let mut bus = Bus::new();
+    let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.net.cut(old);
+    bus.run(ms(100));
+    bus.close(old);
+    bus.run(ms(100));
+    start_again(&mut bus);
+    bus.run(ms(500));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.settled(desk, old, "a"), 1..=2);
+    assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2)], "the earlier life is only named");
 }
 
 #[test]

@@ -211,3 +211,41 @@ fn under_a_key_no_publisher_vouches_for_a_recording() {
     assert_eq!(bus.story(desk), []);
     assert!(!bus.screen(desk).is_behind(">"));
 }
+
+#[test]
+fn what_a_later_desk_was_told_of_ends_hides_no_life_from_an_earlier_one() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let (_, desk) = (bus.start_publisher("witness"), bus.start_subscriber("a"));
+    bus.run(ms(100));
+    bus.net.cut(desk);
+    let brief = bus.start_publisher("brief");
+    bus.publish(brief, "a", 1);
+    bus.run(ms(100));
+    bus.crash(brief);
+    bus.run(ms(5000));
+    let tape = bus.net.record(|it| matches!(it.body(), Body::Ends(_)));
+    bus.start_subscriber("a");
+    bus.run(ms(1000));
+    bus.net.heal();
+    play(&mut bus, &vec![tape.take().remove(0); 1000], desk);
+    assert_eq!(bus.story(desk), [unnamed(brief)]);
+}
+
+#[test]
+fn recordings_of_a_crowds_start_do_not_make_a_lone_routed_publisher_wait_its_turn() {
+    let mut bus = Bus::new();
+    (bus.settings.is_keyed, bus.settings.ttl) = (true, 3);
+    let desk = bus.start_subscriber("a");
+    let tape = bus.net.record(move |it| it.to == desk && matches!(it.body(), Body::Heartbeat(_)));
+    let crowd = Vec::from_iter((0..40).map(|n| bus.start_publisher(&format!("feed{n}"))));
+    bus.run(ms(1));
+    crowd.into_iter().for_each(|life| bus.crash(life));
+    bus.net.heal();
+    bus.run(ms(2000));
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 1000, ms(1));
+    play(&mut bus, &tape.take(), feed);
+    bus.run(ms(8000));
+    assert!(bus.worst_latency(desk) < ms(1300), "a message took {:?}", bus.worst_latency(desk));
+}

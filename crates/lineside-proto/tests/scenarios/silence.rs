@@ -177,7 +177,6 @@ fn one_that_polls_once_a_second_has_the_dead_publishers_notice_within_two_window
 }
 
 #[test]
-#[should_panic(expected = "no open notice a second after the window")]
 fn an_application_that_was_slow_for_a_while_has_it_within_the_window() {
     let (mut bus, feed, desk) = Bus::pair();
     let busy = bus.start_publisher("busy");

@@ -660,7 +660,7 @@ fn so_does_one_that_hears_another_host_while_multicast_fails_at_that_of_the_two_
     bus.run(ms(500));
     bus.close(feed);
     bus.run(ms(100));
-    bus.net.lose(move |it| it.is_multicast && it.from != other);
+    bus.net.lose(move |it| it.is_multicast && (it.from, it.to) != (other, desk));
     assert_finds_a_successor(bus, desk);
 }
 

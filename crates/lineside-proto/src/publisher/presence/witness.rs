@@ -179,6 +179,10 @@ impl Witness {
         Some(Sighting { epoch: Tag(epoch.0), address: life.address, has_answered: life.proof.is_some() })
     }
 
+    pub fn has_answered(&self, epoch: Epoch) -> bool {
+        self.lives.get(&epoch).is_some_and(|life| life.proof.is_some())
+    }
+
     pub fn last_end(&self) -> Option<LastEnd> {
         let count = self.forgotten_ends + self.ends.len() as u64;
         self.ends.back().map(|end| LastEnd { count, epoch: Tag(end.epoch.0) })
@@ -197,7 +201,7 @@ impl Witness {
             until += 1;
         }
         let (len, mut datagram) = (writer.finish(), vec![0; max_bytes]);
-        let ends = Ends { first: recall.first, until, lives: List::new(&lives[..len]) };
+        let ends = Ends { token: recall.token, first: recall.first, until, lives: List::new(&lives[..len]) };
         let len = Body::Ends(ends).start(self.epoch, &mut datagram).finish();
         datagram.truncate(len);
         Reply::Written(datagram)

@@ -14,6 +14,8 @@ use crate::harness::story::payload;
 struct Account {
     /// The messages that were delivered or named.
     told: BTreeSet<u64>,
+    /// Those that were named while another topic of the stream had been subscribed to, and perhaps for its sake alone.
+    named_for_others: BTreeSet<u64>,
     last: u64,
     open_from: Option<u64>,
     was_left_open: bool,
@@ -24,6 +26,7 @@ struct Account {
 #[derive(Default)]
 pub struct Acquaintance {
     is_announced: bool,
+    announced_at: Duration,
     is_closed: bool,
     is_silent: bool,
     is_twin: bool,
@@ -112,10 +115,8 @@ impl World {
             let account = known.and_then(|it| it.streams.get(stream));
             if matches!(event, Event::Loss(it) if it.cause == Cause::Overtaken) {
                 let is_passed = account.is_some_and(|it| it.last > last || it.was_left_open);
-                let is_new = account.is_some_and(|it| !it.told.contains(&first) && !it.told.contains(&last));
-                // On a stream of several topics it may span what was delivered of the others.
-                let is_shared = TOPICS.iter().any(|&(topic, of)| of == stream && topic != stream);
-                if !is_passed || !(is_new || is_shared) || desk.subscriptions.iter().all(|it| it.rewind.is_zero()) {
+                let is_new = account.is_some_and(|it| it.told.range(first..=last).next().is_none());
+                if !is_passed || !is_new || desk.subscriptions.iter().all(|it| it.rewind.is_zero()) {
                     found.push("false Overtaken");
                 }
             } else if first > last || account.is_some_and(|it| it.last >= first) {
@@ -149,6 +150,11 @@ impl World {
                 Event::Loss(it) if it.cause == Cause::Overtaken => {}
                 Event::Loss(it) if it.cause == Cause::Expired && now - sent.at < WINDOW - ms(1) => {
                     found.push("early expiry")
+                }
+                Event::Loss(it)
+                    if it.cause == Cause::PublisherGone && !is_announced && self.had_no_turn(index, life) =>
+                {
+                    found.push("note: a life that was mute until its successor began is only named")
                 }
                 _ => {
                     let named = &life.streams[stream][first as usize - 1..last as usize];
@@ -202,6 +208,16 @@ impl World {
         let earlier = Vec::from_iter(desk.lives.keys().copied().filter(|&it| it != from && is_earlier(self.life(it))));
         found.into_iter().for_each(|rule| self.breach(rule, case.clone()));
 
+        let named = range.filter(|_| matches!(event, Event::Loss(_)));
+        let named_for_others = Vec::from_iter(named.into_iter().flat_map(|(stream, first, last)| {
+            let (sent, subscriptions) = (&self.life(from).streams[stream], &self.desk(index).subscriptions);
+            let is_wanted = move |topic| subscriptions.iter().any(|it| topic::matches(it.pattern, topic));
+            (first..=last).filter(move |&seq| {
+                TOPICS
+                    .iter()
+                    .any(|&(topic, of)| of == stream && topic != sent[seq as usize - 1].topic && is_wanted(topic))
+            })
+        }));
         let desk = self.desk_mut(index);
         if matches!(event, Event::NewEpoch(_)) {
             earlier.iter().for_each(|it| desk.lives.get_mut(it).unwrap().has_successor = true);
@@ -213,6 +229,7 @@ impl World {
         if let Some((stream, first, last)) = range {
             let account = known.streams.entry(stream.to_owned()).or_default();
             account.told.extend(first..=last);
+            account.named_for_others.extend(named_for_others);
             account.last = account.last.max(last);
         }
         match event {
@@ -224,7 +241,7 @@ impl World {
                 account.open_from = Some(account.open_from.unwrap_or(u64::MAX).min(it.first.0));
             }
             Event::Silent(_) | Event::Back(_) => known.is_silent = matches!(event, Event::Silent(_)),
-            Event::NewEpoch(_) => known.is_announced = true,
+            Event::NewEpoch(_) => (known.is_announced, known.announced_at) = (true, now),
             Event::Closed(_) => known.is_closed = true,
             Event::NameConflict(_) => known.is_twin = true,
             _ => {}
@@ -252,7 +269,10 @@ impl World {
                 let case = format!("desk {index} lacks {} {seq} of {from}, {:?} old", first.topic, now - first.at);
                 // The notice for ">" covers the topics of which nothing has been told.
                 let mut earlier = (1..seq).zip(sent).filter(|(_, it)| it.topic == first.topic);
-                let is_covered = known.is_left_unnamed && !earlier.any(|(seq, _)| known.has_told(stream, seq));
+                let is_for_others =
+                    |seq| known.streams.get(stream).is_some_and(|it| it.named_for_others.contains(&seq));
+                let is_covered = known.is_left_unnamed
+                    && !earlier.any(|(seq, _)| known.has_told(stream, seq) && !is_for_others(seq));
                 if !is_covered && !desk.behind.contains(first.topic) && !desk.behind.contains(Loss::UNNAMED) {
                     found.push(("no Behind", case.clone()));
                 }
@@ -318,6 +338,14 @@ impl World {
             found.push(("hold never empties", format!("desk {index}")));
         }
         found.into_iter().for_each(|(rule, case)| self.breach(rule, case));
+    }
+
+    /// Whether a desk announced its successor before it could answer anybody. Its messages would now mix into that.
+    fn had_no_turn(&self, index: usize, life: &Life) -> bool {
+        self.desk(index).lives.iter().any(|(&other, known)| {
+            let is_later = self.life(other).name == life.name && self.life(other).born > life.closed;
+            is_later && known.is_announced && known.announced_at < life.mute_until
+        })
     }
 
     /// Whether nothing was wrong with a desk and a life for a good while, at some time between these two.

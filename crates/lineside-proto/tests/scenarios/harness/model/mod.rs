@@ -161,6 +161,9 @@ impl World {
     fn heal(&mut self) {
         self.trace(format_args!("heal"));
         self.net.heal();
+        for life in Vec::from_iter(self.epochs.values().copied()) {
+            self.life_mut(life).mute_until = self.life(life).mute_until.min(self.now);
+        }
         let [remote, tunnelled] = [self.remote, self.tunnelled].map(|it| it.map(|index| self.processes[index].node));
         self.net.lose(move |it| {
             (Some(it.to) == remote && it.is_multicast) || (Some(it.to) == tunnelled && it.bytes.len() > 1252)
@@ -173,6 +176,9 @@ impl World {
         let (node, kind) = (self.processes[victim].node, rng.random_range(0..14));
         self.calm_since = NEVER;
         self.note_trouble(None, true, Duration::ZERO);
+        if kind <= 3 && self.epochs.values().any(|&it| it == victim && self.life(it).born == self.now) {
+            self.life_mut(victim).mute_until = NEVER;
+        }
         let is_heartbeat = |it: &Datagram| matches!(it.body(), Body::Heartbeat(_));
         let name = match kind {
             0..3 => (self.net.cut(node), "cut"),

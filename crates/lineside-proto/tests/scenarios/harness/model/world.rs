@@ -28,6 +28,8 @@ pub struct Life {
     pub born: Duration,
     pub closed: Duration,
     pub died: Duration,
+    /// It was cut off from its birth until then, so that it answered nobody.
+    pub mute_until: Duration,
     pub streams: BTreeMap<&'static str, Vec<Sent>>,
     pub declared: BTreeMap<&'static str, (Duration, TopicId)>,
 }
@@ -136,9 +138,8 @@ impl World {
                 self.epochs.insert(publisher.epoch(), index);
                 self.net.change_membership(node, Membership::Join(Group::CONTROL));
                 let (streams, declared) = Default::default();
-                Role::Life(
-                    Life { publisher, name, born: self.now, closed: NEVER, died: NEVER, streams, declared }.into(),
-                )
+                let (born, closed, died, mute_until) = (self.now, NEVER, NEVER, Duration::ZERO);
+                Role::Life(Life { publisher, name, born, closed, died, mute_until, streams, declared }.into())
             }
             None => Role::Desk(Box::new(Desk {
                 subscriber: Subscriber::new(self.settings.clone(), seed, now).unwrap(),

@@ -1,0 +1,12 @@
+# A life that nobody hears until its successor has begun is only named
+
+Status: open
+
+**Found by:** the random model (seeds 9421197 and 9432448).
+
+**How it shows.** A publisher is cut off from its birth, publishes and closes. Its successor is announced, and then the cut ends. The first still lingers, but its messages are named in exact notices and not delivered.
+
+**Why no bus can mend it.** Until the cut ends the desk has the same datagrams as if the successor were the first of its name, or followed a crash, so it must not wait.
+After that, the old life's messages would come behind the new epoch's, which the fifth promise forbids.
+
+**Test.** `a_life_that_is_cut_off_until_its_successor_has_begun_is_delivered` is expected to fail. `a_life_that_is_mute_until_its_successor_has_begun_is_named` runs the two seeds.
