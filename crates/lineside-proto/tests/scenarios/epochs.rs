@@ -1,5 +1,8 @@
 //! The fifth promise: every life of a publisher is an epoch of its own, and the end of each is told.
 
+use std::cell::Cell;
+use std::net::SocketAddrV4;
+use std::rc::Rc;
 use std::time::Duration;
 
 use lineside_proto::Purpose;
@@ -1094,6 +1097,63 @@ fn so_it_is_if_no_publisher_hears_it_either() {
     bus.run(ms(12_000));
     let notices = [">", "b"].map(|stream| bus.account(desk, old, stream));
     assert!(!notices.concat().is_empty(), "no notice covers the later subscription");
+}
+
+#[test]
+fn one_that_still_answers_but_sends_no_heartbeats_keeps_a_later_subscription_behind() {
+    for has_peers in [false, true] {
+        let mut bus = Bus::new();
+        let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.publish(old, "b", 1);
+        if has_peers {
+            bus.subscriber(desk).0.set_peers(&[0, 1, 2].map(|port| SocketAddrV4::new(*old.address().ip(), port)));
+            bus.net.lose(move |it| it.is_multicast && it.to == desk);
+        }
+        bus.run(ms(500));
+        bus.net.lose(move |it| it.from == old && it.to == desk && matches!(it.body(), Body::Heartbeat(_)));
+        let is_cut = Rc::new(Cell::new(true));
+        bus.net.lose({
+            let is_cut = is_cut.clone();
+            move |it| is_cut.get() && it.from == old && it.to == desk
+        });
+        bus.run(ms(100));
+        start_again(&mut bus);
+        bus.run(ms(1000));
+        is_cut.set(false);
+        bus.run(ms(1000));
+        bus.subscribe(desk, "b", NOW);
+        bus.publish(old, "b", 1);
+        bus.run(ms(250));
+        for step in 0..300 {
+            bus.run(ms(10));
+            assert!(bus.screen(desk).is_warned("b"), "current at {step}, peers: {has_peers}: {:?}", bus.story(desk));
+        }
+        bus.crash(old);
+        bus.run(ms(2000));
+        assert_eq!(bus.account(desk, old, ">"), [unnamed(old)]);
+        assert!(!bus.screen(desk).is_behind(">"));
+    }
+}
+
+#[test]
+fn a_successor_of_which_nothing_has_been_told_waits_for_an_elder_that_is_found_late() {
+    for phase in (0..100).step_by(10) {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(100));
+        let old = start_again(&mut bus);
+        bus.net.cut(old);
+        bus.run(ms(500));
+        bus.close(old);
+        bus.run(ms(100));
+        let new = bus.start_publisher("feed");
+        bus.run(ms(500));
+        bus.net.heal();
+        bus.run(ms(60 + phase));
+        bus.publish(new, "a", 2);
+        bus.run(ms(1000));
+        assert_eq!(bus.story(desk), [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=2)]);
+    }
 }
 
 #[test]

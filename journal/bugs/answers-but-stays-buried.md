@@ -1,0 +1,13 @@
+# A life that was taken for dead and still answers leaves a later subscription looking current
+
+Status: fixed
+
+**Found by:** the random model (seed 11001045).
+
+**How it showed.** A publisher was replaced while a desk could not hear it. Then all but its heartbeats reached the desk again. A new subscription got none of its messages, and no `Behind`.
+
+**Cause.** Only a heartbeat lets such a life back in. But any answer to a knock counted it as found, which ended the [doubt that other publishers raise](taken-for-dead-and-lives-on.md). A desk with `peers` never had that doubt.
+
+**Fix.** It is not found while it is shut out of a subscription. And its own answers to the desk's nonce put `>` behind, until it has its notice or has been unheard for a window.
+
+**Test.** `one_that_still_answers_but_sends_no_heartbeats_keeps_a_later_subscription_behind`.
