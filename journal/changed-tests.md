@@ -134,3 +134,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `so_does_one_that_hears_another_host_while_multicast_fails_…` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Not yet |
 | `an_application_that_was_slow_for_a_while_…`, `a_stream_that_is_dropped_many_times_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Not yet |
 | The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Not yet |
+| `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Not yet |

@@ -159,7 +159,6 @@ fn try_draws(text: &str) {
 }
 
 #[test]
-#[should_panic(expected = "lost needlessly")]
 fn a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one_second() {
     try_draws(&scenario(9_900_139_009));
 }
