@@ -1254,3 +1254,52 @@ fn a_rewind_into_a_life_that_was_taken_for_dead_and_still_lingers_is_named() {
         assert_eq!(bus.account(desk, old, "b"), account);
     }
 }
+
+#[test]
+fn a_successor_that_starts_while_a_closed_life_still_sends_is_no_twin_and_waits_for_it() {
+    for (ttl, count, gap) in [(1, 20_000, 20), (1, 20_000, 1), (3, 2000, 20)] {
+        let mut bus = Bus::new();
+        bus.settings.ttl = ttl;
+        let (mut bus, old, desk) = bus.with_pair();
+        (0..count).for_each(|_| _ = bus.try_publish(old, "a", 400).unwrap());
+        bus.run(ms(1));
+        bus.close(old);
+        bus.run(ms(gap));
+        let new = start_again(&mut bus);
+        bus.run(ms(5000));
+        assert_eq!(bus.story(desk), [NewEpoch(old), Got(old, 1..=count), Closed(old), NewEpoch(new), Got(new, 1..=2)]);
+        assert!(!bus.publisher(new).0.has_twin());
+    }
+}
+
+#[test]
+fn a_desk_that_subscribes_in_every_frame_is_not_kept_from_a_successor() {
+    for (prefix, rewind) in [("other", NOW), ("other", ms(5000)), ("train", NOW)] {
+        let mut bus = Bus::new();
+        let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+        (0..100).for_each(|n| bus.publish(old, &format!("train.{n}"), 1));
+        bus.run(ms(1000));
+        bus.net.filter(|_, _| Fate::Late(ms(30)));
+        bus.run(ms(1000));
+        bus.close(old);
+        let new = start_again(&mut bus);
+        for frame in 0..30 {
+            bus.subscribe(desk, &format!("{prefix}.{frame}"), rewind);
+            bus.run(ms(16));
+        }
+        assert_eq!(bus.story(desk), [NewEpoch(old), Got(old, 1..=2), Closed(old), NewEpoch(new), Got(new, 1..=2)]);
+    }
+}
+
+#[test]
+fn a_quiet_publisher_with_very_many_streams_stays_until_it_has_listed_their_ends() {
+    let mut bus = Bus::new();
+    bus.settings.max_datagram = 480;
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("*.0"));
+    let names = (0..30_000).map(|n| format!("{}.{}", n / 100, n % 100));
+    names.for_each(|name| bus.declare(feed, &name, &[&name]));
+    bus.run(ms(3000));
+    bus.close(feed);
+    bus.run(ms(3000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Closed(feed)]);
+}

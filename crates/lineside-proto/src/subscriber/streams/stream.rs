@@ -144,6 +144,13 @@ impl Stream {
         self.next >= self.known && self.interest == Interest::Following && self.rewind.is_none()
     }
 
+    /// Whether it was first wanted after this time, and none of the messages that it has heard of was wanted before.
+    pub fn is_passed_over_after(&self, time: Instant) -> bool {
+        matches!(self.interest, Interest::Locating(join) if join.since > time)
+            && self.rewind.is_none()
+            && self.owed_from.max(self.next.seq) >= self.known.seq
+    }
+
     /// The dropped topics that are owed nothing more.
     pub fn parted(&mut self) -> Vec<TopicId> {
         if self.bounds.parting_count() == 0 || self.is_rewinding() {

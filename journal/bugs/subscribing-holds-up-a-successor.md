@@ -1,0 +1,13 @@
+# A desk that keeps subscribing is kept from a restarted publisher for seconds
+
+Status: fixed
+
+**Found by:** a tester, on real processes.
+
+**How it showed.** A desk subscribed to another topic in each frame. `Closed`, and all of the successor's messages, came up to 3.4 s late.
+
+**Cause.** A closed life ended only when it had shown, since the latest subscription, that its clock had not stood still, and had said where each new stream began. There was always a newer subscription.
+
+**Fix.** One that is made after the close was heard is owed nothing, and is not waited for, unless it rewinds a topic of that life.
+
+**Test.** `a_desk_that_subscribes_in_every_frame_is_not_kept_from_a_successor`.
