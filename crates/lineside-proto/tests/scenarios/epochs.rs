@@ -1303,3 +1303,30 @@ fn a_quiet_publisher_with_very_many_streams_stays_until_it_has_listed_their_ends
     bus.run(ms(3000));
     assert_eq!(bus.story(desk), [NewEpoch(feed), Closed(feed)]);
 }
+
+#[test]
+fn a_life_that_overlaps_its_successor_and_closes_within_a_cut_is_a_twin_and_is_delivered() {
+    for has_witness in [true, false] {
+        let mut bus = Bus::new();
+        let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+        ["a", "b"].iter().for_each(|topic| bus.keep_publishing(old, topic, 100, ms(10)));
+        bus.run(ms(2500));
+        bus.net.cut(old);
+        bus.run(ms(500));
+        let new = start_again(&mut bus);
+        bus.run(ms(605));
+        bus.subscribe(desk, "b", NOW);
+        bus.run(ms(400));
+        if !has_witness {
+            bus.crash(new);
+        }
+        bus.run(ms(1000));
+        bus.close(old);
+        bus.run(ms(500));
+        bus.net.heal();
+        bus.run(ms(1000));
+        assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=251), GoneFrom(old, 252), Got(old, 252..=502)]);
+        assert_eq!(bus.account(desk, old, "b"), [Got(old, 361..=500)]);
+        assert_eq!(bus.story_of(desk, old).last(), Some(&Closed(old)));
+    }
+}

@@ -378,3 +378,22 @@ fn what_is_held_of_a_dropped_topic_is_let_go_though_its_publisher_has_died() {
     bus.run(ms(12_000));
     assert_eq!(bus.subscriber(desk).0.counters().held_bytes, 0);
 }
+
+#[test]
+fn a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("other"));
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(500));
+    bus.publish(feed, "a", 20_000);
+    bus.run(ms(1));
+    bus.pause(feed);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, id);
+    bus.run(ms(12_000));
+    bus.resume(feed);
+    bus.run(ms(1000));
+    assert!(matches!(bus.account(desk, feed, "a").last(), Some(Expired(..))), "{:?}", bus.story(desk));
+    assert_eq!(bus.settled(desk, feed, "a"), 1..=20_001);
+}

@@ -294,7 +294,7 @@ impl Stream {
         self.known = self.known.max(Position::start_of(newest + 1));
     }
 
-    /// By a heartbeat, the window begins with message `oldest` and at this uptime.
+    /// By a heartbeat, the window begins with message `oldest`, and none that follows is older than this uptime.
     pub fn learn_of_window(&mut self, oldest: u64, uptime: Duration, outlet: &mut Outlet<'_>) {
         self.oldest = oldest;
         self.skips.expire_before(self.rewind.as_ref().map_or(oldest, |rewind| rewind.within.start));
