@@ -135,3 +135,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `an_application_that_was_slow_for_a_while_…`, `a_stream_that_is_dropped_many_times_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Not yet |
 | The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Not yet |
 | `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Not yet |
+| `an_unprivileged_user_is_told_how_to_get_a_larger_buffer` | Its `sub` must give 1, not 0 | It hears no publisher, and to give 0 then was [a bug](bugs/sub-stops-without-a-first-message.md). It asserts the same advice | Not yet |

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 use std::str::FromStr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -58,6 +59,7 @@ impl Serialize for Peer {
 /// Looks the peers up again and again, on a thread of its own, since a name service can take seconds to fail.
 pub(crate) struct Resolver {
     news: Arc<Mutex<Option<Vec<SocketAddrV4>>>>,
+    has_tried_all: Arc<AtomicBool>,
     /// Dropping it ends the thread.
     _running: mpsc::Sender<()>,
 }
@@ -70,6 +72,8 @@ impl Resolver {
         }
         let (news, (running, stopped)) = (Arc::<Mutex<_>>::default(), mpsc::channel());
         let (peers, usual_ports, theirs) = (config.peers.clone(), config.publisher_ports(), Arc::clone(&news));
+        let has_tried_all = Arc::<AtomicBool>::default();
+        let tried = Arc::clone(&has_tried_all);
         let resolve = move || {
             let mut known = vec![Known::default(); peers.len()];
             loop {
@@ -79,13 +83,19 @@ impl Resolver {
                         _ = theirs.lock().map(|mut news| *news = Some(all));
                     }
                 }
+                tried.store(true, Ordering::Release);
                 if stopped.recv_timeout(LOOK_UP_EVERY) != Err(RecvTimeoutError::Timeout) {
                     return;
                 }
             }
         };
         sys::spawn_without_signals("lineside-peers", resolve).doing("start a thread")?;
-        Ok(Some(Self { news, _running: running }))
+        Ok(Some(Self { news, has_tried_all, _running: running }))
+    }
+
+    /// Whether each peer has been looked up once. Ask before taking the news, which then has all that was found.
+    pub(crate) fn has_tried_all(&self) -> bool {
+        self.has_tried_all.load(Ordering::Acquire)
     }
 
     /// Every address at which a publisher may be, if that has changed.

@@ -8,6 +8,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use lineside_seal::Keyring;
+use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 #[derive(clap::Args)]
@@ -67,9 +69,22 @@ fn take_step(file: &Path, step: Step) -> Result<Keyring> {
     let file = fs::canonicalize(file)?;
     let (old, draft) = (file.metadata()?, draft_beside(&file, &keys)?);
     fchown(draft.as_file(), Some(old.uid()), Some(old.gid()))?;
+    copy_access_list(&file, draft.path()).context("cannot keep its access list")?;
     draft.as_file().set_permissions(old.permissions())?;
     draft.persist(file)?;
     Ok(keys)
+}
+
+/// Without its list, a file's mask would become a right of its group. And a new file may inherit a list of its own.
+fn copy_access_list(from: &Path, to: &Path) -> rustix::io::Result<()> {
+    const NAME: &str = "system.posix_acl_access";
+    let is_absent = |error| matches!(error, Errno::NODATA | Errno::NOTSUP);
+    let mut list = vec![0; 1 << 16];
+    match getxattr(from, NAME, &mut list[..]) {
+        Ok(len) => setxattr(to, NAME, &list[..len], XattrFlags::empty()),
+        Err(error) if is_absent(error) => removexattr(to, NAME).or_else(|it| is_absent(it).then_some(()).ok_or(it)),
+        Err(error) => Err(error),
+    }
 }
 
 /// A file that only its owner can read, to be renamed into place so that no reader sees half of it.

@@ -136,6 +136,30 @@ fn sub_does_not_end_well_with_a_gap_that_it_knows_of() {
     assert_eq!(stop_with_a_known_gap("sub a"), 3);
 }
 
+/// The publisher may have begun the topic just before the stop, and long before the desk would be behind on it.
+#[test]
+fn nor_before_it_knows_that_nobody_has_begun_its_topic() {
+    let network = Network::with_hosts(2).unwrap();
+    let _publisher = start(network.host(0), "pub other");
+    let mut desk = start(network.host(1), "sub a --set behind_after=30s");
+    eventually("it knows the publisher", || (counter(&desk, "publishers") > 0).then_some(()));
+    network.set_loss(Link::Host(1), Direction::Down, 1.0).unwrap();
+    desk.terminate().unwrap();
+    assert_eq!(finish(desk).0, 3);
+}
+
+#[test]
+fn nor_before_it_has_looked_for_publishers() {
+    let host = Namespace::new().unwrap();
+    let sub = || run(&host, "sub a --rewind 60s --timeout 1ms --interface lo");
+    assert_eq!(sub().0, 1, "no publisher was heard");
+    let mut publisher = start(&host, "pub a --interface lo");
+    feed(&mut publisher, "one\n");
+    eventually("it is sent", || (counter(&publisher, "messages_published") == 1).then_some(()));
+    let first_success = eventually("it ends well", || Some(sub()).filter(|it| it.0 == 0));
+    assert_eq!(first_success.1, "a one\n");
+}
+
 /// The state is older than the recording, so only a snapshot has it.
 fn stop_without_the_state(has_closed: bool) {
     let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
@@ -156,6 +180,48 @@ fn stop_without_the_state(has_closed: bool) {
 #[test]
 fn record_does_not_end_well_without_the_state_that_it_was_fetching() {
     [false, true].into_iter().for_each(stop_without_the_state);
+}
+
+/// A recorder has one socket for messages and one for state. Whichever of them lacks the last change, it must say so.
+#[test]
+fn nor_without_a_change_after_another_publisher_has_closed() {
+    for spared in 0..2 {
+        let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+        let mut busy = start(network.host(0), "put s.a k=0 --follow --name busy");
+        let mut gone = start(network.host(0), "put s.b k=0 --name gone");
+        let file = directory.path().join("incident");
+        let mut recorder = start(network.host(1), &format!("record {} s.>", file.display()));
+        let recorded = |text| eventually(text, || fs::read_to_string(&file).ok()?.contains(text).then_some(()));
+        recorded(r#"["busy","gone"]"#);
+        gone.terminate().unwrap();
+        [r#""closed""#, "epoch_ended"].into_iter().for_each(recorded);
+
+        let sockets = parse_lines(&run(network.host(1), &format!("stat --json {}", recorder.id())).1);
+        let port = sockets[spared]["address"].as_str().unwrap().rsplit(':').next().unwrap();
+        network
+            .drop_matching(Link::Host(1), Direction::Down, &format!("udp length > 600 udp dport != {port}"))
+            .unwrap();
+        feed(&mut busy, format!("k={}\n", "x".repeat(700)));
+        eventually("it is sent", || (counter(&busy, "messages_published") >= 2).then_some(()));
+        recorder.terminate().unwrap();
+        let (code, text) = (finish(recorder).0, fs::read_to_string(&file).unwrap());
+        assert!(code == 3 || text.contains("xxx"), "{code}: {text}");
+    }
+}
+
+#[test]
+fn a_recording_in_which_a_publisher_of_state_closed_ends_well() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let [_stays, mut goes] =
+        ["a", "b"].map(|name| start(&host, &format!("put s.{name} k=0 --name {name} --interface lo")));
+    let file = directory.path().join("incident");
+    let mut recorder = start(&host, &format!("record {} s.> --interface lo", file.display()));
+    let recorded = |text| eventually(text, || fs::read_to_string(&file).ok()?.contains(text).then_some(()));
+    recorded(r#"["a","b"]"#);
+    goes.terminate().unwrap();
+    recorded(r#""closed""#);
+    recorder.terminate().unwrap();
+    assert_eq!(finish(recorder).0, 0, "{}", fs::read_to_string(&file).unwrap());
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lineside_testnet::{Direction, PATIENCE, Process, arrivals, mortal};
+use rustix::fs::{XattrFlags, getxattr, setxattr};
 use tempfile::TempDir;
 
 use crate::scene::{Kind, Scene, exchange, finish, meet, record};
@@ -74,6 +75,23 @@ fn keygen_keeps_its_secret_and_never_overwrites_a_key() {
     fs::set_permissions(&key.path, PermissionsExt::from_mode(0o640)).unwrap();
     assert!(!key.is_quoted_in(&key.keygen(&["--rotate", "add"]).unwrap()));
     assert_eq!(mode() & 0o777, 0o640);
+}
+
+#[test]
+fn a_rotation_neither_drops_an_access_list_nor_inherits_one() {
+    const LIST: &str = "system.posix_acl_access";
+    // The owner may read and write, and user 0 may read. After the version, each entry is a tag, rights and a user.
+    let entries = [(1_u16, 6_u16, u32::MAX), (2, 4, 0), (4, 0, u32::MAX), (16, 4, u32::MAX), (32, 0, u32::MAX)];
+    let entries = entries.map(|it| [&it.0.to_le_bytes()[..], &it.1.to_le_bytes(), &it.2.to_le_bytes()].concat());
+    let list = [2_u32.to_le_bytes().to_vec(), entries.concat()].concat();
+    let (listed, plain) = (KeyFile::new(), KeyFile::new());
+    setxattr(&listed.path, LIST, &list, XattrFlags::empty()).unwrap();
+    setxattr(plain._directory.path(), "system.posix_acl_default", &list, XattrFlags::empty()).unwrap();
+    for (key, expected) in [(listed, Some(list)), (plain, None)] {
+        key.keygen(&["--rotate", "add"]).unwrap();
+        let mut found = [0; 256];
+        assert_eq!(getxattr(&key.path, LIST, &mut found).ok().map(|len| found[..len].to_vec()), expected);
+    }
 }
 
 #[test]
@@ -170,6 +188,23 @@ fn a_key_file_that_breaks_again_is_reported_again() {
     log.expect("has changed");
     fs::write(&key.path, "seal 12").unwrap();
     log.expect("keeping the keys in use");
+}
+
+/// A pipe that is never written to stands for a file server that hangs.
+#[test]
+fn a_key_file_that_hangs_stops_nobody_and_is_reported() {
+    let (scene, keys) = (scene(2), [KeyFile::new(), KeyFile::new()]);
+    fs::copy(&keys[0].path, &keys[1].path).unwrap();
+    let mut feed = scene.feed_with(0, "north", &keys[0].environment());
+    let mut desk = scene.desk_with(1, &keys[1].environment());
+    meet(&feed, &[&desk]);
+    let _once_both_are_reading = keys.each_ref().map(|KeyFile { path, .. }| {
+        scene.network.host(0).shell(&format!("mkfifo {path}.new && mv {path}.new {path}")).unwrap();
+        fs::File::options().write(true).open(path).unwrap()
+    });
+    exchange(&mut feed, 10, &[&desk]);
+    _ = [&mut feed.process, &mut desk.process].map(|process| Log::of(process).expect("is slow to read"));
+    finish(&mut feed, &[&desk]);
 }
 
 #[test]

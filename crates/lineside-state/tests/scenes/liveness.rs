@@ -1,8 +1,10 @@
 //! What may be called live, complete or fresh, through closes, twins and pauses.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use lineside_state::{Pace, WatchId};
+use lineside_proto::{Destination, Instant, Subscriber};
+use lineside_state::{Pace, WatchId, Watches};
 
 use crate::bus::Bus;
 
@@ -261,4 +263,29 @@ fn a_watch_is_not_complete_and_fresh_without_a_publisher_that_others_hear() {
         }
     }
     panic!("it was never complete");
+}
+
+/// Nothing tells an empty port from one whose knock was lost, and a restarted publisher is not at its host's first.
+#[test]
+fn a_watch_is_not_complete_until_every_port_of_its_peers_has_had_several_knocks() {
+    let start = Instant::default();
+    let mut subscriber = Subscriber::new(Default::default(), [1; 32], start).unwrap();
+    let ports = [100, 101, 102].map(|port| SocketAddrV4::new([192, 0, 2, 1].into(), port));
+    let mut watches = Watches::new(Pace::Every);
+    let (watch, mut knocks) = (watches.watch(start, &mut subscriber, "a.>", &[]).unwrap(), Vec::new());
+    subscriber.await_peers(true);
+    let complete_at = (0..2000).find(|&millis| {
+        let now = start + Duration::from_millis(millis);
+        if millis == 400 {
+            subscriber.set_peers(&ports);
+            subscriber.await_peers(false);
+        }
+        subscriber.note_drained(now);
+        knocks.extend(std::iter::from_fn(|| subscriber.poll_transmit(now, &mut [0; 1472])).map(|it| it.to));
+        subscriber.consume_events(usize::MAX);
+        watches.tend(now, &mut subscriber);
+        watches.status(now, &subscriber, watch).unwrap().is_complete
+    });
+    let counts = ports.map(|port| knocks.iter().filter(|&&to| to == Destination::Peer(port)).count());
+    assert!(complete_at.is_some() && counts.iter().all(|&count| count >= 5), "{counts:?} by {complete_at:?}");
 }
