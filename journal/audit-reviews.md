@@ -254,7 +254,7 @@ A review listed every test that had changed since `round-1`, and every place whe
 | A run that delivers nothing passes | Not proven | `a_run_in_which_nothing_arrives_is_no_pass` |
 | Any notice settles a message at an impaired desk | Only if it could not have been saved | `a_desk_that_loses_what_it_had_time_to_fetch_is_no_pass` |
 | A path over 0.65 full excuses loss | Only one that the bare load does not fit, also if a fault narrows it for good | `a_healthy_desk_may_lose_only_…`, `a_port_that_is_narrow_for_good_…` |
-| A fault with no end excuses a silent tail | Only a desk's own pause, slowness or crash does, or a publisher or name that it hid from the start. **How late a notice is on such a link is still not judged** | `nor_is_one_on_a_slow_port_…`, `nor_is_one_that_is_cut_off_for_good_…` |
+| A fault with no end excuses a silent tail | Only a desk's own pause, slowness or crash does, or a publisher or name that it hid from the start. A narrow link puts off a notice only by its queue. **How late one is on a link that loses over 5% for good is still not judged** | `nor_is_one_on_a_slow_port_…`, `nor_is_one_that_is_cut_off_for_good_…` |
 | A fault at the end of a run excuses every earlier silence and late notice | Only of what was not yet due | `a_fault_at_the_end_excuses_no_silence_…`, `nor_does_it_excuse_a_late_notice` |
 | An application that is slow for good is owed no notice | Only while it has work | `an_application_that_is_slow_for_good_…` |
 | On a cramped path, any long fault of any desk excuses all loss | Only one whose backlog is there then | `another_desks_fault_excuses_no_loss_…` |

@@ -128,6 +128,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `outside/`: the fault `fits`, `nomc` in a hopeless scene, and the size of a record | The first two excuse as lost heartbeats and a narrow port do | New scenes | As strict: no older scene has either |
 | The checker: what follows an early open notice; `an_open_notice_after_a_window_…`, `an_open_notice_needs_a_fault_…` | It is `Resumed` if it goes on in order, and no longer `Order`. Either fails the run | Real disorder could not be told from it | Not yet |
 | The checker: a fault at the end of a run, an application that is slow for good, and faults on a cramped path | The first excuses only what was not yet due. The second excuses silence only while it has work. Faults count together only if one begins before the others are got over | Stricter. Each has a test in `scoring.rs` | Not yet |
+| The checker: a link that is narrow for good | It puts off a message or notice only by its queue, and not for ever | Stricter | Not yet |
 | The audit: `Unmixed` and `DeafTrue`, again; `busy_desks_get_over_a_short_pause` | Narrowed as their verdicts above say | Stricter | Not yet |
 | The random model's judge: `no Behind` | The open notice for `>` covers a topic though an earlier notice for its stream spanned some of its messages, if another topic of that stream had been subscribed to | In seed 9401762 the desk never had that topic's name. The notice was for its sibling's sake, and told nothing of it. A topic that was delivered, or named for its own sake, is judged as before | Not yet |
 | The random model's judge: `lost with time to fetch it` | It only counts a `PublisherGone` for a life that was never announced, if that was cut off or mute from its very birth until after the desk had announced its successor | Seeds 9421197 and 9432448. [No bus could deliver those messages](bugs/a-life-that-is-mute-until-its-successor.md), and the rule `epochs mixed` forbids it. They must still be named | Not yet |

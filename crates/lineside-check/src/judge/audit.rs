@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use lineside_workload::{
-    Effect, FOREVER, Fault, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, Timetable, nanos, seconds,
+    Effect, FOREVER, Fault, MARGIN, Nanos, Plan, Process, SECOND, Span, Spans, Target, Timetable, nanos, seconds,
 };
 
 use super::lives::{Life, next_crash};
@@ -301,11 +301,7 @@ impl<'a> Audit<'a> {
         let hiding =
             faults.filter(|fault| plan.impairment_by(fault).is_some()).filter_map(|fault| match fault.effect {
                 Effect::Slow { .. } | Effect::Crash => None,
-                Effect::Link(link)
-                    if link.gbit.is_some() && fault.span.until >= FOREVER && link.loss <= 0.05 && !fault.filters() =>
-                {
-                    None
-                }
+                _ if queue_if_narrow_for_good(plan, fault).is_some() => None,
                 _ => Some(fault.span),
             });
         let path = Paths::new(plan).worst_of(subscriber);
@@ -365,13 +361,26 @@ impl<'a> Audit<'a> {
         }
     }
 
-    /// When a pair must be settled by, on this subscriber's clock.
+    /// When a pair must be settled by, on this subscriber's clock. A link that is narrow for good adds only its queue.
     fn deadline(&self, publisher: usize, scheduled: Nanos) -> Nanos {
-        let (impaired, usual) = (&self.impaired[publisher], scheduled + self.plan().window + SECOND);
-        match impaired.around(usual.min(self.plan().end)) {
-            Some(span) if span.contains(self.plan().end) => FOREVER,
-            _ => impaired.around(usual).map_or(usual, |span| span.until) + self.record.clock_error,
+        let plan = self.plan();
+        let after = |impaired: &Spans, usual: Nanos| match impaired.around(usual.min(plan.end)) {
+            Some(span) if span.contains(plan.end) => None,
+            _ => Some(impaired.around(usual).map_or(usual, |span| span.until) + self.record.clock_error),
+        };
+        let mut usual = scheduled + plan.window + SECOND;
+        if let Some(deadline) = after(&self.impaired[publisher], usual) {
+            return deadline;
         }
+        let mut others = Spans::default();
+        let ends = [Process::Subscriber(self.record.subscriber), Process::Publisher(publisher)];
+        for fault in ends.into_iter().flat_map(|process| plan.faults_of(process)) {
+            match queue_if_narrow_for_good(plan, fault) {
+                Some(queue) => usual += queue,
+                None => plan.impairment_by(fault).into_iter().for_each(|span| others.insert(span)),
+            }
+        }
+        after(&others, usual).unwrap_or(FOREVER)
     }
 
     /// Counts owed pairs as lost, and says when they were scheduled.
@@ -408,6 +417,18 @@ impl<'a> Audit<'a> {
         let (name, stream) = (&self.plan().subscribers[self.record.subscriber].name, stream_name(self.plan(), stream));
         self.violations.add(breach, name, at, format_args!("on {stream}, {detail}"));
     }
+}
+
+/// How long a packet can wait, if all that a fault does is to narrow a link, and for good.
+fn queue_if_narrow_for_good(plan: &Plan, fault: &Fault) -> Option<Nanos> {
+    let Effect::Link(link) = fault.effect else { return None };
+    let gbit = link.gbit.filter(|_| fault.span.until >= FOREVER && link.loss <= 0.05 && !fault.filters())?;
+    let usual_kib = if matches!(fault.target, Target::Rack(_)) {
+        plan.network.uplink_buffer_kib()
+    } else {
+        plan.network.buffer_kib
+    };
+    Some(nanos(link.buffer_kib.unwrap_or(usual_kib) * 8192.0 / (gbit * 1e9)))
 }
 
 fn debts<'a>(world: &'a World<'a>, topic: usize, held: Span, error: Nanos) -> impl Iterator<Item = Debt<'a>> {

@@ -179,6 +179,16 @@ fn nor_does_it_excuse_a_late_notice() {
 }
 
 #[test]
+fn a_port_that_is_narrow_for_good_puts_off_a_notice_only_by_its_queue() {
+    for (at_s, is_late) in [(7.9, false), (8.1, true)] {
+        let port = "kind = 'link', on = 'desk', pick = [0, 0], gbit = 0.0008, buffer_kib = 100, at_s = 0";
+        let mut bus = Bus::with(&[port]);
+        bus.lose(4.0, 4.1, at_s);
+        assert_eq!(bus.report().violations_by_kind.contains_key(&lineside_check::Breach::Late), is_late, "at {at_s}");
+    }
+}
+
+#[test]
 fn an_application_that_is_slow_for_good_excuses_silence_only_while_it_has_work() {
     for (busy_until_s, verdict) in [(12.5, Verdict::Failed), (15.9, Verdict::Passed)] {
         let mut bus = Bus::with(&["kind = 'slow', on = 'desk', pick = [0, 0], msgs_per_s = 300, at_s = 1"]);
