@@ -67,34 +67,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_desk_that_cannot_find_it_is_behind_until_nobody_names_it` | `Current` is due 10.2 s after the crash, and not 15.2 s | The alarm now ends after a window | Stricter: the same signs are due sooner. Neither version shows that the alarm lasts that long |
 | The tests of a crowd with full holds, of a lossy path that becomes longer, and of `merging` | They accept the verdict `LATE` | They were written when a freeze was a pass, and demand what they did then: that nothing is lost, or of the longer path's first workload, no freeze of a second | As strict. Compared with the first drafts, the workloads, seeds and limits are the same, and a pass or `LATE` implies what was then a pass. All three also pass without the extra second that a lasting fault is now given |
 | `fits_after_a_long_pause_do_not_overflow_a_link` | It is no longer expected to fail | Its case is mended. Nothing else changed | Yes. Only the mark went: the workload, seeds and assertions are the same. It also holds in 18 fresh draws |
-| `one_host_that_poses_as_many_desks_does_not_decide_the_block_time_of_all` | The forty posers are on a host of their own, and it is no longer expected to fail | The harness had put them at the honest desk's address. That is one host most of whose desks are strained, which must lengthen blocks. The reports and the assertion are the same, and it fails on the old code | |
-| `a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too`, `a_site_that_points_its_own_name_at_this_host_…` | Each has one more case | Each was a bug | |
-| `so_does_one_beside_a_paused_subscriber_under_igmp_v2` | It is replaced by `one_beside_a_paused_subscriber_under_igmp_v2_hears_heartbeats_on_the_standby_group`, and by tests on the fake clock | It demanded a report of the control group, which no process without privileges can cause under IGMPv2, and it had fixed waits. The new ones demand what that report was for: nothing lost, no grey screen, and new publishers met | |
-| `the_spare_group_is_heard_while_the_kernel_holds_up_the_way_back` | It uses the standby group, and is named for that | The spare group is gone | |
-| The lab's `forgotten`, `switch-restart`, `sparse-*` and `ssm-*` | The window is 10 s and not 30, and the routed cases publish 2,000 messages a second and not 400 | They are as the brief has it, and as they were first written | |
-| The audit: closes | Feeds linger by default, and a successor starts 500 ms after the call, as before. Desks stay 10 s longer. A close must last until the last message has left the window, and at most 500 ms more. `Closed` is due 1 s after a desk has had all. A lingering life is no twin, has no live keys and may not be called gone | The old rules assumed a linger of 500 ms. They allowed the same 500 ms over it. No load, fault, time or seed changed | |
-| The audit: `Unmixed` | Three things are no breach: an earlier life's `NewEpoch` after a mere notice for `>` of a later one that never answered; a living publisher's messages between its open notice and `Back`, which then owes everything again; and a dropped topic's open notice after the notice for `>` | Each failed a run. None mixes epochs, and the documents allow the first two. `Back` is still due within a second | |
-| The audit: its excuses, and the case `long` | See [the reviews](audit-reviews.md#the-judges-excuses) | Stricter | |
-| The checker: `a_new_subscription_may_miss_only_its_first_quarter_second`, `a_tunnel_excuses_only_…`, `so_does_a_lack_of_multicast_…` | The first is now `a_new_subscription_is_owed_everything_after_its_call`. In the others every loss now fails the run, so they ask whether it was a healthy pair's | Stricter | |
-| Every simulated run with a fault that lasts to the end | `owed_lost` again counts a backlog that is paid after the feeds stop. Only what was under 250 ms old then is forgiven | It undoes the extra second above, but for what was really on its way | |
-| `busy_desks_get_over_a_short_pause` | Its assertions are in another order | Its backlog now also counts in `owed_lost`, and it should fail for its stated reason | |
-| The swarm; `the_seeds_that_the_journal_lists_lose_nothing` | No second run with a larger hold, and no needless loss. Seed 7413319221367 passed only by that second run. It is now `distant_desks_that_can_hold_four_round_trips_lose_nothing`, which is that run, and an expected failure | Stricter | |
-| `a_publisher_that_nobody_hears_or_lists_…`, `nor_is_one_that_is_shut_out_beside_…`, `nor_does_one_that_two_paused_publishers_…`, `so_does_one_on_copies_when_the_successor_is_on_another_host` | They are no longer expected to fail. The first two also demand every message | The bugs are mended | |
-| `a_few_heartbeats_that_name_a_bystander_…` | The forged heartbeats name the bystander as a life too | A host's name alone now draws no knock, and the test demands at least one. Its limit is the same | |
-| `wire.rs`, and the parser's corpus | Version 5, and a heartbeat's two new fields | The wire changed | |
-| `nor_if_that_publisher_closes_before_…`, `nor_if_no_older_publisher_is_left_…`, `so_is_what_was_skipped_of_one_that_closed_…`, `nor_does_it_at_a_desk_that_knew_no_publisher`, `one_that_polls_once_a_second_has_the_dead_…` | They are no longer expected to fail | The bugs are mended. Nothing else changed | |
-| `what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named` | The older publisher is also cut off for 300 ms before the freeze | In the old scene nothing is skipped now: all three messages are delivered. The expectation is the same | |
-| The lab's `pim-down` | A `Behind` of `>` that begins at the far desk while PIM is down is no false alarm, and it must end within 2 s of the mend | The checker is not told of that fault. A desk without multicast is owed that alarm, and the checker allows it for a fault that it knows of | |
-| `outside/`: `end-untold`, `named-only`, `life-untold`, `life-unseen`, and a notice after `Closed` | Only a pause puts off an end, and no longer a slow desk or port. `named-only` fails without `STRICT`, and its loss is judged too. A closed life that could be reached must be announced. Only a life that *crashes* within a cut is a limit. A notice after `Closed` must lie within the rewind's reach | Stricter: each was an excuse that the first judge did not have, and that no promise gives | |
-| `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The unrouted publisher is killed before the routed one starts. Before that the desk must turn deaf with no packet received | It demanded that a desk miss a publisher that is shut out beside another on its host, which was a bug: the desk now finds it by unicast. That a `ttl` of 1 does not cross is now shown directly | |
-| The audit: `Unmixed`, `BehindTold`, `DeafTrue` | A life that has never answered may get the notice for `>` each time that it falls silent. One that has had its open notices is taken for dead when a twin is announced. The tapped desk may report another key in a scene that replaces the key | Each failed a run. Both notices were true; such a life already counted as dead if the twin came first; and that desk is played packets under the retired key, now that it outlasts the feeds | |
-| `wire.rs`, the fuzzer's layouts, and fetches that tests write by hand | A fetch has two more flags, a replay an allowance, and a heartbeat `is_strained` for `is_urgent` | The wire changed | |
-| `publishers_that_restart_together_do_not_swamp_their_desks`, `waking_delays_a_lone_message_at_both_ends_…` | Each is split. Its limit of 10 ms stays, in a test that is expected to fail. The rest allows 250 ms and no loss, and the first also no missed packet | A new load now begins on long blocks, without which desks on narrow ports froze for over 250 ms. That outranks a limit of 10 ms | |
-| `it_takes_two_desks_to_raise_the_block_time` | It first waits for block time to be at its shortest, and checks that it is | Its own load is new, and so raised the block time with no vote. The assertion is the same | |
-| `a_run_stops_at_a_limit_and_fails_without_blaming_the_bus` | Its limit is 50,000 packets, not 150,000 | The run now has too few packets to reach the old one. It tests the simulator's stopping, and asserts the same | |
-| `a_new_load_on_narrow_ports_freezes_nobody`, `so_it_does_in_an_unlucky_draw` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | |
-| `it_reads_the_shadows_and_the_holes_of_a_fetch` | Its literal fetch has two more flags | The wire changed. It asserts the same | Not yet |
-| `a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_time` | Its application takes 40 ms for each message. It took 10 ms for each, and 40 ms at least | It took as long over four messages as over one, which is [a frame](bugs/one-message-for-each-frame.md), and to give such a one a single message was the bug. The assertion is unchanged | Not yet |
+| `a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_time` | Its application takes 40 ms for each message. It took 10 ms for each, and 40 ms at least | It took as long over four messages as over one, which is [a frame](bugs/one-message-for-each-frame.md), and to give such a one a single message was the bug. The assertion is unchanged | Sound: the old application could not be told from one that draws frames. Batches at 6 and 20 ms a message are held by a unit test, which allows two messages |
 | `one_host_that_poses_as_many_desks_does_not_decide_the_block_time_of_all` | The forty posers are on a host of their own, and it is no longer expected to fail | The harness had put them at the honest desk's address. That is one host most of whose desks are strained, which must lengthen blocks. The reports and the assertion are the same, and it fails on the old code | Sound. The old scene had one host, so there was no other to harm. The reports and the assertion are the same |
 | `a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too`, `a_site_that_points_its_own_name_at_this_host_…` | Each has one more case | Each was a bug | Stricter: the old cases are all there |
 | `so_does_one_beside_a_paused_subscriber_under_igmp_v2` | It is replaced by `one_beside_a_paused_subscriber_under_igmp_v2_hears_heartbeats_on_the_standby_group`, and by tests on the fake clock | It demanded a report of the control group, which no process without privileges can cause under IGMPv2, and it had fixed waits. The new ones demand what that report was for: nothing lost, no grey screen, and new publishers met | Sound: under IGMPv2 only a host's first member is reported. The real test shows only the join, and delivery is shown on the fake clock. What is left has an expected failure |
@@ -130,10 +103,10 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker: a fault at the end of a run, an application that is slow for good, and faults on a cramped path | The first excuses only what was not yet due. The second excuses silence only while it has work. Faults count together only if one begins before the others are got over | Stricter. Each has a test in `scoring.rs` | Not yet |
 | The checker: a link that is narrow for good | It puts off a message or notice only by its queue, and not for ever | Stricter | Not yet |
 | The audit: `Unmixed` and `DeafTrue`, again; `busy_desks_get_over_a_short_pause` | Narrowed as their verdicts above say | Stricter | Not yet |
-| The random model's judge: `no Behind` | The open notice for `>` covers a topic though an earlier notice for its stream spanned some of its messages, if another topic of that stream had been subscribed to | In seed 9401762 the desk never had that topic's name. The notice was for its sibling's sake, and told nothing of it. A topic that was delivered, or named for its own sake, is judged as before | Not yet |
-| The random model's judge: `lost with time to fetch it` | It only counts a `PublisherGone` for a life that was never announced, if that was cut off or mute from its very birth until after the desk had announced its successor | Seeds 9421197 and 9432448. [No bus could deliver those messages](bugs/a-life-that-is-mute-until-its-successor.md), and the rule `epochs mixed` forbids it. They must still be named | Not yet |
-| `so_does_one_that_hears_another_host_while_multicast_fails_…` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Not yet |
-| `an_application_that_was_slow_for_a_while_…`, `a_stream_that_is_dropped_many_times_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Not yet |
-| The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Not yet |
-| `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Not yet |
-| `an_unprivileged_user_is_told_how_to_get_a_larger_buffer` | Its `sub` must give 1, not 0 | It hears no publisher, and to give 0 then was [a bug](bugs/sub-stops-without-a-first-message.md). It asserts the same advice | Not yet |
+| The random model's judge: `no Behind` | The open notice for `>` covers a topic though an earlier notice for its stream spanned some of its messages, if another topic of that stream had been subscribed to | In seed 9401762 the desk never had that topic's name. The notice was for its sibling's sake, and told nothing of it. A topic that was delivered, or named for its own sake, is judged as before | Looser by little: only where the open notice for `>` stands and nothing of the topic was delivered. It does not ask whether the desk had the topic's name |
+| The random model's judge: `lost with time to fetch it` | It only counts a `PublisherGone` for a life that was never announced, if that was cut off or mute from its very birth until after the desk had announced its successor | Seeds 9421197 and 9432448. [No bus could deliver those messages](bugs/a-life-that-is-mute-until-its-successor.md), and the rule `epochs mixed` forbids it. They must still be named | Sound: to deliver them would mix epochs. They must be named, and an expected failure keeps the loss in view |
+| `so_does_one_that_hears_another_host_while_multicast_fails_…` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Stricter: more is lost, and the same is demanded |
+| `an_application_that_was_slow_for_a_while_…`, `a_stream_that_is_dropped_many_times_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Yes. Only the marks went |
+| The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Stricter |
+| `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Yes. Only the mark went |
+| `an_unprivileged_user_is_told_how_to_get_a_larger_buffer` | Its `sub` must give 1, not 0 | It hears no publisher, and to give 0 then was [a bug](bugs/sub-stops-without-a-first-message.md). It asserts the same advice | As strict: the exit code is still exact |
