@@ -110,3 +110,10 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Stricter |
 | `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Yes. Only the mark went |
 | `an_unprivileged_user_is_told_how_to_get_a_larger_buffer` | Its `sub` must give 1, not 0 | It hears no publisher, and to give 0 then was [a bug](bugs/sub-stops-without-a-first-message.md). It asserts the same advice | As strict: the exit code is still exact |
+| The random model's judge: `no Behind` | The open notice for `>` covers a topic though an earlier notice for its stream spanned some of its messages, if another topic of that stream had been subscribed to | In seed 9401762 the desk never had that topic's name. The notice was for its sibling's sake, and told nothing of it. A topic that was delivered, or named for its own sake, is judged as before | Not yet |
+| The random model's judge: `lost with time to fetch it` | It only counts a `PublisherGone` for a life that was never announced, if that was cut off or mute from its very birth until after the desk had announced its successor | Seeds 9421197 and 9432448. [No bus could deliver those messages](bugs/a-life-that-is-mute-until-its-successor.md), and the rule `epochs mixed` forbids it. They must still be named | Not yet |
+| `so_does_one_that_hears_another_host_while_multicast_fails_…` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Not yet |
+| `an_application_that_was_slow_for_a_while_…`, `a_stream_that_is_dropped_many_times_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Not yet |
+| The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Not yet |
+| `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Not yet |
+| `chaos` and `storms` in `lineside-state` | After their last assertion, each world goes on: every publisher completes and closes, and each watch must be left with its last keys | Nothing judged what a closed life leaves. All before that is as it was | Not yet |

@@ -29,6 +29,7 @@ pub(super) struct Snapshots {
     /// By when each was begun, when it expires.
     lives: BTreeMap<(Instant, StreamId), Instant>,
     complete_topics: Option<u32>,
+    completed_at: Option<Instant>,
 }
 
 impl Snapshots {
@@ -43,6 +44,11 @@ impl Snapshots {
 
     pub fn mark_complete(&mut self, topics: u32) {
         self.complete_topics.get_or_insert(topics);
+    }
+
+    /// The time of the first call since the state has been complete.
+    pub fn completed_at(&mut self, now: Instant) -> Option<Instant> {
+        self.complete_topics.map(|_| *self.completed_at.get_or_insert(now))
     }
 
     pub fn summary(&self) -> Option<StateSummary> {

@@ -7,6 +7,7 @@ use lineside_proto::topic;
 use lineside_state::{Pace, WatchId};
 
 use crate::bus::Bus;
+use crate::endings::close_every_life;
 
 const NAMES: [&str; 2] = ["east", "west"];
 const TOPICS: [&str; 4] = ["a.x", "a.y", "b.x", "b.y"];
@@ -71,6 +72,7 @@ impl World {
         bus.loss = 0.0;
         self.feeds.iter().for_each(|&feed| bus.complete(feed));
         bus.run(4000);
+        let desks = Vec::from_iter(self.desks.iter().map(|it| it.0));
         for (desk, watches) in self.desks {
             for (watch, pattern) in watches {
                 let mut streams = 0;
@@ -84,6 +86,7 @@ impl World {
                 assert!(bus.synced(desk, watch).is_some() && bus.status(desk, watch).is_fresh);
             }
         }
+        close_every_life(bus, &self.feeds, &desks, &TOPICS);
     }
 
     fn change(&mut self) {

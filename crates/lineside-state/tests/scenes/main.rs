@@ -3,6 +3,7 @@
 mod bus;
 mod chaos;
 mod diary;
+mod endings;
 mod forged_names;
 mod liveness;
 mod recordings;

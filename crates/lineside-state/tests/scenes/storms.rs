@@ -8,6 +8,7 @@ use lineside_state::Pace;
 
 use crate::bus::{Bus, SHOWS_ALL};
 use crate::diary::check_lookups;
+use crate::endings::close_every_life;
 
 const NAMES: [&str; 2] = ["east", "west"];
 const TOPICS: [&str; 6] = ["a.x", "a.y", "b.x", "b.y", "c.x", "c.z"];
@@ -76,7 +77,7 @@ impl World {
         self.feeds.iter().for_each(|&feed| bus.complete(feed));
         self.desks.iter().for_each(|&desk| (bus.desk(desk).update_us, bus.desk(desk).looks_every_ms) = (0, 1));
         bus.run(8000);
-        for desk in self.desks {
+        for &desk in &self.desks {
             for (watch, pattern) in bus.desk(desk).patterns.clone() {
                 let mut streams = 0;
                 for feed in self.feeds {
@@ -90,6 +91,7 @@ impl World {
                 assert!(bus.desk(desk).screen.synced.contains_key(&watch) && status.is_fresh, "{status:?}");
             }
         }
+        close_every_life(bus, &self.feeds, &self.desks, &TOPICS);
     }
 
     fn change(&mut self) {

@@ -1,0 +1,194 @@
+//! A life that closes leaves its last state with every watcher that can reach it while it lingers.
+
+use lineside_proto::{Epoch, topic};
+use lineside_state::{Pace, WatchId};
+
+use crate::bus::Bus;
+
+/// The last act of a random world that has become calm. Each publisher goes on or restarts, loads, completes and closes,
+/// and each desk may have a fault that ends early in the linger.
+pub fn close_every_life(bus: &mut Bus, feeds: &[usize], desks: &[usize], topics: &[&str]) {
+    let (window_ms, lingers) = (bus.settings.window.as_millis() as u64, bus.settings.close_linger.take().is_none());
+    bus.loss = bus.dice.f64().powi(3) * 0.03;
+    let mut lives = feeds.to_vec();
+    for feed in &mut lives {
+        if !lingers || bus.dice.bool() {
+            let name = bus.feed(*feed).name.clone();
+            if bus.dice.bool() {
+                bus.close(*feed)
+            } else {
+                bus.kill(*feed)
+            }
+            *feed = bus.start_feed(&name);
+        }
+    }
+    let change = |bus: &mut Bus, feed: usize| {
+        let (topic, key) = (bus.dice.choice(topics).unwrap(), bus.dice.u8(..4).to_string());
+        let value = [bus.dice.u8(..)];
+        let is_put = bus.dice.u8(..4) > 0;
+        bus.try_change(feed, topic, &key, is_put.then_some(&value)).is_ok()
+    };
+    let (cut_at, close_at) = (bus.dice.u64(400..700), 700 + bus.dice.u64(..2) * (window_ms + 300));
+    let faults = Vec::from_iter(desks.iter().map(|&desk| {
+        let (from, until) = (close_at - bus.dice.u64(1..300), close_at + bus.dice.u64(1..window_ms / 4));
+        match bus.dice.u8(..3) {
+            0 => (desk, 0..0, false),
+            1 => (desk, from..until, bus.dice.bool()),
+            // This one may outlast the window.
+            _ => (desk, cut_at..close_at - bus.dice.u64(..200).min(close_at - cut_at), true),
+        }
+    }));
+    let epochs = Vec::from_iter(lives.iter().map(|&feed| bus.feed(feed).publisher.epoch()));
+    for ms in 0..close_at + window_ms + 2000 {
+        for (desk, during, is_cut) in &faults {
+            let node = &mut bus.nodes[*desk];
+            (node.is_cut, node.is_paused) = (during.contains(&ms) && *is_cut, during.contains(&ms) && !is_cut);
+        }
+        for &feed in lives.iter().filter(|_| ms <= close_at) {
+            if bus.dice.u8(..100) == 0 {
+                change(bus, feed);
+            }
+            if ms == close_at {
+                // Only the closing heartbeats tell of this topic.
+                bus.declare(feed, "last.x");
+                (0..bus.dice.u8(..2)).for_each(|_| _ = change(bus, feed));
+                bus.complete(feed);
+                bus.close(feed);
+            }
+        }
+        bus.run(1);
+    }
+    for &desk in desks {
+        for watch in Vec::from_iter(bus.desk(desk).patterns.keys().copied()) {
+            epochs.iter().for_each(|&epoch| assert_left(bus, desk, watch, epoch));
+        }
+    }
+}
+
+/// The watch has just the last keys of this life, and calls neither them in step nor itself complete.
+#[track_caller]
+fn assert_left(bus: &Bus, desk: usize, watch: WatchId, epoch: Epoch) {
+    let (desk, diary) = (bus.nodes[desk].desk.as_ref().unwrap(), &bus.diaries[&epoch]);
+    let topics = Vec::from_iter(diary.topics.keys().filter(|it| topic::matches(&desk.patterns[&watch], it)));
+    for &topic in &topics {
+        let (name, history) = (&diary.name, &bus.histories[&(epoch, topic.clone())]);
+        let (pane, last) = (desk.screen.panes.get(&(watch, name.clone(), topic.clone())), history.changes.len() as u64);
+        let left = pane.filter(|it| it.version == Some((epoch, last)) && it.keys == history.after(last));
+        assert!(left.is_some_and(|it| !it.is_in_step), "{topic} of {name} is left as {pane:?}, and ended at {last}");
+        assert!(!desk.screen.synced.contains_key(&watch));
+    }
+    assert_eq!(desk.screen.panes.keys().filter(|it| it.0 == watch && it.1 == diary.name).count(), topics.len());
+}
+
+/// A desk that is synced, and a publisher that it knows, which has not yet said that it keeps state.
+fn running(pace: Pace) -> (Bus, usize, usize, WatchId) {
+    let mut bus = Bus::new(1);
+    let (desk, feed) = (bus.start_desk(pace), bus.start_feed("box"));
+    let watch = bus.watch(desk, "signal.>", &[]);
+    bus.run(500);
+    assert!(bus.synced(desk, watch).is_some());
+    (bus, feed, desk, watch)
+}
+
+/// Completes and closes, while the desk is paused for so long.
+fn finish(bus: &mut Bus, feed: usize, desk: usize, pause_ms: u64) -> Epoch {
+    let epoch = bus.feed(feed).publisher.epoch();
+    bus.nodes[desk].is_paused = true;
+    bus.complete(feed);
+    bus.close(feed);
+    bus.run(pause_ms);
+    bus.heal(desk);
+    epoch
+}
+
+#[test]
+fn a_publisher_that_loads_completes_and_closes_leaves_its_keys() {
+    for pace in [Pace::Every, Pace::Latest] {
+        for (load_ms, pause_ms) in (0..50).step_by(7).flat_map(|ms| [(0, ms), (0, 300 + ms), (500 + ms, 300)]) {
+            let (mut bus, feed, desk, watch) = running(pace);
+            bus.put(feed, "signal.north", "N17", "danger");
+            bus.run(load_ms);
+            let epoch = finish(&mut bus, feed, desk, pause_ms);
+            bus.run(300);
+            assert_left(&bus, desk, watch, epoch);
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_completes_more_than_a_window_after_its_last_put() {
+    let (mut bus, feed, desk, watch) = running(Pace::Every);
+    bus.put(feed, "signal.north", "N17", "danger");
+    bus.run(3000);
+    let epoch = finish(&mut bus, feed, desk, 1500);
+    bus.run(300);
+    assert_left(&bus, desk, watch, epoch);
+}
+
+#[test]
+fn so_does_one_that_closes_just_after_a_loss_and_hardly_lingers() {
+    for linger_ms in [150, 500] {
+        let mut bus = Bus::new(1);
+        bus.settings.close_linger = Some(std::time::Duration::from_millis(linger_ms));
+        let (desk, feed) = (bus.start_desk(Pace::Every), bus.start_feed("box"));
+        let watch = bus.watch(desk, "signal.>", &[]);
+        bus.put(feed, "signal.north", "N17", "clear");
+        bus.complete(feed);
+        bus.run(500);
+        bus.nodes[desk].is_cut = true;
+        bus.put(feed, "signal.north", "N17", "danger");
+        bus.run(3000);
+        bus.heal(desk);
+        while bus.desk(desk).subscriber.counters().publishers == 0 {
+            bus.run(1);
+        }
+        let epoch = finish(&mut bus, feed, desk, 0);
+        bus.run(1000);
+        assert_left(&bus, desk, watch, epoch);
+    }
+}
+
+#[test]
+fn a_successor_that_is_still_loading_does_not_cost_a_watcher_the_last_state() {
+    let (mut bus, feed, desk, watch) = running(Pace::Every);
+    bus.put(feed, "signal.north", "N17", "danger");
+    bus.run(500);
+    let epoch = finish(&mut bus, feed, desk, 0);
+    bus.nodes[desk].is_paused = true;
+    let next = bus.start_feed("box");
+    bus.put(next, "signal.north", "N17", "clear");
+    bus.run(300);
+    bus.heal(desk);
+    bus.run(300);
+    assert_left(&bus, desk, watch, epoch);
+}
+
+/// The old life's snapshot would take the desk 2 s.
+#[test]
+fn a_successor_that_is_complete_does_not_wait_for_the_last_state_even_if_it_has_closed_too() {
+    for has_closed in [false, true] {
+        let (mut bus, feed, desk, _) = running(Pace::Every);
+        (0..2000).for_each(|n| bus.put(feed, "signal.north", &format!("N{n}"), &"x".repeat(1000)));
+        bus.run(500);
+        bus.nodes[desk].bytes_per_ms = Some(1000);
+        bus.complete(feed);
+        bus.close(feed);
+        bus.run(100);
+        assert_eq!(bus.get(desk, "signal.north", "N17"), None);
+        let next = bus.start_feed("box");
+        bus.put(next, "signal.north", "N17", "clear");
+        bus.complete(next);
+        has_closed.then(|| bus.close(next));
+        bus.run(600);
+        assert_eq!(bus.get(desk, "signal.north", "N17"), Some(("clear".to_owned(), !has_closed)));
+    }
+}
+
+#[test]
+fn a_watch_is_unsynced_by_a_life_that_has_left_before_its_state_could_be_fetched() {
+    let (mut bus, feed, desk, watch) = running(Pace::Every);
+    bus.put(feed, "signal.north", "N17", "danger");
+    finish(&mut bus, feed, desk, 3000);
+    bus.run(1000);
+    assert_eq!(bus.synced(desk, watch), None);
+}
