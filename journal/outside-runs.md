@@ -5,6 +5,59 @@ Each scene ran once in each batch, unless it is named twice, so one pass of a na
 
 ## The last whole check
 
+All 76 scenes ran on 42ed025. Counting the first run of each, **54 passed, 19 failed, 2 were starved and 1 gave no verdict.** With six new scenes, four new controls and the repeats, that was 101 runs and 222 million deliveries.
+No run had a duplicate, a wrong message or map, or a silent gap inside a stream. **Healthy desks lost messages in three scenes.** Every run that was not a pass is below, and a repeat that passed does not undo a failure.
+
+| Scene | Broke | Each run. Times are a healthy desk's longest wait and p99.9, against limits of 250 and 50 ms |
+|---|---|---|
+| `fits-narrow` | P3 | All 12 healthy desks lost messages: 159,028, and 236,748. The same pause with no fits passed |
+| `fits-busy` | P3, P25, P29 | Healthy desks lost 366; a pass; 3,175. Streams stalled for 10.8 s |
+| `long-pause-busy`, new | P3, P25, P29, P37 | After one pause of 8 s healthy desks lost 43, and 142. Streams stalled for 12 s |
+| `more-fits-busy-control`, new | P12, P29, P37 | After one pause of 6 s nothing was lost, but waits grew to 9.7 s, and 9.4 s. In the first run a process also hung, while the machine was stalled |
+| `polls-after-a-cut` | P3, P6, P25 | Desks that poll every 0.3 to 1 s lost 34,791, and 32,365. Streams stalled for 14 s. 80 and 70 ms. With prompt polls it passed |
+| `lone-life-in-cut`, new | P2, P7 | With a key and no other publisher, 2,437 messages at 3 desks were never told, twice |
+| `dead-publisher` | P2 | The slow desk had no open notice 13.4 s after the crash, and 12.7 s |
+| `churn-faults` | P19, P12 | 39 notices for rewinds began too early, twice. In the second run a new subscription waited 1.1 s |
+| `tight-multicast-lost` | P6 | 729 and 636 ms; 885 and 751 |
+| `more-tight-control`, new | P12 | 371 and 321 ms, **with no fault** |
+| `over-budget` | P12, P39 | Desks on copies were 1.5 s late at the start |
+| `narrow-1.5x-join` | P6, P12 | 568 and 410 ms; 206 and 161 |
+| `rack-1.3x-one-cut` | P6 | 357 and 252 ms, with noise of 52; a pass |
+| `narrow-2x-rewind` | P6 | 317 and 265 ms |
+| `narrow-1.5x-slow-desk` | P6, P11 | 263 and 208 ms |
+| `narrow-1.5x-hopeless`, `tight-crash-loop`, `crowd-start` | P6 | 216 and 156 ms, 243 and 108, and 184 and 93 |
+| `bad-port`, `tight-small-holds`, `desk-faults-key`, and `small-holds-full-ports`, new | P6 | A p99.9 of 60, 58, 54 and 67 ms |
+| `rack-1.7x-big-crowd` | P6 | Starved; then 65 and 55 ms |
+| `busy-all-pause` | P3 | Still 1.7 s late when its excuse ran out. Nothing was lost |
+| `naks-outages` | P9 | 10.2 NAKs for each outage, where 10 are allowed |
+| `deaf-rack`, `late-hellos` | Nothing shown | One was starved, and the other gave `harness-error`, while the machine was stalled. Each then passed |
+
+The new `smallest-hold`, `rack-beside-sick-desks` and `start-beside-a-tunnel` passed. The limit `joined` showed in `churn-faults` and `first-notices`, and `life-unseen` in `lone-life-in-cut`.
+
+**The probes** ran on two shared cores. Of the 14 old ones 12 passed, and of 10 new ones 7.
+
+| Probe | Broke | Each run |
+|---|---|---|
+| `one-batch-a-frame`, new | P3, P12 | A screen that draws after each batch got one message a frame. [Mended](bugs/one-message-for-each-frame.md): it passed on e0dae19 |
+| `slow-answers`, new | P3, P12 | A desk that starts after its publisher lost about 600 messages of 2,000, twice. It passed with a delay of 0.5 s, and when the desk started first |
+| `rewind-on-a-shared-stream`, new | P22 | One rewind named 34 messages that had been delivered, twice, and 33 on e0dae19. No topic had been dropped |
+| `dead-epochs` | P6 | 17% of a core, and 20% |
+| `python-state-loses-nothing` | | It failed 6 times of 6 by [its own fault](changed-tests.md). Mended, it passed 4 of 5: in the other the watcher ran out of time, having skipped nothing, which was not traced. On e0dae19 it passed 5 of 5 |
+
+Two new probes failed as first written. `streams-keep-their-order` slept after each batch, which is how the first bug above was found, and passed 7 times without the sleep. `behind-nat` dropped whole trains of packets as too long, and passed twice with single ones.
+In `memory-is-bounded` a desk grew by 7 MiB with a hold of 8, and a publisher's whole process by 111 MiB with a window of 96.
+
+| Verdict | Promises |
+|---|---|
+| **Broken,** with messages lost or untold | P2, P3, P7, P12 |
+| **Broken,** by delay | P4 and P25, P6, P11, P29, P37, P39, and P10 as far as it includes P6. No repair storm showed |
+| **Broken** otherwise | P9 (barely), P19 and P22 (notices that are too wide), P21 (the limit `joined`) |
+| Held | P1, P5, P8, P13 to P15, P17, P18, P20, P23, P24, P26, P28, P30 to P36, P38, P40, P43 to P50, P54, P56 |
+| Held in the part that was tried | P27 (hold and window), P41 (no desk was left out), P42 (not routers), P51, P52 (not bystanders), P53 (not versions), P55 (threads and the descriptor, from Python), P57 (not the wall clock), P58 (two probes) |
+| Not checked | P16 and P59. Four simulated seconds of `peak.toml` had not ended after seven minutes on two cores |
+
+## The whole check before it
+
 Batches 19 to 26: of 60 scenes **47 passed, 11 failed and 2 were starved,** counting the first run of each. Of them 37 ran on eaf2266, and the 23 on epochs and mishaps on 78f233c.
 Two of the failures have since been mended. No commit has had all 60. No run had a duplicate, a wrong message or map, a gap inside a stream, or a loss at a healthy desk that could have been saved.
 
@@ -27,7 +80,7 @@ Batch 22 ran through `make outside`. The promises that the scenes do not reach w
 
 **Afterwards,** five scenes ran on af4844d (batch 27). `recording`, `dead-publisher` and `unadmitted` passed. The two that had been starved both **failed:** `bad-port` with 95 and 60 ms, and noise of only 20, and `crowd-start` with 298 and 261 ms, and noise of 91.
 
-## The whole check before it
+## The whole check before those
 
 Batches 11 to 16: of 60 scenes **49 passed, 10 failed and 1 was starved.** The first 16 ran on 26f7328, and the rest on 018be53, which landed meanwhile.
 No run had a duplicate, a wrong message or map, a gap inside a stream, or a loss at a healthy desk that could have been saved.
