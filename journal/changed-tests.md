@@ -118,3 +118,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Not yet |
 | `chaos` and `storms` in `lineside-state` | After their last assertion, each world goes on: every publisher completes and closes, and each watch must be left with its last keys | Nothing judged what a closed life leaves. All before that is as it was | Not yet |
 | `outside/probe`: `python-state-loses-nothing` | An interrupt of the watcher's poll no longer skips the screen's turn. Its failures say more | Once the watcher had everything, each of its waits was interrupted, so the screen was not asked for 34 s, though its last changes were waiting. Signals, limits and assertions are the same | Not yet |
+| `nor_does_one_that_takes_four_…` | It is no longer expected to fail | Its bug is mended. Nothing else changed | Not yet |

@@ -11,5 +11,12 @@ desks got no message and no notice, only `Behind` of `>`. With 0.9 s they got ev
 
 **Test.** `a_publisher_that_takes_seconds_to_answer_is_followed_all_the_same`.
 
-**Left.** A desk asks several things in turn before it fetches. If each answer takes 4 s, its first 6 s of messages expire, with a notice.
-`nor_does_one_that_takes_four_cost_a_new_desk_its_first_messages` is expected to fail.
+**Then.** A desk asked for a welcome, the names, its start and the messages in turn. At 4 s each, its first 6 s of messages expired, with a notice (fake clock, and real processes).
+Now one that is unanswered for 12 heartbeats sends a Locate for every stream with no token, and the publisher also multicasts its names. That leaves two round trips.
+`nor_does_one_that_takes_four_cost_a_new_desk_its_first_messages` shows it, and `locates_without_a_token_bring_few_and_short_answers_…` its bounds.
+
+**Cost.** The protocol changed, but no format. An address that is unproven can draw a Located, no longer than its request, and up to 128 names on the control group once a second.
+
+**Left.** On the fake clock, 100 messages a second lose nothing at 4.5 s an answer. At 1,000 a second nothing is lost at 3 s, and 0.7 s of messages at 4 s, since a lease has no round trips to grow in.
+A publisher of over 128 topics, and a subscription made later than the desk's first, still take four round trips. Beyond 5 s even two are longer than the window, and with one a forged address could draw a window of messages.
+`nor_does_one_that_takes_six` is expected to fail.

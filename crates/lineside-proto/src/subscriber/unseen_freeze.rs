@@ -25,7 +25,7 @@ pub(super) fn suspect(slot: usize, feeds: &mut [Option<Feed>], desk: &Desk) {
         let heard_until = old.contact.alive_until();
         new.found_at - heard_until < ONE_MOMENT
             && heard_until - born_by.max(old.steady_since) > UNHEARD_FOR
-            && !old.liveness.is_leaving()
+            && !(old.liveness.is_leaving() || old.liveness.is_silent())
     });
     let after = beside.map(|old| old.contact.heard_at()).max();
     let matters = || desk.subscriptions.spans().any(|(join, _)| (born_by..new.found_at).contains(&join.since));

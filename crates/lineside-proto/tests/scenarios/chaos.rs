@@ -179,6 +179,11 @@ fn streams_that_go_on_from_an_open_notice_stay_in_order_and_whole() {
 }
 
 #[test]
+fn a_publisher_that_answers_though_it_has_long_been_silent_is_no_sign_of_a_frozen_desk() {
+    assert_eq!(model::trial(12_001_126), BTreeMap::new());
+}
+
+#[test]
 fn a_topic_that_was_never_named_is_covered_though_a_notice_for_its_stream_spanned_it() {
     assert_eq!(model::trial(9_401_762), BTreeMap::new());
 }

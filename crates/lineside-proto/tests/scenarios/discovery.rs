@@ -86,9 +86,15 @@ fn a_publisher_that_takes_seconds_to_answer_is_followed_all_the_same() {
 }
 
 #[test]
-#[should_panic(expected = "its first messages expired")]
 fn nor_does_one_that_takes_four_cost_a_new_desk_its_first_messages() {
     let (bus, feed, desk) = joining_one_that_answers_after(ms(4_000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
+}
+
+#[test]
+#[should_panic(expected = "its first messages expired")]
+fn nor_does_one_that_takes_six() {
+    let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
     assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
 }
 

@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use lineside_proto::Purpose;
-use lineside_proto::wire::{Body, List, Locate, Packet, Pressure, Tag};
+use lineside_proto::wire::{Body, List, Locate, Packet, Pressure, Since, Tag};
+use lineside_proto::{Purpose, StreamId};
 
 use crate::harness::siege::{Siege, TICK, stranger};
 use crate::harness::{Bus, Datagram, ms};
@@ -129,6 +129,21 @@ fn a_forged_request_brings_its_victim_nothing_but_a_few_welcomes() {
         assert!(matches!(datagram.body(), Body::Welcome(_)));
         assert!(datagram.bytes.len() <= hello_bytes);
     }
+}
+
+#[test]
+fn locates_without_a_token_bring_few_and_short_answers_and_the_names_once_a_second() {
+    let mut siege = Siege::new(1);
+    let (victim, locate) =
+        (siege.mad[0].0, Locate { token: Tag(0), nonce: Tag(1), topics: 1, streams: List::default() });
+    let request = siege.encode(Body::Locate(locate), [Since { stream: StreamId(0), uptime: ms(0), rewind: ms(0) }]);
+    siege.flood(|_, turn| (if turn % 2 == 0 { victim.address() } else { stranger(turn) }, request.clone()));
+    let counters = siege.bus.publisher(siege.feed).0.counters();
+    assert!(counters.packets_sent - counters.data_sent <= 2200);
+    assert_eq!(siege.count_sent(|it| matches!(it.body(), Body::Catalog(_))), 1);
+    let is_answer = |it: &Datagram| it.to == victim && !it.is_multicast;
+    assert!((1..=120).contains(&siege.count_sent(is_answer)));
+    assert_eq!(siege.count_sent(|it| is_answer(it) && it.bytes.len() > request.len()), 0);
 }
 
 #[test]

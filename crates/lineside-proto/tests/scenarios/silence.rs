@@ -189,3 +189,20 @@ fn an_application_that_was_slow_for_a_while_has_it_within_the_window() {
     bus.run(ms(8000));
     assert!(bus.story_of(desk, feed).contains(&GoneFrom(feed, 1)), "no open notice a second after the window");
 }
+
+#[test]
+fn messages_that_come_before_any_heartbeat_put_unnamed_topics_behind_at_once() {
+    let mut bus = Bus::new();
+    bus.settings.window = ms(1000);
+    let (mut bus, feed, desk) = bus.with_pair();
+    bus.net.cut(feed);
+    bus.run(ms(1500));
+    bus.publish(feed, "new", 1);
+    bus.run(ms(300));
+    bus.net.heal();
+    bus.net.lose(|it| matches!(it.body(), Body::Heartbeat(_)));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(2));
+    assert_eq!(bus.account(desk, feed, "a"), [GoneFrom(feed, 1), Got(feed, 1..=1)]);
+    assert!(bus.screen(desk).is_warned("new"));
+}

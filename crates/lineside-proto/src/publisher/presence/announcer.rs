@@ -8,13 +8,15 @@ use std::time::Duration;
 use super::Catalog;
 use crate::publisher::live::Playhead;
 use crate::publisher::window::Window;
-use crate::settings::NAMES_AGAIN_AT;
+use crate::settings::{EARLY_TOPICS, NAMES_AGAIN_AT};
 use crate::time::ms;
 use crate::wire::{self, Body, Data, LaneHeader, List, Want};
 use crate::{Epoch, Group, Instant, Position, Purpose, StreamId, Transmit};
 
 /// By then those who want a new stream have joined its lane.
 const LASTS: Duration = ms(20);
+
+const REPEAT_EVERY: Duration = ms(1000);
 
 #[derive(Debug)]
 struct NewStream {
@@ -31,6 +33,7 @@ pub struct Announcer {
     /// Desks drop names that come before an epoch's first heartbeat.
     has_beaten: bool,
     repeats_at: Option<Instant>,
+    repeated_at: Instant,
     topics_named: u32,
     streams_named: usize,
     new_streams: Vec<NewStream>,
@@ -45,10 +48,19 @@ impl Announcer {
             born_at: now,
             has_beaten: false,
             repeats_at: Some(now + NAMES_AGAIN_AT),
+            repeated_at: now,
             topics_named: 0,
             streams_named: 0,
             new_streams: Vec::new(),
             has_had_turn: false,
+        }
+    }
+
+    /// For a desk that has no token yet. Anyone can ask, so it is done seldom, and only if they are few.
+    pub fn repeat_names(&mut self, now: Instant, catalog: &Catalog) {
+        if catalog.topic_count() <= EARLY_TOPICS && now - self.repeated_at >= REPEAT_EVERY {
+            self.repeated_at = now;
+            self.repeats_at.get_or_insert(now);
         }
     }
 

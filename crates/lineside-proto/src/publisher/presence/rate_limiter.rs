@@ -25,18 +25,23 @@ const FIRST_HELLO: Duration = us(250);
 const FIRST_HELLOS_PER_SECOND: u32 = 10_000;
 const FIRST_HELLOS_AT_ONCE: u32 = 4096;
 
+/// Nor has a locate that is sent while its hello is unanswered. One that is refused only costs its desk a round trip.
+const EARLY_LOCATES_PER_SECOND: u32 = 1000;
+
 #[derive(Debug)]
 pub struct RateLimiter {
     proven: Accounts,
     /// Apart from the proven, so that nobody can spend a subscriber's share by forging its address.
     unproven: Accounts,
     first_hellos: Budget,
+    early_locates: Budget,
 }
 
 impl RateLimiter {
     pub fn new() -> Self {
         let first_hellos = Budget::new(FIRST_HELLOS_PER_SECOND, FIRST_HELLOS_AT_ONCE);
-        Self { proven: Accounts::new(), unproven: Accounts::new(), first_hellos }
+        let early_locates = Budget::new(EARLY_LOCATES_PER_SECOND, EARLY_LOCATES_PER_SECOND);
+        Self { proven: Accounts::new(), unproven: Accounts::new(), first_hellos, early_locates }
     }
 
     /// `token` is the one that belongs to the request's source. Requests with any other cost nothing to refuse.
@@ -48,6 +53,10 @@ impl RateLimiter {
             }
             Body::Knock(_) => {
                 return self.unproven.try_spend(now, token, FIRST_HELLO) && self.first_hellos.try_spend(now);
+            }
+            Body::Locate(locate) if locate.token == Tag::default() => {
+                let cost = FIRST_HELLO + reading(locate.streams.as_bytes(), 50);
+                return self.unproven.try_spend(now, token, cost) && self.early_locates.try_spend(now);
             }
             Body::SizeProbe(probe) if probe.token == token => ANSWER * 50,
             Body::Hello(hello) => ANSWER * 4 + reading(hello.lanes.as_bytes(), 20),

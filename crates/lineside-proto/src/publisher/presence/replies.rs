@@ -52,6 +52,16 @@ impl Reply {
         });
         Self::Located { nonce: locate.nonce, starts: starts.collect() }
     }
+
+    /// Leaves out the starts that do not fit in so many bytes.
+    pub fn within(mut self, bytes: usize) -> Self {
+        if let Self::Located { starts, .. } = &mut self {
+            let mut room = vec![0; bytes];
+            let mut writer = wire::Writer::new(&mut room);
+            starts.retain(|start| writer.try_put(start));
+        }
+        self
+    }
 }
 
 #[derive(Debug)]

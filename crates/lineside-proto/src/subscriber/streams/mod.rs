@@ -6,6 +6,7 @@
 
 mod assembly;
 mod bounds;
+mod early_starts;
 mod epoch_notices;
 mod forgotten;
 mod hold;
