@@ -44,7 +44,7 @@ impl Publisher {
     }
 
     fn declare_state(&self, py: Python<'_>, topic: &str) -> PyResult<()> {
-        self.0.call(py, |open| open.state_topic(topic).map(drop))
+        self.0.call(py, |open| open.publisher.declare_state(topic).map(drop))
     }
 
     fn put(&self, py: Python<'_>, topic: &str, key: &str, value: &Bound<'_, PyAny>) -> PyResult<u64> {

@@ -129,6 +129,27 @@ def test_a_fork_leaves_the_publisher_alone_and_exit_closes_it(subscriber: Subscr
     assert program.returncode == 0
 
 
+RESTARTING_PROGRAM = """
+import os, lineside
+publisher = lineside.Publisher("north")
+if os.fork() == 0:
+    print(flush=True)
+    input()
+os._exit(0)
+"""
+
+
+def test_a_worker_that_outlives_its_parent_does_not_keep_its_port(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("LINESIDE_UNICAST_PORTS", "15000")
+    command = [sys.executable, "-c", RESTARTING_PROGRAM]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+        assert program.stdout and program.stdout.readline() and program.wait() == 0
+        try:
+            Publisher("north").close()
+        finally:
+            program.communicate(b"\n")
+
+
 CLOSING_PROGRAM = """
 import lineside
 with lineside.Publisher("north") as publisher:

@@ -26,6 +26,16 @@ def test_a_refused_put_changes_nothing() -> None:
             live["signal.north", "N19"]
 
 
+def test_a_topic_that_was_used_without_state_cannot_be_declared_to_keep_it(publisher: Publisher) -> None:
+    publisher.publish("signal.north", b"clear")
+    publisher.declare_stream("points", ["points.north"])
+    for topic in ("signal.north", "points.north"):
+        with pytest.raises(ValueError, match=topic):
+            publisher.declare_state(topic)
+    publisher.put("train.north", "1A23", b"platform 1")
+    publisher.declare_state("train.north")
+
+
 def test_a_slow_reader_gets_only_the_latest_value(publisher: Publisher) -> None:
     publisher.declare_state("train.north")
     publisher.mark_complete()

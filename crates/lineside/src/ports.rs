@@ -10,6 +10,8 @@ use std::str::FromStr;
 
 use serde::{Serialize, Serializer};
 
+use crate::sys::Uninherited;
+
 /// The default ranges lie below the buses' multicast ports, so that one bus's publishers cannot take another's.
 const FIRST_DEFAULT: u16 = 12_000;
 const DEFAULT_RANGES: u64 = 500;
@@ -64,8 +66,8 @@ impl Serialize for Ports {
 }
 
 /// While this is held, a publisher that finds no port free can see that this one soon will be.
-pub(crate) fn show_leaving(address: SocketAddrV4) -> io::Result<UnixDatagram> {
-    UnixDatagram::bind_addr(&sign_for(address)?)
+pub(crate) fn show_leaving(address: SocketAddrV4) -> io::Result<Uninherited<UnixDatagram>> {
+    UnixDatagram::bind_addr(&sign_for(address)?).map(Uninherited::new)
 }
 
 pub(crate) fn is_leaving(address: SocketAddrV4) -> bool {

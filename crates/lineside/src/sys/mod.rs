@@ -1,6 +1,7 @@
 //! System calls behind safe faces. All of the library's `unsafe` is in this module.
 
 mod batch;
+mod forks;
 mod options;
 mod shared_words;
 mod threads;
@@ -13,6 +14,7 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub(crate) use self::batch::{Inbox, Outbox};
+pub(crate) use self::forks::Uninherited;
 pub(crate) use self::options::{
     exclude_sources, interface_index, interface_mtu, is_send_buffer_half_full, namespace_of, never_fragment,
     receive_buffer, send_multicast_through,
