@@ -8,7 +8,7 @@ tests:
       - { series: 'lineside_subscriber_idle_seconds{instance="desk7",name="panel"}', values: 0x20 30+30x20 }
       - { series: 'lineside_subscriber_topics_behind{instance="desk7",name="panel"}', values: 0x20 3x20 }
       - { series: 'lineside_subscriber_deaf{instance="desk7",name="panel"}', values: 0x20 2x20 }
-      - { series: 'lineside_subscriber_packets_received_total{instance="desk7",name="panel"}', values: 0+1000x41 }
+      - { series: 'lineside_subscriber_packets_in_turn_total{instance="desk7",name="panel"}', values: 0+1000x41 }
       - { series: 'lineside_subscriber_packets_missed_total{instance="desk7",name="panel"}', values: 0+10x20 300+100x20 }
       - { series: 'lineside_subscriber_socket_overflow_drops_total{instance="desk7",name="panel"}', values: 0x20 50+50x20 }
       - { series: 'lineside_subscriber_dropped_unknown_key_total{instance="desk7",name="panel"}', values: 0x20 9+9x20 }
@@ -54,7 +54,7 @@ tests:
   # Packets that a desk's own buffer dropped are not blamed on the network.
   - interval: 30s
     input_series:
-      - { series: lineside_subscriber_packets_received_total, values: 0+1000x40 }
+      - { series: lineside_subscriber_packets_in_turn_total, values: 0+1000x40 }
       - { series: lineside_subscriber_packets_missed_total, values: 0+100x40 }
       - { series: lineside_subscriber_socket_overflow_drops_total, values: 0+100x40 }
     promql_expr_test:

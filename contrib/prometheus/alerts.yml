@@ -30,7 +30,7 @@ groups:
       - alert: DeskNetworkLoss
         expr: >
           (rate(lineside_subscriber_packets_missed_total[2m]) - rate(lineside_subscriber_socket_overflow_drops_total[2m]))
-          / rate(lineside_subscriber_packets_received_total[2m]) > 0.02
+          / (rate(lineside_subscriber_packets_missed_total[2m]) + rate(lineside_subscriber_packets_in_turn_total[2m])) > 0.02
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "the network loses over 2% of the packets for {{ $labels.instance }}" }

@@ -36,6 +36,21 @@ pub enum Recorded<'a> {
     State(&'a StateLine),
 }
 
+impl<'a> Recorded<'a> {
+    /// The life that it is of, if it is a change of state, a message, or tells of a life's beginning or end.
+    pub fn source(self) -> Option<Source<'a>> {
+        match self {
+            Self::Event(Event::Message(message)) => Some(message.source),
+            Self::Event(Event::Loss(loss)) => Some(loss.source),
+            Self::Event(Event::NewEpoch(source) | Event::Closed(source)) => Some(source),
+            Self::Event(_) => None,
+            Self::State(line) => {
+                line.stream().and_then(|it| Some(Source { publisher: &it.publisher, epoch: it.epoch().ok()? }))
+            }
+        }
+    }
+}
+
 /// Where a line is in its recording. Many may have one time.
 #[derive(Clone, Copy)]
 pub struct Cue {
@@ -56,6 +71,11 @@ pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::
         Recorded::State(what) => serde_json::to_writer(&mut *out, &Timed { at_us, what })?,
     }
     out.write_all(b"\n")
+}
+
+/// Hands over a line that [`write`] wrote.
+pub fn read<T>(text: &[u8], visit: impl FnOnce(Recorded<'_>) -> T) -> Result<T> {
+    serde_json::from_slice::<Line<'_>>(text)?.visit(text, &mut Vec::new(), visit)
 }
 
 pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool) -> io::Result<()> {
@@ -100,12 +120,7 @@ impl Recording {
             if line.event == "end" {
                 return Ok(if line.behind { End::Behind(cue.at) } else { End::Whole });
             }
-            let goes_on = if StateLine::EVENTS.contains(&line.event) {
-                visit(cue, Recorded::State(&serde_json::from_slice(&text).with_context(damaged)?))?
-            } else {
-                visit(cue, Recorded::Event(line.event(&mut payload).with_context(damaged)?))?
-            };
-            if !goes_on {
+            if !line.visit(&text, &mut payload, |recorded| visit(cue, recorded)).with_context(damaged)?? {
                 return Ok(End::Whole);
             }
             text.clear();
@@ -140,6 +155,14 @@ struct Line<'a> {
 }
 
 impl Line<'_> {
+    fn visit<T>(&self, text: &[u8], payload: &mut Vec<u8>, visit: impl FnOnce(Recorded<'_>) -> T) -> Result<T> {
+        Ok(if StateLine::EVENTS.contains(&self.event) {
+            visit(Recorded::State(&serde_json::from_slice(text)?))
+        } else {
+            visit(Recorded::Event(self.event(payload)?))
+        })
+    }
+
     fn event<'a>(&'a self, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
         let age = Duration::from_micros(self.age_us);
         Ok(match (self.event, self.cause) {

@@ -33,6 +33,11 @@ pub struct Restaging {
     actors: HashMap<Epoch, Actor>,
     /// Messages and state are recorded side by side, so the end of an epoch may be told before the last of either.
     ending: Vec<Epoch>,
+    /// For the same reason a life may be told of before the last of its predecessor. This is that one, and the lines that
+    /// wait for it, since the two would otherwise be twins.
+    awaited: Option<Epoch>,
+    waiting: Vec<(Cue, Vec<u8>)>,
+    twins: HashSet<Epoch>,
     narrator: Publisher,
     /// Closing a publisher takes a while, which the others must not wait for.
     leaving: Vec<JoinHandle<()>>,
@@ -46,7 +51,7 @@ impl Restaging {
         // Once every pattern is complete with an epoch, any other topic of it was declared later.
         let mut unsynced = HashSet::<_>::from_iter(recording.header.patterns.clone());
         let (mut epochs, mut whole) = (HashMap::new(), HashSet::<Epoch>::new());
-        let (mut first_topics, mut closed) = (HashMap::new(), HashSet::new());
+        let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), HashSet::new());
         recording.each(|cue, recorded| {
             match recorded {
                 Recorded::Event(Event::Message(message)) => {
@@ -55,6 +60,7 @@ impl Restaging {
                     first_topics.entry(stream).or_insert_with(|| Some(message.topic.to_owned()));
                 }
                 Recorded::Event(Event::Closed(source)) => _ = closed.insert(source.epoch),
+                Recorded::Event(Event::NameConflict(source)) => _ = twins.insert(source.epoch),
                 Recorded::Event(Event::Back(source)) => _ = back_at.insert(source.epoch, cue.line),
                 Recorded::State(StateLine::InStep { stream, seq }) => {
                     let epoch = stream.epoch()?;
@@ -80,7 +86,7 @@ impl Restaging {
             Ok(true)
         })?;
         let narrator = Publisher::open(&config, &format!("replay-{}", std::process::id()))?;
-        let (behind, silent, picture, actors, ending, leaving) = Default::default();
+        let (behind, silent, picture, actors, ending, awaited, waiting, leaving) = Default::default();
         Ok(Self {
             config,
             busy_until,
@@ -93,12 +99,58 @@ impl Restaging {
             picture,
             actors,
             ending,
+            awaited,
+            waiting,
+            twins,
             narrator,
             leaving,
         })
     }
 
     pub fn play(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
+        let source = recorded.source();
+        self.awaited = self.awaited.or_else(|| self.unfinished_predecessor(cue, source?));
+        let Some(awaited) = self.awaited else { return self.perform(cue, recorded) };
+        if source.is_some_and(|it| it.epoch == awaited) {
+            self.perform(cue, recorded)?;
+        } else {
+            let mut line = Vec::new();
+            recording::write(&mut line, cue.at, recorded)?;
+            self.waiting.push((cue, line));
+        }
+        if cue.line >= self.busy_until[&awaited] { self.play_waiting() } else { Ok(()) }
+    }
+
+    /// No more lines will be played, so none must wait for them.
+    pub fn run_out(&mut self) -> Result<()> {
+        while self.awaited.is_some() {
+            self.play_waiting()?;
+        }
+        Ok(())
+    }
+
+    fn play_waiting(&mut self) -> Result<()> {
+        self.awaited.take().into_iter().for_each(|epoch| self.dismiss(epoch));
+        let lines = std::mem::take(&mut self.waiting);
+        lines.into_iter().try_for_each(|(cue, line)| recording::read(&line, |recorded| self.play(cue, recorded))?)
+    }
+
+    /// For a life that has yet to begin: one of its name that is known to have ended, and has lines to come.
+    fn unfinished_predecessor(&self, cue: Cue, source: Source<'_>) -> Option<Epoch> {
+        if self.actors.contains_key(&source.epoch) || self.twins.contains(&source.epoch) {
+            return None;
+        }
+        let is_unfinished = |(epoch, actor): &(&Epoch, &Actor)| {
+            let has_ended = self.ending.contains(epoch) || (actor.is_silent() && !self.comes_back(cue, **epoch));
+            actor.name == source.publisher
+                && has_ended
+                && !self.twins.contains(epoch)
+                && self.busy_until.get(epoch).is_some_and(|until| *until > cue.line)
+        };
+        self.actors.iter().find(is_unfinished).map(|(epoch, _)| *epoch)
+    }
+
+    fn perform(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
         let is_notice = match recorded {
             Recorded::Event(event) => self.play_event(cue, event)?,
             Recorded::State(line) => self.play_state(cue, line)?,
@@ -280,6 +332,7 @@ impl Restaging {
 
     fn close(&mut self, actor: Actor) {
         actor.publisher.stage_stall(false);
+        actor.publisher.stage_close();
         self.leaving.retain(|thread| !thread.is_finished());
         self.leaving.push(thread::spawn(|| drop(actor)));
     }

@@ -112,6 +112,7 @@ counters! {
             records_unwanted: "Messages and pieces of other topics that share a group with ours.",
             records_duplicate: "Messages and pieces received again.",
             records_unheld: "Messages and pieces left to be fetched later, for want of room behind a gap.",
+            packets_in_turn: "Lane packets that came in their turn. With those found missing, that is all of them.",
             packets_missed: "Lane packets found missing.",
             packets_mended: "Missing lane packets that were repaired or came late.",
             packets_decoded: "Missing lane packets that parity recovered.",

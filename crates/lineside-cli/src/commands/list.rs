@@ -35,15 +35,20 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     patterns.iter().try_for_each(|pattern| topic::check_pattern(pattern))?;
     let mut surveyor = Surveyor::open(config)?;
     surveyor.watch(wait)?;
+    let unlisted = if patterns.is_empty() { Vec::new() } else { surveyor.learn_topics()? };
     let mut survey = surveyor.survey();
     ensure!(!survey.publishers.is_empty(), "no publisher was heard on `{}`; `lineside doctor` may say why", config.bus);
     if patterns.is_empty() {
         show(if json { json_lines(&survey.publishers)? } else { tables::roll(&survey).to_string() })?;
     } else {
         survey.topics.retain(|it| patterns.iter().any(|pattern| topic::matches(pattern, &it.topic)));
-        ensure!(!survey.topics.is_empty() || surveyor.is_full(), "no live publisher has a topic that matches");
+        ensure!(
+            !survey.topics.is_empty() || surveyor.is_full() || !unlisted.is_empty(),
+            "no live publisher has a topic that matches"
+        );
         show(if json { json_lines(&survey.topics)? } else { tables::topics(&survey.topics).to_string() })?;
         ensure!(!surveyor.is_full(), "the bus has more topics than can be listed, so some are left out");
+        ensure!(unlisted.is_empty(), "some topics of {} are left out; try `lineside doctor`", unlisted.join(", "));
     }
     let missing = surveyor.missing_hosts().join(", ");
     ensure!(

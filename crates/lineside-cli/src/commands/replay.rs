@@ -116,6 +116,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let outcome = outcome.and_then(|_| {
         past.into_lines().iter().try_for_each(|line| play(last_skipped, Recorded::State(line), &mut out))
     });
+    let outcome = outcome.and_then(|()| restaging.as_mut().map_or(Ok(()), Restaging::run_out));
     let outcome = outcome.and_then(|()| Ok(out.flush()?));
     if let Some(flaw) = flaw {
         crate::say(format_args!("# the recording {flaw}"));

@@ -27,7 +27,8 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
         let mut findings = disagreements(config, &observer);
         let unanswered = observer.publishers().find(|it| it.round_trip.is_none());
         let is_conclusive = unanswered.is_none() && (observer.publishers().count() > 0 || !findings.is_empty());
-        if !is_conclusive && started.elapsed() < patience {
+        let is_probing = observer.publishers().any(|it| !it.is_silent && !it.is_path_known());
+        if (!is_conclusive || is_probing) && started.elapsed() < patience {
             continue;
         }
         let check = Check("bus");

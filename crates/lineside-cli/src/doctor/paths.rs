@@ -8,6 +8,7 @@ use lineside::Config;
 use lineside::observer::{ListenerState, Observer, Sighting};
 
 use super::{Check, Finding, largest_packet};
+use crate::survey::leaves_desks_out;
 use crate::table::desk_label;
 
 /// A desk that has stopped reporting says nothing about the present.
@@ -19,14 +20,17 @@ pub const NO_MULTICAST: &str = "across routers, raise `ttl` at the publishers ab
 /// Only what is wrong.
 pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let live = || observer.publishers().filter(|it| !it.is_silent && !it.is_closed);
-    let publishers = |is_so: &dyn Fn(&Sighting) -> bool, describe: fn(&Sighting) -> String| {
-        some_of(live().filter(|it| is_so(it)).map(describe))
+    let publishers = |is_so: &dyn Fn(&Sighting) -> bool, describe: &dyn Fn(&Sighting) -> String| {
+        some_of(live().filter(|it| is_so(it)).map(describe), false)
     };
     let desks = |is_so: fn(&ListenerState) -> bool| {
         let states = live().flat_map(|it| &it.worst_listeners).filter(|it| it.quiet_for < REPORTS_LAST);
-        some_of(states.filter(|it| is_so(it)).map(|it| desk_label(it.report.name.0, it.address)))
+        some_of(
+            states.filter(|it| is_so(it)).map(|it| desk_label(it.report.name.0, it.address)),
+            live().any(leaves_desks_out),
+        )
     };
-    let name = |it: &Sighting| it.name.clone();
+    let name = &|it: &Sighting| it.name.clone();
     let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);
     let one_value = "give `groups` one value on every host";
     let too_long = "nothing is lost, but each long packet goes twice; lower `max_datagram` to the path's MTU less 28";
@@ -37,18 +41,18 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             let cure = "look for a publisher with far more topics than it should have";
             Check("topics").warning("the bus has more topics than can be listed, so some are left out", cure)
         }),
-        publishers(&|it| it.groups != config.groups, |it| format!("{} has {}", it.name, it.groups))
+        publishers(&|it| it.groups != config.groups, &|it| format!("{} has {}", it.name, it.groups))
             .map(|who| groups.failure(format!("`groups` is {} here, but {who}", config.groups), one_value)),
         desks(|it| it.report.has_other_groups)
             .map(|who| groups.failure(format!("`groups` differs from the publishers' at {who}"), one_value)),
-        some_of(observer.unheard_hosts()).map(|who| {
+        some_of(observer.unheard_hosts(), false).map(|who| {
             multicast.failure(format!("multicast from {who} reaches other publishers, but not this host"), &unheard)
         }),
         desks(|it| it.report.unheard_hosts > 0)
             .map(|who| multicast.failure(format!("some publishers' multicast does not reach {who}"), &unheard)),
         publishers(&|it| it.figures.is_some_and(|it| it.over_budget > 0), name)
             .map(|who| multicast.failure(format!("desks without multicast get nothing from {who}"), starved)),
-        publishers(&|it| !it.has_multicast, |it| format!("{} (ttl {})", it.name, it.ttl))
+        publishers(&|it| !it.has_multicast, &|it| format!("{} (ttl {})", it.name, it.ttl))
             .map(|who| multicast.warning(format!("this host hears {who} only by unicast"), NO_MULTICAST)),
         desks(|it| it.needs.lacks_multicast).map(|who| {
             multicast
@@ -68,19 +72,34 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
                 too_long,
             )
         }),
+        // Datagrams that are too long for this host's setting have a finding of their own.
+        publishers(&|it| it.has_tiny_mtu && observer.socket_counters().dropped_oversize == 0, name).map(|who| {
+            let cure =
+                "give the path an MTU of 1,280 or more, or lower `max_datagram` on every host to its MTU less 28";
+            mtu.failure(format!("only short packets from {who} reach this host, so long messages never will"), cure)
+        }),
+        publishers(&|it| it.datagrams_shorter_by > 0, &|it| {
+            format!("{} has {}", it.name, config.max_datagram - it.datagrams_shorter_by)
+        })
+        .map(|who| {
+            let cure = "give `max_datagram` one value on every host: a process drops what is longer than its own";
+            mtu.failure(format!("`max_datagram` is {} here, but {who}", config.max_datagram), cure)
+        }),
         desks(|it| it.needs.has_small_mtu).map(|who| mtu.warning(format!("long packets do not reach {who}"), too_long)),
     ];
     findings.into_iter().flatten().collect()
 }
 
 /// The first few, if there are any.
-fn some_of<T: Display + Ord>(items: impl Iterator<Item = T>) -> Option<String> {
+fn some_of<T: Display + Ord>(items: impl Iterator<Item = T>, may_be_more: bool) -> Option<String> {
     const NAMED: usize = 3;
     let all = BTreeSet::from_iter(items);
     let named = Vec::from_iter(all.iter().take(NAMED).map(T::to_string)).join(", ");
     match all.len() {
         0 => None,
+        1..=NAMED if may_be_more => Some(format!("{named} and perhaps more")),
         1..=NAMED => Some(named),
+        count if may_be_more => Some(format!("{named} and at least {} more", count - NAMED)),
         count => Some(format!("{named} and {} more", count - NAMED)),
     }
 }

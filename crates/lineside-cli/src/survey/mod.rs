@@ -6,7 +6,7 @@ pub mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lineside::TopicKind;
@@ -19,6 +19,12 @@ use crate::doctor::{Finding, paths};
 
 /// Time for a heartbeat, a greeting and a first answer, with a retry or two.
 const ACQUAINTANCE: Duration = Duration::from_millis(300);
+
+/// A publisher no longer counts a desk that has not reported for this long, though it still names it.
+const COUNTED_FOR: Duration = Duration::from_millis(3500);
+
+/// A list of topics that has not grown for so long will not be whole.
+const LISTING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Looks at the bus again and again.
 pub struct Surveyor {
@@ -47,6 +53,30 @@ impl Surveyor {
         self.observer.unheard_hosts().filter(is_missing).map(|host| host.to_string()).collect()
     }
 
+    /// Watches on until it can list all the topics that live publishers have now. Returns those for whom it gave up.
+    pub fn learn_topics(&mut self) -> Result<Vec<String>> {
+        let counts = BTreeMap::from_iter(self.observer.publishers().map(|it| (it.epoch, it.topic_count as usize)));
+        let (mut least, mut grown_at) = (usize::MAX, Instant::now());
+        loop {
+            let lacking = self.observer.publishers().filter(|it| is_live(it)).filter_map(|it| {
+                let known = it
+                    .topics
+                    .iter()
+                    .filter(|topic| topic.kind == TopicKind::Snapshots || it.streams.contains_key(&topic.stream));
+                Some((it.name.clone(), counts.get(&it.epoch)?.checked_sub(known.count()).filter(|&count| count > 0)?))
+            });
+            let (names, counts): (Vec<_>, Vec<_>) = lacking.unzip();
+            let count = counts.into_iter().sum();
+            if count < least {
+                (least, grown_at) = (count, Instant::now());
+            }
+            if count == 0 || grown_at.elapsed() >= LISTING_PATIENCE {
+                return Ok(names);
+            }
+            self.watch(ACQUAINTANCE)?;
+        }
+    }
+
     pub fn is_full(&self) -> bool {
         self.observer.is_full()
     }
@@ -70,6 +100,8 @@ pub struct Survey {
     pub publishers: Vec<Publisher>,
     /// What is wrong with the network, as `doctor` would put it.
     pub findings: Vec<Finding>,
+    /// Whether some publisher has more desks than it could name.
+    pub leaves_desks_out: bool,
     #[serde(skip)]
     pub topics: Vec<Topic>,
 }
@@ -85,7 +117,10 @@ pub struct Publisher {
     pub topics: u32,
     pub groups: usize,
     pub typical_loss: f64,
+    /// Those that report to it.
     pub desks: Option<u32>,
+    /// The last few that have stopped without a farewell. They may only be paused.
+    pub silent_desks: usize,
     pub window_bytes: Option<u64>,
     pub window_cap_bytes: Option<u64>,
     pub per_second: Option<Rates>,
@@ -127,6 +162,7 @@ impl Survey {
             survey.publishers.push(Publisher::of(now, &before, has_twin));
             if is_live(now) {
                 survey.topics.extend(Topic::all_of(now, before.first().copied(), addresses));
+                survey.leaves_desks_out |= leaves_desks_out(now);
                 for listener in &now.worst_listeners {
                     accounts.entry(listener.address).or_default().push((listener, now.typical_loss_ppm));
                 }
@@ -141,6 +177,15 @@ impl Survey {
 
 fn is_live(sighting: &Sighting) -> bool {
     !sighting.is_silent && !sighting.is_closed
+}
+
+fn silent_desks(sighting: &Sighting) -> usize {
+    sighting.worst_listeners.iter().filter(|it| it.quiet_for >= COUNTED_FOR).count()
+}
+
+/// A status names only as many as fit in a datagram.
+pub fn leaves_desks_out(sighting: &Sighting) -> bool {
+    sighting.figures.is_some_and(|it| it.listeners as usize > sighting.worst_listeners.len() - silent_desks(sighting))
 }
 
 impl Publisher {
@@ -163,6 +208,7 @@ impl Publisher {
             groups: now.streams.values().map(|it| it.route).collect::<BTreeSet<_>>().len(),
             typical_loss: f64::from(now.typical_loss_ppm) / 1e6,
             desks: now.figures.map(|it| it.listeners),
+            silent_desks: silent_desks(now),
             window_bytes: now.figures.map(|it| it.window_bytes),
             window_cap_bytes: now.figures.map(|it| it.window_cap_bytes),
             per_second: is_live(now).then(rates).flatten(),

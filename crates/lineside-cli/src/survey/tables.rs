@@ -18,11 +18,15 @@ pub fn headline(bus: &str, survey: &Survey) -> String {
     let total = |rate: fn(Rates) -> f64| short(survey.publishers.iter().filter_map(|it| it.per_second).map(rate).sum());
     let desks = |state| survey.desks.iter().filter(|desk| desk.state == state).count();
     let findings = survey.findings.iter().map(|finding| format!("\n{}", finding.to_string().trim_end()));
+    let running = || survey.publishers.iter().filter(|it| !matches!(it.state, "closed" | "silent"));
+    let most = running().filter_map(|it| it.desks).fold(survey.desks.len(), |most, count| most.max(count as usize));
+    let scope = survey.leaves_desks_out.then(|| format!(" (the worst {} of {most} or more)", survey.desks.len()));
+    let scope = scope.unwrap_or_default();
     format!(
-        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s\nDesks: {} starved, {} behind, {} lossy, {} silent, {} detoured{}",
+        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s\nDesks{scope}: {} starved, {} behind, {} lossy, {} silent, {} detoured{}",
         survey.publishers.iter().filter(|it| it.state == "live").count(),
         survey.publishers.len(),
-        survey.topics.len(),
+        running().map(|it| u64::from(it.topics)).sum::<u64>(),
         total(|it| it.messages),
         total(|it| it.bits),
         desks(DeskState::Starved),
@@ -64,7 +68,7 @@ pub fn roll(survey: &Survey) -> Table {
             seconds(it.window_s),
             it.topics.to_string(),
             it.groups.to_string(),
-            or_dash(it.desks),
+            desk_count(it),
             rate(it, |it| it.messages),
         ]
     });
@@ -83,7 +87,7 @@ pub fn loads(survey: &Survey) -> Table {
         vec![
             it.name.clone(),
             state(it.state),
-            or_dash(it.desks),
+            desk_count(it),
             rate(it, |it| it.messages),
             rate(it, |it| it.bits),
             or_dash(it.window_bytes.map(ByteSize)),
@@ -123,6 +127,13 @@ pub fn is_trouble(state: &str) -> bool {
 
 fn state(name: &str) -> String {
     if is_trouble(name) { name.to_uppercase() } else { name.to_owned() }
+}
+
+fn desk_count(publisher: &Publisher) -> String {
+    match publisher.silent_desks {
+        0 => or_dash(publisher.desks),
+        silent => format!("{} + {silent} silent", or_dash(publisher.desks)),
+    }
 }
 
 fn rate(publisher: &Publisher, pick: fn(Rates) -> f64) -> String {

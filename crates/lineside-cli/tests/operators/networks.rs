@@ -63,6 +63,27 @@ fn a_path_with_a_small_mtu() {
 }
 
 #[test]
+fn a_path_that_not_even_halves_of_packets_fit() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip length > 576").unwrap();
+    let _publisher = start(network.host(0), "pub news --name box");
+    eventually("doctor fails", || {
+        let (code, said) = run(network.host(1), "doctor");
+        (code == 1 && said.contains("only short packets from box reach this host")).then_some(())
+    });
+}
+
+#[test]
+fn a_publisher_with_a_smaller_max_datagram() {
+    let network = Network::with_hosts(2).unwrap();
+    let _publisher = start(network.host(0), "pub news --name box --set max_datagram=600");
+    eventually("doctor says so", || {
+        run(network.host(1), "doctor").1.contains("`max_datagram` is 1472 here, but box has 600").then_some(())
+    });
+    assert!(!run(network.host(1), "doctor --set max_datagram=600").1.contains("here, but"));
+}
+
+#[test]
 fn one_publisher_of_two_that_does_not_arrive() {
     let network = Network::with_hosts(4).unwrap();
     network.drop_matching(Link::Host(1), Direction::Down, "ip saddr 10.201.0.4").unwrap();

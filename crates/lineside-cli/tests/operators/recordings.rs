@@ -450,6 +450,31 @@ fn a_replay_from_the_middle_of_a_stale_spell_begins_behind() {
     });
 }
 
+/// Messages and state are recorded side by side, so a life's last change may come after its successor is told of.
+#[test]
+fn a_replay_does_not_turn_restarts_into_twins() {
+    let mut lines = Vec::new();
+    for life in 1..=8 {
+        let [epoch, next] = [life, life + 1].map(|it| format!("{it:02x}"));
+        let at_us = life * 300_000;
+        lines.extend([
+            json!({"event": "in_step", "epoch": epoch, "topic": "s", "seq": 0, "at_us": at_us - 100_000}),
+            json!({"event": "message", "epoch": epoch, "seq": 1, "payload": "one", "at_us": at_us - 100_000}),
+            json!({"event": "closed", "epoch": epoch, "at_us": at_us}),
+            json!({"event": "new_epoch", "epoch": next, "at_us": at_us}),
+        ]);
+        let late = json!({"event": "put", "epoch": epoch, "topic": "s", "key": "k", "seq": 1, "value": "", "at_us": at_us + 100_000});
+        lines.extend((life % 2 == 0).then_some(late));
+    }
+    lines.push(json!({"event": "message", "epoch": "09", "seq": 1, "payload": "last", "at_us": 3_000_000}));
+    for speed in ["--speed 1", "--speed max"] {
+        rehearse_with(speed, "sub --rewind 60s", &lines, |events| {
+            let told = Vec::from_iter(events.take_while(|it| it["payload"] != "last"));
+            assert!(!kinds(&told).contains(&"name_conflict"), "{speed}: {:?}", kinds(&told));
+        });
+    }
+}
+
 /// There are 16 ports for them, and the one that closes keeps its own while it lingers.
 #[test]
 fn a_restart_among_many_publishers_does_not_freeze_a_replay() {

@@ -88,3 +88,24 @@ fn the_example_alerts_use_metrics_that_exist_and_each_is_explained() {
         assert!(include_str!("../../../../docs/operations.md").contains(&format!("| `{alert}` |")), "{alert}");
     }
 }
+
+/// Most of what such a desk receives is heartbeats, whose loss nothing counts.
+#[test]
+fn the_alarm_for_network_loss_measures_a_light_feed_truly() {
+    let rules = include_str!("../../../../contrib/prometheus/alerts.yml");
+    let rule = rules.split("alert: DeskNetworkLoss").nth(1).unwrap();
+    let divisor = rule.split_once('/').unwrap().1.split_once('>').unwrap().0;
+    let names = divisor.split("lineside_subscriber_").skip(1).map(|it| it.split_once("_total").unwrap().0);
+    let names = Vec::from_iter(names);
+
+    let network = Network::with_hosts(2).unwrap();
+    let _feed = start(network.host(0), &format!("pub light {} --rate 10 --count 1200", "x".repeat(700)));
+    let desk = listening(network.host(1), "light");
+    network.drop_matching(Link::Host(1), Direction::Down, "udp length > 600 numgen inc mod 3 == 0").unwrap();
+    let look = || (counter(&desk, "packets_missed"), names.iter().map(|name| counter(&desk, name)).sum::<u64>());
+    let before = look();
+    eventually("it makes a third at least a fifth", || {
+        let (missed, all) = look();
+        (missed >= before.0 + 10 && (missed - before.0) * 5 > all - before.1).then_some(())
+    });
+}

@@ -29,6 +29,14 @@ impl Publisher {
         });
     }
 
+    /// Closes it at once, so that a successor may open. Dropping it still waits for it to linger.
+    pub fn stage_close(&self) {
+        _ = self.engine.change(|protocol, _, _| {
+            protocol.close();
+            Ok(())
+        });
+    }
+
     /// Ends it without a word.
     pub fn stage_crash(mut self) {
         self.engine.crash();
