@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Eight welcomes with no filler between them fail the check `mtu`, and so does a full filler that is shorter than this host's setting. `doctor` waits for the verdict. It must run at the desk: from elsewhere such a desk shows only as behind, in `top`.
 
-**Test.** `a_path_that_not_even_halves_of_packets_fit` and `a_publisher_with_a_smaller_max_datagram`.
+**Test.** `a_path_that_not_even_halves_of_packets_fit` and `a_publisher_with_a_smaller_max_datagram`. The tester's case then failed the check in 9 runs of 9.
 
 **Cost.** None.

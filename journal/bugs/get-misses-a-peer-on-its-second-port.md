@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Each port of a peer gets six knocks 25 ms apart, or fewer if it answers. No watch is complete, and `sub` does not stop, until every peer has been looked up once and has had them. Only `--expect` can tell a host that answers none from one with no publisher.
 
-**Test.** `a_watch_is_not_complete_until_every_port_of_its_peers_has_had_several_knocks`.
+**Test.** `a_watch_is_not_complete_until_every_port_of_its_peers_has_had_several_knocks`. The tester's case then gave the whole state in 250 runs of 250, at 5% loss.
 
 **Cost.** As a desk starts, up to five more knocks at each port of each peer. A name service that hangs delays its first `Synced` until the look-up fails.

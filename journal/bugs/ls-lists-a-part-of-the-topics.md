@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `ls` goes on until it has as many as each publisher had declared. If the list stops growing for 2 s it gives 1, and names the publishers. `top` adds up the publishers' own counts.
 
-**Test.** `ls_lists_every_topic_of_a_large_publisher_or_fails`.
+**Test.** `ls_lists_every_topic_of_a_large_publisher_or_fails`. The tester's case then listed all 20,000, in 6 runs of 6.
 
 **Cost.** About a second more for each 7,000 topics of the largest publisher.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It gets the POSIX access list too, and loses any that it inherited from its directory. If that fails, the step fails and the old file stays.
 
-**Test.** `a_rotation_neither_drops_an_access_list_nor_inherits_one`.
+**Test.** `a_rotation_neither_drops_an_access_list_nor_inherits_one`. The tester's case then gave 1,200 of 1,200.
 
 **Cost.** None.

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lineside::transport::Multicast;
@@ -14,6 +15,9 @@ use crate::state_output::{Cause, StateLine, Stream};
 
 /// Some notices are of the recorder's own path, which no publisher can bring about. So all also travel as messages.
 const NOTICE_TOPIC: &str = "replay.notice";
+
+/// A desk orders the lives of one name by its own clock, which errs by a round trip.
+const BETWEEN_LIVES: Duration = Duration::from_millis(25);
 
 pub struct Restaging {
     config: Config,
@@ -38,6 +42,8 @@ pub struct Restaging {
     awaited: Option<Epoch>,
     waiting: Vec<(Cue, Vec<u8>)>,
     twins: HashSet<Epoch>,
+    /// When each name's last life ended.
+    ended_at: HashMap<String, Instant>,
     narrator: Publisher,
     /// Closing a publisher takes a while, which the others must not wait for.
     leaving: Vec<JoinHandle<()>>,
@@ -86,7 +92,7 @@ impl Restaging {
             Ok(true)
         })?;
         let narrator = Publisher::open(&config, &format!("replay-{}", std::process::id()))?;
-        let (behind, silent, picture, actors, ending, awaited, waiting, leaving) = Default::default();
+        let (behind, silent, picture, actors, ending, awaited, waiting, ended_at, leaving) = Default::default();
         Ok(Self {
             config,
             busy_until,
@@ -102,6 +108,7 @@ impl Restaging {
             awaited,
             waiting,
             twins,
+            ended_at,
             narrator,
             leaving,
         })
@@ -305,6 +312,9 @@ impl Restaging {
             let is_done = |epoch| self.busy_until.get(epoch).is_none_or(|until| *until < cue.line);
             let former = self.actors.iter().filter(|(epoch, actor)| actor.name == source.publisher && is_done(*epoch));
             former.map(|(epoch, _)| *epoch).collect::<Vec<_>>().into_iter().for_each(|epoch| self.dismiss(epoch));
+            if let Some(at) = self.ended_at.remove(source.publisher) {
+                thread::sleep(BETWEEN_LIVES.saturating_sub(at.elapsed()));
+            }
             let (publisher, to_load) = (self.open(source.publisher)?, self.to_load.get(&source.epoch).cloned());
             self.actors.insert(source.epoch, Actor::new(&self.config, source.publisher, publisher, to_load));
             self.set_doubt(source.epoch, Doubt::Silent, self.silent.contains(&source.epoch));
@@ -323,11 +333,14 @@ impl Restaging {
 
     /// An epoch that has ended in the recording ends as it did there.
     fn dismiss(&mut self, epoch: Epoch) {
-        match self.actors.remove(&epoch) {
-            Some(actor) if self.closed.contains(&epoch) => self.close(actor),
-            Some(actor) => actor.crash(),
-            None => {}
+        let Some(actor) = self.actors.remove(&epoch) else { return };
+        let name = actor.name.clone();
+        if self.closed.contains(&epoch) {
+            self.close(actor)
+        } else {
+            actor.crash()
         }
+        self.ended_at.insert(name, Instant::now());
     }
 
     fn close(&mut self, actor: Actor) {

@@ -475,6 +475,17 @@ fn a_replay_does_not_turn_restarts_into_twins() {
     }
 }
 
+/// A desk orders lives by its own clock, which errs by a round trip.
+#[test]
+fn at_any_speed_it_leaves_time_between_the_lives_of_one_name() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let life = |n: u32| ["new_epoch", "closed"].map(|event| json!({"event": event, "epoch": format!("{n:02x}")}));
+    let file = write_recording(directory.path(), &Vec::from_iter((1..=61).flat_map(life)));
+    let started = Instant::now();
+    run(&host, &format!("replay {file} --interface lo --onto training --speed max --set close_linger=10ms"));
+    assert!(started.elapsed() >= Duration::from_millis(25) * 60, "{:?}", started.elapsed());
+}
+
 /// There are 16 ports for them, and the one that closes keeps its own while it lingers.
 #[test]
 fn a_restart_among_many_publishers_does_not_freeze_a_replay() {
