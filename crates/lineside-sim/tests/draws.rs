@@ -7,6 +7,7 @@ use lineside_check::Report;
 use lineside_sim::swarm::{scenario, trial};
 use lineside_sim::{Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
+use rayon::prelude::*;
 
 fn draws(text: &str, seeds: RangeInclusive<u64>, held_kib: Option<usize>) -> impl Iterator<Item = (u64, Report)> {
     let options = Options { held_bytes: held_kib.map(|kib| kib << 10), ..Options::default() };
@@ -151,10 +152,10 @@ fn nor_do_desks_that_are_killed_with_delayed_messages_on_their_way() {
 /// Stops at the first draw that fails.
 fn try_draws(text: &str) {
     let lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with("seed")));
-    for seed in 200..2000 {
-        if let Err(failure) = trial(&format!("seed = {seed}\n{}", lines.join("\n"))) {
-            panic!("--seed {seed}: {failure}");
-        }
+    let failure =
+        |seed| Some(format!("--seed {seed}: {}", trial(&format!("seed = {seed}\n{}", lines.join("\n"))).err()?));
+    if let Some(failure) = (200..2000).into_par_iter().by_exponential_blocks().find_map_first(failure) {
+        panic!("{failure}");
     }
 }
 

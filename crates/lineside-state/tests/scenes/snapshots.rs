@@ -239,7 +239,6 @@ fn a_crowd_waits_for_one_other_at_most_however_many_snapshots_are_wanted() {
 }
 
 #[test]
-#[should_panic(expected = "crowds waited for each other")]
 fn crowds_that_fetch_different_snapshots_do_not_wait_for_each_other() {
     let waits_ms = waits_of_crowds_ms();
     assert!(waits_ms.iter().all(|&it| it < 5000), "crowds waited for each other: {waits_ms:?}, where 2.5 s would do");
