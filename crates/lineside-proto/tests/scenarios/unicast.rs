@@ -402,6 +402,18 @@ fn a_full_queue_is_not_taken_for_a_small_mtu() {
     assert_eq!(bus.publisher(feed).0.counters().packets_split, 0);
 }
 
+/// `top`, and `doctor` on any other host, know only what the desk reports.
+#[test]
+#[should_panic(expected = "no report tells of its path")]
+fn a_desk_whose_mtu_is_below_the_base_says_so() {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.net.lose(|it| it.bytes.len() > 1000);
+    let reports = bus.net.record(|it| matches!(it.body(), Body::Hello(hello) if hello.needs.has_small_mtu));
+    bus.try_publish(feed, "a", 1400).unwrap();
+    bus.run(ms(8000));
+    assert!(!reports.borrow().is_empty(), "no report tells of its path");
+}
+
 #[test]
 fn heavy_loss_is_not_taken_for_a_small_mtu() {
     let mut bus = Bus::new();
