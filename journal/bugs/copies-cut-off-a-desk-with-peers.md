@@ -12,8 +12,9 @@ Status: partly fixed
 
 - One who outruns every request from the very first is to the publisher exactly what the desk's NAT would be. To open every copy instead would let one
   recording draw welcomes to any number of addresses, and use up those of real newcomers.
-- What is sealed for one such desk opens at another. It is genuine, and welcomes carry nonces, so the worst seen is a brief `Behind`.
-  To seal for the desk's sender id would mend it, but a recorded request played from the desk's address would then cut the desk off, which is worse. That was reasoned, not tried.
+  Opening up to 1,000 such copies a second was tried. The desk then outlived 5 copies of each request and not 12, and the envelope no longer refused a copy from elsewhere.
+- What is sealed for one such desk opens at another. It is genuine, and every answer that depends on its asker carries a nonce or [a token](anothers-answer-hides-a-missed-life.md), so the worst seen is a brief `Behind`.
+  To seal for the desk's sender id would mend it, but a recorded request played from the desk's address would then cut the desk off, which is worse. In a trial, another desk's requests were played from there once a second, and the publisher would have chosen the wrong id 100 times of 100.
 
 **Tests.** In `lineside-seal --test replays`: `copies_that_outrun_the_requests_...`, and, expected to fail, `nor_do_copies_that_have_outrun_them_from_the_first` and
 `what_is_sealed_for_one_desk_with_peers_opens_at_no_other`.
