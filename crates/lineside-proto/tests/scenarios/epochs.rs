@@ -1157,6 +1157,27 @@ fn a_successor_of_which_nothing_has_been_told_waits_for_an_elder_that_is_found_l
 }
 
 #[test]
+fn one_that_dies_just_as_it_is_back_has_its_open_notice_again() {
+    for phase in (0..100).step_by(5) {
+        let (mut bus, old, desk) = three_delivered();
+        bus.net.cut(old);
+        bus.run(ms(500));
+        start_again(&mut bus);
+        bus.run(ms(500 + phase));
+        bus.net.heal();
+        while !bus.story(desk).contains(&Back(old)) && bus.now() < ms(3000) {
+            bus.run(ms(1));
+        }
+        bus.publish(old, "a", 1);
+        bus.crash(old);
+        bus.run(ms(12_000));
+        let story = bus.story_of(desk, old);
+        let back = story.iter().position(|it| *it == Back(old)).unwrap();
+        assert!(story[back..].contains(&GoneFrom(old, 4)), "{story:?}");
+    }
+}
+
+#[test]
 fn one_that_has_closed_meanwhile_does_not_pass_for_current_as_it_returns() {
     for phase in (0..50).step_by(5) {
         let (mut bus, old, desk) = Bus::pair();
@@ -1328,5 +1349,21 @@ fn a_life_that_overlaps_its_successor_and_closes_within_a_cut_is_a_twin_and_is_d
         assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=251), GoneFrom(old, 252), Got(old, 252..=502)]);
         assert_eq!(bus.account(desk, old, "b"), [Got(old, 361..=500)]);
         assert_eq!(bus.story_of(desk, old).last(), Some(&Closed(old)));
+    }
+}
+
+#[test]
+fn a_rewind_into_a_closed_life_names_only_what_it_reaches_unless_that_cannot_be_asked() {
+    for (is_mute, first) in [(false, 8), (true, 1)] {
+        let mut bus = Bus::new();
+        let (desk, feed) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.keep_publishing(feed, "b", 100, ms(500));
+        bus.run(ms(5100));
+        bus.close(feed);
+        bus.run(ms(700));
+        bus.net.lose(move |it| is_mute && it.from == desk);
+        bus.subscribe(desk, "b", ms(2000));
+        bus.run(ms(150));
+        assert_eq!(bus.account(desk, feed, "b"), [Gone(feed, first..=10)]);
     }
 }

@@ -40,6 +40,10 @@ impl EpochNotices {
         self.told_of_epoch
     }
 
+    pub fn has_told_of_silence(&self) -> bool {
+        self.told_of_silence
+    }
+
     pub fn is_untold(&self) -> bool {
         !self.told_of_epoch && !self.has_missed_its_turn
     }

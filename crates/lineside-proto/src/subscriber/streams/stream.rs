@@ -59,7 +59,7 @@ pub struct Stream {
     oldest: u64,
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
-    /// Where its open notice began, unless a heartbeat has listed it since.
+    /// Where its open notice began, unless its epoch has been back or has listed it since.
     left_open_at: Option<u64>,
     id: StreamId,
     /// The message at `next`, if that is large and has begun to come.
@@ -383,6 +383,10 @@ impl Stream {
         }
     }
 
+    pub fn withdraw_open_notice(&mut self) {
+        self.left_open_at = None;
+    }
+
     /// Names all that is left, even what has arrived. Unless its end is known exactly, the notice is open.
     pub fn forgo(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
         if !is_exact {
@@ -391,6 +395,12 @@ impl Stream {
             self.report_loss(self.next.seq, Some(self.known.seq - 1), Cause::PublisherGone, outlet);
             self.next = Position::start_of(self.known.seq);
         }
+    }
+
+    /// If this answers its rewind, that reaches no further back than message `seq`. Says whether it does, and reaches the close.
+    pub fn narrow_rewind(&mut self, asked: JoinPoint, seq: u64, closed_at: Duration) -> bool {
+        let rewind = self.rewind.as_mut().filter(|it| it.join == asked && it.start.uptime() <= closed_at);
+        rewind.map(|it| it.within.start = it.within.start.max(seq.min(self.known.seq))).is_some()
     }
 
     /// Names all that is untold of the last window, if a rewind reaches back to the close.

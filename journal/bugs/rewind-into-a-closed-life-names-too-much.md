@@ -1,0 +1,15 @@
+# A rewind into a life that has closed is told of losses that it never asked for
+
+Status: fixed
+
+**Found by:** the check on real processes (`notice-too-wide`, in `churn-faults`).
+
+**How it showed.** After `Closed`, a rewind of a second got a notice that began up to 10 s back.
+
+**Cause.** A life whose end had been told was asked nothing, so all of its window was named.
+
+**Fix.** While it lingers it is asked once where the rewind begins. Only if it does not answer is the whole window named.
+
+**Test.** `a_rewind_into_a_closed_life_names_only_what_it_reaches_unless_that_cannot_be_asked`.
+
+**Cost.** The notice comes a round trip later, or up to 100 ms if there is no answer.
