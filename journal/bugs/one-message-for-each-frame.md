@@ -10,9 +10,9 @@ lost 22,000 of 30,000. Any 6 ms between polls did it, and Python's `async for` b
 **Cause.** A batch is kept to 10 ms of the application's work, and all the time between two polls was taken for work on its messages. A smaller batch never made the frame shorter, so it shrank to one.
 Behind that were two more limits for each frame: 256 events, and one read of 64 datagrams.
 
-**Fix.** `Portion` tells overhead from work by comparing rounds of different sizes, and changes the size itself if eight in a row left events waiting. An application may work for as long again as its overhead,
+**Fix.** `Portion` tells overhead from work by comparing rounds of different sizes, and changes the size itself if several in a row left events waiting. An application may work for as long again as its overhead,
 and a poll reads until it has that much. A watcher does the same.
 
 **Tests.** `an_application_that_draws_after_each_batch_gets_many_messages_for_each_frame`, `a_watcher_that_draws_after_each_batch_gets_many_changes_for_each_frame`, and those of `portion.rs`.
 
-**Cost.** An application with an overhead gets longer batches, in which no notice can reach it. In C, one that is slow over every message gets two in one batch of nine while it has a backlog.
+**Cost.** An application with an overhead gets longer batches, in which no notice can reach it. In C, one that is slow over every message gets two at once, at most every third batch, while it has a backlog.

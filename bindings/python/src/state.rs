@@ -52,7 +52,8 @@ impl Watcher {
     }
 
     fn take_back(&self, py: Python<'_>) -> PyResult<()> {
-        self.end_batch(py).map(drop)
+        let is_overdue = self.0.lock(py)?.is_overdue();
+        if is_overdue { self.end_batch(py).map(drop) } else { Ok(()) }
     }
 
     fn forget(&self, py: Python<'_>, publisher: &str) -> PyResult<()> {

@@ -17,8 +17,13 @@ const MOST_EVENTS: usize = 256;
 /// Until the application's speed is known.
 const FIRST_EVENTS: usize = 16;
 
-/// After so many rounds of much the same size that left events waiting, the next has another size. That is two messages
-/// after one, but an application that takes over 30 ms for each has by then been told that it is behind.
+/// Notices at the front of a batch are not counted. More than a few have a batch to themselves.
+const FEW_NOTICES: usize = 16;
+const MOST_NOTICES: usize = 4096;
+
+/// When rounds of much the same size have left events waiting for so long, or so often, the next has another size.
+/// That is two messages after one, but an application that is slow over each has by then been told that it is behind.
+const ALIKE_TIME: Duration = Duration::from_millis(320);
 const ALIKE_ROUNDS: u32 = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -46,13 +51,13 @@ pub(crate) struct Portion {
     lent_at: Instant,
     left_some: bool,
     last: Round,
-    alike_rounds: u32,
+    alike_for: Duration,
 }
 
 impl Portion {
     pub(crate) fn new() -> Self {
-        let (overhead, lent_at, last) = Default::default();
-        Self { events: FIRST_EVENTS, overhead, lent_at, left_some: false, last, alike_rounds: 0 }
+        let (overhead, lent_at, last, alike_for) = Default::default();
+        Self { events: FIRST_EVENTS, overhead, lent_at, left_some: false, last, alike_for }
     }
 
     /// The most that a batch may have.
@@ -62,7 +67,7 @@ impl Portion {
 
     /// The least that it should have, if so many have arrived.
     pub(crate) fn wanted(&self) -> usize {
-        self.events.min(1 + self.arrivals())
+        self.events.min(2 + self.arrivals())
     }
 
     /// The most messages that a desk could be sent during its overhead, at 3 million a second.
@@ -75,10 +80,12 @@ impl Portion {
         BATCH_TIME + self.overhead
     }
 
-    /// Says how many of the waiting events to lend. There may be more behind those.
-    pub(crate) fn lend(&mut self, now: Instant, waiting: usize, has_more: bool) -> usize {
-        (self.lent_at, self.left_some) = (now, has_more || waiting > self.events);
-        waiting.min(self.events)
+    /// Says how many to lend of the waiting events, each given as whether it is a message. There may be more behind those.
+    pub(crate) fn lend(&mut self, now: Instant, waiting: impl ExactSizeIterator<Item = bool>, has_more: bool) -> usize {
+        let (count, notices) = (waiting.len(), waiting.take(MOST_NOTICES).take_while(|is_message| !is_message).count());
+        let most = if notices > FEW_NOTICES { notices } else { notices + self.events };
+        (self.lent_at, self.left_some) = (now, has_more || count > most);
+        count.min(most)
     }
 
     /// Whether the application has had its batch for much longer than was meant.
@@ -91,9 +98,10 @@ impl Portion {
         (self.events, self.overhead) = (self.events.max(other.events), other.overhead);
     }
 
-    /// The application is back for more, after so many messages. Notices are quickly dealt with, so they show nothing
-    /// of its speed, and one quick batch shows little.
-    pub(crate) fn note_return(&mut self, now: Instant, messages: usize) {
+    /// The application is back for more, after these events. Notices are quickly dealt with, so those at the front show
+    /// nothing of its speed, and one quick batch shows little.
+    pub(crate) fn note_return(&mut self, now: Instant, mut taken: impl ExactSizeIterator<Item = bool>) {
+        let messages = if taken.any(|is_message| is_message) { 1 + taken.len() } else { 0 };
         if messages == 0 {
             return;
         }
@@ -101,15 +109,18 @@ impl Portion {
         let overhead = round.overhead(self.last);
         // An application that has had everything may have slept since, and that is no overhead.
         self.last = if self.left_some { round } else { Round::default() };
+        let is_alike = overhead.is_none() && self.left_some;
+        self.alike_for =
+            if is_alike { self.alike_for + round.took.max(ALIKE_TIME / ALIKE_ROUNDS) } else { Duration::ZERO };
+        // One that keeps up is never compared, but a round that is much shorter shows that its overhead has gone.
+        let overhead = overhead.or(Some(round.took).filter(|&took| 2 * took < self.overhead));
         self.overhead = overhead.map_or(self.overhead, |it| (self.overhead + it) / 2);
-        self.alike_rounds = if overhead.is_none() && self.left_some { self.alike_rounds + 1 } else { 0 };
 
         // A quick round is judged by its work, and a slow one as a whole, since its overhead may have been twice the usual.
         let by_work = self.time().div_duration_f32(round.took.saturating_sub(self.overhead));
         let affordable = by_work.max((self.time() + 2 * self.overhead).div_duration_f32(round.took)) * messages as f32;
         self.events = (affordable.round() as usize).clamp(1, (MOST_EVENTS + self.arrivals()).min(2 * self.events));
-        if self.alike_rounds == ALIKE_ROUNDS {
-            self.alike_rounds = 0;
+        if self.alike_for >= ALIKE_TIME {
             self.events = if messages == 1 { 2 } else { self.events.min(messages / 2) };
         }
     }
@@ -156,13 +167,17 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
+    fn messages(count: usize) -> impl ExactSizeIterator<Item = bool> {
+        std::iter::repeat_n(true, count)
+    }
+
     /// The sizes of the batches of an application that never runs out of events, and takes so long over each round.
     fn sizes(rounds: u32, mut took: impl FnMut(u32, u32) -> Duration) -> Vec<usize> {
         let (mut portion, mut now) = (Portion::new(), Instant::default());
         let round = |number| {
-            let size = portion.lend(now, usize::MAX, false);
+            let size = portion.lend(now, messages(usize::MAX), false);
             now += took(number, size as u32);
-            portion.note_return(now, size);
+            portion.note_return(now, messages(size));
             size
         };
         (0..rounds).map(round).collect()
@@ -192,6 +207,41 @@ mod tests {
                 assert!(rate > 423_000.0, "{rate:.0} a second with frames of {frame:?}, {quick_rounds}, {jitter}");
             }
         }
+    }
+
+    /// Lends what is waiting, of which the application takes so long. Says how much that was.
+    fn round(portion: &mut Portion, waiting: &[bool], has_more: bool, took: Duration) -> usize {
+        let lent = portion.lend(Instant::default(), waiting.iter().copied(), has_more);
+        portion.note_return(Instant::default() + took, waiting[..lent].iter().copied());
+        lent
+    }
+
+    #[test]
+    fn one_that_gets_a_message_for_each_frame_does_not_get_a_notice_for_each() {
+        let mut portion = Portion::new();
+        round(&mut portion, &[true], false, MS * 100);
+        let notices = Vec::from_iter((0..2010).map(|n| n >= 2000));
+        assert_eq!(round(&mut portion, &notices, false, MS * 100), 2000);
+        assert_eq!(round(&mut portion, &notices[1999..], false, MS * 100), 2);
+    }
+
+    /// A watcher does not read while an update waits.
+    #[test]
+    fn it_tries_two_messages_until_two_are_there() {
+        let mut portion = Portion::new();
+        for _ in 0..11 {
+            round(&mut portion, &[true], true, MS * 100);
+        }
+        assert_eq!(portion.wanted(), 2);
+    }
+
+    #[test]
+    fn an_overhead_that_has_gone_is_forgotten() {
+        let mut portion = Portion::new();
+        (0..20).for_each(|_| _ = round(&mut portion, &[true; 1000], false, MS * 1000));
+        assert!(portion.time() > MS * 500);
+        (0..20).for_each(|_| _ = round(&mut portion, &[true], false, MS));
+        assert!(portion.time() < MS * 13);
     }
 
     #[test]

@@ -281,6 +281,21 @@ fn an_application_that_draws_after_each_batch_gets_many_messages_for_each_frame(
     });
 }
 
+/// As Java and Python ask, once a batch has taken 20 ms.
+#[test]
+fn a_binding_does_not_end_the_batch_of_an_application_whose_frames_are_longer() {
+    with_a_backlog(|mut subscriber| {
+        let is_left_whole = |_| {
+            let events = subscriber.poll(Duration::from_secs(1)).unwrap().all_at_once().count();
+            thread::sleep(Duration::from_millis(25));
+            let is_left_whole = events > 1 && !subscriber.end_batch_after(events - 1);
+            thread::sleep(Duration::from_millis(300));
+            is_left_whole
+        };
+        assert!((0..40).any(is_left_whole));
+    });
+}
+
 /// As `break` and `?` do.
 #[test]
 fn leaving_a_batch_early_loses_nothing() {

@@ -125,6 +125,11 @@ extern "system" fn updates<'a>(env: EnvUnowned<'a>, _: JClass, mut open: Handle<
     })
 }
 
+#[unsafe(export_name = "Java_org_lineside_Native_isOverdue")]
+extern "system" fn is_overdue(env: EnvUnowned, _: JClass, mut open: Handle<Open>) -> jboolean {
+    guard(env, |_| Ok(matches!(open.get(), Open::Watcher(watcher) if watcher.is_overdue())))
+}
+
 #[unsafe(export_name = "Java_org_lineside_Native_giveBack")]
 extern "system" fn give_back(env: EnvUnowned, _: JClass, mut open: Handle<Open>, updates: jint) {
     guard(env, |_| {

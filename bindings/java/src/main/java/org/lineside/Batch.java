@@ -15,7 +15,7 @@ final class Batch {
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
     private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14;
 
-    /** Twice what a batch is meant to take. No notice can come in the middle of one. */
+    /** No notice can come in the middle of a batch. After this long, the library is asked whether to end it. */
     static final long LONGEST_NANOS = 20_000_000;
 
     private final List<Message.Names> slots = new ArrayList<>();

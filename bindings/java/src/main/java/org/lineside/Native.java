@@ -83,6 +83,8 @@ final class Native {
 
     static native byte[] updates(long watching, long timeoutNanos) throws IOException;
 
+    static native boolean isOverdue(long watcher);
+
     static native void giveBack(long watcher, int updates);
 
     static native void closeWatching(long watching);

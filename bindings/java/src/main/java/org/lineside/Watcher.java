@@ -124,7 +124,7 @@ public final class Watcher extends Watching {
             if (timeoutNanos >= 0) {
                 received.addAll(takeUpdates(timeoutNanos));
                 receivedAt = System.nanoTime();
-            } else if (System.nanoTime() - receivedAt > Batch.LONGEST_NANOS) {
+            } else if (System.nanoTime() - receivedAt > Batch.LONGEST_NANOS && Native.isOverdue(address)) {
                 endBatch(address);
             }
             return received.poll();
