@@ -13,3 +13,5 @@ A watcher did the same with events that give no update, such as plain messages a
 **Tests.** `an_empty_batch_means_that_nothing_is_left_to_read` and `so_does_a_watchers`.
 
 **Cost.** Under a flood that gives no event, a poll can overstay its timeout by the reading of 16,384 datagrams.
+
+**Attacked by someone else:** only by reading it, and by real desks with frames of up to 1 s and no cut. Nothing was found beyond [the size of batches](one-message-for-each-frame.md).

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** A life that has closed can be forgotten too.
 
 **Test.** `a_publisher_can_be_forgotten_as_soon_as_its_close_is_heard`.
+
+**Attacked by someone else:** real watchers answered `Unsynced` with `forget`, after 12 closes and through 3 quick restarts. It held, and each successor's keys came.

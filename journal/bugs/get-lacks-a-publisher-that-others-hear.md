@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_watch_is_not_complete_and_fresh_without_a_publisher_that_others_hear`, and `one_publisher_of_two_that_does_not_arrive`.
 
 **Cost.** A watch that begins just after some publisher has crashed can take a second longer.
+
+**Attacked by someone else:** real `get` and `ls` ran up to 2 s after another publisher was killed, stopped or closed. There was no false alarm in 15 tries, and `get` took at most 1.1 s.

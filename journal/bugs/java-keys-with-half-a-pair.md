@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** `put` and `delete` refuse it, as their page already said.
 
 **Test.** `StateTest`, where it tries an empty key.
+
+**Attacked by someone else:** half and reversed pairs were refused, and whole pairs and NUL were kept apart, on a real bus. `get` with half a pair still finds a key that has replacement characters in its place.

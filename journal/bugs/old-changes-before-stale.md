@@ -12,3 +12,5 @@ A `LiveMap`'s `changes`, and Python's `poll`, hand over a whole list at once, wh
 **Tests.** `a_watcher_that_turns_slow_is_told_before_its_next_update`, `test_a_watcher_that_turns_slow_is_told_before_its_next_update`, `aWatcherThatTurnsSlowIsToldBeforeItsNextUpdate`.
 
 **Cost.** A reading of the clock for each update, and in Java a lock. In Rust the batch's length is no longer known beforehand.
+
+**Attacked by someone else:** a real C watcher turned slow at 1,000 changes a second. It held, unless it had once polled seldom: [longer batches](one-message-for-each-frame.md) then let changes 1 s old come before `Stale`.

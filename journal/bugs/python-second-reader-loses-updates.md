@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** Each poll first gives back what is left of the batch before it.
 
 **Test.** `test_a_watcher_with_two_readers_loses_nothing_when_they_turn_slow`.
+
+**Attacked by someone else:** four readers (two loops, `poll` and `async for`) shared a real watcher, and then a subscriber, and stalled at random. Of 39,000 each, none was missing or repeated.

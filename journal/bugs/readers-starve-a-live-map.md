@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `after_waiting_long_for_its_readers_the_thread_takes_more_than_one_batch`.
 
 **Cost.** While the map is behind, readers have only half of the time.
+
+**Attacked by someone else:** eight C threads read 50,000 keys without pause, at 2,000 changes a second, on two cores. The lag, sampled ten times in 20 s, was at most 0.16 s.

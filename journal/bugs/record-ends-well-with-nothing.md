@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `record_does_not_end_well_if_it_heard_nobody_or_was_full_before_it_had_the_state`.
 
 **Cost.** Recording a bus that has no publisher gives 3.
+
+**Attacked by someone else:** only for false alarms: a real recorder of quiet state began up to 2 s after another publisher was killed, stopped or closed. It gave 0 in 13 tries of 15, and 3 in the two that held a loss notice.

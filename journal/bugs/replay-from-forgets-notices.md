@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** `Behind`, `Silent` and `Deaf` that still held are played first.
 
 **Test.** `a_replay_from_the_middle_of_a_stale_spell_begins_behind`.
+
+**Attacked by someone else:** a real recording was replayed from inside a cut. State was shown stale, but 150 late messages came with no `Behind`, in 4 tries of 4, since they were the first of their topic.

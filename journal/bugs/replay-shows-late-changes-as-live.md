@@ -14,3 +14,5 @@ The replay publishes nothing of a spell until it has lasted `behind_after`, and 
 **Tests.** `nor_does_it_show_changes_that_were_stale_as_live` and `nor_messages_that_came_while_the_recorder_was_behind`, in `lineside-cli`.
 
 **Cost.** Each stale spell can hold the replay up by `behind_after`. Late in a long spell, a message can be repaired for only half the window.
+
+**Attacked by someone else:** a real recording with a cut and a pause was replayed at four speeds. It held for state and for topics that had already been played. The first messages of a topic that began within the spell were shown as live, in 5 tries of 7.

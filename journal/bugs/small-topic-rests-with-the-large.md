@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_small_topic_is_not_written_seldom_because_others_are_large`.
 
 **Cost.** Snapshots may take a fifth `state_bytes`, within the same limit of eight.
+
+**Attacked by someone else:** with `get` after `get`, a real publisher and a window of ten minutes. A topic of one key took 0.2 s each time. Fifty topics of 100 kB, which wait as before, made six `get`s of eight time out.
