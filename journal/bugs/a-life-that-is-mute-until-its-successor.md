@@ -10,3 +10,5 @@ Status: open
 After that, the old life's messages would come behind the new epoch's, which the fifth promise forbids.
 
 **Test.** `a_life_that_is_cut_off_until_its_successor_has_begun_is_delivered` is expected to fail. `a_life_that_is_mute_until_its_successor_has_begun_is_named` runs the two seeds.
+
+**Attacked by someone else:** 72 random worlds of restarts, failovers and cuts on real processes. No such life went unnamed.

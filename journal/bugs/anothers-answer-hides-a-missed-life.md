@@ -14,3 +14,5 @@ Under a key that works at a desk with `peers`, since [what is sealed for one ope
 **Test.** `what_a_later_desk_was_told_of_ends_hides_no_life_from_an_earlier_one`.
 
 **Cost.** The wire changed: Ends is 8 bytes longer.
+
+**Attacked by someone else:** real processes under a key, with two desks that had missed two lives and a later one that was owed neither. Each was told what it was owed. No answer was replayed.

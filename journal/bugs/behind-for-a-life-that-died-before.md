@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_desk_that_starts_just_after_a_crash_is_not_kept_behind_by_the_dead`.
 
 **Cost.** An answer may list a few more lives.
+
+**Attacked by someone else:** real processes under a key. A desk that started 100 ms after a crash was `Behind` of `>` for 0.9 s. It held.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_quiet_publisher_with_very_many_streams_stays_until_it_has_listed_their_ends`.
 
 **Cost.** From some 10,000 streams on, such a close takes longer than 500 ms.
+
+**Attacked by someone else:** real processes, with 60,000 topics declared 4 s before the close, and just before it. Both gave `Closed` and no open notice.

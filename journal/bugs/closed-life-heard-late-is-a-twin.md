@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_closed_life_that_is_heard_seconds_late_is_no_twin_of_its_successor`. Of 192 other mixes of delay, close and crash, three failed before, and none after.
 
 **Cost.** None known.
+
+**Attacked by someone else:** real processes: four runs of twelve short, overlapping lives of one name, at desks that poll up to 300 ms apart. No life was out of turn. A delay of seconds was not tried.

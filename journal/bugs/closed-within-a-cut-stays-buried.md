@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** `closed_at` is now an uptime at which the life was still open, as well as one after which it published nothing. So it shows the overlap too.
 
 **Test.** `a_life_that_overlaps_its_successor_and_closes_within_a_cut_is_a_twin_and_is_delivered`.
+
+**Attacked by someone else:** real processes. It holds with one standby. If that restarts before the cut ends, the closed life stays buried, and a subscription made in the cut is told nothing unless a witness outlives it.

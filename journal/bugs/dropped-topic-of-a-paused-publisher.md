@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It settles nothing beyond the oldest of those (`unsent_for`).
 
 **Test.** `a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send`.
+
+**Attacked by someone else:** one real run, with a pause of two windows after a burst of 30 MB. An exact notice named what was owed.

@@ -19,3 +19,5 @@ Only a clock that all hosts trust, or a publisher's disk, could tell them apart,
 
 **Cost.** A recording of heartbeats causes `Behind` of `>` while it is played. With no key, it or a forgery also causes a notice for `>`.
 Witnesses changed the wire: a heartbeat is up to 28 bytes longer. A new publisher trades a hello with each other one, and again each minute. A subscription from within 100 ms after a crash can get the notice for that life. A desk with `peers` gets it for lives that it did not list.
+
+**Attacked by someone else:** real processes under a key, with two lives that crashed within one desk's cut and another's pause. Both desks had both notices within half a second of its end, and a later desk had none.

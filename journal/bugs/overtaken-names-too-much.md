@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_rewind_past_forty_drops_names_only_what_was_skipped` and `so_does_one_on_a_stream_of_two_topics`. The random model now allows no such notice to name a message that was told.
 
 **Cost.** A stream of which only some topics are wanted keeps a quarter of a byte for each message in the window. A rewind on it can bring as many notices as it had delivered messages in that time.
+
+**Attacked by someone else:** real processes, with a rewind of 10 s on a stream of two alternating topics. No notice named a delivered message. But at 400,000 messages a second the two million notices froze a Python desk for 16 s, and 737,000 live messages expired. Before the fix it lost none.

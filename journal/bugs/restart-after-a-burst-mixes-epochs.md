@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_successor_that_starts_while_a_closed_life_still_sends_is_no_twin_and_waits_for_it`.
 
 **Cost.** The protocol changed, but no format. A successor's messages wait, and are `Behind`, until the closed life has sent its last.
+
+**Attacked by someone else:** real processes, with bursts of up to 100 MB and a successor 5 to 200 ms after the call to `close`. It held in 7 runs of 7 on idle cores. On busy cores, lives up to some 35 ms apart could still be taken for twins.

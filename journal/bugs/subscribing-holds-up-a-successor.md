@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** One that is made after the close was heard is owed nothing, and is not waited for, unless it rewinds a topic of that life.
 
 **Test.** `a_desk_that_subscribes_in_every_frame_is_not_kept_from_a_successor`.
+
+**Attacked by someone else:** real processes. It holds without rewinds. With a rewind of 0.1 s in each frame and a round trip of 20 ms, six desks of six were kept from the successor for 10 s, and lost its first messages.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_successor_of_which_nothing_has_been_told_waits_for_an_elder_that_is_found_late`.
 
 **Cost.** The successor's first message can be that much later.
+
+**Attacked by someone else:** 72 random worlds of restarts, failovers and cuts on real processes, and runs of ten quick restarts. It held. But a desk takes two polls over each closed life, so one that polled twice a second fell 10 s behind.
