@@ -35,7 +35,7 @@ fn layout(kind: u8) -> &'static str {
         27 => "n.",
         28 => "nnnn.",
         29 => "tnn",
-        30 => "nn*(tbnnn)",
+        30 => "tnn*(tbnnn)",
         32 => "tnnnnnnnnnnnnn[(nn)*(nnnnn)",
         33 => "nnnn*(r)",
         40 => "t*(nn)",
