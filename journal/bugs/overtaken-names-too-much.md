@@ -1,6 +1,6 @@
 # The notice for a rewind can name messages that were delivered
 
-Status: fixed
+Status: partly fixed
 
 **Found by:** a review, and the check on real processes (`rewind-on-a-shared-stream`).
 
@@ -12,6 +12,9 @@ Status: fixed
 
 **Test.** `a_rewind_past_forty_drops_names_only_what_was_skipped` and `so_does_one_on_a_stream_of_two_topics`. The random model now allows no such notice to name a message that was told.
 
-**Cost.** A stream of which only some topics are wanted keeps a quarter of a byte for each message in the window. A rewind on it can bring as many notices as it had delivered messages in that time.
+**Cost.** A stream of which only some topics are wanted keeps a quarter of a byte for each message in the window.
 
 **Attacked by someone else:** real processes, with a rewind of 10 s on a stream of two alternating topics. No notice named a delivered message. But at 400,000 messages a second the two million notices froze a Python desk for 16 s, and 737,000 live messages expired. Before the fix it lost none.
+Now, once 4,096 events wait, a stream gets only 16 more, and the first spans the rest: `a_rewind_brings_too_few_notices_to_hold_up_live_messages_…`.
+
+**Left.** That first notice names delivered messages too. A notice is a range, so to be exact takes one for each skip, which is what lost messages. `those_few_notices_name_nothing_else` is expected to fail.

@@ -123,7 +123,7 @@ pub enum Cause {
     /// The epoch ended, and took its window with it. For an open notice, it may only have been unheard for a window.
     PublisherGone,
     /// A rewind asked for them after their stream had delivered later ones. This notice alone comes out of its place.
-    /// It names none that was delivered, so on a stream of several topics there may be many.
+    /// A stream of several topics may have many. Beyond some 4,000 at once, its first also spans messages that were delivered.
     /// It also names the first messages of a subscription that began late because a clock had stood still.
     Overtaken,
 }

@@ -1367,3 +1367,85 @@ fn a_rewind_into_a_closed_life_names_only_what_it_reaches_unless_that_cannot_be_
         assert_eq!(bus.account(desk, feed, "b"), [Gone(feed, first..=10)]);
     }
 }
+
+#[test]
+fn nor_is_a_desk_that_rewinds_in_every_frame_kept_from_a_successor() {
+    for rewind in [ms(10), ms(8000)] {
+        let mut bus = Bus::new();
+        let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+        (0..100).for_each(|n| bus.publish(old, &format!("train.{n}"), 1));
+        bus.run(ms(1000));
+        bus.net.filter(|_, _| Fate::Late(ms(10)));
+        bus.run(ms(1000));
+        bus.close(old);
+        let new = start_again(&mut bus);
+        for frame in 0..30 {
+            bus.subscribe(desk, &format!("train.{frame}"), rewind);
+            bus.run(ms(16));
+        }
+        assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)], "{rewind:?}");
+        bus.run(ms(200));
+        for account in (0..30).map(|frame| bus.account(desk, old, &format!("train.{frame}"))) {
+            let is_told = account == [Got(old, 1..=1)] || account == [Gone(old, 1..=1)];
+            assert!(if rewind == ms(10) { account.is_empty() } else { is_told }, "{rewind:?}: {account:?}");
+        }
+    }
+}
+
+#[test]
+fn a_buried_life_that_has_lost_its_turn_is_named_to_later_subscriptions_when_it_is_heard_closed() {
+    for (is_known, rewind) in [(true, NOW), (false, NOW), (true, ms(5000)), (false, ms(5000))] {
+        let mut bus = Bus::new();
+        let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+        if is_known {
+            bus.declare(old, "b", &["b"]);
+        }
+        bus.run(ms(500));
+        bus.net.cut(old);
+        bus.run(ms(500));
+        let standby = start_again(&mut bus);
+        bus.run(ms(1000));
+        if rewind.is_zero() {
+            bus.subscribe(desk, "b", NOW);
+        }
+        bus.publish(old, "b", 5);
+        bus.run(ms(500));
+        bus.close(old);
+        bus.close(standby);
+        bus.run(ms(300));
+        let last = start_again(&mut bus);
+        if !rewind.is_zero() {
+            bus.subscribe(desk, "b", rewind);
+        }
+        bus.run(ms(1000));
+        bus.net.heal();
+        for time in [ms(500), ms(12_000)] {
+            bus.run(time);
+            assert_eq!(bus.account(desk, old, if is_known { "b" } else { ">" }), [GoneFrom(old, 1)], "{rewind:?}");
+        }
+        bus.assert_got_all(desk, last, "a");
+    }
+}
+
+#[test]
+fn so_is_one_that_a_rewind_reaches_on_a_topic_that_it_declared_unheard() {
+    let mut bus = Bus::new();
+    let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.run(ms(500));
+    bus.net.cut(old);
+    bus.publish(old, "b", 5);
+    bus.run(ms(1000));
+    bus.close(old);
+    bus.run(ms(200));
+    start_again(&mut bus);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.run(ms(1500));
+    for (pattern, rewind, account) in
+        [("b", 100, vec![]), ("b", 8000, vec![unnamed(old)]), ("c", 0, vec![unnamed(old)])]
+    {
+        bus.subscribe(desk, pattern, ms(rewind));
+        bus.run(ms(200));
+        assert_eq!(bus.account(desk, old, ">"), account);
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
 
-use crate::harness::Told::*;
+use crate::harness::Told::{self, *};
 use crate::harness::{Bus, Datagram, Fate, NOW, Node, ms};
 
 #[test]
@@ -650,4 +650,34 @@ fn so_does_one_on_a_stream_of_two_topics() {
     let (got, named) = ((1..=200).map(|n| 2 * n..=2 * n), (1..=200).map(|n| 2 * n - 1..=2 * n - 1));
     let told = got.map(|it| Got(feed, it)).chain(named.map(|it| Overtaken(feed, it)));
     assert_eq!(bus.account(desk, feed, "route"), Vec::from_iter(told));
+}
+
+fn rewinding_past_twenty_thousand_skips() -> (Vec<Told>, Node) {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
+    bus.declare(feed, "route", &["route.set", "route.clear"]);
+    for _ in 0..2000 {
+        ["route.clear", "route.set"].repeat(10).iter().for_each(|topic| bus.publish(feed, topic, 1));
+        bus.run(ms(1));
+    }
+    bus.run(ms(250));
+    bus.subscribe(desk, "route.clear", ms(9000));
+    bus.run(ms(250));
+    (bus.account(desk, feed, "route").split_off(20_000), feed)
+}
+
+#[test]
+fn a_rewind_brings_too_few_notices_to_hold_up_live_messages_and_they_name_all_that_was_skipped() {
+    let (notices, _) = rewinding_past_twenty_thousand_skips();
+    assert!(notices.len() <= 4096, "{} notices", notices.len());
+    let named =
+        notices.iter().flat_map(|it| if let Overtaken(_, range) = it { range.clone() } else { panic!("{it:?}") });
+    assert!(named.filter(|seq| seq % 2 == 1).eq((1..40_000).step_by(2)));
+}
+
+#[test]
+#[should_panic(expected = "a delivered message is named")]
+fn those_few_notices_name_nothing_else() {
+    let (notices, feed) = rewinding_past_twenty_thousand_skips();
+    assert_eq!(notices[0], Overtaken(feed, 1..=1), "a delivered message is named");
 }

@@ -55,10 +55,7 @@ impl Skips {
             runs(word).for_each(|run| self.add(run));
         }
         let joined = self.ranges.partition_point(|it| it.end <= oldest).saturating_sub(OLD_RANGES);
-        if joined > 0 {
-            self.ranges[joined].start = self.ranges[0].start;
-            self.ranges.drain(..joined);
-        }
+        join_first(joined, &mut self.ranges);
     }
 
     /// Removes and returns what lies within a range, in order and in as few ranges as can be.
@@ -84,6 +81,14 @@ impl Skips {
             touches
         });
         taken
+    }
+}
+
+/// Joins so many of the first ranges to the next, with what lies between them.
+pub fn join_first(count: usize, ranges: &mut Vec<Range<u64>>) {
+    if count > 0 {
+        ranges[count].start = ranges[0].start;
+        ranges.drain(..count);
     }
 }
 

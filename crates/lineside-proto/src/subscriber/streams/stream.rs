@@ -13,11 +13,16 @@ use super::assembly::Assembly;
 use super::bounds::Bounds;
 use super::reorder_buffer::ReorderBuffer;
 use super::sink::Outlet;
-use super::skips::Skips;
+use super::skips::{self, Skips};
 use super::{Hold, JoinPoint, QueuedEvent};
 use crate::subscriber::freshness::Progress;
 use crate::wire::{Record, Stamp};
 use crate::{Cause, Instant, Position, StreamId, TopicId};
+
+/// A rewind can pass millions of skips, and live messages wait behind its notices. So once this many events wait, a
+/// stream gets only a few more, and the first of them spans the rest.
+const MOST_WAITING_NOTICES: usize = 4096;
+const LEAST_NOTICES: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -144,11 +149,16 @@ impl Stream {
         self.next >= self.known && self.interest == Interest::Following && self.rewind.is_none()
     }
 
-    /// Whether it was first wanted after this time, and none of the messages that it has heard of was wanted before.
-    pub fn is_passed_over_after(&self, time: Instant) -> bool {
-        matches!(self.interest, Interest::Locating(join) if join.since > time)
-            && self.rewind.is_none()
-            && self.owed_from.max(self.next.seq) >= self.known.seq
+    /// Whether it has something to ask, and only for subscriptions that began after this time.
+    pub fn asks_only_after(&self, time: Instant) -> bool {
+        self.question().is_some_and(|join| join.since > time)
+            && !matches!(self.interest, Interest::Locating(join) if join.since <= time)
+    }
+
+    /// Whether it has had all that was owed to the subscriptions up to this time, which is after its epoch's close.
+    pub fn is_settled_until(&self, time: Instant) -> bool {
+        let has_all = self.next >= self.known || self.interest != Interest::Following;
+        self.is_settled() || (has_all && self.asks_only_after(time))
     }
 
     /// The dropped topics that are owed nothing more.
@@ -370,6 +380,13 @@ impl Stream {
         self.interest = interest;
     }
 
+    /// Its epoch has closed, and the subscriptions that it asks about came later. They are owed nothing but their rewinds.
+    pub fn pass_over_all(&mut self) {
+        if self.interest != Interest::Following {
+            self.pass_over(self.known.seq - 1);
+        }
+    }
+
     /// Gives the open notice, unless that stands already.
     pub fn leave_open(&mut self, outlet: &mut Outlet<'_>) {
         if self.interest == Interest::None || self.has_parted(outlet) {
@@ -447,7 +464,10 @@ impl Stream {
     /// Makes holes of what it has skipped from message `seq` on, and names whatever would now be out of order.
     fn go_back(&mut self, seq: u64, rewind: &Rewind, outlet: &mut Outlet<'_>) {
         let until = rewind.within.end.min(self.next.seq);
-        for overtaken in self.skips.take(seq..until.min(self.told_until)) {
+        let mut overtaken = self.skips.take(seq..until.min(self.told_until));
+        let room = MOST_WAITING_NOTICES.saturating_sub(outlet.inbox.waiting().len()).max(LEAST_NOTICES);
+        skips::join_first(overtaken.len().saturating_sub(room), &mut overtaken);
+        for overtaken in overtaken {
             self.report_loss(overtaken.start, Some(overtaken.end - 1), Cause::Overtaken, outlet);
         }
         let first = seq.max(self.told_until);
