@@ -17,4 +17,4 @@ and a poll reads until it has that much. A watcher does the same.
 
 **Cost.** An application with an overhead gets longer batches, in which no notice can reach it. In C, one that is slow over every message gets two at once, at most every third batch, while it has a backlog.
 
-**Attacked by someone else:** with frames of 16 ms to 1 s, on real processes in C, Python and Java. Three cases still fell behind for good: notices for many topics came one for each frame, so did a watcher's changes on a light feed, and Java and Python loops ended each batch at 20 ms. A fourth was new: an overhead was never forgotten, so a watcher was later handed changes 1 s old with no `Stale`.
+**Attacked by someone else:** with frames of 16 ms to 1 s, on real processes in C, Python and Java. Three cases still fell behind for good: notices for many topics came one for each frame, so did a watcher's changes on a light feed, and Java and Python loops ended each batch at 20 ms. A fourth was new: an overhead was never forgotten, so a watcher was later handed changes 1 s old with no `Stale`. Once those four were mended, none showed again, but a watcher of 2,000 topics with frames of 100 ms went `Stale` and `Fresh` twice a second for as long as it ran.
