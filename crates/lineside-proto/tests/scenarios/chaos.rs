@@ -184,6 +184,11 @@ fn a_publisher_that_answers_though_it_has_long_been_silent_is_no_sign_of_a_froze
 }
 
 #[test]
+fn behind_comes_before_the_notice_for_a_missed_life() {
+    assert_eq!(model::trial(15_000_214), BTreeMap::new());
+}
+
+#[test]
 fn a_topic_that_was_never_named_is_covered_though_a_notice_for_its_stream_spanned_it() {
     assert_eq!(model::trial(9_401_762), BTreeMap::new());
 }
