@@ -120,3 +120,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `outside/probe`: `python-state-loses-nothing` | An interrupt of the watcher's poll no longer skips the screen's turn. Its failures say more | Once the watcher had everything, each of its waits was interrupted, so the screen was not asked for 34 s, though its last changes were waiting. Signals, limits and assertions are the same | Not yet |
 | `nor_does_one_that_takes_four_…` | It is no longer expected to fail | Its bug is mended. Nothing else changed | Not yet |
 | `a_deep_queue_and_small_holds_never_cost_…`, `a_rack_that_its_switch_forgets_…`, `crowds_that_fetch_different_snapshots_…` | They are no longer expected to fail. The first, and all that use `try_draws`, run the same draws side by side | Their bugs are mended, so every draw now runs | Not yet |
+| `nor_do_they_keep_the_first_from_a_snapshot_that_they_share` | It is no longer expected to fail, and its scene is a function that another test shares | It is mended. Its scene, seed and limit are the same | Not yet |

@@ -49,10 +49,8 @@ fn desks_that_start_one_after_another_do_not_keep_each_other_from_their_snapshot
 }
 
 /// Nothing changes, so for half a window they are all offered one snapshot. The first needs under 3 s alone.
-#[test]
-#[should_panic(expected = "they waited for each other")]
-fn nor_do_they_keep_the_first_from_a_snapshot_that_they_share() {
-    let mut bus = Bus::with_defaults(1);
+/// Twelve desks start half a second apart, and share a snapshot that each could fetch in 2.5 s.
+fn waits_for_a_quiet_topic_ms(mut bus: Bus) -> [u64; 12] {
     let feed = bus.start_feed("box");
     (0..2000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
     bus.complete(feed);
@@ -70,7 +68,23 @@ fn nor_do_they_keep_the_first_from_a_snapshot_that_they_share() {
         }
     }
     desks.into_iter().for_each(|(desk, watch)| bus.assert_shows(desk, watch, feed, "track"));
+    waits_ms
+}
+
+#[test]
+fn nor_do_they_keep_the_first_from_a_snapshot_that_they_share() {
+    let waits_ms = waits_for_a_quiet_topic_ms(Bus::with_defaults(1));
     assert!(waits_ms.iter().all(|&it| it < 5000), "they waited for each other: {waits_ms:?}");
+}
+
+#[test]
+#[should_panic(expected = "latecomers waited")]
+fn nor_do_latecomers_wait_if_they_cannot_hold_the_end_of_it() {
+    let mut bus = Bus::with_defaults(1);
+    bus.settings.held_bytes = 256 << 10;
+    let waits_ms = waits_for_a_quiet_topic_ms(bus);
+    assert!(waits_ms[0] < 3500, "the first waited: {waits_ms:?}");
+    assert!(waits_ms.iter().all(|&it| it < 5000), "latecomers waited: {waits_ms:?}");
 }
 
 /// Twice a second they all miss 100 ms of changes, which would make a crowd of them.
