@@ -1,6 +1,6 @@
 //! The publisher that plays one recorded epoch, with its losses, its stale spells and its end.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -53,6 +53,13 @@ impl Actor {
         let id = self.publisher.declare_stream(stream, &[topic])?[0];
         self.add(stream, topic, id);
         Ok(id)
+    }
+
+    /// Desks need time to fall behind on a new topic. All are declared at once, so that this is waited for only once.
+    pub fn declare_in_doubt(&mut self, streams: &BTreeMap<String, String>) -> Result<()> {
+        streams.iter().try_for_each(|(topic, stream)| self.declare(stream, topic).map(drop))?;
+        self.doubt_shows_at = Some(Instant::now() + self.behind_after);
+        Ok(())
     }
 
     pub fn add(&mut self, stream: &str, topic: &str, id: TopicId) {

@@ -1,6 +1,6 @@
 //! Publishing a recording again, with one publisher for each recorded epoch.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,8 @@ pub struct Restaging {
     to_load: HashMap<Epoch, HashSet<String>>,
     /// Each stream's first topic to have a message, or `None` if it keeps state.
     first_topics: HashMap<(Epoch, String), Option<String>>,
+    /// The stream of each plain topic.
+    streams: HashMap<Epoch, BTreeMap<String, String>>,
     closed: HashSet<Epoch>,
     /// The topics that the recorder was behind on.
     behind: HashSet<String>,
@@ -57,6 +59,7 @@ impl Restaging {
         // Once every pattern is complete with an epoch, any other topic of it was declared later.
         let mut unsynced = HashSet::<_>::from_iter(recording.header.patterns.clone());
         let (mut epochs, mut whole) = (HashMap::new(), HashSet::<Epoch>::new());
+        let mut streams: HashMap<_, BTreeMap<_, _>> = HashMap::new();
         let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), HashSet::new());
         recording.each(|cue, recorded| {
             match recorded {
@@ -64,6 +67,8 @@ impl Restaging {
                     busy_until.insert(message.source.epoch, cue.line);
                     let stream = (message.source.epoch, message.stream.to_owned());
                     first_topics.entry(stream).or_insert_with(|| Some(message.topic.to_owned()));
+                    let streams = streams.entry(message.source.epoch).or_default();
+                    streams.entry(message.topic.to_owned()).or_insert_with(|| message.stream.to_owned());
                 }
                 Recorded::Event(Event::Closed(source)) => _ = closed.insert(source.epoch),
                 Recorded::Event(Event::NameConflict(source)) => _ = twins.insert(source.epoch),
@@ -99,6 +104,7 @@ impl Restaging {
             back_at,
             to_load,
             first_topics,
+            streams,
             closed,
             behind,
             silent,
@@ -177,9 +183,13 @@ impl Restaging {
         match event {
             Event::Message(message) => {
                 let is_behind = self.behind.contains(message.topic);
-                let actor = self.actor(cue, message.source)?;
+                self.actor(cue, message.source)?;
+                let actor = self.actors.get_mut(&message.source.epoch).expect("it has just been opened");
                 if is_behind {
                     actor.set_doubt(Doubt::Behind(message.topic.to_owned()), true);
+                }
+                if actor.is_in_doubt() && !actor.topics.contains_key(message.topic) {
+                    actor.declare_in_doubt(self.streams.entry(message.source.epoch).or_default())?;
                 }
                 let topic = actor.declare(message.stream, message.topic)?;
                 actor.let_doubt_show();

@@ -516,3 +516,20 @@ fn record_does_not_end_well_if_it_heard_nobody_or_was_full_before_it_had_the_sta
     eventually("it is loaded", || (counter(&publisher, "messages_published") >= 20_000).then_some(()));
     assert_eq!(record("full", "--max-size 64KiB --timeout 60s"), 3);
 }
+
+/// The spell is by then old, and it ends just after them.
+#[test]
+fn a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay() {
+    let lines = [
+        json!({"event": "message", "stream": "b", "topic": "b", "seq": 1, "payload": "other"}),
+        json!({"event": "behind", "topic": "b", "lag_us": 900_000}),
+        json!({"event": "behind", "lag_us": 900_000, "at_us": 2_000_000}),
+        json!({"event": "message", "seq": 1, "payload": "late", "at_us": 2_000_000}),
+        json!({"event": "current", "at_us": 2_000_000}),
+        json!({"event": "current", "topic": "b", "at_us": 2_000_000}),
+    ];
+    rehearse("sub", &lines, |events| {
+        let first = events.filter(|it| it["topic"] == "a").map(|it| it["event"].clone()).next();
+        assert_eq!(first, Some(json!("behind")));
+    });
+}

@@ -47,7 +47,7 @@ public final class StateTopic {
     }
 
     /** Half a surrogate pair has no UTF-8, so keys that differ only in one would become the same. */
-    private static String text(String key) {
+    static String text(String key) {
         if (key.codePoints().anyMatch(it -> Character.getType(it) == Character.SURROGATE)) {
             throw new IllegalArgumentException("a key must not have half of a surrogate pair");
         }

@@ -1,0 +1,15 @@
+# A replay shows late messages as live if they are their topic's first
+
+Status: fixed
+
+**Found by:** a tester of [the fix for `--from`](replay-from-forgets-notices.md), on real processes.
+
+**How it showed.** Replayed from within a recorder's cut, 150 messages that were recorded under `Behind` came with none.
+
+**Cause.** An actor waited for desks to fall behind only from the start of its doubt. A topic that it declared later was played, and the doubt ended, before they knew of it.
+
+**Fix.** It then declares all its topics, and waits again.
+
+**Test.** `a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay`.
+
+**Cost.** Topics that began later in the recording are then `Behind` with the rest.
