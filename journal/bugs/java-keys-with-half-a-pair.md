@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Such text has no UTF-8, and was converted with replacement characters.
 
-**Fix.** `put` and `delete` refuse it, as their page already said.
+**Fix.** `put` and `delete` refuse it, as their page already said, and so does `get`.
 
 **Test.** `StateTest`, where it tries an empty key.
 

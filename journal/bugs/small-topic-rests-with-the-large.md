@@ -8,10 +8,10 @@ Status: fixed
 
 **Cause.** Every topic waited between snapshots for as long as the whole state needs to stay within its memory.
 
-**Fix.** A topic that is far smaller than the mean waits in proportion to its own size. Large topics wait as before.
+**Fix.** None waits while snapshots take less than `state_bytes`. After that, a topic that is far smaller than the mean waits in proportion to its own size.
 
-**Test.** `a_small_topic_is_not_written_seldom_because_others_are_large`.
+**Test.** `a_large_topic_is_written_at_once_until_snapshots_take_room_and_a_small_one_even_then`.
 
-**Cost.** Snapshots may take a fifth `state_bytes`, within the same limit of eight.
+**Cost.** Snapshots may take six times `state_bytes`, within the same limit of eight.
 
 **Attacked by someone else:** with `get` after `get`, a real publisher and a window of ten minutes. A topic of one key took 0.2 s each time. Fifty topics of 100 kB, which wait as before, made six `get`s of eight time out.

@@ -18,7 +18,7 @@ pub const DEFAULT_STATE_BYTES: usize = 256 << 20;
 /// Desks that ask within this time of one snapshot all share the next.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A large state is written less often, so that the snapshots that are kept take about this many times the cap.
+/// Once they take as much as the cap, a large state is written less often, so that the snapshots that are kept take about this many times the cap.
 /// None is begun unless it would fit in twice that.
 const SNAPSHOTS_KEPT: usize = 4;
 
@@ -158,6 +158,7 @@ impl Keeper {
                 let fullness =
                     self.bytes.min(table.bytes * topics * SNAPSHOTS_KEPT) as f64 / self.cap_bytes.max(1) as f64;
                 let rest = SNAPSHOT_INTERVAL.max(self.snapshot_life.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
+                let rest = if publisher.snapshot_bytes() < self.cap_bytes { SNAPSHOT_INTERVAL } else { rest };
                 (table.written_from, table.rests_until) = (Some(table.puts.len()), now + rest);
                 publisher.begin_snapshot(now, topic);
                 self.writing.push_back(topic);

@@ -17,8 +17,7 @@ const MOST_EVENTS: usize = 256;
 /// Until the application's speed is known.
 const FIRST_EVENTS: usize = 16;
 
-/// Notices at the front of a batch are not counted. More than a few have a batch to themselves.
-const FEW_NOTICES: usize = 16;
+/// Notices at the front of a batch are not counted, up to both of each topic of a large bus.
 const MOST_NOTICES: usize = 4096;
 
 /// When rounds of much the same size have left events waiting for so long, or so often, the next has another size.
@@ -83,7 +82,7 @@ impl Portion {
     /// Says how many to lend of the waiting events, each given as whether it is a message. There may be more behind those.
     pub(crate) fn lend(&mut self, now: Instant, waiting: impl ExactSizeIterator<Item = bool>, has_more: bool) -> usize {
         let (count, notices) = (waiting.len(), waiting.take(MOST_NOTICES).take_while(|is_message| !is_message).count());
-        let most = if notices > FEW_NOTICES { notices } else { notices + self.events };
+        let most = notices + if notices < MOST_NOTICES { self.events } else { 0 };
         (self.lent_at, self.left_some) = (now, has_more || count > most);
         count.min(most)
     }
@@ -221,8 +220,7 @@ mod tests {
         let mut portion = Portion::new();
         round(&mut portion, &[true], false, MS * 100);
         let notices = Vec::from_iter((0..2010).map(|n| n >= 2000));
-        assert_eq!(round(&mut portion, &notices, false, MS * 100), 2000);
-        assert_eq!(round(&mut portion, &notices[1999..], false, MS * 100), 2);
+        assert_eq!(round(&mut portion, &notices, false, MS * 100), 2001);
     }
 
     /// A watcher does not read while an update waits.

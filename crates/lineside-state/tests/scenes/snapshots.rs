@@ -186,20 +186,21 @@ fn a_state_that_takes_longer_than_a_window_to_write_is_still_offered() {
 }
 
 #[test]
-fn a_small_topic_is_not_written_seldom_because_others_are_large() {
+fn a_large_topic_is_written_at_once_until_snapshots_take_room_and_a_small_one_even_then() {
     let mut bus = Bus::with_defaults(1);
     (bus.settings.window, bus.state_bytes) = (std::time::Duration::from_secs(60), 1 << 20);
     let feed = bus.start_feed("box");
     (0..2000).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(200)));
     bus.complete(feed);
-    for n in 0..3 {
-        bus.put(feed, "signal", "N1", &n.to_string());
+    for (n, topic) in ["track", "track", "track", "signal", "signal", "signal"].into_iter().enumerate() {
+        bus.put(feed, topic, "N1", &n.to_string());
         bus.run(300);
         let desk = bus.start_desk(Pace::Every);
-        let watch = bus.watch(desk, "signal", &["box"]);
+        let watch = bus.watch(desk, topic, &["box"]);
         bus.run(500);
-        bus.assert_shows(desk, watch, feed, "signal");
+        bus.assert_shows(desk, watch, feed, topic);
     }
+    assert!(bus.feed(feed).publisher.snapshot_bytes() > 1 << 20);
 }
 
 #[test]

@@ -62,7 +62,7 @@ public final class LiveMap extends Watching {
      * @param key the key
      */
     public Optional<Entry> get(String topic, String key) {
-        return find(topic, Objects.requireNonNull(key)).stream().findFirst();
+        return find(topic, StateTopic.text(key)).stream().findFirst();
     }
 
     /**

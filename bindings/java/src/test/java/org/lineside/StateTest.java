@@ -27,6 +27,7 @@ class StateTest extends OnPrivateBus {
             assertThrows(StateFullException.class, () -> points.put("Weiche \uD83D\uDE86", new byte[2000]));
             assertThrows(IllegalArgumentException.class, () -> points.put("", CLEAR));
             assertThrows(IllegalArgumentException.class, () -> points.put("Weiche \uD83D", CLEAR));
+            assertThrows(IllegalArgumentException.class, () -> live.get("points.south", "Weiche \uD83D"));
             assertThrows(NullPointerException.class, () -> points.put("P1", null));
             long watch = live.watch("points.>", "south");
             Exception early = assertThrows(TimeoutException.class, () -> live.awaitComplete(watch, Duration.ofMillis(300)));
