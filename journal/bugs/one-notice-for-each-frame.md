@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** On a light feed its batches had room for one event. Notices counted against that, and a batch of notices alone never made it grow.
 
-**Fix.** Notices at the front of a batch are not counted. At first many had a batch to themselves. That cost a watcher of 2,000 topics a frame without a read for each, so that all went `Stale` and `Fresh` for ever. They now come with the messages behind them.
+**Fix.** Notices at the front of a batch are not counted.
 
 **Test.** `one_that_gets_a_message_for_each_frame_does_not_get_a_notice_for_each`.

@@ -44,6 +44,7 @@ impl Watcher {
 
     pub fn tend(&mut self, now: Instant, subscriber: &mut Subscriber) {
         self.watches.tend(now, subscriber);
+        self.watches.check_freshness(now, subscriber);
         if self.pace == Pace::Latest {
             self.watches.gather(now, subscriber);
         }

@@ -383,6 +383,7 @@ impl Bus {
                 let events = desk.events(now).map(|event| watches.handle_event(now, event)).count();
                 desk.consume_events(events);
                 watches.tend(now, desk);
+                watches.check_freshness(now, desk);
                 if index % 2 == 1 {
                     watches.gather(now, desk);
                 }

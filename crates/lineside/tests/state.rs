@@ -147,6 +147,22 @@ fn a_watcher_that_draws_after_each_batch_gets_many_changes_for_each_frame() {
     }
 }
 
+/// On a busy machine a `Stale` may be true, so one round without it will do.
+#[test]
+fn a_watcher_reads_what_has_come_before_it_calls_a_stream_stale() {
+    let network = Network::with_hosts(2).unwrap();
+    let _publisher = signal_box(&network, 1);
+    let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
+    watcher.watch("signal.>").unwrap();
+    poll_until(&mut watcher, |it| matches!(it, Update::Synced { .. }));
+    let is_told_nothing = |_| {
+        while watcher.poll(Duration::from_millis(100)).unwrap().count() > 0 {}
+        sleep(PAUSE);
+        watcher.poll(Duration::ZERO).unwrap().count() == 0
+    };
+    assert!((0..20).any(is_told_nothing));
+}
+
 #[test]
 fn a_live_map_keeps_itself_up_greys_out_and_heals_across_a_restart() {
     let network = Network::with_hosts(2).unwrap();

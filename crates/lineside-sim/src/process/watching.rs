@@ -68,6 +68,7 @@ impl Watching {
     pub fn tend(&mut self, polled_at: Nanos, subscriber: &mut Subscriber, io: &mut Io<'_>, time_per_message: Nanos) {
         let cpu = &mut *io.cpu;
         self.watches.tend(cpu.instant(), subscriber);
+        self.watches.check_freshness(cpu.instant(), subscriber);
         let is_gathering = cpu.now >= self.gather_at;
         if is_gathering {
             self.watches.gather(cpu.instant(), subscriber);
