@@ -9,6 +9,6 @@ Status: open
 **Why no bus can mend it.** Until the cut ends the desk has the same datagrams as if the successor were the first of its name, or followed a crash, so it must not wait.
 After that, the old life's messages would come behind the new epoch's, which the fifth promise forbids.
 
-**Test.** `a_life_that_is_cut_off_until_its_successor_has_begun_is_delivered` is expected to fail. `a_life_that_is_mute_until_its_successor_has_begun_is_named` runs the two seeds.
+**Test.** `a_life_that_is_cut_off_until_its_successor_has_begun_is_delivered` is expected to fail. `a_life_that_is_mute_until_its_successor_has_begun_is_named` runs these seeds and two in which only its heartbeats were lost.
 
 **Attacked by someone else:** 72 random worlds of restarts, failovers and cuts on real processes. No such life went unnamed.

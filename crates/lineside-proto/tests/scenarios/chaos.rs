@@ -189,13 +189,18 @@ fn behind_comes_before_the_notice_for_a_missed_life() {
 }
 
 #[test]
+fn a_streams_open_notice_stands_while_messages_come_on_another_with_no_heartbeat() {
+    assert_eq!(model::trial(16_003_610), BTreeMap::new());
+}
+
+#[test]
 fn a_topic_that_was_never_named_is_covered_though_a_notice_for_its_stream_spanned_it() {
     assert_eq!(model::trial(9_401_762), BTreeMap::new());
 }
 
 #[test]
 fn a_life_that_is_mute_until_its_successor_has_begun_is_named() {
-    for seed in [9_421_197, 9_432_448] {
+    for seed in [9_421_197, 9_432_448, 14_004_329, 16_003_806] {
         assert!(model::trial(seed).keys().all(|rule| rule.starts_with("note: ")), "seed {seed}");
     }
 }

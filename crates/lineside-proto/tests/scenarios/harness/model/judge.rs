@@ -224,7 +224,13 @@ impl World {
         }
         let known = desk.lives.entry(from).or_default();
         if matches!(event, Event::Back(_)) || (known.is_left_unnamed && matches!(event, Event::Message(_))) {
-            known.take_back_open_notices();
+            if known.is_silent && matches!(event, Event::Message(_)) {
+                // Its streams' own notices stand until it is back.
+                known.is_left_unnamed = false;
+                known.streams.values_mut().for_each(|it| it.checked = 0);
+            } else {
+                known.take_back_open_notices();
+            }
         }
         if let Some((stream, first, last)) = range {
             let account = known.streams.entry(stream.to_owned()).or_default();
