@@ -193,18 +193,25 @@ local function add(reader, tree, name, range, value)
     return tree:add(fields[name], range, value)
 end
 
--- A record begins with the step from the stamp before, as 1, 2, 3, 4... for 0, -1, 1, -2... ms.
--- Then comes 2 * topic id + (1 if it is a piece of a longer message).
+-- A record begins with 1 + 2 * step + next. The step is from the stamp before, as 0, 1, 2, 3... for 0, -1, 1, -2... ms.
+-- Unless it is the same topic's next message, then come 2 * topic id + (1 if it is a piece of a longer message), and its number.
 local function read_record(reader, tree)
-    local step_range, step = take_number(reader)
-    local stamp = reader.stamp or UInt64(0)
-    reader.stamp = (step % 2):tonumber() == 1 and stamp + step / 2 or stamp - step / 2
-    add(reader, tree, "published_ms", step_range, reader.stamp)
-    local range, head = take_number(reader)
-    local id, is_piece = (head / 2):tonumber(), (head % 2):tonumber() == 1
+    local first_range, first = take_number(reader)
+    local step, stamp = (first - 1) / 2, reader.stamp or UInt64(0)
+    reader.stamp = (step % 2):tonumber() == 0 and stamp + step / 2 or stamp - (step + 1) / 2
+    add(reader, tree, "published_ms", first_range, reader.stamp)
+    local range, seq_range, is_piece = first_range, first_range, false
+    if (first % 2):tonumber() == 0 and reader.record_seq then
+        reader.record_seq = reader.record_seq + 1
+    else
+        local head
+        range, head = take_number(reader)
+        reader.record_topic, is_piece = (head / 2):tonumber(), (head % 2):tonumber() == 1
+        seq_range, reader.record_seq = take_number(reader)
+    end
+    local id, seq = reader.record_topic, reader.record_seq
     add(reader, tree, "topic_id", range, UInt64(id))
     if reader.topics[id] then add(reader, tree, "topic", range, reader.topics[id]):set_generated() end
-    local seq_range, seq = take_number(reader)
     add(reader, tree, "seq", seq_range, seq)
     if is_piece then
         add(reader, tree, "piece", take_number(reader))

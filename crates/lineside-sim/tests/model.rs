@@ -14,8 +14,12 @@ fn plan(text: &str) -> Arc<Plan> {
 
 /// Two publishers in one rack, and desks in that rack and two others.
 fn centre(rate: u32, rest: &str) -> Arc<Plan> {
+    centre_with_window(2.0, rate, rest)
+}
+
+fn centre_with_window(window_s: f64, rate: u32, rest: &str) -> Arc<Plan> {
     plan(&format!(
-        "duration_s = 0.5\nwarmup_s = 0\nwindow_s = 2\n\
+        "duration_s = 0.5\nwarmup_s = 0\nwindow_s = {window_s}\n\
          feed = [{{ name = 'f', publishers = 2, racks = [0, 0], topics = 16, rate = {rate} }}]\n\
          desks = [{{ name = 'd', count = 12, racks = [0, 2], subscribers = 2, topics = 8 }}]\n{rest}"
     ))
@@ -129,7 +133,8 @@ fn busy_and_slow_to_wake() -> Report {
 #[test]
 fn a_kernel_fits_fewer_packets_in_a_socket() {
     let pause = "network = { socket_kib = 512 }\n[[fault]]\nkind = 'pause'\non = 'desks'\nat_s = 0.1\nfor_s = 0.2";
-    let plan = centre(2000, pause);
+    // With so short a window there is no slow start, and so a packet for nearly every message.
+    let plan = centre_with_window(1.9, 2000, pause);
     let overflows = |kernel_sockets| {
         run(&plan, Options { kernel_sockets, ..Options::default() }).costs.desks.counters["socket_overflows"]
     };

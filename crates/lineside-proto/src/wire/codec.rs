@@ -3,11 +3,11 @@
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use super::{Malformed, Stamp};
+use super::{Head, Malformed};
 use crate::{DeskName, Group, MAX_TOPICS, Position, StreamId};
 
 /// Numbers on the wire stay below this, so adding two of them cannot overflow.
-const NUMBER_LIMIT: u64 = 1 << 62;
+pub(super) const NUMBER_LIMIT: u64 = 1 << 62;
 
 /// Something with an encoding. `Reader` and `Writer` are the only code that touches offsets.
 pub trait Field<'a>: Sized {
@@ -18,9 +18,11 @@ pub trait Field<'a>: Sized {
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed>;
     /// Appends its encoding.
     fn write(&self, writer: &mut Writer<'_>);
-    /// In a list, adds the stamp of the item before to one that was read as a difference, and passes it on.
+    /// Takes one of a list, which may have been written as a difference from the one before.
     #[inline(always)]
-    fn follow(&mut self, _previous: &mut Stamp) {}
+    fn read_after(reader: &mut Reader<'a>, _previous: &mut Head) -> Result<Self, Malformed> {
+        Self::read(reader)
+    }
 }
 
 /// The unread part of a datagram.
@@ -47,13 +49,13 @@ pub struct Writer<'a> {
     buffer: &'a mut [u8],
     len: usize,
     /// Of the last record written.
-    pub(crate) stamp: Stamp,
+    pub(crate) previous: Head,
 }
 
 impl<'a> Writer<'a> {
     /// Starts at the beginning of the buffer.
     pub fn new(buffer: &'a mut [u8]) -> Self {
-        Self { buffer, len: 0, stamp: Stamp::default() }
+        Self { buffer, len: 0, previous: Head::default() }
     }
 
     /// Appends a field for which there is known to be room.
@@ -65,11 +67,11 @@ impl<'a> Writer<'a> {
     /// Appends a field if all of it fits, and says whether it did.
     #[inline]
     pub fn try_put<'f>(&mut self, field: &impl Field<'f>) -> bool {
-        let before = (self.len, self.stamp);
+        let before = (self.len, self.previous);
         field.write(self);
         let fits = self.len <= self.buffer.len();
         if !fits {
-            (self.len, self.stamp) = before;
+            (self.len, self.previous) = before;
         }
         fits
     }
@@ -263,14 +265,14 @@ impl Field<'_> for Position {
 pub struct List<'a, T> {
     rest: Reader<'a>,
     /// Of the last record taken.
-    stamp: Stamp,
+    previous: Head,
     item: PhantomData<T>,
 }
 
 impl<'a, T> List<'a, T> {
     /// A list of the items encoded in these bytes.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: Reader(bytes), stamp: Stamp::default(), item: PhantomData }
+        Self { rest: Reader(bytes), previous: Head::default(), item: PhantomData }
     }
 
     /// The encoding of the items not yet taken.
@@ -297,8 +299,7 @@ impl<'a, T: Field<'a>> Iterator for List<'a, T> {
     #[inline(always)]
     fn next(&mut self) -> Option<T> {
         let mut rest = self.rest;
-        let mut item: T = rest.get().ok()?;
-        item.follow(&mut self.stamp);
+        let item = T::read_after(&mut rest, &mut self.previous).ok()?;
         self.rest = rest;
         Some(item)
     }
@@ -308,9 +309,9 @@ impl<'a, T: Field<'a>> Field<'a> for List<'a, T> {
     #[inline]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         // A datagram is taken whole or not at all, so the items are checked before anyone acts on the first.
-        let all = reader.0;
+        let (all, mut previous) = (reader.0, Head::default());
         while reader.0.first().is_some_and(|&byte| byte != 0 || !T::NEVER_STARTS_WITH_ZERO) {
-            reader.get::<T>()?;
+            T::read_after(reader, &mut previous)?;
         }
         Ok(Self::new(&all[..all.len() - reader.0.len()]))
     }

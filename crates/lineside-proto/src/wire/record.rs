@@ -1,6 +1,7 @@
 //! A message, or a piece of a large one, as it travels inside a packet.
 
-use super::{Field, Malformed, Reader, Stamp, Step, Writer};
+use super::codec::NUMBER_LIMIT;
+use super::{Field, Head, Malformed, Reader, Stamp, Writer};
 use crate::{Position, TopicId};
 
 /// The most that any packet spends on headers before its records.
@@ -17,7 +18,7 @@ pub(crate) fn piece_bytes(max_datagram: usize) -> usize {
     payload_room(max_datagram) - RECORD_HEADER_BYTES
 }
 
-/// Says everything about itself, so it means the same on any lane, in any order, live or replayed.
+/// Its packet says everything about it, so it means the same on any lane, in any order, live or replayed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Record<'a> {
     /// When its message was published.
@@ -46,38 +47,34 @@ impl Record<'_> {
     pub fn end(&self) -> Position {
         self.position.after(self.pieces)
     }
+
+    #[inline(always)]
+    pub(crate) fn head(&self) -> Head {
+        Head { stamp: self.stamp, topic: self.topic.0, seq: self.position.seq, is_cut: self.pieces > 1 }
+    }
 }
 
 impl<'a> Field<'a> for Record<'a> {
     const NEVER_STARTS_WITH_ZERO: bool = true;
 
-    #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let stamp = reader.get::<Step>()?.after(Stamp::default());
-        let topic_and_cut: u32 = reader.get()?;
-        let seq = reader.get()?;
-        let (piece, pieces) = if topic_and_cut & 1 == 1 { (reader.get()?, reader.get()?) } else { (0, 1) };
-        if piece >= pieces {
-            return Err(Malformed::Invalid("piece beyond the end of its message"));
-        }
-        let (topic, position) = (TopicId(topic_and_cut >> 1), Position { seq, piece });
-        Ok(Self { stamp, topic, position, pieces, bytes: reader.get()? })
+        Self::read_after(reader, &mut Head::default())
     }
 
     #[inline(always)]
-    fn follow(&mut self, previous: &mut Stamp) {
-        self.stamp.0 = self.stamp.0.wrapping_add(previous.0);
-        *previous = self.stamp;
+    fn read_after(reader: &mut Reader<'a>, previous: &mut Head) -> Result<Self, Malformed> {
+        let Head { stamp, topic, seq, is_cut } = Head::read_after(reader, previous)?;
+        let (piece, pieces) = if is_cut { (reader.get()?, reader.get()?) } else { (0, 1) };
+        if piece >= pieces {
+            return Err(Malformed::Invalid("piece beyond the end of its message"));
+        }
+        Ok(Self { stamp, topic: TopicId(topic), position: Position { seq, piece }, pieces, bytes: reader.get()? })
     }
 
     #[inline]
     fn write(&self, writer: &mut Writer<'_>) {
-        let is_cut = self.pieces > 1;
-        let previous = std::mem::replace(&mut writer.stamp, self.stamp);
-        writer.put(&self.stamp.step_from(previous));
-        writer.put(&(2 * u64::from(self.topic.0) + u64::from(is_cut)));
-        writer.put(&self.position.seq);
-        if is_cut {
+        writer.put(&self.head());
+        if self.pieces > 1 {
             writer.put(&self.position.piece);
             writer.put(&self.pieces);
         }
@@ -85,14 +82,56 @@ impl<'a> Field<'a> for Record<'a> {
     }
 }
 
-impl Field<'_> for Step {
-    #[inline(always)]
-    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Some(Self(reader.get()?)).filter(|step| step.0 > 0).ok_or(Malformed::Invalid("record without a stamp"))
+impl Head {
+    /// One that only a stamp can be told from.
+    pub(crate) fn of_stamp(stamp: Stamp) -> Self {
+        Self { stamp, ..Self::default() }
     }
 
+    /// The length of its encoding.
     #[inline]
+    pub(crate) fn bytes_after(self, previous: Self) -> usize {
+        let mut writer = Writer::new(&mut []);
+        writer.previous = previous;
+        writer.put(&self);
+        writer.len()
+    }
+
+    /// The same topic's next message, whole, which need not be named.
+    #[inline(always)]
+    fn next(self, stamp: Stamp) -> Option<Self> {
+        (1..NUMBER_LIMIT - 1).contains(&self.seq).then_some(Self { stamp, seq: self.seq + 1, is_cut: false, ..self })
+    }
+}
+
+impl Field<'_> for Head {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Self::read_after(reader, &mut Self::default())
+    }
+
+    #[inline(always)]
+    fn read_after(reader: &mut Reader<'_>, previous: &mut Self) -> Result<Self, Malformed> {
+        let first = reader.get::<u64>()?.checked_sub(1).ok_or(Malformed::Invalid("record without a stamp"))?;
+        let stamp = previous.stamp.after(first >> 1);
+        *previous = if first & 1 == 1 {
+            previous.next(stamp).ok_or(Malformed::Invalid("record that follows none"))?
+        } else {
+            let topic_and_cut: u32 = reader.get()?;
+            Self { stamp, topic: topic_and_cut >> 1, is_cut: topic_and_cut & 1 == 1, seq: reader.get()? }
+        };
+        Ok(*previous)
+    }
+
+    #[inline(always)]
     fn write(&self, writer: &mut Writer<'_>) {
-        writer.put(&self.0);
+        let previous = std::mem::replace(&mut writer.previous, *self);
+        let is_next = previous.next(self.stamp) == Some(*self);
+        // Only a forgery is cut short.
+        let step = self.stamp.step_from(previous.stamp).min(NUMBER_LIMIT / 2 - 2);
+        writer.put(&(2 * step + 1 + u64::from(is_next)));
+        if !is_next {
+            writer.put(&(2 * u64::from(self.topic) + u64::from(self.is_cut)));
+            writer.put(&self.seq);
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! length, and into more of them than it needs if the shorter parity is worth the extra packets.
 
 use crate::Instant;
-use crate::wire::{Record, Stamp, Writer};
+use crate::wire::{Head, Record, Writer};
 
 /// What cutting may weigh.
 #[derive(Debug, Clone, Copy)]
@@ -20,7 +20,7 @@ pub(super) struct Draft {
     bytes: Vec<u8>,
     /// Where each record ends.
     ends: Vec<usize>,
-    stamps: Vec<Stamp>,
+    heads: Vec<Head>,
     begun_at: Instant,
 }
 
@@ -37,12 +37,12 @@ impl Draft {
         let len = self.len();
         self.bytes.resize(self.bytes.len().max(limit), 0);
         let mut writer = Writer::new(&mut self.bytes[len.min(limit)..limit]);
-        writer.stamp = self.stamps.last().copied().unwrap_or_default();
+        writer.previous = self.heads.last().copied().unwrap_or_default();
         let fits = writer.try_put(record);
         if fits {
             self.begun_at = if len == 0 { now } else { self.begun_at };
             self.ends.push(len + writer.finish());
-            self.stamps.push(record.stamp);
+            self.heads.push(record.head());
         }
         fits
     }
@@ -52,12 +52,12 @@ impl Draft {
         let limit = tariff.map_or(room, |tariff| self.cheapest_limit(room, tariff));
         let mut bytes = std::mem::take(&mut self.bytes);
         for (first, packet) in self.packets(limit) {
-            Writer::new(&mut bytes[packet.clone()]).put(&self.stamps[first].step_from(Stamp::default()));
+            Writer::new(&mut bytes[packet.clone()]).put(&self.heads[first]);
             take(&bytes[packet]);
         }
         self.bytes = bytes;
         self.ends.clear();
-        self.stamps.clear();
+        self.heads.clear();
     }
 
     fn len(&self) -> usize {
@@ -93,12 +93,12 @@ impl Draft {
         })
     }
 
-    /// A record that begins a packet needs its stamp whole, which is written over the end of the packet before.
-    /// There is room: the steps that add up to a stamp are no shorter than it.
+    /// A record that begins a packet needs its head whole, which is written over the end of the packet before.
+    /// There is room: the records that add up to a head are no shorter than it.
     fn start_as_first(&self, record: usize) -> usize {
         let Some(before) = record.checked_sub(1) else { return 0 };
-        let step_bytes = |previous| self.stamps[record].step_from(previous).bytes();
-        self.ends[before] + step_bytes(self.stamps[before]) - step_bytes(Stamp::default())
+        let head_bytes = |previous| self.heads[record].bytes_after(previous);
+        self.ends[before] + head_bytes(self.heads[before]) - head_bytes(Head::default())
     }
 }
 
@@ -108,10 +108,13 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::wire::{List, Reader};
+    use crate::wire::{List, Reader, Stamp};
     use crate::{Position, TopicId};
 
     const TARIFF: Tariff = Tariff { packet_bytes: 300, least_parity_bytes: 0 };
+
+    /// Numbers soon need a third byte.
+    const FIRST_SEQ: u64 = 16_380;
 
     /// Stamps of every length, in any order.
     fn stamp_for(size: usize) -> Stamp {
@@ -121,15 +124,18 @@ mod tests {
     /// The sizes of the messages in each packet.
     fn cut(sizes: &[usize], tariff: Option<Tariff>) -> Vec<Vec<usize>> {
         let (mut draft, mut packets) = (Draft::default(), Vec::new());
-        for &size in sizes {
-            let (position, bytes) = (Position::start_of(1), &vec![7; size]);
-            let record = Record { stamp: stamp_for(size), topic: TopicId(0), position, pieces: 1, bytes };
+        let (mut seqs, topic_for) = (FIRST_SEQ.., |size| TopicId(u32::from(size % 5 == 1)));
+        for (seq, &size) in (FIRST_SEQ..).zip(sizes) {
+            let (position, bytes) = (Position::start_of(seq), &vec![7; size]);
+            let record = Record { stamp: stamp_for(size), topic: topic_for(size), position, pieces: 1, bytes };
             assert!(draft.try_push(Instant::default(), &record, 1 << 16));
         }
         draft.cut(1432, tariff, |packet| {
             assert!(packet.len() <= 1432);
             let records: List<'_, Record<'_>> = Reader(packet).get().unwrap();
-            assert!(records.clone().all(|record| record.stamp == stamp_for(record.bytes.len())));
+            for (Record { stamp, topic, position, bytes, .. }, seq) in records.clone().zip(&mut seqs) {
+                assert_eq!((stamp, topic, position.seq), (stamp_for(bytes.len()), topic_for(bytes.len()), seq));
+            }
             packets.push(records.map(|record| record.bytes.len()).collect());
         });
         packets
@@ -137,7 +143,7 @@ mod tests {
 
     #[test]
     fn a_block_is_cut_evenly_and_only_if_that_pays() {
-        assert_eq!(cut(&[200; 8], None), [vec![200; 6], vec![200; 2]]);
+        assert_eq!(cut(&[200; 8], None), [vec![200; 7], vec![200; 1]]);
         assert_eq!(cut(&[200; 8], Some(TARIFF)), [[200; 4]; 2]);
         assert_eq!(cut(&[400; 2], Some(TARIFF)), [[400]; 2]);
         assert_eq!(cut(&[200; 2], Some(TARIFF)), [[200; 2]]);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::draft::Tariff;
 use crate::Instant;
 use crate::publisher::audience::LaneAudience;
-use crate::tuning::BLOCK_TIMES;
+use crate::tuning::{BLOCK_TIMES, LONGEST_LINGER};
 
 /// Parity starts when this many listeners lose the average packet, for then it costs less than resends.
 const LOSERS_TO_START: f64 = 0.25;
@@ -54,6 +54,9 @@ pub(super) struct Protection {
     block_limit: u16,
     block_time: Duration,
     packet_price: usize,
+    /// The share of the blocks that nobody is likely to lose from which get parity all the same, and how near the next is.
+    spare_parity: f64,
+    spare_credit: f64,
     /// The packets sent since the last parity.
     block: Option<Block>,
     previous: Option<Block>,
@@ -77,7 +80,20 @@ impl Protection {
         let block_limit = (LOSSY_BLOCKS / audience.loss())
             .clamp((stretch / 2.0).clamp(FEWEST_IN_BLOCK, 2.0 * FEWEST_IN_BLOCK), MOST_IN_BLOCK);
         (self.is_on, self.block_limit, self.block_time) = (is_on, block_limit as u16, block_time);
+        self.spare_parity = (1.0 - stretch.log(LONGEST_LINGER.div_duration_f64(*BLOCK_TIMES.start()))).max(0.0);
         self.packet_price = (PACKET_PRICE * stretch * stretch) as usize;
+    }
+
+    /// Whether a block from which so many losses are expected gets parity unasked. For less than one, or two on the
+    /// longest blocks, resends are cheaper, and parity is a luxury.
+    /// It comes back by degrees as blocks shorten: all at once, it would overflow a full link.
+    pub fn grants_parity(&mut self, losses: f64) -> bool {
+        if losses >= self.block_time.div_duration_f64(LONGEST_LINGER).sqrt().max(1.0) {
+            return true;
+        }
+        let credit = self.spare_credit + self.spare_parity;
+        self.spare_credit = credit.fract();
+        credit >= 1.0
     }
 
     #[inline]
@@ -150,5 +166,21 @@ impl Protection {
 
     fn overlaps(&self) -> bool {
         self.is_on && self.mean_block_bytes > LONG_BLOCK_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Below 16 ms every thin lane had its parity at once, which added a third to a full port.
+    #[test]
+    fn parity_that_is_seldom_needed_comes_back_by_degrees() {
+        let of_a_hundred = |millis| {
+            let mut protection = Protection::default();
+            protection.adapt_to(LaneAudience::default(), Duration::from_millis(millis), false);
+            (0..100).filter(|_| protection.grants_parity(0.5)).count()
+        };
+        assert_eq!([64, 16, 15, 3, 1].map(of_a_hundred), [0, 0, 2, 60, 100]);
     }
 }

@@ -7,9 +7,17 @@ use std::time::Duration;
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
-use crate::tuning::{LOAD_FORGOTTEN_IN, NEW_LOAD, SMALL_BUS, SMALLEST_SURGE};
+use crate::tuning::{LOAD_FORGOTTEN_IN, NEW_LOAD, SLOWEST_LINK, SMALL_BUS, SMALLEST_SURGE};
 
 const SHOWS_IN: Duration = ms(1000);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NewLoad {
+    /// Only what quick lanes add to it could overflow a link that has room for it.
+    Small,
+    /// Its bursts could too.
+    Large,
+}
 
 /// Messages are counted over periods as long as a heartbeat's interval.
 #[derive(Debug, Default)]
@@ -23,24 +31,27 @@ pub struct Surge {
 }
 
 impl Surge {
-    /// Counts a message, and says whether it is part of a new load. That of each other publisher may be as great.
+    /// Counts a message, and says if it is part of a new load. That of each other publisher may be as great.
     #[inline]
-    pub fn count(&mut self, now: Instant, bytes: usize, publishers: usize) -> bool {
+    pub fn count(&mut self, now: Instant, bytes: usize, publishers: usize) -> Option<NewLoad> {
         if now >= self.began_at + HEARTBEAT_INTERVAL {
             let kept = (-(now - self.began_at).div_duration_f64(LOAD_FORGOTTEN_IN)).exp2();
             self.carried = self.carried.max(self.messages) * kept;
             (self.began_at, self.messages, self.bytes) = (now, 0.0, 0);
         }
         (self.messages, self.bytes) = (self.messages + 1.0, self.bytes + bytes);
-        let is_new = self.messages > self.carried * NEW_LOAD + SMALLEST_SURGE
-            && (self.bytes * publishers) as f64 > SMALL_BUS * HEARTBEAT_INTERVAL.as_secs_f64();
-        if is_new {
-            self.seen_at = Some(now);
+        if self.messages <= self.carried * NEW_LOAD + SMALLEST_SURGE {
+            return None;
         }
-        is_new
+        let of_bus = (self.bytes * publishers) as f64 / HEARTBEAT_INTERVAL.as_secs_f64();
+        if of_bus <= SMALL_BUS {
+            return (of_bus > SLOWEST_LINK).then_some(NewLoad::Small);
+        }
+        self.seen_at = Some(now);
+        Some(NewLoad::Large)
     }
 
-    /// Whether the streams' rates have yet to show it.
+    /// Whether the streams' rates have yet to show a large one.
     pub fn is_recent(&self, now: Instant) -> bool {
         self.seen_at.is_some_and(|at| now - at < SHOWS_IN)
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::assembly::Assembly;
-use crate::wire::{List, Record, Stamp, Writer};
+use crate::wire::{Head, List, Record, Stamp, Writer};
 use crate::{MAX_MESSAGE_BYTES, Position, Spill, SpilledRun};
 
 /// What a run costs beyond its bytes: its place on a reorder buffer, and the allocator's books.
@@ -57,7 +57,7 @@ impl Run {
             Store::Own(bytes) => &mut bytes[self.used_bytes as usize..],
             Store::Spilled(_) => &mut [],
         });
-        writer.stamp = self.last_stamp;
+        writer.previous = Head::of_stamp(self.last_stamp);
         writer.put(record);
         let used_bytes = self.used_bytes + writer.len() as u32;
         if used_bytes > self.room_bytes {

@@ -1,0 +1,21 @@
+# On a small bus with slow ports, desks with no fault lose half of their messages
+
+Status: fixed
+
+**Found by:** a developer, in the simulator, while making a small copy of a large world.
+
+**How it showed.** Forty desks on ports of 9 Mbit/s each wanted a quarter of a bus of 2.4 MB/s, which fills 0.56 of a port. They lost a million of 1.9 million messages, with notices.
+A rack behind an uplink with 1.3 times the room lost some in 4 draws of 8.
+
+**Cause.** A bus of under 4 MB/s was taken to fit any port. So it began on the quickest lanes, which offered twice what the link could carry. Strain then merged its lanes,
+which brought every port the whole bus, and kept it strained for good.
+
+**Fix.** Lanes merge only as far as no listener gets more than it had, or than the busiest strained listener had (`publisher/mapping/merge.rs`).
+A new load of over 125 kB/s in all begins on blocks of 16 ms if its lanes are dear, without being paced (`publisher/live/surge.rs`).
+
+**Test.** `strain_does_not_flood_the_slow_ports_of_a_small_bus` and `a_small_new_load_on_a_narrow_link_freezes_nobody`, in the simulator's `strained.rs`.
+Simulated, the rack with little room lost nothing in 12 draws, which were also developed on. It still freezes for 1.5 to 2.8 s at the start, since a load shows only after 32 messages.
+With half as much again of room, a start freezes desks for 0.1 to 0.4 s, where it was 0.5 to 1.3.
+
+**Cost.** Such a load is up to 20 ms later for its first second. Desks that share a narrow uplink, and each want little, no longer get merged lanes:
+with no merging at all, 27 of 60 narrow worlds broke some rule of stability, against 24.

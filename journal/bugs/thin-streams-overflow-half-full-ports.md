@@ -1,0 +1,31 @@
+# Many thin streams overflow ports that their messages would only half fill
+
+Status: partly fixed
+
+**Found by:** the large random worlds 503, 515 and 6025838000007, simulated at full size.
+
+**How it showed.** With no fault, and on the longest blocks, the busiest links were offered 0.88, 0.99 and 1.6. Desks were late, or fell behind for good.
+
+**Causes, and the fix for each.**
+
+| Cause | Fix |
+|---|---|
+| Every record named its topic and number: 6 or 7 bytes on messages of 25 to 50 | One that follows its topic's last takes 2 (`wire/record.rs`) |
+| A publisher used 184 groups at most, though it had 294, so ports carried much that was unwanted | It uses up to 368, which is as many as a report can list |
+| When blocks fell below 16 ms, every thin lane got its parity at once: a port went from 0.97 to 1.22 in one step | Parity that is seldom needed comes back by degrees (`publisher/live/protection.rs`) |
+
+**Tests.** `a_topics_next_message_is_not_named`, `a_publisher_with_many_topics_uses_the_groups_that_it_has`, `parity_that_is_seldom_needed_comes_back_by_degrees`.
+
+**Still open.** `many_desks_that_want_thin_streams_keep_up_on_half_full_ports` is expected to fail, and so does world 6025838000007 at full size ([runs](../full-size-runs.md)).
+There the first map, made before any rate is known, overflows most ports for 0.3 s. The desks that overflow then ask for repairs, which are multicast, and keep the others overflowing.
+
+**Tried.**
+
+| Idea | Result, simulated |
+|---|---|
+| Packets wait 32 or 64 ms to fill | Worse. Parity is as long as the longest packet, and desks fetch what has not yet been sent |
+| No parity unasked on the longest blocks | The same bytes in a copy of 515, with seven times the NAKs. World 6025838000007 still collapsed |
+| Blocks of up to 32 packets under strain | No gain in a copy of 515, and longer freezes behind a narrow uplink |
+| With no parity unasked, a desk of a crowd sends no NAK while it sees a queue | In 6025838000007 the median port fell from 1.1 to 0.8 and the backlog shrank, until catching up overflowed the ports again at 0.8 s |
+
+**Cost.** A change to wire format 5. While blocks are between 1 and 16 ms, more losses on lanes with few listeners wait for a NAK.
