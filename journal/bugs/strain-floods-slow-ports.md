@@ -17,5 +17,5 @@ A new load of over 125 kB/s in all begins on blocks of 16 ms if its lanes are de
 Simulated, the rack with little room lost nothing in 12 draws, which were also developed on. It still freezes for 1.5 to 2.8 s at the start, since a load shows only after 32 messages.
 With half as much again of room, a start freezes desks for 0.1 to 0.4 s, where it was 0.5 to 1.3.
 
-**Cost.** Such a load is up to 20 ms later for its first second. Desks that share a narrow uplink, and each want little, no longer get merged lanes:
+**Cost.** Such a load is up to 20 ms later for its first half second. Desks that share a narrow uplink, and each want little, no longer get merged lanes:
 with no merging at all, 27 of 60 narrow worlds broke some rule of stability, against 24.
