@@ -8,7 +8,7 @@ the first tick lost 6.6 million packets, and the desks took 0.6 s to get over it
 **Cause.** An idle publisher had the shortest blocks, which are the dearest, and spread no burst. The first word of strain came 50 to 100 ms after the overflow had begun.
 
 **Fix.** A publisher counts its messages. When they are over twice the most that it has lately carried, it takes the longest block time at once, and then falls by degrees as after any strain (`publisher/live/surge.rs`).
-It takes a quorum to stop that fall, so one sick desk cannot keep everybody slow. A bus of under 4 MB a second in all is excepted, and so is a window of under 2 s.
+It takes fresh strain on two hosts to stop that fall, so one sick desk cannot keep everybody slow. A bus of under 4 MB a second in all [begins at 16 ms](strain-floods-slow-ports.md), and a window of under 2 s is excepted.
 
 **Tried.** A start at 16 ms overflowed the uplink of large world 503 within 0.3 s. Any start that is paced at all holds messages for longer than 10 ms, and a publisher cannot tell beforehand a network that needs it from one that does not.
 

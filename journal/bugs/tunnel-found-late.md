@@ -15,4 +15,7 @@ Status: partly fixed
 **And through reordering.** In about 1 draw of 40 (simulated), a tunnel that also reordered packets still kept a topic behind for over a second. Late fillers count as lost, so all 32 were needed, three at a time.
 Now the first probe goes after 100 ms and not 200, and bursts grow with the evidence, to eight. The test is `a_tunnel_that_also_loses_and_reorders_…`. A desk whose holes stand for 100 ms for any reason draws 2.7 kB of fillers, once a second at most.
 
-**Left.** With a `held_bytes` of 64 KiB, 1 draw of 1,200 was still behind for 1.02 s (simulated). It found the tunnel in 0.4 s, and then its lease stayed at 100 kB a second, since fragments double a path's loss.
+**And by bad luck.** In about 1 draw of 2,000 several probes running were lost, and the waits between them added up to a second. Or one straggler passed for a queue, which put off the first probe by 400 ms.
+Now the third to sixth tries go in pairs, and a queue must show in two steps. Draws 434 and 990 of that test showed them, once the record's header had changed.
+
+**Left.** About 1 draw in 2,000 is still behind for over a second *after* the tunnel is found, so any change to the bytes on the wire can turn that test red. With a `held_bytes` of 64 KiB, 1 draw of 1,200 was still behind for 1.02 s (simulated). It found the tunnel in 0.4 s, and then its lease stayed at 100 kB a second, since fragments double a path's loss.

@@ -149,6 +149,13 @@ fn nor_do_desks_that_are_killed_with_delayed_messages_on_their_way() {
     try_draws(&scenario(9_800_710));
 }
 
+#[test]
+#[should_panic(expected = "they lost messages")]
+fn nor_does_any_draw_of_shared_loss_by_chance() {
+    let mut draws = draws(include_str!("found/shared_loss_by_chance_is_no_jam.toml"), 1..=100, Some(64));
+    assert!(draws.all(|(_, report)| loses_nothing(&report)), "they lost messages");
+}
+
 /// Stops at the first draw that fails.
 fn try_draws(text: &str) {
     let lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with("seed")));

@@ -1,0 +1,15 @@
+# Long blocks overflow a small hold, and a desk with no fault loses messages
+
+Status: partly fixed
+
+**Found by:** `shared_loss_by_chance_is_no_jam`, when a change to the wire gave it another draw.
+
+**How it showed.** Racks lost a tenth of their packets by chance, which passed for strain. With a `held_bytes` of 64 KiB and a window of 1 s, healthy desks lost messages in 5 draws of 31 before that change, and 8 after (simulated).
+
+**Cause.** A desk waited up to 64 ms for a block's parity, which was as long as its hold lasted. What it then dropped had to be fetched, within the small allowance of a strained bus.
+
+**Fix.** A desk whose hold takes fewer than 16 blocks asks without waiting for parity (`subscriber/live/lane.rs`). Gaps on a path that reorders are no longer a vote for longer blocks.
+
+**Test.** That one, and `reordered_answers_do_not_slow_a_fetch`. `nor_does_any_draw_of_shared_loss_by_chance` is expected to fail: 4 draws of 41 still lose, since heavy loss by chance still passes for congestion.
+
+**Cost.** Such desks draw more repairs while blocks are long.
