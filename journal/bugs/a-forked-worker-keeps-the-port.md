@@ -14,3 +14,5 @@ With the default ports, each such restart used up one of the sixteen where desks
 **Test.** `test_a_worker_that_outlives_its_parent_does_not_keep_its_port`, in Python.
 
 **Cost.** Three system calls in the child for each open handle. A fork by another thread in the instant that a handle opens or closes can still copy the socket. The child keeps the host in its parent's groups, as before.
+
+**Attacked by someone else:** four lives on one port, closed or killed, whose workers outlived them, exited or opened a subscriber, on real processes with a key. Each restart got the port, and a desk with `peers` got all 1,600 messages. But `stat` lists a killed publisher as stalled while its worker lives.

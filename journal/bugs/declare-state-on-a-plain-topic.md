@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `test_a_topic_that_was_used_without_state_cannot_be_declared_to_keep_it`, in Python.
 
 **Cost.** None.
+
+**Attacked by someone else:** `declare_state` twice after `publish`, and then `put`, `delete` and `publish`, on the real binding. Only the last was accepted.

@@ -16,3 +16,5 @@ for the desk to tell lost fillers from probes that a busy publisher passed over.
 **Test.** `a_path_that_not_even_halves_of_packets_fit` and `a_publisher_with_a_smaller_max_datagram`. The tester's case then failed the check in 9 runs of 9.
 
 **Cost.** None.
+
+**Attacked by someone else:** only for false alarms: 18 runs on a sound path at up to 20% loss, on real processes, gave none.

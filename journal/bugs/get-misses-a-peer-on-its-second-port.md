@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_watch_is_not_complete_until_every_port_of_its_peers_has_had_several_knocks`. The tester's case then gave the whole state in 250 runs of 250, at 5% loss.
 
 **Cost.** As a desk starts, up to five more knocks at each port of each peer. A name service that hangs delays its first `Synced` until the look-up fails.
+
+**Attacked by someone else:** short cuts and dead peers, on real processes. A cut of 60 ms held, unless it lost an ARP request: then `get` printed a part and gave 0 (5 of 5). So it did with 24 or more peers down and a stock buffer (14 of 14), which an older build got right. A knock that never leaves the host counts as tried.

@@ -16,3 +16,5 @@ or when a successor has answered and is complete. A stream does not wait out its
 **Test.** `endings.rs` in `lineside-state`. Every world of `chaos` and `storms` now ends with each publisher completing and closing, under pauses, cuts and restarts, and each watch must be left with its last keys.
 
 **Cost.** At a watcher, a successor that is still loading waits for the last snapshot of the life before. A publisher that completes long after its last put and then closes lingers for a window, where it was 500 ms.
+
+**Attacked by someone else:** successive lives of three names that load, complete and close, on real processes, at watchers that were paused, cut off or lossy, with and without a key and `peers`. Each was left with the last keys in all 216 checks where every life had a watched topic. But a life with none that is first heard after its close is passed over, so the keys of the life before stay (8 of 8).

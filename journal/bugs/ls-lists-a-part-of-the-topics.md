@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `ls_lists_every_topic_of_a_large_publisher_or_fails`. The tester's case then listed all 20,000, in 6 runs of 6.
 
 **Cost.** About a second more for each 7,000 topics of the largest publisher.
+
+**Attacked by someone else:** 15,013 plain, grouped and state topics at 0, 5 and 20% loss, on real processes. All nine lists had that many.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `nor_without_a_change_after_another_publisher_has_closed`. `a_recording_in_which_a_publisher_of_state_closed_ends_well` guards the other side. The tester's case then lacked nothing in 30 runs.
 
 **Cost.** None.
+
+**Attacked by someone else:** a publisher of a small and a large topic that closes around the recorder's Ctrl-C, on real processes. A close before it held. After one just behind it, the file lacked all 50,000 keys of the large topic and the exit code was 0 (5 of 5), since one stream in step counts for the whole life.

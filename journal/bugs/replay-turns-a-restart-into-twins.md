@@ -14,3 +14,5 @@ That left lives so close that in 3 replays of 14 a desk took them out of turn. S
 **Test.** `a_replay_does_not_turn_restarts_into_twins` and `at_any_speed_it_leaves_time_between_the_lives_of_one_name`. Forty real replays of 12 lives at `max` then had all in turn, and no conflict.
 
 **Cost.** At such a restart, other lines are late by as much as the recorder's watcher and subscriber were apart. A replay plays at most 40 lives of one name in a second.
+
+**Attacked by someone else:** recordings of short lives with state and plain messages, replayed at speeds 1 and 10, on real processes. The last state always came. But if the recorder had been paused over several lives, the replay made twins (8 of 8), and twice mixed their messages. Its watcher skips to the last life while its subscriber is still at an earlier one.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_rotation_neither_drops_an_access_list_nor_inherits_one`. The tester's case then gave 1,200 of 1,200.
 
 **Cost.** None.
+
+**Attacked by someone else:** the first script again, and rotations through a symbolic link, on real processes. It held.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_key_file_that_hangs_stops_nobody_and_is_reported`. The tester's case then gave 2,000 of 2,000, the oldest 60 ms old.
 
 **Cost.** One more thread for each handle that has a key.
+
+**Attacked by someone else:** a key file that hung for 12 s under load, and four whole rotations, with paused desks, a paused publisher, `peers` and a desk that polled twice a second, on real processes. No message was lost, and the hang was logged.

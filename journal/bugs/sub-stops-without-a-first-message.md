@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `nor_before_it_knows_that_nobody_has_begun_its_topic` and `nor_before_it_has_looked_for_publishers`. The tester's cases then printed it in all 100 runs.
 
 **Cost.** A stop waits for a heartbeat of each publisher that may have a wanted topic, and `sub` runs for 160 ms at least.
+
+**Attacked by someone else:** stops at 0.1 to 0.7 s after a new publisher's first message, and rewinds with short timeouts, on real processes. They held, unless that publisher's multicast missed the host. Then `sub` gave 0 without the message if it stopped within 0.2 s, or had a timeout of 300 ms or less, though another publisher heard that one.
