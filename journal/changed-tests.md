@@ -126,3 +126,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `data_and_resend`, `fetch_and_its_answers`, `a_block_is_cut_evenly_…` | The literal bytes of a record's first number, and seven records of 200 bytes fit a packet where six did | The record's header changed. The draft's tests now also check each topic and number | Not yet |
 | `a_kernel_fits_fewer_packets_in_a_socket` | Its window is 1.9 s, and was 2 | It tests the simulator's sockets with a packet for each message. A small new load now begins on fuller packets, unless the window is under 2 s. Its assertions are as they were | Not yet |
 | `many_desks_that_want_thin_streams_keep_up_…` | Before it was first committed, the publisher's link was made wide in both directions, and not only inwards | It had to send 4.8 Mbit/s of messages over 1.2, which no bus could. It is still expected to fail | Not yet |
+| `no_value_in_any_field_panics_or_spins` | It takes apart a record that follows its topic's last, too | The record's header changed | Not yet |

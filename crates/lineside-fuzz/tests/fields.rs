@@ -88,6 +88,8 @@ fn take_apart(layout: &'static str, mut from: Option<&mut Reader<'_>>, dice: &mu
             b't' | b'a' => parts.push(Part::Fixed(reader.take(if sign == b't' { 8 } else { 4 }).unwrap().into())),
             b'b' => parts.push(Part::Bytes(reader.get::<&[u8]>().unwrap().into())),
             b'.' => parts.push(Part::Rest(std::mem::take(&mut reader.0).into())),
+            // A topic's next message is not named.
+            b'r' if reader.0[0] & 1 == 0 => parts.extend(take_apart("nb", Some(reader), dice)),
             b'r' => {
                 let [step, topic, seq]: [u64; 3] = std::array::from_fn(|_| reader.get().unwrap());
                 let cut = Vec::from_iter((topic & 1 == 1).then(|| take_apart("nn", Some(reader), dice)));
