@@ -121,7 +121,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `nor_does_one_that_takes_four_…` | It is no longer expected to fail | Its bug is mended. Nothing else changed | Not yet |
 | `a_deep_queue_and_small_holds_never_cost_…`, `a_rack_that_its_switch_forgets_…`, `crowds_that_fetch_different_snapshots_…` | They are no longer expected to fail. The first, and all that use `try_draws`, run the same draws side by side | Their bugs are mended, so every draw now runs | Not yet |
 | `nor_do_they_keep_the_first_from_a_snapshot_that_they_share` | It is no longer expected to fail, and its scene is a function that another test shares | It is mended. Its scene, seed and limit are the same | Not yet |
-| The random model's judge: `lost with time to fetch it` | A life all of whose heartbeats are lost from its birth also counts as mute, unless a desk has `peers` | Seeds 14004329 and 16003806. Nobody can learn its address, so the desk has the same datagrams as in a cut | Not yet |
+| The random model's judge: `lost with time to fetch it` | A life all of whose heartbeats are lost from its birth also counts as mute, except at a desk with `peers` | Seeds 14004329 and 16003806. No other desk can learn its address, so each has the same datagrams as in a cut | Not yet |
 | The random model's judge: open notices | A message from a life that is still `Silent` withdraws its notice for `>`, and no longer those of its streams too | Seed 16003610. The promise is that they stand until `Back`, which withdraws them as before | Not yet |
 | `data_and_resend`, `fetch_and_its_answers`, `a_block_is_cut_evenly_…` | The literal bytes of a record's first number, and seven records of 200 bytes fit a packet where six did | The record's header changed. The draft's tests now also check each topic and number | Not yet |
 | `a_kernel_fits_fewer_packets_in_a_socket` | Its window is 1.9 s, and was 2 | It tests the simulator's sockets with a packet for each message. A small new load now begins on fuller packets, unless the window is under 2 s. Its assertions are as they were | Not yet |

@@ -348,10 +348,12 @@ impl World {
 
     /// Whether a desk announced its successor before it could answer anybody. Its messages would now mix into that.
     fn had_no_turn(&self, index: usize, life: &Life) -> bool {
-        self.desk(index).lives.iter().any(|(&other, known)| {
-            let is_later = self.life(other).name == life.name && self.life(other).born > life.closed;
-            is_later && known.is_announced && known.announced_at < life.mute_until
-        })
+        let could_knock = life.answers_knocks && self.remote == Some(index);
+        !could_knock
+            && self.desk(index).lives.iter().any(|(&other, known)| {
+                let is_later = self.life(other).name == life.name && self.life(other).born > life.closed;
+                is_later && known.is_announced && known.announced_at < life.mute_until
+            })
     }
 
     /// Whether nothing was wrong with a desk and a life for a good while, at some time between these two.

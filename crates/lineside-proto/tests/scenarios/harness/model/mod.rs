@@ -176,10 +176,10 @@ impl World {
         let (node, kind) = (self.processes[victim].node, rng.random_range(0..14));
         self.calm_since = NEVER;
         self.note_trouble(None, true, Duration::ZERO);
-        // Without heartbeats it can be found only by a desk that was given its address.
-        let is_mute = kind <= 3 || (kind == 10 && self.remote.is_none());
-        if is_mute && self.epochs.values().any(|&it| it == victim && self.life(it).born == self.now) {
+        if matches!(kind, 0..=3 | 10) && self.epochs.values().any(|&it| it == victim && self.life(it).born == self.now)
+        {
             self.life_mut(victim).mute_until = NEVER;
+            self.life_mut(victim).answers_knocks = kind == 10;
         }
         let is_heartbeat = |it: &Datagram| matches!(it.body(), Body::Heartbeat(_));
         let name = match kind {

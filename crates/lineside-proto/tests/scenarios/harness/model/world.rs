@@ -30,6 +30,8 @@ pub struct Life {
     pub died: Duration,
     /// It was cut off from its birth until then, so that it answered nobody.
     pub mute_until: Duration,
+    /// Only its heartbeats were lost, so a desk that was given its address could find it.
+    pub answers_knocks: bool,
     pub streams: BTreeMap<&'static str, Vec<Sent>>,
     pub declared: BTreeMap<&'static str, (Duration, TopicId)>,
 }
@@ -139,7 +141,10 @@ impl World {
                 self.net.change_membership(node, Membership::Join(Group::CONTROL));
                 let (streams, declared) = Default::default();
                 let (born, closed, died, mute_until) = (self.now, NEVER, NEVER, Duration::ZERO);
-                Role::Life(Life { publisher, name, born, closed, died, mute_until, streams, declared }.into())
+                let answers_knocks = false;
+                Role::Life(
+                    Life { publisher, name, born, closed, died, mute_until, answers_knocks, streams, declared }.into(),
+                )
             }
             None => Role::Desk(Box::new(Desk {
                 subscriber: Subscriber::new(self.settings.clone(), seed, now).unwrap(),
