@@ -150,6 +150,13 @@ def test_a_worker_that_outlives_its_parent_does_not_keep_its_port(monkeypatch: p
             program.communicate(b"\n")
 
 
+def test_nor_does_it_keep_its_counters() -> None:
+    paths = "map(os.path.realpath, os.scandir('/proc/self/fd'))"
+    listing = f"print(any('lineside-counters' in it for it in {paths}), flush=True)"
+    program = f"import os, lineside\nit = lineside.Subscriber()\n{listing}\nif os.fork() == 0: {listing}\nos._exit(0)"
+    assert subprocess.check_output([sys.executable, "-c", program]).split() == [b"True", b"False"]
+
+
 CLOSING_PROGRAM = """
 import lineside
 with lineside.Publisher("north") as publisher:

@@ -88,10 +88,6 @@ impl Actor {
         }
     }
 
-    pub fn is_silent(&self) -> bool {
-        self.doubts.contains(&Doubt::Silent)
-    }
-
     pub fn is_in_doubt(&self) -> bool {
         !self.doubts.is_empty()
     }

@@ -21,7 +21,7 @@ const BETWEEN_LIVES: Duration = Duration::from_millis(25);
 
 pub struct Restaging {
     config: Config,
-    /// The line of each epoch's last message or change.
+    /// The line of each epoch's last message or change, or else of its beginning.
     busy_until: HashMap<Epoch, u64>,
     /// The last line that shows each epoch to be heard again. No end that was told before it was real.
     back_at: HashMap<Epoch, u64>,
@@ -44,6 +44,8 @@ pub struct Restaging {
     awaited: Option<Epoch>,
     waiting: Vec<(Cue, Vec<u8>)>,
     twins: HashSet<Epoch>,
+    /// The lives of each name that have yet to end, in the order in which the recorder's subscriber met them.
+    lives: HashMap<String, Vec<Epoch>>,
     /// When each name's last life ended.
     ended_at: HashMap<String, Instant>,
     narrator: Publisher,
@@ -61,7 +63,14 @@ impl Restaging {
         let (mut epochs, mut whole) = (HashMap::new(), HashSet::<Epoch>::new());
         let mut streams: HashMap<_, BTreeMap<_, _>> = HashMap::new();
         let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), HashSet::new());
+        let (mut lives, mut met) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         recording.each(|cue, recorded| {
+            if let (Recorded::Event(_), Some(Source { publisher, epoch })) = (recorded, recorded.source())
+                && met.insert(epoch)
+            {
+                lives.entry(publisher.to_owned()).or_default().push(epoch);
+                busy_until.insert(epoch, cue.line);
+            }
             match recorded {
                 Recorded::Event(Event::Message(message)) => {
                     busy_until.insert(message.source.epoch, cue.line);
@@ -114,6 +123,7 @@ impl Restaging {
             awaited,
             waiting,
             twins,
+            lives,
             ended_at,
             narrator,
             leaving,
@@ -148,19 +158,14 @@ impl Restaging {
         lines.into_iter().try_for_each(|(cue, line)| recording::read(&line, |recorded| self.play(cue, recorded))?)
     }
 
-    /// For a life that has yet to begin: one of its name that is known to have ended, and has lines to come.
+    /// For a life that has yet to begin: the first that went before it, and has lines to come.
     fn unfinished_predecessor(&self, cue: Cue, source: Source<'_>) -> Option<Epoch> {
         if self.actors.contains_key(&source.epoch) || self.twins.contains(&source.epoch) {
             return None;
         }
-        let is_unfinished = |(epoch, actor): &(&Epoch, &Actor)| {
-            let has_ended = self.ending.contains(epoch) || (actor.is_silent() && !self.comes_back(cue, **epoch));
-            actor.name == source.publisher
-                && has_ended
-                && !self.twins.contains(epoch)
-                && self.busy_until.get(epoch).is_some_and(|until| *until > cue.line)
-        };
-        self.actors.iter().find(is_unfinished).map(|(epoch, _)| *epoch)
+        let lives = self.lives.get(source.publisher)?;
+        let mut earlier = lives[..lives.iter().position(|&it| it == source.epoch)?].iter().copied();
+        earlier.find(|it| !self.twins.contains(it) && self.busy_until.get(it).is_some_and(|until| *until > cue.line))
     }
 
     fn perform(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
@@ -343,6 +348,7 @@ impl Restaging {
 
     /// An epoch that has ended in the recording ends as it did there.
     fn dismiss(&mut self, epoch: Epoch) {
+        self.lives.values_mut().for_each(|lives| lives.retain(|&it| it != epoch));
         let Some(actor) = self.actors.remove(&epoch) else { return };
         let name = actor.name.clone();
         if self.closed.contains(&epoch) {

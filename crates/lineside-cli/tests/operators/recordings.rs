@@ -475,6 +475,21 @@ fn a_replay_does_not_turn_restarts_into_twins() {
     }
 }
 
+/// After a pause, the recorder's watcher goes straight to the last life.
+#[test]
+fn nor_when_the_state_of_a_later_life_was_recorded_first() {
+    let mut lines = vec![json!({"event": "in_step", "epoch": "03", "topic": "s", "seq": 0})];
+    for (epoch, at_us) in [("01", 300_000), ("02", 600_000), ("03", 900_000)] {
+        let line = |event| json!({"event": event, "epoch": epoch, "seq": 1, "payload": epoch, "at_us": at_us});
+        lines.extend(["new_epoch", "message"].map(line).into_iter().chain((epoch != "03").then(|| line("closed"))));
+    }
+    rehearse("sub --rewind 60s", &lines, |events| {
+        let told = Vec::from_iter(events.take_while(|it| it["payload"] != "03"));
+        let messages = told.iter().filter(|it| it["topic"] == "a" && it["event"] == "message").count();
+        assert!(messages == 2 && !kinds(&told).contains(&"name_conflict"), "{:?}", kinds(&told));
+    });
+}
+
 /// A desk orders lives by its own clock, which errs by a round trip.
 #[test]
 fn at_any_speed_it_leaves_time_between_the_lives_of_one_name() {

@@ -278,6 +278,15 @@ fn a_publisher_that_only_other_publishers_hear_is_found_by_unicast() {
     bus.assert_got_all(desk, second, "a");
 }
 
+/// A command stops once its lag is less than the time since it was told to.
+#[test]
+fn its_messages_count_in_a_desk_s_lag_from_when_it_is_first_named() {
+    let (mut bus, _, desk) = with_one_shut_out(true);
+    bus.run(ms(200));
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.lag(now).unwrap() >= ms(200));
+}
+
 #[test]
 fn a_desk_that_cannot_find_it_is_behind_until_nobody_names_it() {
     let (mut bus, second, desk) = with_one_shut_out(true);

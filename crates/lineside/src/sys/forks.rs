@@ -1,4 +1,4 @@
-//! Sockets whose addresses must end with this process, though a child of a fork lives on and never calls `exec`.
+//! Sockets and files that must end with this process, though a child of a fork lives on and never calls `exec`.
 
 use std::cell::Cell;
 use std::mem::ManuallyDrop;

@@ -11,8 +11,8 @@ use nix::sys::memfd::{MFdFlags, memfd_create};
 /// A mapping of a file that can never shrink, so no access to it can fault.
 pub(crate) struct SharedWords {
     mapping: MmapRaw,
-    /// Held open so that `/proc` lists it.
-    _file: File,
+    /// Held open so that `/proc` lists it, but not for a child that outlives this process.
+    _file: super::Uninherited<File>,
 }
 
 impl SharedWords {
@@ -20,7 +20,7 @@ impl SharedWords {
         let mut file = File::from(memfd_create(name, MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING)?);
         file.write_all(contents)?;
         fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_SHRINK | SealFlag::F_SEAL_GROW))?;
-        Ok(Self { mapping: MmapOptions::new().map_raw(&file)?, _file: file })
+        Ok(Self { mapping: MmapOptions::new().map_raw(&file)?, _file: super::Uninherited::new(file) })
     }
 
     /// Copies the words of another process's file, each one whole.
@@ -28,7 +28,8 @@ impl SharedWords {
         if !SealFlag::from_bits_retain(fcntl(&file, FcntlArg::F_GET_SEALS)?).contains(SealFlag::F_SEAL_SHRINK) {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let theirs = Self { mapping: MmapOptions::new().map_raw_read_only(&file)?, _file: file };
+        let theirs =
+            Self { mapping: MmapOptions::new().map_raw_read_only(&file)?, _file: super::Uninherited::new(file) };
         if theirs.mapping.len() > max_bytes {
             return Err(io::ErrorKind::FileTooLarge.into());
         }

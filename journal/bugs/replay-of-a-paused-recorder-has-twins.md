@@ -1,0 +1,13 @@
+# A replay turns restarts into twins if the recorder was paused
+
+Status: fixed
+
+**Found by:** a tester of an earlier fix, on real processes.
+
+**How it showed.** A desk had false `NameConflict`s in 8 replays of 8, and two lives' messages mixed in 2.
+
+**Cause.** The recorder's watcher had gone straight to the last life, whose state was recorded before the earlier lives. A life waited only for one whose end had been played.
+
+**Fix.** A life waits for all that the recorder's subscriber met before it, unless they were twins.
+
+**Test.** `nor_when_the_state_of_a_later_life_was_recorded_first`.
