@@ -17,4 +17,4 @@ A desk that has no publisher left, and hears no heartbeat, searches every host t
 **Cost.** A desk that hears nobody sends each host four more knocks a second. One that lacks a closed life's multicast is `Behind` of `>` while that lingers.
 A successor on a new host, after the closed life has gone, is named by no datagram: the desk is then `Deaf`.
 
-**Attacked by someone else:** real processes. Each of the two cases holds, but not both at once: if multicast fails after `Closed` and the successor starts on another host while that life lingers, it is never found (4 of 4). The desk is `Deaf`.
+**Attacked by someone else:** real processes. Each of the two cases holds, but not both at once: if multicast fails after `Closed` and the successor starts on another host while that life lingers, it was never found (4 of 4). That is [mended too](successor-on-another-host-is-never-found.md).

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** The successor's first message can be that much later.
 
-**Attacked by someone else:** 72 random worlds of restarts, failovers and cuts on real processes, and runs of ten quick restarts. It held. But a desk takes two polls over each closed life, so one that polled twice a second fell 10 s behind.
+**Attacked by someone else:** 72 random worlds of restarts, failovers and cuts on real processes, and runs of ten quick restarts. It held. But a desk took [two polls over each closed life](two-polls-for-each-closed-life.md), so one that polled twice a second fell 10 s behind.

@@ -84,7 +84,7 @@ impl Publisher {
     }
 
     fn begin_close(&self, py: Python<'_>) {
-        self.0.begin_close(py, |open| open.publisher.close());
+        self.0.begin_close(py, |open| open.publisher.begin_close());
     }
 
     fn is_closing(&self) -> bool {

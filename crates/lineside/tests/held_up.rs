@@ -107,6 +107,35 @@ fn a_subscriber_that_is_held_up_within_a_batch_does_not_start_late() {
     });
 }
 
+/// The rest of the close is put off, as when its thread gets no core, while the heartbeats go on.
+#[test]
+fn a_close_counts_from_its_call_so_a_successor_that_opens_at_once_is_no_twin() {
+    Namespace::new().unwrap().run(|| {
+        let config = Config { interface: Some("lo".into()), close_linger: Some(Duration::ZERO), ..Config::default() };
+        let mut subscriber = Subscriber::open(&config).unwrap();
+        subscriber.subscribe("a").unwrap();
+        let open = || Publisher::open(&config, "box").unwrap();
+        let old = open();
+        old.publish(old.declare("a").unwrap(), b"old").unwrap();
+        let (started, mut has_old) = (Instant::now(), false);
+        let mut poll = || {
+            assert!(started.elapsed() < PATIENCE, "nothing came");
+            subscriber.poll(Duration::from_millis(10)).unwrap().fold(false, |has_message, event| {
+                assert!(!matches!(event, Event::NameConflict { .. }), "they were taken for twins");
+                has_message || matches!(event, Event::Message(_))
+            })
+        };
+        while !has_old {
+            has_old = poll();
+        }
+        let (rest_of_close, new) = (old.begin_close(), open());
+        new.publish(new.declare("a").unwrap(), b"new").unwrap();
+        (0..50).for_each(|_| _ = poll());
+        assert!(!new.has_twin());
+        rest_of_close().unwrap();
+    });
+}
+
 /// It leaves the control group because it hears nobody. It used to miss a publisher that came and went before it was back.
 #[test]
 fn a_subscriber_that_is_kept_out_of_the_control_group_still_meets_a_new_publisher() {

@@ -997,6 +997,71 @@ fn a_rewind_into_a_life_that_has_had_its_turn_and_still_lingers_is_named_once() 
     assert!(!bus.screen(desk).is_warned("a"));
 }
 
+#[test]
+fn a_rewind_into_a_life_that_a_late_desk_passed_over_is_named_exactly_unless_it_cannot_be_asked() {
+    for (seed, is_mute) in (0..20).zip([false, true].into_iter().cycle()) {
+        let mut bus = Bus::seeded(seed);
+        let old = start_again(&mut bus);
+        bus.publish(old, "b", 40);
+        bus.close(old);
+        bus.run(ms(200));
+        let new = start_again(&mut bus);
+        bus.run(ms(800 + 3 * seed));
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(2000));
+        assert_eq!(bus.story(desk), [NewEpoch(new)]);
+        bus.net.lose(move |it| is_mute && (it.from, it.to) == (desk, old));
+        for _ in 0..if is_mute { 1 } else { 3 } {
+            let id = bus.subscribe(desk, "b", ms(9000));
+            bus.run(ms(500));
+            bus.unsubscribe(desk, id);
+            let notice = if is_mute { unnamed(old) } else { Gone(old, 1..=40) };
+            assert_eq!(bus.story_of(desk, old), [notice], "seed {seed}");
+        }
+    }
+}
+
+/// Each life has so many messages, and none may be lost. Returns the worst latency.
+fn follow_quick_restarts(messages: u64) -> Duration {
+    let mut worst = Duration::ZERO;
+    for (seed, lives) in [(0, 10), (1, 10), (2, 30), (3, 30)] {
+        let mut bus = Bus::seeded(seed);
+        let (desk, mut story) = (bus.start_subscriber("a"), Vec::new());
+        bus.enlarge_socket(desk);
+        let mut life = None;
+        for tick in 0..250 {
+            if let Some(feed) = life.take() {
+                bus.close(feed);
+                story.extend([NewEpoch(feed), Got(feed, 1..=messages), Closed(feed)]);
+            }
+            if tick % 10 == seed {
+                bus.resume(desk);
+                bus.run(NOW);
+            }
+            bus.pause(desk);
+            bus.run(ms(5));
+            life = (tick < lives).then(|| start_again(&mut bus));
+            life.into_iter().for_each(|feed| bus.publish(feed, "a", messages as usize - 2));
+            bus.run(ms(45));
+        }
+        assert_eq!(bus.story(desk), story, "the desk fell too far behind, with seed {seed}");
+        worst = worst.max(bus.worst_latency(desk));
+    }
+    worst
+}
+
+#[test]
+fn a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts() {
+    assert!(follow_quick_restarts(2) < ms(2600));
+    follow_quick_restarts(1500);
+}
+
+#[test]
+#[should_panic(expected = "the desk fell too far behind")]
+fn so_it_does_if_each_life_has_much_to_say() {
+    follow_quick_restarts(3000);
+}
+
 fn assert_lives_keep_their_turns_as_a_cut_ends(others: &[&str]) {
     for offset in (0..50).step_by(7) {
         let mut bus = Bus::new();
@@ -1291,6 +1356,20 @@ fn a_successor_that_starts_while_a_closed_life_still_sends_is_no_twin_and_waits_
         assert_eq!(bus.story(desk), [NewEpoch(old), Got(old, 1..=count), Closed(old), NewEpoch(new), Got(new, 1..=2)]);
         assert!(!bus.publisher(new).0.has_twin());
     }
+}
+
+#[test]
+fn nor_is_one_that_starts_before_the_driver_has_acted_on_the_call_to_close() {
+    let (mut bus, old, desk) = three_delivered();
+    let (publisher, now) = bus.publisher(old);
+    publisher.note_closing(now);
+    bus.run(ms(1));
+    let new = start_again(&mut bus);
+    bus.run(ms(300));
+    bus.close(old);
+    bus.run(ms(500));
+    assert_eq!(bus.story(desk), [NewEpoch(old), Got(old, 1..=3), Closed(old), NewEpoch(new), Got(new, 1..=2)]);
+    assert!(!bus.publisher(old).0.has_twin() && !bus.publisher(new).0.has_twin());
 }
 
 #[test]

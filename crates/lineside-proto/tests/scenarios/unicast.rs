@@ -688,6 +688,19 @@ fn so_does_one_on_copies_when_the_successor_is_on_another_host() {
 }
 
 #[test]
+fn so_does_one_whose_multicast_fails_after_the_close_when_the_successor_is_on_another_host() {
+    for (fails_after, starts_after) in [(100, 0), (100, 900), (900, 100), (100, 7000)] {
+        let (mut bus, feed, desk) = busy_pair(true);
+        bus.close(feed);
+        bus.run(ms(fails_after));
+        bus.net.lose(move |it| it.is_multicast && it.to == desk);
+        bus.run(ms(starts_after));
+        bus.net.host = 2;
+        assert_finds_a_successor(bus, desk);
+    }
+}
+
+#[test]
 fn a_desk_on_copies_is_back_at_once_after_a_cut_of_any_length() {
     for cut in [3000, 5000, 14_000, 17_000] {
         let (mut bus, feed, desk) = busy_pair(true);
