@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** An actor waited for desks to fall behind only from the start of its doubt. A topic that it declared later was played, and the doubt ended, before they knew of it.
 
-**Fix.** It then declares all its topics, and waits again.
+**Fix.** It then declares all its topics, and waits again. That at first left out topics that keep state, as another tester found.
 
-**Test.** `a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay`.
+**Test.** `a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay` and `so_does_one_that_keeps_state`.
 
 **Cost.** Topics that began later in the recording are then `Behind` with the rest.

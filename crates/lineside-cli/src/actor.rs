@@ -55,14 +55,15 @@ impl Actor {
         Ok(id)
     }
 
-    /// Desks need time to fall behind on a new topic. All are declared at once, so that this is waited for only once.
+    /// All are declared at once, so that desks are waited for only once.
     pub fn declare_in_doubt(&mut self, streams: &BTreeMap<String, String>) -> Result<()> {
         streams.iter().try_for_each(|(topic, stream)| self.declare(stream, topic).map(drop))?;
-        self.doubt_shows_at = Some(Instant::now() + self.behind_after);
         Ok(())
     }
 
     pub fn add(&mut self, stream: &str, topic: &str, id: TopicId) {
+        // Desks need time to fall behind on a new topic.
+        self.doubt_shows_at = self.is_in_doubt().then(|| Instant::now() + self.behind_after);
         self.topics.insert(topic.to_owned(), id);
         self.streams.entry(stream.to_owned()).or_insert(id);
     }

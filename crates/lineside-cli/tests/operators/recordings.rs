@@ -548,3 +548,20 @@ fn a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay() {
         assert_eq!(first, Some(json!("behind")));
     });
 }
+
+#[test]
+fn so_does_one_that_keeps_state() {
+    let lines = [
+        json!({"event": "in_step", "topic": "b", "seq": 0}),
+        json!({"event": "stale", "topic": "b"}),
+        json!({"event": "stale", "at_us": 2_000_000}),
+        json!({"event": "in_step", "seq": 0, "at_us": 2_000_000}),
+        json!({"event": "put", "key": "N17", "seq": 1, "value": "late", "at_us": 2_000_000}),
+        json!({"event": "fresh", "at_us": 2_000_000}),
+        json!({"event": "fresh", "topic": "b", "at_us": 2_000_000}),
+    ];
+    rehearse("watch", &lines, |updates| {
+        let told = Vec::from_iter(updates.take_while(|it| it["value"] != "late"));
+        assert!(kinds(&told).contains(&"stale"), "{told:?}");
+    });
+}
