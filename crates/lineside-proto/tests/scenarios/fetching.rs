@@ -125,8 +125,8 @@ fn a_backlog_that_cannot_be_fetched_takes_none_of_the_pace() {
 }
 
 /// A desk has been cut off from a feed of 3,000 messages a second for 4 s. From then on, the publisher and the desk
-/// each run for a millisecond in so many, on average. It has a window's time to get everything.
-fn catches_up_in_fits(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64) {
+/// each run for a millisecond in so many, on average. It has a window's time to get everything. Returns how many messages it lags.
+fn loses_nothing_in_fits(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64) -> u64 {
     let (mut bus, feed, desk) = Bus::seeded(seed).with_pair();
     if desk_every > 200 {
         bus.enlarge_socket(desk);
@@ -157,7 +157,11 @@ fn catches_up_in_fits(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64) 
     }
     let account = bus.account(desk, feed, "b");
     assert!(account.len() == 1, "it lost messages, with seed {seed}: {:?}", &account[..2]);
-    let lag = bus.published(feed, "b").end() - bus.settled(desk, feed, "b").end();
+    bus.published(feed, "b").end() - bus.settled(desk, feed, "b").end()
+}
+
+fn catches_up_in_fits(seed: u64, every: [u64; 2], loss: f64) {
+    let lag = loses_nothing_in_fits(seed, every, loss);
     assert!(lag < 3000, "it is still {lag} messages behind, with seed {seed}");
 }
 
@@ -177,9 +181,16 @@ fn a_desk_that_polls_five_times_a_second_catches_up() {
     (10..14).for_each(|seed| catches_up_in_fits(seed, [80, 160], 0.1));
 }
 
-/// Its lease grows only once for each poll, and the window's edge reaches its debt first.
+/// Each fetch had credit for 75 ms, and the window's edge reached its debt first.
 #[test]
-#[should_panic(expected = "it lost messages")]
+fn a_desk_that_polls_once_or_twice_a_second_loses_nothing() {
+    (10..14)
+        .for_each(|seed| [500, 1000].into_iter().for_each(|every| _ = loses_nothing_in_fits(seed, [1, every], 0.02)));
+}
+
+/// A lost packet costs it one more poll, and a lost repair another.
+#[test]
+#[should_panic(expected = "messages behind")]
 fn a_desk_that_polls_once_a_second_catches_up() {
     catches_up_in_fits(10, [1, 1000], 0.02);
 }

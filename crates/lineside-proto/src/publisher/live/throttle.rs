@@ -1,4 +1,7 @@
-//! The pace at which the lanes make up for a stop of the publisher. Nobody leases it, so it follows the median listener.
+//! The pace at which the lanes make up for a stop of the publisher. Nobody leases it, so it follows the listeners' votes.
+//!
+//! A message that waits here is safe for a window, and one that a full link or socket drops needs the same room again.
+//! So the speed rises by degrees, and hardly at all beyond what has strained anybody.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -12,65 +15,121 @@ use crate::wire::Pressure;
 const SPEEDS: RangeInclusive<f64> = 1.15..=2.5;
 const FIRST_SPEED: f64 = 1.5;
 
-/// A quiet feed may go faster than that, up to so many messages a second.
+/// What most desks have lost is older than what waits here, and needs room too. For twice as long as the stop lasted, it may go this slowly.
+const MAKING_ROOM: f64 = 0.5;
+
+/// A quiet feed may go faster, up to so many messages a second.
 const QUIET_RATE: f64 = 100_000.0;
 
-/// A new throttle may be three times too quick: it has a first speed, and sees only part of a short stop.
-const FITS_TOO_SLOW_BY: f64 = 4.0;
+/// What strain leaves of the speed: the first time, when it was rising quickly, and later.
+const CUTS: [f64; 2] = [0.5, 0.8];
+
+/// Parts of the window: it makes room only if no message then waits for the first, and none waits for the second.
+const LONGEST_WAITS: [f64; 2] = [0.8, 0.9];
+
+/// What the listeners say.
+#[derive(Debug, Clone, Copy)]
+pub struct Pressures {
+    pub median: Pressure,
+    pub quorum: Pressure,
+}
 
 #[derive(Debug)]
 pub(super) struct Throttle {
     resumed_at: Instant,
-    stopped_for: Duration,
-    /// In messages a second: before the stop, or during it if the backlog shows that to be more.
-    usual: f64,
+    reviewed_at: Instant,
+    /// When the first stop ended, and how long it was.
+    first_stop: (Instant, Duration),
+    /// In messages a second, before that.
+    former_rate: f64,
+    sent: usize,
     speed: f64,
-    has_strained: bool,
-    shortest_measure: Duration,
+    /// As far as the last strain showed.
+    safe_speed: Option<f64>,
+    is_strained: bool,
+    /// A minority that was strained before the stop has trouble of its own.
+    heeds_quorum: Option<bool>,
+    /// Time that was lost between fits, and the share of each wait that is kept until that is made up.
+    arrears: (Duration, f64),
 }
 
 impl Throttle {
     pub fn new(now: Instant, stopped_for: Duration, usual_per_second: f64) -> Self {
         Self {
             resumed_at: now,
-            stopped_for,
-            usual: usual_per_second.max(QUIET_RATE / 200.0),
+            reviewed_at: now,
+            first_stop: (now, stopped_for),
+            former_rate: usual_per_second.max(QUIET_RATE / 200.0),
+            sent: 0,
             speed: FIRST_SPEED,
-            has_strained: false,
-            shortest_measure: stopped_for.mul_f64(SPEEDS.end() / FITS_TOO_SLOW_BY),
+            safe_speed: None,
+            is_strained: false,
+            heeds_quorum: None,
+            arrears: (Duration::ZERO, 1.0),
         }
     }
 
-    /// The share of each wait that a publisher in fits can afford. By itself it is too slow, and the speed then rises with
-    /// the backlog until that just fills each fit. Anything quicker would be a burst, which a narrow link may not take.
-    pub fn share_in_fits(fit: Duration, stop: Duration) -> f64 {
-        (FITS_TOO_SLOW_BY * fit.div_duration_f64(fit + stop)).min(1.0)
+    /// It has stopped again. What the listeners can take has not changed.
+    pub fn resume(&mut self, now: Instant) {
+        self.resumed_at = now;
     }
 
-    /// In fits the speed keeps up with the feed only once the backlog has grown well beyond the stop that it is
-    /// measured against, and perhaps beyond the window. So that measure shrinks, until the backlog need not grow.
-    pub fn note_fit(&mut self, fit: Duration, stop: Duration) {
-        if !self.has_strained && Self::share_in_fits(fit, stop) < 1.0 {
-            self.stopped_for = self.stopped_for.saturating_sub(fit + stop).max(self.shortest_measure);
-        }
+    /// A publisher that runs in fits spreads each stop's messages over the next fit.
+    pub fn make_up_for(&mut self, fit: Duration, stop: Duration) {
+        self.arrears = (self.arrears.0.min(stop) + stop, fit.div_duration_f64(fit + stop));
     }
 
-    /// A message that was due at `due_at` has gone, and so many wait. Says when the next is due, after that `share` of the usual wait.
+    /// A message that was due at `due_at` has gone, and so many wait. Says when the next is due.
     #[inline]
-    pub fn next_at(&mut self, now: Instant, due_at: Instant, waiting: usize, share: f64) -> Instant {
-        self.usual = self.usual.max(waiting as f64 / self.stopped_for.as_secs_f64());
-        due_at.max(now - LATE_WAKE_UP) + Duration::from_secs_f64(share / (self.usual * self.speed))
+    pub fn next_at(&mut self, now: Instant, due_at: Instant, waiting: usize, window: Duration) -> Instant {
+        self.sent += 1;
+        let needed = waiting as f64 / (window.as_secs_f64() * LONGEST_WAITS[1]);
+        let wait = Duration::from_secs_f64(1.0 / (self.usual(now, waiting).max(needed) * self.speed));
+        let saved = wait.mul_f64(1.0 - self.arrears.1).min(self.arrears.0);
+        self.arrears.0 -= saved;
+        due_at.max(now - LATE_WAKE_UP) + (wait - saved)
     }
 
-    /// Says whether the stop has been made up for. The application needs a moment to publish what it owes.
-    pub fn review(&mut self, now: Instant, pressure: Pressure, waiting: usize) -> bool {
-        self.has_strained |= pressure == Pressure::Strained;
-        let factor = match pressure {
-            Pressure::Easy => 1.7,
-            Pressure::Busy => 1.08,
-            Pressure::Strained => 0.8,
+    /// So many messages wait, the first of them for so long. Says whether the stop has been made up for.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        votes: Pressures,
+        (waiting, age): (usize, Duration),
+        window: Duration,
+    ) -> bool {
+        let heeds_quorum = *self.heeds_quorum.get_or_insert(votes.quorum != Pressure::Strained);
+        let pressure = if heeds_quorum { votes.quorum } else { votes.median };
+        let was_strained = std::mem::replace(&mut self.is_strained, pressure == Pressure::Strained);
+        if self.is_strained && !was_strained {
+            self.speed *= CUTS[usize::from(self.safe_speed.is_some())];
+            self.safe_speed = Some(self.speed.max(*SPEEDS.start()));
+        }
+        let factor: f64 = match (pressure, self.safe_speed) {
+            (Pressure::Strained, _) => 0.85,
+            (_, Some(safe)) if self.speed < safe => 1.1,
+            (Pressure::Easy, None) => 1.2,
+            (Pressure::Easy, Some(_)) => 1.01,
+            (Pressure::Busy, _) => 1.003,
         };
-        self.speed = (self.speed * factor).clamp(*SPEEDS.start(), SPEEDS.end().max(QUIET_RATE / self.usual));
+        let (usual, (ended_at, stop)) = (self.usual(now, waiting), self.first_stop);
+        let least = match votes.median == Pressure::Strained && now - ended_at < stop * 2 {
+            true => {
+                let left = window.mul_f64(LONGEST_WAITS[0]).saturating_sub(age).max(LATE_WAKE_UP);
+                (waiting as f64 / usual / left.as_secs_f64()).clamp(MAKING_ROOM, *SPEEDS.start())
+            }
+            false => *SPEEDS.start(),
+        };
+        // Heartbeats can be hurried, and votes cannot.
+        let beats = (now - std::mem::replace(&mut self.reviewed_at, now)).div_duration_f64(HEARTBEAT_INTERVAL).min(1.0);
+        self.speed = (self.speed * factor.powf(beats)).clamp(least, SPEEDS.end().max(QUIET_RATE / usual));
+        // The application needs a moment to publish what it owes.
         waiting <= 1 && now - self.resumed_at >= HEARTBEAT_INTERVAL * 2
+    }
+
+    /// In messages a second: before the stop, or since it began if that is more.
+    fn usual(&self, now: Instant, waiting: usize) -> f64 {
+        let (ended_at, stop) = self.first_stop;
+        self.former_rate.max((self.sent + waiting) as f64 / (now - ended_at + stop).as_secs_f64())
     }
 }
