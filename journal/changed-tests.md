@@ -127,3 +127,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_kernel_fits_fewer_packets_in_a_socket` | Its window is 1.9 s, and was 2 | It tests the simulator's sockets with a packet for each message. A small new load now begins on fuller packets, unless the window is under 2 s. Its assertions are as they were | Not yet |
 | `many_desks_that_want_thin_streams_keep_up_…` | Before it was first committed, the publisher's link was made wide in both directions, and not only inwards | It had to send 4.8 Mbit/s of messages over 1.2, which no bus could. It is still expected to fail | Not yet |
 | `no_value_in_any_field_panics_or_spins` | It takes apart a record that follows its topic's last, too | The record's header changed | Not yet |
+| `a_desk_that_polls_once_a_second_catches_up` | Its check on loss is split off, with more draws, and passes. It is still expected to fail, now for its lag | The loss is mended. No limit changed | Not yet |

@@ -32,7 +32,6 @@ In 35 more, a desk with a fault loses what could have been saved. On real proces
 
 | Case | Test | Tried |
 |---|---|---|
-| With a tenth of a link to spare, a deep queue and a hold of a second, neighbours' holds can fill before an overflow is mended, and they never recover | `a_deep_queue_and_small_holds_never_cost_a_bystander_anything` | Deep cuts in a long queue, from 6 draws of 10 to 2. A smaller first window, with no gain |
 | Desks that start together on a narrow link freeze the others for up to 0.5 s | `desks_that_start_together_do_not_freeze_their_neighbours` | A smaller first burst, which helped |
 | A desk that was away, whose debt is over half its hold and whose port or link is half full, may never catch up. It stays at the window's edge, losing messages, and does not skip to the present | `racks_with_small_holds_and_full_ports_…` | Traced. Neither exact filtering by unicast nor the skip was built |
 | Two or more desks with bad ports or slow applications keep everybody on long blocks: p99.9 is about 70 ms at 1% loss. One such desk can, if it takes itself for crowded out | `three_desks_with_bad_ports_do_not_slow_the_rest` | No: a desk cannot tell its own port from a link that it shares |

@@ -1,0 +1,18 @@
+# After one pause of a publisher, healthy desks lose messages
+
+Status: partly fixed
+
+**Found by:** a tester of the promises, on real processes (`long-pause-busy`), and the swarm (`narrow` 1027).
+
+**How it showed.** After a pause of 8 s, desks with cores 55% busy lost 43 to 142 messages and stalled for 12 s. Simulated, the backlog went out at twenty times the feed, and desks behind a narrow link lost 26,000.
+
+**Cause.** The throttle's speed rose by 1.7 at each heartbeat, however quickly those came, and fell by only 0.8. It forgot what had strained the desks, and heeded only the median.
+
+**Fix.** It rises by 1.2 in 50 ms, is halved by the first strain, and then hardly passes that speed. A quorum can slow it, unless that was strained before the stop.
+While most desks are strained it may go below the feed's own rate, for twice the stop's length at most, because their holes are older than what waits.
+
+**Test.** `the_backlog_of_one_pause_does_not_overflow_a_minoritys_link`.
+
+**Result.** RESULT
+
+**Cost.** A paused publisher is current later: it takes half a second to reach ten times its rate, and after strain it may stay near 1.15 times. Two strained desks can thus keep the rest late for several times the pause.
