@@ -24,8 +24,8 @@ const QUIET_RATE: f64 = 100_000.0;
 /// What strain leaves of the speed: the first time, when it was rising quickly, and later.
 const CUTS: [f64; 2] = [0.5, 0.8];
 
-/// Parts of the window: it makes room only if no message then waits for the first, and none waits for the second.
-const LONGEST_WAITS: [f64; 2] = [0.8, 0.9];
+/// Whatever the votes, no message waits for more than this part of the window.
+const LONGEST_WAIT: f64 = 0.9;
 
 /// What the listeners say.
 #[derive(Debug, Clone, Copy)]
@@ -51,6 +51,7 @@ pub(super) struct Throttle {
     heeds_quorum: Option<bool>,
     /// Time that was lost between fits, and the share of each wait that is kept until that is made up.
     arrears: (Duration, f64),
+    fits_until: Instant,
 }
 
 impl Throttle {
@@ -66,6 +67,7 @@ impl Throttle {
             is_strained: false,
             heeds_quorum: None,
             arrears: (Duration::ZERO, 1.0),
+            fits_until: now,
         }
     }
 
@@ -75,7 +77,8 @@ impl Throttle {
     }
 
     /// A publisher that runs in fits spreads each stop's messages over the next fit.
-    pub fn make_up_for(&mut self, fit: Duration, stop: Duration) {
+    pub fn make_up_for(&mut self, now: Instant, fit: Duration, stop: Duration) {
+        self.fits_until = now + fit + stop;
         self.arrears = (self.arrears.0.min(stop) + stop, fit.div_duration_f64(fit + stop));
     }
 
@@ -83,7 +86,7 @@ impl Throttle {
     #[inline]
     pub fn next_at(&mut self, now: Instant, due_at: Instant, waiting: usize, window: Duration) -> Instant {
         self.sent += 1;
-        let needed = waiting as f64 / (window.as_secs_f64() * LONGEST_WAITS[1]);
+        let needed = waiting as f64 / (window.as_secs_f64() * LONGEST_WAIT);
         let wait = Duration::from_secs_f64(1.0 / (self.usual(now, waiting).max(needed) * self.speed));
         let saved = wait.mul_f64(1.0 - self.arrears.1).min(self.arrears.0);
         self.arrears.0 -= saved;
@@ -113,13 +116,13 @@ impl Throttle {
             (Pressure::Busy, _) => 1.003,
         };
         let (usual, (ended_at, stop)) = (self.usual(now, waiting), self.first_stop);
-        let least = match votes.median == Pressure::Strained && now - ended_at < stop * 2 {
-            true => {
-                let left = window.mul_f64(LONGEST_WAITS[0]).saturating_sub(age).max(LATE_WAKE_UP);
-                (waiting as f64 / usual / left.as_secs_f64()).clamp(MAKING_ROOM, *SPEEDS.start())
-            }
-            false => *SPEEDS.start(),
-        };
+        // What was published for the stop itself came all at once, so the last of that waits the longest.
+        let longest_wait =
+            age.as_secs_f64() + (stop.as_secs_f64() - self.sent as f64 / usual).max(0.0) / SPEEDS.start();
+        let has_time = now - ended_at < stop * 2 && longest_wait < window.as_secs_f64() * LONGEST_WAIT;
+        let least = if votes.median == Pressure::Strained && has_time { MAKING_ROOM } else { *SPEEDS.start() };
+        // Fits are bursts already. They need only keep up, until the backlog grows old.
+        let least = if now < self.fits_until { least.min(1.0 + age.div_duration_f64(window) / 2.0) } else { least };
         // Heartbeats can be hurried, and votes cannot.
         let beats = (now - std::mem::replace(&mut self.reviewed_at, now)).div_duration_f64(HEARTBEAT_INTERVAL).min(1.0);
         self.speed = (self.speed * factor.powf(beats)).clamp(least, SPEEDS.end().max(QUIET_RATE / usual));
