@@ -13,6 +13,6 @@ While most desks are strained it may go below the feed's own rate, for twice the
 
 **Test.** `the_backlog_of_one_pause_does_not_overflow_a_minoritys_link`.
 
-**Result.** In one real run of that scene nothing is lost, but the desks are still 3 to 5 s late. Simulated, of 120 fresh worlds with a pause and, in half, fits, @A@ lost messages before and @B@ do now.
+**Result.** In two real runs of that scene nothing is lost, but messages are up to 7 s late. Simulated, on 120 fresh worlds with a pause and, in half, fits: desks with no fault lost messages in 47 before, and do in 9 now. They are over 250 ms late afterwards in 44, where it was 21.
 
 **Cost.** A paused publisher is current later: it takes half a second to reach ten times its rate, and after strain it may stay near 1.15 times. Two strained desks can thus keep the rest late for several times the pause.

@@ -6,9 +6,9 @@ Status: partly fixed
 
 **Cause.** It fetches, and its lease grows, only when it is polled. Each fetch has credit for 75 ms. The window's edge reaches the debt before the lease is large enough.
 
-**Fix.** A desk whose last two absences were long has credit for the shorter, up to an eighth of the window, and measures what arrived over as long. It keeps off the shadows, where its place would lapse.
+**Fix.** A desk whose last two absences were over 200 ms has credit for the shorter, up to an eighth of the window, and measures what arrived over as long. It keeps off the shadows, where its place would lapse.
 
-**Test.** `a_desk_that_polls_once_or_twice_a_second_loses_nothing`.
+**Test.** `a_desk_that_polls_once_or_twice_a_second_loses_nothing`. On real processes (`polls-after-a-cut`, one run) nothing is lost, where it was over 30,000 messages.
 
 **Left.** Each lost packet costs another poll, so at 2% loss it stays about two polls behind: `a_desk_that_polls_once_a_second_catches_up` is expected to fail. [Desks that poll more often](desk-that-polls-by-frames.md) are mended.
 

@@ -121,11 +121,15 @@ impl Throttle {
             age.as_secs_f64() + (stop.as_secs_f64() - self.sent as f64 / usual).max(0.0) / SPEEDS.start();
         let has_time = now - ended_at < stop * 2 && longest_wait < window.as_secs_f64() * LONGEST_WAIT;
         let least = if votes.median == Pressure::Strained && has_time { MAKING_ROOM } else { *SPEEDS.start() };
-        // Fits are bursts already. They need only keep up, until the backlog grows old.
-        let least = if now < self.fits_until { least.min(1.0 + age.div_duration_f64(window) / 2.0) } else { least };
+        let mut speeds = (least, SPEEDS.end().max(QUIET_RATE / usual));
+        if now < self.fits_until {
+            // Fits are bursts already. They need only keep up, until the backlog grows old.
+            speeds =
+                (least.min(1.0 + age.div_duration_f64(window) / 2.0), speeds.1.min(SPEEDS.start() + age.as_secs_f64()));
+        }
         // Heartbeats can be hurried, and votes cannot.
         let beats = (now - std::mem::replace(&mut self.reviewed_at, now)).div_duration_f64(HEARTBEAT_INTERVAL).min(1.0);
-        self.speed = (self.speed * factor.powf(beats)).clamp(least, SPEEDS.end().max(QUIET_RATE / usual));
+        self.speed = (self.speed * factor.powf(beats)).clamp(speeds.0, speeds.1);
         // The application needs a moment to publish what it owes.
         waiting <= 1 && now - self.resumed_at >= HEARTBEAT_INTERVAL * 2
     }
