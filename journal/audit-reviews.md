@@ -266,7 +266,7 @@ A review listed every test that had changed since `round-1`, and every place whe
 | One crash or resubscription excuses all loss | Only what it took before that was due | `a_crash_excuses_no_loss_after_another_fault` |
 | A second run with a larger hold excuses the first | Gone. It hid [a bug](bugs/a-hold-under-a-round-trip.md). The run for stability still has a hold of four round trips | `nor_do_those_with_the_smallest_hold` |
 | The format has no wildcards, rewinds, streams of several topics, closes or twins | **Stays.** The audit and the protocol's `model` have them | |
-| Three of twelve planted bugs were not caught | **Not tried again** | |
+| Three of twelve planted bugs were not caught | Two were planted again, and the protocol's scenarios catch both. **The leak was not tried again** | `the_answer_for_an_ended_subscription_…`, `a_life_that_has_missed_its_turn_…` |
 
 | The audit's excuse | Now | Shown by the tampering |
 |---|---|---|
