@@ -88,6 +88,27 @@ Random faults among routed publishers (`scenarios/chaos.rs`) found a publisher t
 
 ## Every run on the present recovery
 
+### With the cores to itself
+
+At 072a245, with release builds, real processes and emulated routers on 8 cores that ran nothing else. At most 2% of their time was stolen. Each case ran once. **13 of the 15 passed, so `make test-networks` fails.**
+
+| Case | Result | Each heard within | Latest message | Entries |
+|---|---|---|---|---|
+| `forgotten`, `switch-restart`, `no-querier`, `full-table`, `classes` | Passed. Back on multicast within 0.95 s | | | |
+| `tunnel`, `pim-down` | Passed | | 0.39 s | |
+| `small-ttl` | Passed | | | |
+| `sparse-together` | Passed | 1.2 s | 0.8 s | 523 |
+| `sparse-staggered` | Passed | 0.5 s | 1.6 s | 986 |
+| `ssm-together` | Passed | 0.5 s | 3.6 s | 467 |
+| `ssm-staggered` | Passed | 0.2 s | 1.4 s | 474 |
+| `light-beside` | Passed | 3.5 s | 2.9 s | 407 |
+| `sparse-beside` | **Lost 25** of 174,718, at far desks | 3.7 s | **never** | 602 |
+| `sparse-busy` | **Lost 20,915** of 140,781, at far desks | 2.5 s | **never** | 1,085 |
+
+Every loss had its notice. In `sparse-busy` publishers sent 135 MB of catch-up for 37 MB of data, and most were not current at the end. We infer that the routers could not forward it while they built trees.
+
+### On a starved machine
+
 Real processes and emulated routers, on 8 cores of a virtual machine whose other cores were very busy. *Load* is its load average, for 32 cores. At a load of 120, a third of the 8 cores' time was stolen by the machine's host.
 *Before* and *after* are of the standby group and the turns of busy publishers. Builds *before* are release builds, and those *after* have assertions on. Windows are 10 s, and the forty publish 2,000 messages a second unless it says otherwise.
 
@@ -108,7 +129,7 @@ Real processes and emulated routers, on 8 cores of a virtual machine whose other
 | `ssm-staggered` | After | 120 | **Lost 33,822** of 227,038 |
 | `sparse-together`, twice running | Before, after | 113, 99 | **Lost 46,827 and 54,291** of 140,781, with about a third of the time stolen. So the code that passed the first run fails alike on a starved machine |
 
-`classes`, `sparse-staggered` and `ssm-together` were not run, for want of cores. **So `make test-networks` has not passed.** What the emulation can carry was not measured with plain UDP.
+`classes`, `sparse-staggered` and `ssm-together` were not run, for want of cores. What the emulation can carry was not measured with plain UDP.
 
 ## What is known of each case
 
@@ -118,14 +139,14 @@ Real processes and emulated routers, on 8 cores of a virtual machine whose other
 | Multicast has failed, and a new publisher starts | `a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows` | [Fixed](bugs/new-publisher-without-multicast.md). See also [successors](bugs/successor-missed-as-multicast-fails.md) |
 | A tunnel with loss, or after congestion | `found/tunnel_with_loss.toml`, `found/tunnel_after_congestion.toml`, the lab's `tunnel` | [No loss](bugs/tunnel-found-late.md). [No longer splits for all](bugs/unsteady-tunnel-splits-for-all.md) |
 | A switch forgets, with many desks and large messages | `a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one_second`; `forgotten` and `switch-restart`, now with a window of 10 s | Those two pass. [With a window of 1 s](bugs/held-to-the-unicast-budget.md), see there |
-| Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Partly fixed](bugs/busy-routed-publishers-start-together.md): in a model, and not seen on FRR |
-| 2,000 messages a second across the routers | `sparse-*`, `ssm-*` | Restored. Passed once, and lost messages on a busier machine |
+| Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Partly fixed](bugs/busy-routed-publishers-start-together.md): in a model. It still loses on FRR |
+| 2,000 messages a second across the routers | `sparse-*`, `ssm-*` | Restored. They pass with the cores to themselves, and lose messages on a starved machine |
 | A desk on the publishers' network | `a_desk_on_the_publishers_network_costs_the_far_ones_nothing`, `sparse-beside`, `light-beside` | [Partly fixed](bugs/desk-on-the-publishers-network.md) |
 | Over 32 `sources` through a Linux bridge | `a_desk_hears_the_last_of_forty_sources_though_a_bridge_keeps_only_32` | Fixed |
 | A publisher that `sources` or `ttl` shuts out | `a_publisher_that_only_other_publishers_hear_is_found_by_unicast`, and its kin; `small-ttl` | [See there](bugs/publisher-shut-out.md) |
 | Beside a paused desk or a publisher, under IGMPv2 or in sparse mode | `a_forgotten_desk_loses_nothing_and_meets_new_publishers_though_a_neighbour_holds_the_control_group` | [Fixed, unless the neighbour was paused while deaf](bugs/forgotten-beside-a-paused-desk.md) |
 | Multicast fails for more desks than the budget | `some_thirty_desks_with_no_multicast_lose_nothing_of_a_light_feed` | [See there](bugs/over-the-unicast-budget.md) |
 | A full table that floods | `a_crowd_that_fills_its_switchs_table_costs_its_neighbours_nothing` | [See there](bugs/full-table-floods.md) |
-| `ssm-staggered` | That case | Open: its one run, on a starved machine, lost messages |
+| `ssm-staggered` | That case | It passes with the cores to itself |
 | A routed publisher crashes in its quiet start | `a_desk_that_is_out_of_the_control_group_is_told_of_a_routed_publisher_that_crashes_in_its_quiet_start` | [Fixed](bugs/crash-in-a-quiet-start.md) |
 | Two classes, where live data fills the link | `a_crowd_in_the_lower_class_catches_up_on_ports_that_live_data_nearly_fills` | [Open](bugs/lower-class-starves.md) |

@@ -18,5 +18,5 @@ and is then let out as after a pause.
 **Cost.** The turns go by the clock, so they cost as much behind quick routers. A busy routed publisher alone opens its lanes after about 0.12 s, and not 0.06 s. Of forty, the first opens after 3 s and the last after 7.3 s, and until then its
 topics may be `Behind`. What is let out then has less than a whole window left in which to be fetched, and a crash meanwhile loses it. With `sources` nobody waits.
 
-**Left.** **The fix has not been seen to work on FRR:** `sparse-busy` lost as much with it, on a machine so busy that lighter cases failed too ([every run](../routers.md#every-run-on-the-present-recovery)).
+**Left.** **It is not enough on FRR:** with the cores to itself, `sparse-busy` still loses 20,915 of 140,781 ([every run](../routers.md#every-run-on-the-present-recovery)).
 A rendezvous point that is slower than the model, or a window much under 10 s, can still be swamped: `nor_do_they_with_a_window_that_is_shorter_than_their_turns` is expected to fail. Desks could say when a probe has come, which would also spare quick routers the wait. Shadows and later maps are probed only 70 ms or less ahead.

@@ -12,5 +12,5 @@ Status: partly fixed
 
 **Cost.** Far desks get two heartbeats from each publisher that both groups bring, until the router has admitted all to the control group, which takes two minutes for forty.
 
-**Left.** With forty, the lab's `sparse-beside` and `light-beside` still lost messages, on [a starved machine](../routers.md#every-run-on-the-present-recovery). Until the standby group's trees stand, far desks live on unicast, which emulated routers
+**Left.** With forty, and the cores to itself, the lab's `light-beside` passes, but `sparse-beside` [loses 25 of 174,718](../routers.md#every-run-on-the-present-recovery). Until the standby group's trees stand, far desks live on unicast, which emulated routers
 cannot carry while they build them. A near desk that stands by for a trouble of its own brings the delay back. Neither has a test but those cases.

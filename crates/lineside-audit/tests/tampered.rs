@@ -596,6 +596,20 @@ fn open_notices_may_come_after_a_window_unheard_and_settle_nothing() {
 }
 
 #[test]
+fn a_twin_may_go_on_before_its_heartbeat_only_once_its_conflict_has_been_told() {
+    for is_told in [true, false] {
+        let mut records = Records::honest();
+        records.new.iter_mut().for_each(|line| line.at -= RESTART - SECOND);
+        records.add(CUT.0 + 10_400 * MS, loss(151, None));
+        records.event(Fact::Told(News::Back, OLD)).at += 20 * MS;
+        if is_told {
+            records.add(2 * SECOND, Fact::Told(News::NameConflict, OLD));
+        }
+        assert_eq!(records.broken().contains(&Rule::Unmixed), !is_told);
+    }
+}
+
+#[test]
 fn only_a_dropped_topics_open_notice_may_follow_that_for_unnamed_topics() {
     for (pattern, is_mixed) in [("signal.*", false), ("track.*", true)] {
         let mut records = Records::honest();

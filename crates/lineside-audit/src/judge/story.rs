@@ -117,7 +117,8 @@ impl<'a> Reader<'a, '_> {
         self.verdict.check(Rule::Announced, is_in_place, event);
         // The messages of one that was only cut off may come before the heartbeat that brings `Back`.
         let goes_on = matches!(line.fact, Fact::Message { .. } | Fact::Loss { is_expired: true, .. });
-        if goes_on && story.is_left_open() && !epoch.may_be_taken_for_gone(line.at) {
+        let is_known_twin = story.has_conflict && line.at < epoch.life.ending;
+        if goes_on && story.is_left_open() && (is_known_twin || !epoch.may_be_taken_for_gone(line.at)) {
             story.take_back_open_notices(line.at);
         }
         // A later subscription can still get an open notice for a stream, and so can one that was dropped.
