@@ -2,6 +2,44 @@
 
 Newest first, with the failures. [audit.md](audit.md) says what a run is, and what *excused* means.
 
+## With 8 cores to itself
+
+The whole of seed 9291083 at 89f028d, on real processes. The cores ran nothing else, and at most 3% of their time was stolen, but for 7 to 13% in three runs of the crowds.
+**27 runs: 1 kept, 8 not proven, and 18 broke a rule.** None was repeated. Eight cores are too few for most scenes, whose own clients keep each other waiting.
+
+| Run | Excused | Result | With a key: excused | Result |
+|---|---|---|---|---|
+| `medley` | 36% | `Repaired` 142,348, `Undisturbed` 5,786, `Unmixed` 6 | 22% | `ExactNotice` 13, `Repaired` 17,606, `Undisturbed` 1,420, `Unmixed` 54 |
+| `unicast` | 2% | `Undisturbed` 2,400 | 1% | `Undisturbed` 4,788, `BehindTrue` 3 |
+| `state` | 17% | `Undisturbed` 211 | 8% | `Undisturbed` 25 |
+| `crowd` | 25% | Not proven | 28% | Not proven |
+| `catch-up` | 43% | `Undisturbed` 1,001 | 36% | `Undisturbed` 324 |
+| `tight-crowd` | 29% | `NoHistory` 5 | 16% | `NoHistory` 2 |
+| `slow` | 1% | Kept | 1% | `ExactNotice` 1 |
+
+| Narrow case | Excused | Result | p99.9 with no fault, and its limit |
+|---|---|---|---|
+| `uplink`, `tight`, `roomy`, `stop`, `long`, `drawn-5` | 35 to 40% | Not proven | Within it |
+| `drawn-1` | 28% | `Prompt` 43 | 0.91 s of 0.07 |
+| `drawn-2` | 24% | `CaughtUp` 2, `Prompt` 21 | 5.7 s of 0.45 |
+| `drawn-3` | 31% | `Prompt` 18 | 1.05 s of 0.07 |
+| `drawn-4` | 27% | `Prompt` 1 | 0.34 s of 0.27 |
+| `drawn-6` | 39% | `Prompt` 10 | 0.45 s of 0.25 |
+| `drawn-7` | 39% | `Prompt` 46 | 2.3 s of 0.25 |
+| `drawn-8` | 42% | `BehindTold` 18 | Within it |
+
+No run showed a wrong message or map, a duplicate, disorder, a silent gap or an early expiry. In the narrow cases only the cut desks of `drawn-8` lost anything, as they must. These were traced:
+
+| Rule | What the record showed |
+|---|---|
+| `Repaired`, in `medley` with no key | Most had under 2 s of clear time, and 16,256 had more. [A desk with no fault lost messages](bugs/catch-up-crawls-on-a-busy-machine.md) |
+| `Undisturbed`, in `unicast` | The examples are of desks with only `peers` that had just started. [One was 1.3 s late](bugs/catch-up-crawls-on-a-busy-machine.md) |
+| `Unmixed` | A twin went on from its open notice just before `Back`. [The judge was wrong](changed-tests.md), and judged again neither record breaks it |
+| `ExactNotice` | Under a key, a living publisher that was muted or paused, and had never answered the desk, got the notice for `>` after a second or two. We infer that others had vouched for it. The judge allows that only with no key, and was left so |
+| `BehindTold` | Just after a backlog of 10 s had cleared, `Behind` came 0.33 s after a topic was stale, of which 87 ms is not excused. The cause was not found |
+| `NoHistory` | In the one that we read, the time between two joined subscriptions, which is a stated limit |
+| `BehindTrue`, and the other `Undisturbed` | Not traced |
+
 ## With the default linger, and a stricter judge
 
 Real processes on 8 cores of a shared machine, whose other cores were overloaded, and whose hypervisor at times took a third of those 8. **Every run was too starved to judge speed by,** and none was kept.

@@ -110,22 +110,17 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Stricter |
 | `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Yes. Only the mark went |
 | `an_unprivileged_user_is_told_how_to_get_a_larger_buffer` | Its `sub` must give 1, not 0 | It hears no publisher, and to give 0 then was [a bug](bugs/sub-stops-without-a-first-message.md). It asserts the same advice | As strict: the exit code is still exact |
-| The random model's judge: `no Behind` | The open notice for `>` covers a topic though an earlier notice for its stream spanned some of its messages, if another topic of that stream had been subscribed to | In seed 9401762 the desk never had that topic's name. The notice was for its sibling's sake, and told nothing of it. A topic that was delivered, or named for its own sake, is judged as before | Not yet |
-| The random model's judge: `lost with time to fetch it` | It only counts a `PublisherGone` for a life that was never announced, if that was cut off or mute from its very birth until after the desk had announced its successor | Seeds 9421197 and 9432448. [No bus could deliver those messages](bugs/a-life-that-is-mute-until-its-successor.md), and the rule `epochs mixed` forbids it. They must still be named | Not yet |
-| `so_does_one_that_hears_another_host_while_multicast_fails_…` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Not yet |
-| `an_application_that_was_slow_for_a_while_…`, `a_stream_that_is_dropped_many_times_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Not yet |
-| The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Not yet |
-| `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Not yet |
-| `chaos` and `storms` in `lineside-state` | After their last assertion, each world goes on: every publisher completes and closes, and each watch must be left with its last keys | Nothing judged what a closed life leaves. All before that is as it was | Not yet |
-| `outside/probe`: `python-state-loses-nothing` | An interrupt of the watcher's poll no longer skips the screen's turn. Its failures say more | Once the watcher had everything, each of its waits was interrupted, so the screen was not asked for 34 s, though its last changes were waiting. Signals, limits and assertions are the same | Not yet |
-| `nor_does_one_that_takes_four_…` | It is no longer expected to fail | Its bug is mended. Nothing else changed | Not yet |
-| `a_deep_queue_and_small_holds_never_cost_…`, `a_rack_that_its_switch_forgets_…`, `crowds_that_fetch_different_snapshots_…` | They are no longer expected to fail. The first, and all that use `try_draws`, run the same draws side by side | Their bugs are mended, so every draw now runs | Not yet |
-| `nor_do_they_keep_the_first_from_a_snapshot_that_they_share` | It is no longer expected to fail, and its scene is a function that another test shares | It is mended. Its scene, seed and limit are the same | Not yet |
-| The random model's judge: `lost with time to fetch it` | A life all of whose heartbeats are lost from its birth also counts as mute, except at a desk with `peers` | Seeds 14004329 and 16003806. No other desk can learn its address, so each has the same datagrams as in a cut | Not yet |
-| The random model's judge: open notices | A message from a life that is still `Silent` withdraws its notice for `>`, and no longer those of its streams too | Seed 16003610. The promise is that they stand until `Back`, which withdraws them as before | Not yet |
-| `data_and_resend`, `fetch_and_its_answers`, `a_block_is_cut_evenly_…` | The literal bytes of a record's first number, and seven records of 200 bytes fit a packet where six did | The record's header changed. The draft's tests now also check each topic and number | Not yet |
-| `a_kernel_fits_fewer_packets_in_a_socket` | Its window is 1.9 s, and was 2 | It tests the simulator's sockets with a packet for each message. A small new load now begins on fuller packets, unless the window is under 2 s. Its assertions are as they were | Not yet |
-| `many_desks_that_want_thin_streams_keep_up_…` | Before it was first committed, the publisher's link was made wide in both directions, and not only inwards | It had to send 4.8 Mbit/s of messages over 1.2, which no bus could. It is still expected to fail | Not yet |
-| `no_value_in_any_field_panics_or_spins` | It takes apart a record that follows its topic's last, too | The record's header changed | Not yet |
+| `chaos` and `storms` in `lineside-state` | After their last assertion, each world goes on: every publisher completes and closes, and each watch must be left with its last keys | Nothing judged what a closed life leaves. All before that is as it was | Stricter: lines were only added |
+| `outside/probe`: `python-state-loses-nothing` | An interrupt of the watcher's poll no longer skips the screen's turn. Its failures say more | Once the watcher had everything, each of its waits was interrupted, so the screen was not asked for 34 s, though its last changes were waiting. Signals, limits and assertions are the same | Sound: the screen's turn was never the test, and both are still interrupted. The same maps and numbers are demanded |
+| `nor_does_one_that_takes_four_…` | It is no longer expected to fail | Its bug is mended. Nothing else changed | Yes. Only the mark went |
+| `a_deep_queue_and_small_holds_never_cost_…`, `a_rack_that_its_switch_forgets_…`, `crowds_that_fetch_different_snapshots_…` | They are no longer expected to fail. The first, and all that use `try_draws`, run the same draws side by side | Their bugs are mended, so every draw now runs | Yes. The same draws, and any failure still fails it |
+| `nor_do_they_keep_the_first_from_a_snapshot_that_they_share` | It is no longer expected to fail, and its scene is a function that another test shares | It is mended. Its scene, seed and limit are the same | Yes. The scene and the limit are the same |
+| The random model's judge: `lost with time to fetch it` | A life all of whose heartbeats are lost from its birth also counts as mute, except at a desk with `peers` | Seeds 14004329 and 16003806. No other desk can learn its address, so each has the same datagrams as in a cut | Sound: without a heartbeat or `peers` no desk can know of it. Its messages must still be named |
+| The random model's judge: open notices | A message from a life that is still `Silent` withdraws its notice for `>`, and no longer those of its streams too | Seed 16003610. The promise is that they stand until `Back`, which withdraws them as before | Looser only while the life is `Silent`, when the promise lets those notices stand. The audit withdraws them sooner |
+| `data_and_resend`, `fetch_and_its_answers`, `a_block_is_cut_evenly_…` | The literal bytes of a record's first number, and seven records of 200 bytes fit a packet where six did | The record's header changed. The draft's tests now also check each topic and number | As strict: the bytes are still compared whole |
+| `a_kernel_fits_fewer_packets_in_a_socket` | Its window is 1.9 s, and was 2 | It tests the simulator's sockets with a packet for each message. A small new load now begins on fuller packets, unless the window is under 2 s. Its assertions are as they were | Sound: it tests the simulator and not the bus, and has the small packets that it had |
+| `many_desks_that_want_thin_streams_keep_up_…` | Before it was first committed, the publisher's link was made wide in both directions, and not only inwards | It had to send 4.8 Mbit/s of messages over 1.2, which no bus could. It is still expected to fail | No earlier form was committed, so none could be compared |
+| `no_value_in_any_field_panics_or_spins` | It takes apart a record that follows its topic's last, too | The record's header changed | As strict: no field or value was dropped |
 | `a_desk_that_polls_once_a_second_catches_up` | Its check on loss is split off, with more draws, and passes. It is still expected to fail, now for its lag | The loss is mended. No limit changed | Not yet |
 | The audit: `Unmixed`, for twins | A living twin whose conflict has been told may go on from its open notice before `Back`, as any other publisher may | It failed `medley`, where an exact notice came 2 ms before `Back`. All is then owed again, and `Back` is still due within a second | Not yet |
+| `a_small_topic_is_not_written_seldom_…`, now `a_large_topic_is_written_at_once_…` | Three snapshots of the large topic come first | It tests both | Stricter: the small topic has the same limit, with less room |
