@@ -20,3 +20,5 @@ Now one that is unanswered for 12 heartbeats sends a Locate for every stream wit
 **Left.** On the fake clock, 100 messages a second lose nothing at 4.5 s an answer. At 1,000 a second nothing is lost at 3 s, and 0.7 s of messages at 4 s, since a lease has no round trips to grow in.
 A publisher of over 128 topics, and a subscription made later than the desk's first, still take four round trips. Beyond 5 s even two are longer than the window, and with one a forged address could draw a window of messages.
 `nor_does_one_that_takes_six` is expected to fail.
+
+**Attacked by someone else:** real processes, with round trips of 1 to 3 s, 6 and 120 topics, staggered subscriptions and rewinds, and a desk that could not send for its first 3 s. Nothing was lost or missed.

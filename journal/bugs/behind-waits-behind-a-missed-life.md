@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** `Behind` goes ahead of such notices.
 
 **Test.** `behind_comes_before_the_notice_for_a_missed_life`.
+
+**Attacked by someone else:** only by 42 random runs of real processes, with restarts, twins, cuts, delays and rewinds around each close. No late message came without `Behind`.

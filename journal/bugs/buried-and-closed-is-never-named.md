@@ -14,3 +14,5 @@ Nor did a rewind on a topic that it had declared in the cut. Only a witness that
 **Test.** `a_buried_life_that_has_lost_its_turn_is_named_to_later_subscriptions_…` and `so_is_one_that_a_rewind_reaches_on_a_topic_that_it_declared_unheard`.
 
 **Cost.** The notices are open ones. Each further rewind that may want an unknown topic of it brings another for `>`.
+
+**Attacked by someone else:** both cases again, and 42 random runs of real processes, with restarts, twins, cuts, delays and rewinds around each close. No gap went unnamed. One desk ended without a trace, and did not in 21 repeats.

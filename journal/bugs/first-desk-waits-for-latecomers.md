@@ -16,3 +16,5 @@ Over 15 fresh seeds of twelve desks (fake clock), the first took at most 3.0 s a
 With 12 MB, which takes one desk 13 s, the slowest takes 24.7 s, where it was 18.4 s. But that wait is about one pass, and the old one grew with the window.
 Going back whenever the round would not fit in the snapshot's life was tried: leases swing, so the shadow kept changing its mind, and 4.5 MB took longer than before the fix.
 `nor_do_latecomers_wait_if_they_cannot_hold_the_end_of_it` is expected to fail.
+
+**Attacked by someone else:** real processes on links of 1 to 100 Mbit/s, with states of 2 to 8 MB, and the first desk slow, paused, killed, deaf, lossy or without multicast. Every map that came into step was right, and no latecomer was held up by those faults. Of six desks half a second apart, the first took 2.9 s where it had taken 4.4 s, and the slowest 4.8 s where it had taken 4.5 s.

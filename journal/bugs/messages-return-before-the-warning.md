@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It is noticed with the first of them.
 
 **Test.** `messages_that_come_before_any_heartbeat_put_unnamed_topics_behind_at_once`.
+
+**Attacked by someone else:** only by 42 random runs of real processes, with restarts, twins, cuts, delays and rewinds around each close. No late message came without `Behind`, but none was aimed at those 25 ms.

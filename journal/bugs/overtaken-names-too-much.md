@@ -18,3 +18,5 @@ Status: partly fixed
 Now, once 4,096 events wait, a stream gets only 16 more, and the first spans the rest: `a_rewind_brings_too_few_notices_to_hold_up_live_messages_…`.
 
 **Left.** That first notice names delivered messages too. A notice is a range, so to be exact takes one for each skip, which is what lost messages. `those_few_notices_name_nothing_else` is expected to fail.
+
+**Attacked again:** real processes. Waiting messages count towards the 4,096, so during a burst on another stream a rewind past only 30 skips named 14 delivered messages.

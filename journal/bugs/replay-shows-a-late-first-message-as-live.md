@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay` and `so_does_one_that_keeps_state`.
 
 **Cost.** Topics that began later in the recording are then `Behind` with the rest.
+
+**Attacked by someone else:** real processes, with a recorder that was cut off or paused. It holds for plain topics, and for a life that begins in the spell. A topic of state that begins in it has its late changes replayed with no `Stale`, in six runs of six.

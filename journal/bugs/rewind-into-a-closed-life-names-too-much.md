@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_rewind_into_a_closed_life_names_only_what_it_reaches_unless_that_cannot_be_asked`.
 
 **Cost.** The notice comes a round trip later, or up to 100 ms if there is no answer.
+
+**Attacked by someone else:** real processes. It holds for 20 topics, and a life that is paused has its window named. Of 400 topics only the 144 that fit in one request are asked about, and the rest have their whole window named.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** Snapshots may take six times `state_bytes`, within the same limit of eight.
 
 **Attacked by someone else:** with `get` after `get`, a real publisher and a window of ten minutes. A topic of one key took 0.2 s each time. Fifty topics of 100 kB, which wait as before, made six `get`s of eight time out.
+
+**Attacked again:** real processes. Eight `get`s of those fifty topics took 0.3 s each. With a state near its cap, on busy cores, each `get` took 1 to 3 s as before, and one of sixteen timed out.

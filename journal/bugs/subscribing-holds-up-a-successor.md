@@ -16,3 +16,5 @@ Status: fixed
 Now a rewind counts only if it reaches the close, and while a successor waits, only for 200 ms from the first: `nor_is_a_desk_that_rewinds_in_every_frame_kept_from_a_successor`.
 
 **Cost.** Later rewinds into the closed life are named and not delivered, and their notices span all that is untold of its window. A life that a watcher follows does not give way.
+
+**Attacked again:** real processes, with a rewind of 1 s in each frame and a round trip of 20 ms. Three desks had the successor within 0.8 s, and lost nothing.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It judges after the read, and notices come in one batch with the changes behind them.
 
 **Test.** `a_watcher_reads_what_has_come_before_it_calls_a_stream_stale`.
+
+**Attacked by someone else:** real processes. It holds for 2,000 and 3,000 topics with frames of 100 and 200 ms, after a pause too. But an application of 2,000 topics that spends 0.2 ms on each notice flaps for good after one pause of 0.5 s, and is 1 s late. So does a plain subscriber.
