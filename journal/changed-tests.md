@@ -121,6 +121,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_kernel_fits_fewer_packets_in_a_socket` | Its window is 1.9 s, and was 2 | It tests the simulator's sockets with a packet for each message. A small new load now begins on fuller packets, unless the window is under 2 s. Its assertions are as they were | Sound: it tests the simulator and not the bus, and has the small packets that it had |
 | `many_desks_that_want_thin_streams_keep_up_…` | Before it was first committed, the publisher's link was made wide in both directions, and not only inwards | It had to send 4.8 Mbit/s of messages over 1.2, which no bus could. It is still expected to fail | No earlier form was committed, so none could be compared |
 | `no_value_in_any_field_panics_or_spins` | It takes apart a record that follows its topic's last, too | The record's header changed | As strict: no field or value was dropped |
-| `a_desk_that_polls_once_a_second_catches_up` | Its check on loss is split off, with more draws, and passes. It is still expected to fail, now for its lag | The loss is mended. No limit changed | Not yet |
+| `a_desk_that_polls_once_a_second_catches_up` | Its check on loss is split off, with more draws, and passes. It is still expected to fail, now for its lag | The loss is mended. No limit changed | Stricter: the old draw is among the new, and the limit on lag stays |
 | The audit: `Unmixed`, for twins | A living twin whose conflict has been told may go on from its open notice before `Back`, as any other publisher may | It failed `medley`, where an exact notice came 2 ms before `Back`. All is then owed again, and `Back` is still due within a second | Not yet |
 | `a_small_topic_is_not_written_seldom_…`, now `a_large_topic_is_written_at_once_…` | Three snapshots of the large topic come first | It tests both | Stricter: the small topic has the same limit, with less room |
