@@ -8,4 +8,4 @@ Status: partly fixed
 
 **Fix.** While [other publishers hear it](heard-and-never-admitted.md), the desk is behind on `>`. When they see it end, later subscriptions get the open notice for `>`. If no publisher hears it either, every process gets the same datagrams as if it were dead, and nothing can be said.
 
-**Test.** `a_life_that_was_taken_for_dead_and_lived_on_unheard_is_named_to_a_later_subscription`. What cannot be mended is shown by `so_it_is_if_no_publisher_hears_it_either`, which is expected to fail. The random worlds draw it now and then (seed 9302676), and their judge counts it as a breach.
+**Test.** `a_life_that_was_taken_for_dead_and_lived_on_unheard_is_named_to_a_later_subscription`. What cannot be mended is shown by `so_it_is_if_no_publisher_hears_it_either`, which is expected to fail. The random worlds draw it now and then (seeds 9302676, 13004968, 16007429 and 17000601), and their judge counts it as a breach.
