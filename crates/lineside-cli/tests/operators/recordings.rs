@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use lineside_testnet::{Direction, Link, Namespace, Network};
+use lineside_testnet::{Direction, Link, Namespace, Network, Rate};
 use serde_json::{Value, json};
 
 use crate::shell::{counter, eventually, feed, finish, follow, parse_lines, reading, run, start};
@@ -180,6 +180,30 @@ fn stop_without_the_state(has_closed: bool) {
 #[test]
 fn record_does_not_end_well_without_the_state_that_it_was_fetching() {
     [false, true].into_iter().for_each(stop_without_the_state);
+}
+
+/// The recorder's plain subscription begins after the load, so it has all that it is owed and hears the close.
+#[test]
+fn nor_with_only_one_topic_of_a_publisher_that_has_closed() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let slow = Rate { bits_per_s: 8_000_000, buffer_bytes: 64 << 10 };
+    network.set_rate(Link::Host(1), Direction::Down, Some(slow)).unwrap();
+    let config = lineside::Config { close_linger: Some(Duration::from_millis(500)), ..Default::default() };
+    let publisher = network.host(0).run(|| lineside::Publisher::open(&config, "box").unwrap());
+    for (topic, keys) in [("s.small", 1), ("s.large", 10_000)] {
+        let topic = publisher.declare_state(topic).unwrap();
+        (0..keys).for_each(|key| _ = publisher.put(topic, &key.to_string(), &[b'x'; 1000]).unwrap());
+    }
+    publisher.mark_complete();
+    let file = directory.path().join("incident");
+    let mut recorder = start(network.host(1), &format!("record {} s.>", file.display()));
+    let recorded = |text| eventually(text, || fs::read_to_string(&file).ok()?.contains(text).then_some(()));
+    recorded("in_step");
+    drop(publisher);
+    recorded("epoch_ended");
+    recorder.terminate().unwrap();
+    let (code, text) = (finish(recorder).0, fs::read_to_string(&file).unwrap());
+    assert!(code == 3 || text.contains("s.large"), "{code}: {text}");
 }
 
 /// A recorder has one socket for messages and one for state. Whichever of them lacks the last change, it must say so.

@@ -192,3 +192,91 @@ fn a_watch_is_unsynced_by_a_life_that_has_left_before_its_state_could_be_fetched
     bus.run(1000);
     assert_eq!(bus.synced(desk, watch), None);
 }
+
+#[test]
+fn a_life_that_is_first_heard_closed_removes_the_topics_that_it_has_dropped() {
+    for (topic, pause_ms) in [None, Some("track.north")].into_iter().flat_map(|it| [(it, 0), (it, 500)]) {
+        let (mut bus, feed, desk, watch) = running(Pace::Every);
+        bus.put(feed, "signal.north", "N17", "clear");
+        finish(&mut bus, feed, desk, 0);
+        bus.run(3000);
+        assert_eq!(bus.get(desk, "signal.north", "N17"), Some(("clear".to_owned(), false)));
+        let next = bus.start_feed("box");
+        topic.into_iter().for_each(|topic| bus.put(next, topic, "T1", "free"));
+        let epoch = finish(&mut bus, next, desk, pause_ms);
+        bus.run(500);
+        assert_left(&bus, desk, watch, epoch);
+        assert!(bus.synced(desk, watch).is_some());
+    }
+}
+
+/// The desk hears its heartbeats, and has none of its names, until it has gone.
+fn leave_unnamed(has_answered: bool, has_closed: bool) -> (Bus, usize, [WatchId; 2]) {
+    let mut bus = Bus::new(1);
+    let (desk, other) = (bus.start_desk(Pace::Every), bus.start_feed("other"));
+    bus.complete(other);
+    let watches = [&[][..], &["other"]].map(|expected| bus.watch(desk, "signal.>", expected));
+    bus.run(500);
+    let feed = bus.start_feed("box");
+    bus.run(if has_answered { 500 } else { 0 });
+    (bus.nodes[feed].is_deaf, bus.nodes[desk].is_cut) = (true, true);
+    bus.put(feed, "signal.north", "N17", "danger");
+    bus.complete(feed);
+    bus.run(300);
+    bus.heal(desk);
+    bus.run(300);
+    if has_closed {
+        bus.close(feed)
+    } else {
+        bus.kill(feed)
+    }
+    bus.run(6000);
+    (bus, desk, watches)
+}
+
+#[test]
+fn a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_until_it_is_back_or_forgotten() {
+    for (case, (has_answered, has_closed)) in
+        [(true, true), (true, false), (false, true)].repeat(2).into_iter().enumerate()
+    {
+        let (mut bus, desk, [open, listed]) = leave_unnamed(has_answered, has_closed);
+        assert_eq!((bus.synced(desk, open), bus.status(desk, open).waiting_for), (None, vec!["box".into()]), "{case}");
+        assert!(bus.synced(desk, listed).is_some());
+        if case < 3 {
+            bus.desk(desk).watches.forget("box");
+        } else {
+            let next = bus.start_feed("box");
+            bus.complete(next);
+        }
+        bus.run(500);
+        assert_eq!(bus.synced(desk, open).as_deref(), Some(""), "{case}");
+    }
+}
+
+/// The desk reads the same bytes as from a recording.
+#[test]
+#[should_panic(expected = "it is complete without box")]
+fn so_it_does_for_one_that_crashed_without_ever_answering() {
+    let (mut bus, desk, [open, _]) = leave_unnamed(false, false);
+    assert!(bus.synced(desk, open).is_none(), "it is complete without box");
+}
+
+/// The publisher that saw it end does not say whether it kept state.
+#[test]
+#[should_panic(expected = "it is complete without box")]
+fn and_for_one_that_began_and_left_during_a_cut() {
+    let (mut bus, other, desk, watch) = running(Pace::Every);
+    bus.kill(other);
+    bus.start_feed("witness");
+    bus.run(5000);
+    bus.nodes[desk].is_cut = true;
+    let feed = bus.start_feed("box");
+    bus.put(feed, "signal.north", "N17", "danger");
+    bus.complete(feed);
+    bus.run(500);
+    bus.close(feed);
+    bus.run(3000);
+    bus.heal(desk);
+    bus.run(3000);
+    assert!(bus.synced(desk, watch).is_none(), "it is complete without box");
+}

@@ -1,5 +1,6 @@
 //! What may be called live, complete or fresh, through closes, twins and pauses.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -288,4 +289,43 @@ fn a_watch_is_not_complete_until_every_port_of_its_peers_has_had_several_knocks(
     });
     let counts = ports.map(|port| knocks.iter().filter(|&&to| to == Destination::Peer(port)).count());
     assert!(complete_at.is_some() && counts.iter().all(|&count| count >= 5), "{counts:?} by {complete_at:?}");
+}
+
+/// When a watch of so many silent hosts is complete, and when each of their ports had its knocks.
+fn knock_at_silent_hosts(hosts: u8) -> (u64, BTreeMap<SocketAddrV4, Vec<u64>>) {
+    let start = Instant::default();
+    let mut subscriber = Subscriber::new(Default::default(), [1; 32], start).unwrap();
+    let ports = |host| (100..116).map(move |port| SocketAddrV4::new([192, 0, 2, host].into(), port));
+    subscriber.set_peers(&Vec::from_iter((1..=hosts).flat_map(ports)));
+    let (mut watches, mut knocks) = (Watches::new(Pace::Every), BTreeMap::<_, Vec<_>>::new());
+    let watch = watches.watch(start, &mut subscriber, "a.>", &[]).unwrap();
+    let complete_at = (0..3000).find(|&millis| {
+        let now = start + Duration::from_millis(millis);
+        subscriber.note_drained(now);
+        while let Some(knock) = subscriber.poll_transmit(now, &mut [0; 1472]) {
+            let Destination::Peer(to) = knock.to else { continue };
+            knocks.entry(to).or_default().push(millis);
+        }
+        subscriber.consume_events(usize::MAX);
+        watches.tend(now, &mut subscriber);
+        watches.status(now, &subscriber, watch).unwrap().is_complete
+    });
+    (complete_at.expect("it is never complete"), knocks)
+}
+
+/// Every knock waits for the answer to ARP, and the kernel asks again only after a second.
+#[test]
+fn nor_until_a_peer_that_is_silent_has_had_a_second_request_for_its_address() {
+    let (complete_at, knocks) = knock_at_silent_hosts(2);
+    assert!(knocks.values().all(|times| complete_at > times[0] + 1100), "complete at {complete_at} ms");
+}
+
+/// Knocks at hosts that are down stay in the socket's buffer, of which a stock one has room for some 160 more when it is renewed.
+#[test]
+fn nor_do_peers_that_are_down_crowd_out_the_first_knocks_at_others() {
+    let (_, knocks) = knock_at_silent_hosts(40);
+    let mut bursts = BTreeMap::<u64, usize>::new();
+    knocks.values().flatten().for_each(|&at| *bursts.entry(at).or_default() += 1);
+    let fitting = knocks.values().map(|times| times.iter().filter(|at| bursts[at] <= 160).count());
+    assert!(knocks.len() == 640 && fitting.min() >= Some(5), "{bursts:?}");
 }
