@@ -18,7 +18,10 @@ const MOST_EVENTS: usize = 256;
 const FIRST_EVENTS: usize = 16;
 
 /// Notices at the front of a batch are not counted, up to both of each topic of a large bus.
-const MOST_NOTICES: usize = 4096;
+pub(crate) const MOST_NOTICES: usize = 4096;
+
+/// Behind more than these, messages could grow old within a batch that is handed over whole.
+pub(crate) const FEW_NOTICES: usize = 16;
 
 /// When rounds of much the same size have left events waiting for so long, or so often, the next has another size.
 /// That is two messages after one, but an application that is slow over each has by then been told that it is behind.
@@ -46,6 +49,8 @@ impl Round {
 
 pub(crate) struct Portion {
     events: usize,
+    /// So many notices have a batch to themselves.
+    alone_from: usize,
     overhead: Duration,
     lent_at: Instant,
     left_some: bool,
@@ -54,9 +59,9 @@ pub(crate) struct Portion {
 }
 
 impl Portion {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(alone_from: usize) -> Self {
         let (overhead, lent_at, last, alike_for) = Default::default();
-        Self { events: FIRST_EVENTS, overhead, lent_at, left_some: false, last, alike_for }
+        Self { events: FIRST_EVENTS, alone_from, overhead, lent_at, left_some: false, last, alike_for }
     }
 
     /// The most that a batch may have.
@@ -82,7 +87,7 @@ impl Portion {
     /// Says how many to lend of the waiting events, each given as whether it is a message. There may be more behind those.
     pub(crate) fn lend(&mut self, now: Instant, waiting: impl ExactSizeIterator<Item = bool>, has_more: bool) -> usize {
         let (count, notices) = (waiting.len(), waiting.take(MOST_NOTICES).take_while(|is_message| !is_message).count());
-        let most = notices + if notices < MOST_NOTICES { self.events } else { 0 };
+        let most = notices + if notices < self.alone_from { self.events } else { 0 };
         (self.lent_at, self.left_some) = (now, has_more || count > most);
         count.min(most)
     }
@@ -172,7 +177,7 @@ mod tests {
 
     /// The sizes of the batches of an application that never runs out of events, and takes so long over each round.
     fn sizes(rounds: u32, mut took: impl FnMut(u32, u32) -> Duration) -> Vec<usize> {
-        let (mut portion, mut now) = (Portion::new(), Instant::default());
+        let (mut portion, mut now) = (Portion::new(MOST_NOTICES), Instant::default());
         let round = |number| {
             let size = portion.lend(now, messages(usize::MAX), false);
             now += took(number, size as u32);
@@ -217,16 +222,22 @@ mod tests {
 
     #[test]
     fn one_that_gets_a_message_for_each_frame_does_not_get_a_notice_for_each() {
-        let mut portion = Portion::new();
+        let mut portion = Portion::new(MOST_NOTICES);
         round(&mut portion, &[true], false, MS * 100);
         let notices = Vec::from_iter((0..2010).map(|n| n >= 2000));
         assert_eq!(round(&mut portion, &notices, false, MS * 100), 2001);
     }
 
+    #[test]
+    fn a_subscriber_s_messages_do_not_wait_in_a_batch_behind_many_notices() {
+        let events = Vec::from_iter((0..510).map(|n| n >= 500));
+        assert_eq!(round(&mut Portion::new(FEW_NOTICES), &events, false, MS), 500);
+    }
+
     /// A watcher does not read while an update waits.
     #[test]
     fn it_tries_two_messages_until_two_are_there() {
-        let mut portion = Portion::new();
+        let mut portion = Portion::new(MOST_NOTICES);
         for _ in 0..11 {
             round(&mut portion, &[true], true, MS * 100);
         }
@@ -235,7 +246,7 @@ mod tests {
 
     #[test]
     fn an_overhead_that_has_gone_is_forgotten() {
-        let mut portion = Portion::new();
+        let mut portion = Portion::new(MOST_NOTICES);
         (0..20).for_each(|_| _ = round(&mut portion, &[true; 1000], false, MS * 1000));
         assert!(portion.time() > MS * 500);
         (0..20).for_each(|_| _ = round(&mut portion, &[true], false, MS));

@@ -329,3 +329,20 @@ fn nor_do_peers_that_are_down_crowd_out_the_first_knocks_at_others() {
     let fitting = knocks.values().map(|times| times.iter().filter(|at| bursts[at] <= 160).count());
     assert!(knocks.len() == 640 && fitting.min() >= Some(5), "{bursts:?}");
 }
+
+/// Its application takes a millisecond over each notice, so half a second over one for each topic.
+#[test]
+#[should_panic(expected = "it still goes stale")]
+fn a_watcher_that_is_slow_over_notices_settles_after_a_pause() {
+    let (mut bus, feed, desk, watch) = in_step("signal.>");
+    (0..500).for_each(|n| bus.put(feed, &format!("signal.{n}"), "N1", "danger"));
+    bus.run(2000);
+    (bus.desk(desk).update_us, bus.desk(desk).portion, bus.nodes[feed].is_paused) = (1000, 10, true);
+    bus.run(500);
+    bus.nodes[feed].is_paused = false;
+    bus.run(10_000);
+    for _ in 0..200 {
+        bus.run(10);
+        assert!(!bus.pane(desk, watch, "box", "signal.0").is_stale, "it still goes stale");
+    }
+}
