@@ -15,7 +15,9 @@ Status: partly fixed
 **Cost.** A stream of which only some topics are wanted keeps a quarter of a byte for each message in the window.
 
 **Attacked by someone else:** real processes, with a rewind of 10 s on a stream of two alternating topics. No notice named a delivered message. But at 400,000 messages a second the two million notices froze a Python desk for 16 s, and 737,000 live messages expired. Before the fix it lost none.
-Now, once 4,096 events wait, a stream gets only 16 more, and the first spans the rest: `a_rewind_brings_too_few_notices_to_hold_up_live_messages_…`.
+Now, once 4,096 such notices wait, a stream gets only 16 more, and the first spans the rest: `a_rewind_brings_too_few_notices_to_hold_up_live_messages_…`.
+
+At first waiting messages counted too, so a burst on another stream widened a notice for 30 skips: `messages_that_wait_do_not_make_a_rewinds_notices_wider`.
 
 **Left.** That first notice names delivered messages too. A notice is a range, so to be exact takes one for each skip, which is what lost messages. `those_few_notices_name_nothing_else` is expected to fail.
 

@@ -8,10 +8,12 @@ Status: fixed
 
 **Cause.** A life whose end had been told was asked nothing, so all of its window was named.
 
-**Fix.** While it lingers it is asked once where the rewind begins. Only if it does not answer is the whole window named.
+**Fix.** While it lingers it is asked where the rewind begins. Only if it does not answer is the whole window named.
 
 **Test.** `a_rewind_into_a_closed_life_names_only_what_it_reaches_unless_that_cannot_be_asked`.
 
 **Cost.** The notice comes a round trip later, or up to 100 ms if there is no answer.
 
 **Attacked by someone else:** real processes. It holds for 20 topics, and a life that is paused has its window named. Of 400 topics only the 144 that fit in one request are asked about, and the rest have their whole window named.
+
+At first only the 144 streams that fit in one request were asked about. Now each answer draws the next request: `a_rewind_into_hundreds_of_a_closed_lifes_streams_…`.

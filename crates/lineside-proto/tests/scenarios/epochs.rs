@@ -1528,3 +1528,20 @@ fn so_is_one_that_a_rewind_reaches_on_a_topic_that_it_declared_unheard() {
         assert_eq!(bus.account(desk, old, ">"), account);
     }
 }
+
+#[test]
+fn a_rewind_into_hundreds_of_a_closed_lifes_streams_names_only_what_it_reaches() {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber("a"), start_again(&mut bus));
+    let topics = Vec::from_iter((0..600).map(|n| format!("b.{n}")));
+    for _ in 0..2 {
+        bus.run(ms(3000));
+        topics.iter().for_each(|topic| bus.publish(feed, topic, 1));
+    }
+    bus.close(feed);
+    bus.run(ms(700));
+    bus.net.filter(|_, _| Fate::Late(ms(15)));
+    bus.subscribe(desk, "b.*", ms(2000));
+    bus.run(ms(500));
+    topics.iter().for_each(|topic| assert_eq!(bus.account(desk, feed, topic), [Gone(feed, 2..=2)], "{topic}"));
+}

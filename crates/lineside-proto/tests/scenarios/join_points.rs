@@ -681,3 +681,38 @@ fn those_few_notices_name_nothing_else() {
     let (notices, feed) = rewinding_past_twenty_thousand_skips();
     assert_eq!(notices[0], Overtaken(feed, 1..=1), "a delivered message is named");
 }
+
+#[test]
+fn messages_that_wait_do_not_make_a_rewinds_notices_wider() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
+    bus.declare(feed, "route", &["route.set", "route.clear"]);
+    bus.subscribe(desk, "burst", NOW);
+    ["route.clear", "route.set"].repeat(30).iter().for_each(|topic| bus.publish(feed, topic, 1));
+    bus.publish(feed, "burst", 1);
+    bus.run(ms(250));
+    let burst = bus.net.record(move |it| it.to == desk && it.purpose == Purpose::Data);
+    bus.pause(desk);
+    (0..6000).for_each(|_| _ = bus.try_publish(feed, "burst", 8).unwrap());
+    bus.run(ms(200));
+    bus.subscribe(desk, "route.clear", ms(9000));
+    let (subscriber, now) = bus.subscriber(desk);
+    burst.take().iter().for_each(|it| subscriber.handle_datagram(now, feed.address(), &it.bytes));
+    assert!(subscriber.events(now).len() > 4096);
+    let (buffer, mut datagrams) = (&mut [0; 1472], Vec::new());
+    while let Some(sent) = subscriber.poll_transmit(now, buffer) {
+        datagrams.push(buffer[..sent.len].to_vec());
+    }
+    let (publisher, then) = bus.publisher(feed);
+    datagrams.drain(..).for_each(|request| publisher.handle_datagram(then, desk.address(), &request));
+    while let Some(sent) = publisher.poll_transmit(then, buffer) {
+        datagrams.push(buffer[..sent.len].to_vec());
+    }
+    datagrams.iter().for_each(|it| bus.subscriber(desk).0.handle_datagram(now, feed.address(), it));
+    bus.resume(desk);
+    bus.run(ms(250));
+    assert_eq!(
+        bus.account(desk, feed, "route")[30..],
+        Vec::from_iter((1..60).step_by(2).map(|n| Overtaken(feed, n..=n)))
+    );
+}

@@ -19,7 +19,7 @@ use crate::subscriber::freshness::Progress;
 use crate::wire::{Record, Stamp};
 use crate::{Cause, Instant, Position, StreamId, TopicId};
 
-/// A rewind can pass millions of skips, and live messages wait behind its notices. So once this many events wait, a
+/// A rewind can pass millions of skips, and live messages wait behind its notices. So once this many of them wait, a
 /// stream gets only a few more, and the first of them spans the rest.
 const MOST_WAITING_NOTICES: usize = 4096;
 const LEAST_NOTICES: usize = 16;
@@ -168,6 +168,10 @@ impl Stream {
         }
         let has_stopped = self.next.seq >= self.stop;
         self.bounds.parted_by(if has_stopped { Duration::MAX } else { self.progress.settled(self.next.seq) })
+    }
+
+    pub fn rewinds_to(&self, uptime: Duration) -> bool {
+        self.rewind.as_ref().is_some_and(|rewind| rewind.start.uptime() <= uptime)
     }
 
     pub fn is_rewinding(&self) -> bool {
@@ -465,7 +469,7 @@ impl Stream {
     fn go_back(&mut self, seq: u64, rewind: &Rewind, outlet: &mut Outlet<'_>) {
         let until = rewind.within.end.min(self.next.seq);
         let mut overtaken = self.skips.take(seq..until.min(self.told_until));
-        let room = MOST_WAITING_NOTICES.saturating_sub(outlet.inbox.waiting().len()).max(LEAST_NOTICES);
+        let room = MOST_WAITING_NOTICES.saturating_sub(outlet.inbox.overtaken()).max(LEAST_NOTICES);
         skips::join_first(overtaken.len().saturating_sub(room), &mut overtaken);
         for overtaken in overtaken {
             self.report_loss(overtaken.start, Some(overtaken.end - 1), Cause::Overtaken, outlet);
