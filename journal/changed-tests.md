@@ -99,10 +99,10 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `crowds_that_fetch_different_snapshots_…`, `a_heartbeat_of_many_pages_…`, `stale_does_not_overtake_…`; the scenarios' network | The first two share their scenes with new tests, and the third counts a batch where it asked its length. The network can have IGMPv2 and a router | | As strict. Both are off in every older scene |
 | The lab's desk; its routers | A subscription counts from the end of the call, and not its start. Routers that hang as they boot are booted once more | Everything after the call is now owed | Stricter, unless the call takes over 250 ms. The second boot comes before there is any bus, and is printed |
 | `outside/`: the fault `fits`, `nomc` in a hopeless scene, and the size of a record | The first two excuse as lost heartbeats and a narrow port do | New scenes | As strict: no older scene has either |
-| The checker: what follows an early open notice; `an_open_notice_after_a_window_…`, `an_open_notice_needs_a_fault_…` | It is `Resumed` if it goes on in order, and no longer `Order`. Either fails the run | Real disorder could not be told from it | Not yet |
-| The checker: a fault at the end of a run, an application that is slow for good, and faults on a cramped path | The first excuses only what was not yet due. The second excuses silence only while it has work. Faults count together only if one begins before the others are got over | Stricter. Each has a test in `scoring.rs` | Not yet |
-| The checker: a link that is narrow for good | It puts off a message or notice only by its queue, and not for ever | Stricter | Not yet |
-| The audit: `Unmixed` and `DeafTrue`, again; `busy_desks_get_over_a_short_pause` | Narrowed as their verdicts above say | Stricter | Not yet |
+| The checker: what follows an early open notice; `an_open_notice_after_a_window_…`, `an_open_notice_needs_a_fault_…` | It is `Resumed` if it goes on in order, and no longer `Order`. Either fails the run | Real disorder could not be told from it | As strict: every message and notice that was refused still is, under a name that fails the run |
+| The checker: a fault at the end of a run, an application that is slow for good, and faults on a cramped path | The first excuses only what was not yet due. The second excuses silence only while it has work. Faults count together only if one begins before the others are got over | Stricter. Each has a test in `scoring.rs` | Stricter: each excuse is a subset of the old one, and no deadline is later |
+| The checker: a link that is narrow for good | It puts off a message or notice only by its queue, and not for ever | Stricter | Stricter: it only sets a deadline where there was none |
+| The audit: `Unmixed` and `DeafTrue`, again; `busy_desks_get_over_a_short_pause` | Narrowed as their verdicts above say | Stricter | Stricter: each only adds a condition |
 | The random model's judge: `no Behind` | The open notice for `>` covers a topic though an earlier notice for its stream spanned some of its messages, if another topic of that stream had been subscribed to | In seed 9401762 the desk never had that topic's name. The notice was for its sibling's sake, and told nothing of it. A topic that was delivered, or named for its own sake, is judged as before | Looser by little: only where the open notice for `>` stands and nothing of the topic was delivered. It does not ask whether the desk had the topic's name |
 | The random model's judge: `lost with time to fetch it` | It only counts a `PublisherGone` for a life that was never announced, if that was cut off or mute from its very birth until after the desk had announced its successor | Seeds 9421197 and 9432448. [No bus could deliver those messages](bugs/a-life-that-is-mute-until-its-successor.md), and the rule `epochs mixed` forbids it. They must still be named | Sound: to deliver them would mix epochs. They must be named, and an expected failure keeps the loss in view |
 | `so_does_one_that_hears_another_host_while_multicast_fails_…` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Stricter: more is lost, and the same is demanded |
@@ -122,5 +122,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `many_desks_that_want_thin_streams_keep_up_…` | Before it was first committed, the publisher's link was made wide in both directions, and not only inwards | It had to send 4.8 Mbit/s of messages over 1.2, which no bus could. It is still expected to fail | No earlier form was committed, so none could be compared |
 | `no_value_in_any_field_panics_or_spins` | It takes apart a record that follows its topic's last, too | The record's header changed | As strict: no field or value was dropped |
 | `a_desk_that_polls_once_a_second_catches_up` | Its check on loss is split off, with more draws, and passes. It is still expected to fail, now for its lag | The loss is mended. No limit changed | Stricter: the old draw is among the new, and the limit on lag stays |
-| The audit: `Unmixed`, for twins | A living twin whose conflict has been told may go on from its open notice before `Back`, as any other publisher may | It failed `medley`, where an exact notice came 2 ms before `Back`. All is then owed again, and `Back` is still due within a second | Not yet |
+| The audit: `Unmixed`, for twins | A living twin whose conflict has been told may go on from its open notice before `Back`, as any other publisher may | It failed `medley`, where an exact notice came 2 ms before `Back`. All is then owed again, and `Back` is still due within a second | **Looser, and the old rule was wrong:** promise 5 lets a twin resume, and nothing promises `Back` first. It needs a true `NameConflict` and a living twin. What follows a successor or a close still fails, as do disorder and a late `Back` |
 | `a_small_topic_is_not_written_seldom_…`, now `a_large_topic_is_written_at_once_…` | Three snapshots of the large topic come first | It tests both | Stricter: the small topic has the same limit, with less room |

@@ -861,6 +861,39 @@ fn so_it_is_if_the_only_one_that_did_has_closed_and_lingers() {
     }
 }
 
+/// The witness cannot tell it from one that has crashed, and it is no recording, since it answered the witness.
+#[test]
+fn a_missed_life_that_was_only_muted_or_paused_is_named_and_then_delivered_whole() {
+    let hushes: [fn(&mut Bus, Node); 2] = [Bus::pause, |bus, feed| bus.net.lose(move |it| it.from == feed)];
+    for (hush, is_keyed) in hushes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for (hushed_ms, is_named) in [(500, false), (3000, true), (9000, true)] {
+            let mut bus = Bus::new();
+            bus.settings.is_keyed = is_keyed;
+            let (witness, desk) = (bus.start_publisher("witness"), bus.start_subscriber("a"));
+            bus.run(ms(100));
+            let lose_own_path = move |it: &Datagram| it.to == desk && it.from != witness;
+            bus.net.lose(lose_own_path);
+            let feed = start_again(&mut bus);
+            bus.run(ms(200));
+            hush(&mut bus, feed);
+            bus.run(ms(hushed_ms));
+            assert_eq!(bus.story(desk), Vec::from_iter(is_named.then(|| unnamed(feed))));
+
+            // It is back, and still only the witness hears it.
+            bus.net.heal();
+            bus.net.lose(lose_own_path);
+            bus.resume(feed);
+            bus.publish(feed, "a", 1);
+            bus.run(ms(600));
+            assert!(bus.screen(desk).is_warned("a"), "after {hushed_ms} ms");
+            bus.net.heal();
+            bus.run(ms(250));
+            assert_eq!(bus.story(desk)[usize::from(is_named)..], [NewEpoch(feed), Got(feed, 1..=3)]);
+            assert!(!bus.screen(desk).is_warned("a"));
+        }
+    }
+}
+
 #[test]
 fn hundreds_of_missed_lives_are_each_named_through_loss_and_none_to_a_later_desk() {
     let mut bus = Bus::new();

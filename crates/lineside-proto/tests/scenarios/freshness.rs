@@ -156,6 +156,42 @@ fn a_cut_is_told_within_the_limit_though_nothing_is_delivered() {
     }
 }
 
+/// Each stall begins just as the last backlog has cleared. The first outlasts the window.
+#[test]
+fn a_stall_that_follows_a_backlog_is_told_within_the_limit() {
+    let stalls: [fn(&mut Bus, Node, Node); 4] = [
+        |bus, _, desk| bus.net.cut(desk),
+        |bus, feed, _| bus.pause(feed),
+        |bus, _, _| bus.net.lose(|it| it.purpose != Purpose::Control),
+        |bus, _, _| bus.net.lose(|it| it.purpose != Purpose::Control || !it.is_multicast),
+    ];
+    for seed in 0..200 {
+        let mut bus = Bus::seeded(seed);
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+        let topics = ["a", "b", "c", "d"];
+        topics.iter().for_each(|topic| bus.keep_publishing(feed, topic, 200, ms(20)));
+        bus.run(ms(500));
+        bus.net.cut(desk);
+        bus.run(ms(9900 + 37 * seed % 1000));
+        for round in 0..4 {
+            bus.net.heal();
+            bus.resume(feed);
+            bus.net.filter(move |_, _| Fate::Late(ms(seed % 5 * 20)));
+            let give_up_at = bus.now() + ms(5000);
+            while topics.iter().any(|topic| bus.screen(desk).is_warned(topic)) {
+                assert!(bus.now() < give_up_at, "seed {seed}: the backlog never cleared");
+                bus.run(ms(1));
+            }
+            bus.run(ms(seed * 7 % 60));
+            bus.net.heal();
+            stalls[(seed as usize + round) % 4](&mut bus, feed, desk);
+            bus.run(LIMIT + ms(20));
+            assert!(topics.iter().all(|topic| bus.screen(desk).is_behind(topic)), "seed {seed}, round {round}");
+        }
+        assert!(bus.screen(desk).oldest_unwarned <= LIMIT, "seed {seed}: {:?}", bus.screen(desk).oldest_unwarned);
+    }
+}
+
 /// A host in the path passes everything on, ever later, and never leaves a silence.
 #[test]
 fn a_feed_that_is_delayed_little_by_little_is_told_behind() {
