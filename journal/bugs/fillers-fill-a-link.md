@@ -18,3 +18,6 @@ On the longest blocks a vote of strain stands for longer, since each change draw
 **Test.** `a_deep_queue_and_small_holds_never_cost_a_bystander_anything`, 35 draws.
 
 **Cost.** A tunnel behind a queue is found up to 0.4 s later. A path whose delay swings gets its floor half a swing later.
+
+**Result.** Simulated, with this and the mends that came with it, on 210 fresh worlds: 35 each of `narrow`, `harsh`, `held` and `site` from seed 4410000, and 70 racks with a sick or deaf desk.
+A desk with no fault loses messages in 4, where it did in 11, and is over 250 ms late in 51, where it was in 61. One with a fault loses what could have been saved in 9, as before.
