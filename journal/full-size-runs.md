@@ -25,6 +25,28 @@ Builds A to D are b0d63e6 with stages of [the slow start](bugs/a-new-load-freeze
 | World 6025838000007 | D | 2.3, stopped | **Failing** with no fault. The busiest port is offered 1.6, of which data alone is 1.1, so deliveries all but stop |
 | World 3291185000016 | D | 2.15, stopped | No overflow and no growing backlog. Its faults were not reached |
 
-**Not run:** `shared-outages` as it stands, worlds 506 and 3291185000009, `half-away`, `core-outage` and the rest of `rough/`.
+## With cheaper thin streams
 
-**Not tried.** At the longest blocks a thin lane still sends one parity for every four or five packets, which is more than all the room that is left in worlds 503 and 515. Only parity over a longer time would free it.
+These ran on two cores. Builds E to H are stages of [that work](bugs/thin-streams-overflow-half-full-ports.md), and all have the shared allowance.
+
+| Build | Has |
+|---|---|
+| E | Short record headers, 368 lanes, longer blocks on busy lanes, and next to no parity unasked on the longest blocks. Not kept |
+| F | Those headers and lanes, and parity that comes back by degrees |
+| G | Two hosts can undo the fall after a new load |
+| H | 057e92d, as committed |
+
+| Workload | Build | Seconds | Result |
+|---|---|---|---|
+| `shared-outages` | 42ed025 | 4 | `LATE`: 7 desks, up to 270 ms. Every backlog was paid. A shared loss drew 3.5 NAKs, and 50 at p99. Blocks stayed at 64 ms, though no queue overflowed |
+| `shared-outages` | H | 3 | `LATE`: 2 desks, up to 278 ms. Every backlog was paid. A shared loss drew 4.4 NAKs, and 81 at p99. Blocks stayed at 64 ms |
+| World 515 | F | 3.2, before its faults | `LATE`: 24 depots, up to 1,104 ms. Every backlog was paid. The cheapest lanes fill their ports to 0.87, where it was 0.99 |
+| World 515 | G | 3.2, before its faults | `LATE`: 1 depot, 590 ms. Every backlog was paid. No other group froze for 160 ms |
+| World 503 | G | 6.4, stopped | No queue overflowed until the first fault, at 3.3 s. The cheapest lanes fill the uplink to 0.83, where it was 0.88. **Then failing:** holds overflowed from 4.5 s, and the backlog had grown to 292 million |
+| World 6025838000007 | E | 3, before its faults | **Failed:** healthy desks lost 12 million of 249 million, with notices. Data alone fills the busiest port to 0.86, where it was 1.1, and repairs add 0.35. [False `Silent`](bugs/a-starting-crowd-hears-silence.md) at the start |
+| World 6025838000007 | E, but with the usual parity | 1, stopped | **Failing** in the same way. The code as committed was not run there |
+
+**Not run:** the faults of worlds 515 and 6025838000007, worlds 506 and 3291185000009, `half-away`, `core-outage` and the rest of `rough/`.
+
+**Not tried.** At the longest blocks a thin lane still sends one parity for every five packets or so, which is more than all the room that is left in worlds 503 and 515. Only parity over a longer time would free it.
+No arithmetic shows that any of these worlds is beyond every bus.

@@ -1,6 +1,6 @@
 # On a small bus with slow ports, desks with no fault lose half of their messages
 
-Status: fixed
+Status: partly fixed
 
 **Found by:** a developer, in the simulator, while making a small copy of a large world.
 
@@ -14,8 +14,10 @@ which brought every port the whole bus, and kept it strained for good.
 A new load of over 125 kB/s in all begins on blocks of 16 ms if its lanes are dear, without being paced (`publisher/live/surge.rs`).
 
 **Test.** `strain_does_not_flood_the_slow_ports_of_a_small_bus` and `a_small_new_load_on_a_narrow_link_freezes_nobody`, in the simulator's `strained.rs`.
-Simulated, the rack with little room lost nothing in 12 draws, which were also developed on. It still freezes for 1.5 to 2.8 s at the start, since a load shows only after 32 messages.
-With half as much again of room, a start freezes desks for 0.1 to 0.4 s, where it was 0.5 to 1.3.
+With half as much again of room, a start freezes desks for 0.25 to 1.0 s in twelve fresh draws (simulated), mostly 0.3, where it was 0.5 to 1.3.
+
+**Left.** A load shows only after 32 messages of each publisher. So the rack with little room still freezes for 1.5 to 3 s at the start, and with a window of 3 s it lost 36 messages in one draw of 44.
+`nor_does_it_behind_a_short_queue_with_little_room` is expected to fail. Taking 8 messages for enough halved that freeze, but doubled the other, since blocks then fell too far before strain was heard.
 
 **Cost.** Such a load is up to 20 ms later for its first half second. Desks that share a narrow uplink, and each want little, no longer get merged lanes:
-with no merging at all, 27 of 60 narrow worlds broke some rule of stability, against 24.
+with no merging at all, 27 of 60 narrow worlds broke some rule of stability, against 24. **That can cost healthy desks messages,** which is [a new bug, and open](thin-lanes-fill-a-shared-link.md).
