@@ -197,3 +197,23 @@ fn one_desk_behind_a_tunnel_that_reorders_does_not_have_the_multicast_split() {
     "#;
     assert_of_draws(text, 1..=60, None, |report| report.publishers.counters["splits_multicast"] == 0);
 }
+
+#[track_caller]
+fn assert_nothing_savable_is_lost(text: &str, seeds: RangeInclusive<u64>) {
+    for (seed, report) in draws(text, seeds, None) {
+        assert!(report.kept_promises(), "--seed {seed}: a promise was broken");
+        assert!(report.needless_loss.is_none(), "--seed {seed}: savable messages were lost: {report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "savable messages were lost")]
+fn desks_catch_up_in_time_once_an_uplink_is_wide_again() {
+    assert_nothing_savable_is_lost(include_str!("found/uplink_wide_again.toml"), 1..=6);
+}
+
+#[test]
+#[should_panic(expected = "savable messages were lost")]
+fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
+    assert_nothing_savable_is_lost(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=4);
+}
