@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The recorder's watcher had gone straight to the last life, whose state was recorded before the earlier lives. A life waited only for one whose end had been played.
 
-**Fix.** A life waits for all that the recorder's subscriber met before it, unless they were twins.
+**Fix.** A life waits for all that the recorder's subscriber met before it, unless they were twins. At first a life that was only named in a notice waited too, for its own successor, which froze the replay: `a_life_that_was_only_named_does_not_end_its_successor_in_a_replay`.
 
 **Test.** `nor_when_the_state_of_a_later_life_was_recorded_first`.

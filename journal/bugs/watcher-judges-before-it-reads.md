@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A watcher judged freshness before it read its sockets, and does not read while an update waits. So each `Stale` cost a frame with no read, which made the next one due.
 
-**Fix.** It judges after the read, and notices come in one batch with the changes behind them. At first a subscriber's did too, so that in C messages could grow old behind hundreds of `Current`s. Those have their own batch again.
+**Fix.** It judges after the read, and notices come in one batch with the changes behind them. At first a subscriber's did too, so that in C messages could grow old behind hundreds of `Current`s. Those have their own batch again, unless frames take over 50 ms: without that exception, a desk that drew five times a second flapped in its turn.
 
 **Test.** `a_watcher_reads_what_has_come_before_it_calls_a_stream_stale`.
 

@@ -19,6 +19,8 @@ pub struct Actor {
     doubts: HashSet<Doubt>,
     /// While it has any: when desks will have fallen behind.
     doubt_shows_at: Option<Instant>,
+    /// Changes that wait for that. To wait for each new topic in turn would hold up the whole replay.
+    held: Vec<(TopicId, String, Option<Vec<u8>>)>,
     behind_after: Duration,
     /// When each stream last had something new. Desks get this long to fetch that, before a fault takes it away.
     busy_at: HashMap<TopicId, Instant>,
@@ -42,8 +44,20 @@ impl Actor {
         }
         let (to_load, settling_time) = (to_load.unwrap_or_default(), config.close_linger.unwrap_or(SETTLING_TIME));
         let (name, behind_after) = (name.to_owned(), config.behind_after);
-        let (topics, streams, doubts, doubt_shows_at, busy_at) = Default::default();
-        Self { name, publisher, topics, streams, to_load, doubts, doubt_shows_at, behind_after, busy_at, settling_time }
+        let (topics, streams, doubts, doubt_shows_at, held, busy_at) = Default::default();
+        Self {
+            name,
+            publisher,
+            topics,
+            streams,
+            to_load,
+            doubts,
+            doubt_shows_at,
+            held,
+            behind_after,
+            busy_at,
+            settling_time,
+        }
     }
 
     pub fn declare(&mut self, stream: &str, topic: &str) -> Result<TopicId> {
@@ -87,6 +101,29 @@ impl Actor {
         if let Some(at) = self.doubt_shows_at {
             std::thread::sleep(at.saturating_duration_since(Instant::now()));
         }
+    }
+
+    /// Whether desks have had time to see any doubt that it has.
+    pub fn shows_doubt(&self) -> bool {
+        self.doubt_shows_at.is_none_or(|at| at <= Instant::now())
+    }
+
+    pub fn change(&mut self, topic: TopicId, key: &str, value: Option<Vec<u8>>) -> Result<()> {
+        self.held.push((topic, key.to_owned(), value));
+        if self.shows_doubt() { self.release() } else { Ok(()) }
+    }
+
+    /// Publishes the changes that it holds, as soon as it may.
+    pub fn release(&mut self) -> Result<()> {
+        for (topic, key, value) in std::mem::take(&mut self.held) {
+            self.let_doubt_show();
+            match value {
+                Some(value) => self.publisher.put(topic, &key, &value)?,
+                None => self.publisher.delete(topic, &key)?,
+            };
+            self.busy_at.insert(topic, Instant::now());
+        }
+        Ok(())
     }
 
     pub fn is_in_doubt(&self) -> bool {

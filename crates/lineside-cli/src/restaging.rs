@@ -65,7 +65,8 @@ impl Restaging {
         let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), HashSet::new());
         let (mut lives, mut met) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         recording.each(|cue, recorded| {
-            if let (Recorded::Event(_), Some(Source { publisher, epoch })) = (recorded, recorded.source())
+            if let Recorded::Event(Event::NewEpoch(_) | Event::Message(_)) = recorded
+                && let Some(Source { publisher, epoch }) = recorded.source()
                 && met.insert(epoch)
             {
                 lives.entry(publisher.to_owned()).or_default().push(epoch);
@@ -149,11 +150,11 @@ impl Restaging {
         while self.awaited.is_some() {
             self.play_waiting()?;
         }
-        Ok(())
+        self.actors.values_mut().try_for_each(Actor::release)
     }
 
     fn play_waiting(&mut self) -> Result<()> {
-        self.awaited.take().into_iter().for_each(|epoch| self.dismiss(epoch));
+        self.awaited.take().into_iter().try_for_each(|epoch| self.dismiss(epoch))?;
         let lines = std::mem::take(&mut self.waiting);
         lines.into_iter().try_for_each(|(cue, line)| recording::read(&line, |recorded| self.play(cue, recorded))?)
     }
@@ -169,12 +170,18 @@ impl Restaging {
     }
 
     fn perform(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
+        let may_end_a_doubt = matches!(
+            recorded,
+            Recorded::Event(Event::Current(_) | Event::Back(_) | Event::Loss(_))
+                | Recorded::State(StateLine::Fresh(_) | StateLine::Removed(_))
+        );
+        self.actors.values_mut().filter(|it| may_end_a_doubt || it.shows_doubt()).try_for_each(Actor::release)?;
         let is_notice = match recorded {
             Recorded::Event(event) => self.play_event(cue, event)?,
             Recorded::State(line) => self.play_state(cue, line)?,
         };
         let is_done = |epoch: &mut Epoch| self.busy_until.get(epoch).is_none_or(|until| *until <= cue.line);
-        Vec::from_iter(self.ending.extract_if(.., is_done)).into_iter().for_each(|epoch| self.dismiss(epoch));
+        Vec::from_iter(self.ending.extract_if(.., is_done)).into_iter().try_for_each(|epoch| self.dismiss(epoch))?;
         if is_notice {
             let mut line = Vec::new();
             recording::write(&mut line, cue.at, recorded)?;
@@ -257,16 +264,16 @@ impl Restaging {
         let Some((topic, actor)) = loaded else {
             return if matches!(line, StateLine::InStep { .. }) { self.load(cue, stream) } else { Ok(()) };
         };
-        if !matches!(line, StateLine::InStep { .. }) {
-            actor.let_doubt_show();
-        }
         match line {
-            StateLine::Put { key, value, .. } => _ = actor.publisher.put(topic, key, &value.bytes()?)?,
-            StateLine::Delete { key, .. } => _ = actor.publisher.delete(topic, key)?,
-            _ => actor.set_doubt(Doubt::OutOfDate(stream.topic.clone()), false),
+            StateLine::Put { key, value, .. } => actor.change(topic, key, Some(value.bytes()?)),
+            StateLine::Delete { key, .. } => actor.change(topic, key, None),
+            _ => {
+                actor.release()?;
+                actor.set_doubt(Doubt::OutOfDate(stream.topic.clone()), false);
+                actor.note_busy(&stream.topic);
+                Ok(())
+            }
         }
-        actor.note_busy(&stream.topic);
-        Ok(())
     }
 
     fn play_loss(&mut self, cue: Cue, loss: Loss<'_>) -> Result<()> {
@@ -326,7 +333,11 @@ impl Restaging {
         if !self.actors.contains_key(&source.epoch) {
             let is_done = |epoch| self.busy_until.get(epoch).is_none_or(|until| *until < cue.line);
             let former = self.actors.iter().filter(|(epoch, actor)| actor.name == source.publisher && is_done(*epoch));
-            former.map(|(epoch, _)| *epoch).collect::<Vec<_>>().into_iter().for_each(|epoch| self.dismiss(epoch));
+            former
+                .map(|(epoch, _)| *epoch)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .try_for_each(|epoch| self.dismiss(epoch))?;
             if let Some(at) = self.ended_at.remove(source.publisher) {
                 thread::sleep(BETWEEN_LIVES.saturating_sub(at.elapsed()));
             }
@@ -347,9 +358,10 @@ impl Restaging {
     }
 
     /// An epoch that has ended in the recording ends as it did there.
-    fn dismiss(&mut self, epoch: Epoch) {
+    fn dismiss(&mut self, epoch: Epoch) -> Result<()> {
         self.lives.values_mut().for_each(|lives| lives.retain(|&it| it != epoch));
-        let Some(actor) = self.actors.remove(&epoch) else { return };
+        let Some(mut actor) = self.actors.remove(&epoch) else { return Ok(()) };
+        actor.release()?;
         let name = actor.name.clone();
         if self.closed.contains(&epoch) {
             self.close(actor)
@@ -357,6 +369,7 @@ impl Restaging {
             actor.crash()
         }
         self.ended_at.insert(name, Instant::now());
+        Ok(())
     }
 
     fn close(&mut self, actor: Actor) {

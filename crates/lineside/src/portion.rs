@@ -87,7 +87,9 @@ impl Portion {
     /// Says how many to lend of the waiting events, each given as whether it is a message. There may be more behind those.
     pub(crate) fn lend(&mut self, now: Instant, waiting: impl ExactSizeIterator<Item = bool>, has_more: bool) -> usize {
         let (count, notices) = (waiting.len(), waiting.take(MOST_NOTICES).take_while(|is_message| !is_message).count());
-        let most = notices + if notices < self.alone_from { self.events } else { 0 };
+        // A long frame would age the messages more than the notices do.
+        let alone_from = if self.overhead < 5 * BATCH_TIME { self.alone_from } else { MOST_NOTICES };
+        let most = notices + if notices < alone_from { self.events } else { 0 };
         (self.lent_at, self.left_some) = (now, has_more || count > most);
         count.min(most)
     }
@@ -232,6 +234,9 @@ mod tests {
     fn a_subscriber_s_messages_do_not_wait_in_a_batch_behind_many_notices() {
         let events = Vec::from_iter((0..510).map(|n| n >= 500));
         assert_eq!(round(&mut Portion::new(FEW_NOTICES), &events, false, MS), 500);
+        let mut with_frames = Portion::new(FEW_NOTICES);
+        (0..20).for_each(|_| _ = round(&mut with_frames, &[true; 1000], false, MS * 200));
+        assert_eq!(round(&mut with_frames, &events, false, MS), 510, "unless a batch costs it a long frame");
     }
 
     /// A watcher does not read while an update waits.

@@ -589,3 +589,29 @@ fn so_does_one_that_keeps_state() {
         assert!(kinds(&told).contains(&"stale"), "{told:?}");
     });
 }
+
+/// A quarter of a second for each would outlast the desk.
+#[test]
+fn many_such_topics_do_not_hold_a_replay_up() {
+    let mut lines = vec![json!({"event": "in_step", "seq": 0}), json!({"event": "stale"})];
+    for topic in (0..400).map(|n| format!("b.{n}")) {
+        lines.push(json!({"event": "in_step", "topic": topic, "seq": 0, "at_us": 1_000_000}));
+        lines.push(json!({"event": "put", "topic": topic, "key": "N17", "seq": 1, "value": "", "at_us": 1_000_000}));
+    }
+    lines.push(json!({"event": "put", "key": "N17", "seq": 1, "value": "last", "at_us": 1_000_000}));
+    rehearse("watch", &lines, |updates| assert!(updates.filter(|it| it["value"] == "last").take(1).count() == 1));
+}
+
+/// The recorder was cut off from all of it, and was told of it afterwards.
+#[test]
+fn a_life_that_was_only_named_does_not_end_its_successor_in_a_replay() {
+    let lines = [
+        json!({"event": "message", "epoch": "02", "seq": 1, "payload": "one"}),
+        json!({"event": "loss", "first": 1, "last": 10, "cause": "publisher_gone"}),
+        json!({"event": "message", "publisher": "other", "epoch": "03", "seq": 1, "payload": "other"}),
+        json!({"event": "message", "epoch": "02", "seq": 2, "payload": "two", "at_us": 4_000_000}),
+    ];
+    rehearse("sub --rewind 60s", &lines, |events| {
+        assert!(events.take_while(|it| it["payload"] != "two").any(|it| it["payload"] == "other"));
+    });
+}
