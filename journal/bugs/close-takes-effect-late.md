@@ -14,3 +14,5 @@ The same 6 runs then had no conflict and mixed nothing. One had not received all
 **Tests.** `a_close_counts_from_its_call_so_a_successor_that_opens_at_once_is_no_twin` on sockets, and `nor_is_one_that_starts_before_the_driver_has_acted_on_the_call_to_close` on the fake clock.
 
 **Cost.** One atomic load for each datagram that a publisher reads, and each batch that it sends. A thread that has been started to call `close`, and has not yet done so, has closed nothing: a life that opens then is a real twin.
+
+**Attacked by someone else:** over 200 restarts with no gap, by `async with` in Python, on real processes and two busy cores. No life was called a twin.

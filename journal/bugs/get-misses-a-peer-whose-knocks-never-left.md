@@ -14,3 +14,5 @@ Both cases now give the whole state: 5 of 5, and 20 of 20 with 20 to 90 peers do
 **Test.** `nor_until_a_peer_that_is_silent_has_had_a_second_request_for_its_address`, `nor_do_peers_that_are_down_crowd_out_the_first_knocks_at_others`.
 
 **Cost.** If a peer is down or has no publisher, a new desk's first `Synced`, and so `get`, takes 1.3 s where it took 0.2 s (real). `sub` and `record` do not stop sooner than that after their start. With 90 peers down it is 1.8 s, and with some 150 `get` needs a longer `--timeout` (computed). Keys and messages come as soon as before.
+
+**Attacked by someone else:** `get` found both publishers beside up to 60 dead peers, on real processes. But at `af56e41` first knocks went in order of address, 128 a poll. So a desk with 72 peers that polls once a second found the last after 11 s, and lost messages (2 runs of 2).

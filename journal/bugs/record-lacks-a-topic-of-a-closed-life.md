@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `nor_with_only_one_topic_of_a_publisher_that_has_closed`.
 
 **Cost.** A recorder that is stopping also waits, for up to 1 s, for a publisher of state that it has only just heard.
+
+**Attacked by someone else:** 50 random rows of lives with state, each with four recorders, most of them paused, cut off or delayed, on real processes. None that began before the last life ended passed for whole without its state.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** A child gives that up, as it does the port.
 
 **Test.** `test_nor_does_it_keep_its_counters`.
+
+**Attacked by someone else:** the finder's script again, on real processes. `stat` listed no killed parent.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `so_does_one_whose_multicast_fails_after_the_close_when_the_successor_is_on_another_host`.
 
 **Cost.** Such a desk sends a Hello a second to each life that lingers, and is sent its heartbeats, within that life's `unicast_budget`.
+
+**Attacked by someone else:** a chain of four lives on four hosts after multicast had failed, with and without a key, on real processes. Each of three desks that knew the first life got all four.

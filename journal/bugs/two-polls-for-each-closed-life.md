@@ -19,3 +19,5 @@ By reading, nor is one that only a rewind reaches, as it is asked where that beg
 
 **Cost.** Each life of the row may send a first window of 16 kB at the same moment, and more as that arrives. Nothing is asked for ahead while the hold is a quarter full.
 A desk that lacks a closed life's last packet fetches it without waiting for parity, if a successor is waiting.
+
+**Attacked by someone else:** rows of 40 lives, and 24 random rows with rewinds, small holds and faults, on real processes. With multicast, a desk that polls once a second lost nothing in the rows of 40. If multicast fails during the row, one that polls two to four times a second lost whole lives, with notices, in 6 runs of 10. It could before the fix too.
