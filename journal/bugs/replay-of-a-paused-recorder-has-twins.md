@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `nor_when_the_state_of_a_later_life_was_recorded_first`.
 
-**Attacked by someone else:** restarts with pauses and cuts, on real processes. At `1484385`, a life that was named after its successor had begun held up every other publisher until the successor's last line, and then crashed that (3 runs of 3).
+**Attacked by someone else:** restarts with pauses and cuts, on real processes. At `1484385`, a life that was named after its successor had begun held up every other publisher until the successor's last line, and then crashed that (3 runs of 3). At `2f90224` the same runs passed.

@@ -16,4 +16,4 @@ Status: fixed
 
 **Attacked by someone else:** real processes, with a recorder that was cut off or paused. It holds for plain topics, and for a life that begins in the spell. A topic of state that begins in it has its late changes replayed with no `Stale`, in six runs of six.
 
-**Attacked by someone else:** at `4e2faf8`, on real processes, a replay waited 250 ms for each topic with state that began in a stale spell. With 60 of them, a recording of 7 s took 19 s (2 runs of 2).
+**Attacked by someone else:** at `4e2faf8`, on real processes, a replay waited 250 ms for each topic with state that began in a stale spell. With 60 of them, a recording of 7 s took 19 s (2 runs of 2). At `2f90224` the same runs passed.

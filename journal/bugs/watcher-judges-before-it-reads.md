@@ -14,4 +14,4 @@ Status: fixed
 
 **Attacked by someone else:** real processes. It holds for 2,000 and 3,000 topics with frames of 100 and 200 ms, after a pause too. But an application of 2,000 topics that spends 0.2 ms on each notice flaps for good after one pause of 0.5 s, and is 1 s late. So does a plain subscriber.
 
-**Attacked by someone else:** frames of 100 ms to 1 s in C, on real processes. At `2b6b4cc` a subscriber of 20 topics or more with frames of 200 ms flapped for good, 0.8 s late (9 runs of 10), since its `Current`s cost it a frame.
+**Attacked by someone else:** frames of 100 ms to 1 s in C, on real processes. At `2b6b4cc` a subscriber of 20 topics or more with frames of 200 ms flapped for good, 0.8 s late (9 runs of 10), since its `Current`s cost it a frame. At `2f90224` the same runs passed.
