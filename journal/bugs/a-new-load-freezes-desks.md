@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by:** runs at full size, in the simulator.
+
 **How it showed.** Simulated: as the feeds began, desks on narrow ports froze for 420 ms (`workloads/strained/merging.toml`). At full size, with feeds that tick together and 128 KiB of switch buffer,
 the first tick lost 6.6 million packets, and the desks took 0.6 s to get over it.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by:** the swarm, in the simulator.
+
 **How it showed.** Simulated, in 1 narrow world of 300: behind a full queue of over a second, notices came more than a second after their messages had left the window.
 
 **Cause.** Heartbeats say what has expired, and they waited in that queue.

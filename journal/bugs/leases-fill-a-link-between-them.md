@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by:** hand-made racks, in the simulator.
+
 **How it showed.** Simulated, with 12 desks behind an uplink that has 1.3 times the room that four feeds need, at 1% loss. Eight desks with no fault lost 9,000 to 10,000 messages when the other four were cut off for a second
 each, in turn. They lost thousands when those were in a crash loop, and 6,000 to 19,000 with no fault at all if the queue held 16 KiB.
 

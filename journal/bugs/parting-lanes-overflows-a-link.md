@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by:** runs in the simulator.
+
 **How it showed.** Simulated, with no fault: behind an uplink with 1.5 times the room that it needs, 12 desks froze for 0.3 to 0.8 s some seconds after the feeds began, in five draws of six. With 1.3 times the room they lost messages.
 
 **Cause.** Thin lanes were merged only while blocks were 32 ms or more. As blocks fell below that the lanes parted, and the link was offered 1.46 of its speed where it had been offered 0.95.
