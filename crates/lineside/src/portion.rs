@@ -250,6 +250,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a window has passed")]
+    fn one_that_takes_a_batch_a_second_has_caught_up_within_the_window() {
+        let sizes = sizes(10, |_, _| MS * 1000);
+        assert!(sizes.iter().sum::<usize>() >= 10_000, "a window has passed: {sizes:?}");
+    }
+
+    #[test]
     fn an_overhead_that_has_gone_is_forgotten() {
         let mut portion = Portion::new(MOST_NOTICES);
         (0..20).for_each(|_| _ = round(&mut portion, &[true; 1000], false, MS * 1000));
