@@ -24,7 +24,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `outside/`: `joined`, and `life-unseen` for a life that begins and is gone wholly within a full cut | They are printed as limits beside the verdict, and no longer fail with `STRICT=1` | The first delivers too much, and nothing can tell of the second. Any other unseen life still fails | Sound for `life-unseen`: such a desk gets the same datagrams as if the life had never been. **Weaker** for `joined`, which is a documented limit and loses nothing |
 | `a_message_that_may_be_newer_than_the_drop_is_named_and_not_delivered`, now `a_message_that_is_newer_than_the_drop_is_not_delivered_…` | The notice ends at 7, not 8 | Message 8 arrived, and its stamp now shows that it is newer than the drop. It is still not delivered, and the notice is narrower | As strict: the account is still exact, and 8 was never owed |
 | `a_subscription_starts_when_it_began_and_never_later` | A rewind of a minute, asked about 5 s late, starts by 15,250 and not at 20,000. Asked in time it still starts at 20,000 | The old answer skipped five seconds that were in the window at the call | As strict: both answers are pinned |
-| The audit's `ExactNotice` | It knows `Overtaken`, which must lie behind what the stream has told, and begin and end with messages that were never told | The cause is new | As strict: such a notice settles no message |
 | `only_a_majority_raises_the_block_time` | It is now `it_takes_two_desks_to_raise_the_block_time`: one desk changes nothing, and two do (it was three when checked; two desks with no fault then lost messages) | A minority behind a full link lost messages because it could not make the lanes cheap | **Not as strict.** Checked at three and at two. Five strained desks of nine could not slow the rest, and now any two can. That is a cost of the fix, to promise 4, and no mistake in the old test. Checked again at two, against the old test and the code: that stands. Among over 200 desks it takes one in a hundred |
 | `desks_behind_a_nearly_full_link_get_over_a_stall` | It keeps its workload and its checks on loss, and allows a freeze of 250 ms. Its limit of 50 ms is in `desks_on_other_links_hardly_notice_that_stall`, which is expected to fail | Loss outranks speed: the strained rack now lengthens everybody's blocks | **Not as strict.** The limit went from 50 to 250 ms, and the old test was right. The expected failure keeps it in view, as a bug that the fix brought. The attempt to meet it was checked: the stall's holes raise the alarm for cheap lanes, and neither a cap of 8 or 16 ms for a minority, nor a later alarm, nor both brings the freeze under 130 ms. The workload and the limit are unchanged |
 | `cover.rs`'s test; the trunks in `layout.rs`'s tests and in `wire.rs` | Gone, with trunks. The literal bytes are those of wire format 4 | Each stream is on one lane | Sound: what they tested is gone |
@@ -50,7 +49,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The literal bytes of Hello and Status in `wire.rs` | One more byte each | The new flag `hears_lanes` | Since undone: the flag took a spare bit, and the bytes are as they were |
 | The literal bytes of SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte | The new flag `has_evidence` | As strict: the bytes are still compared whole, with the flag set |
 | Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | Right about what was on its way, but a backlog that grew while the feeds ran can now be paid in that second. The stall's test therefore also demands that its desks are current before the feeds stop. Other tests with such a fault forgive that much more |
-| The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | Sound: no draw may lose, as before. Seed 9800710 now fails in some other draw, so its bug is still open |
 | `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | Yes. The scene and the assertion only moved into two helpers |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | Stricter: the same demand of more draws. Seed 9800710 itself is no longer tried, but its workload fails in 5 other draws of 120 |
 | The first drafts of the tests of a changed address, of a batch left early, of `pub` with every send refused, and of a dead thread | The desk must get its messages and a repair, where a notice would do. The publisher must refuse, and then recover with no loss. `pub` must give 1 and say why. A panic is no longer a refusal | The bus now does more than the drafts asked | Stricter, or the same for the batch. Each still has 15 s |
