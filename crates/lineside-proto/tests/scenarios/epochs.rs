@@ -1578,3 +1578,30 @@ fn a_rewind_into_hundreds_of_a_closed_lifes_streams_names_only_what_it_reaches()
     bus.run(ms(500));
     topics.iter().for_each(|topic| assert_eq!(bus.account(desk, feed, topic), [Gone(feed, 2..=2)], "{topic}"));
 }
+
+#[test]
+fn so_does_a_second_rewind_whenever_it_follows_the_first() {
+    for (gap, is_away) in (10..200).step_by(10).flat_map(|gap| [(gap, false), (gap, true)]) {
+        let mut bus = Bus::new();
+        let (desk, feed) = (bus.start_subscriber("a"), start_again(&mut bus));
+        for _ in 0..2 {
+            bus.run(ms(3000));
+            ["b", "c"].iter().for_each(|topic| bus.publish(feed, topic, 1));
+        }
+        bus.close(feed);
+        bus.run(ms(700));
+        bus.net.filter(|_, _| Fate::Late(ms(15)));
+        bus.subscribe(desk, "b", ms(2000));
+        bus.run(ms(35));
+        if is_away {
+            bus.pause(desk);
+        }
+        bus.run(ms(gap));
+        bus.subscribe(desk, "c", ms(2000));
+        bus.resume(desk);
+        bus.run(ms(500));
+        for topic in ["b", "c"] {
+            assert_eq!(bus.account(desk, feed, topic), [Gone(feed, 2..=2)], "{topic}, {gap} ms, away: {is_away}");
+        }
+    }
+}

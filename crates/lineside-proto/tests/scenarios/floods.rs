@@ -147,6 +147,18 @@ fn locates_without_a_token_bring_few_and_short_answers_and_the_names_once_a_seco
 }
 
 #[test]
+fn one_that_asks_of_more_streams_than_any_desk_would_is_not_looked_into() {
+    for (streams, is_answered) in [(128, true), (129, false)] {
+        let mut siege = Siege::new(1);
+        let locate = Locate { token: Tag(0), nonce: Tag(1), topics: 1, streams: List::default() };
+        let since = (0..streams).map(|_| Since { stream: StreamId(0), uptime: ms(0), rewind: ms(0) });
+        let (victim, request) = (siege.mad[0].0, siege.encode(Body::Locate(locate), since));
+        siege.flood(|_, _| (victim.address(), request.clone()));
+        assert_eq!(siege.count_sent(|it| matches!(it.body(), Body::Located(_))) > 0, is_answered, "{streams}");
+    }
+}
+
+#[test]
 fn hellos_from_countless_addresses_draw_a_bounded_stream_of_welcomes() {
     let mut siege = Siege::new(0);
     siege.flood(|siege, turn| (stranger(turn), siege.hello(Tag(0))));

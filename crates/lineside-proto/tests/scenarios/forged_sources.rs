@@ -175,3 +175,25 @@ fn a_few_heartbeats_that_name_a_bystander_draw_only_a_few_knocks() {
     scene.run(60_000);
     assert!((1..=8).contains(&scene.reflected.0), "{:?}", scene.reflected);
 }
+
+/// They claim as many topics, and as long an uptime, as make the desk's early locates longest.
+#[test]
+fn a_run_of_forged_heartbeats_draws_little_more_than_it_costs() {
+    let mut scene = Scene::new(true);
+    let genuine = scene.genuine.clone();
+    let Body::Heartbeat(beat) = Packet::parse(&genuine).unwrap().body else { panic!() };
+    for turn in 0..2400 {
+        let (uptime, mut bytes) = (Duration::from_secs(1 << 30) + Duration::from_millis(30 * turn), [0; 200]);
+        let beat = Heartbeat { name: "x", uptime, topics: 128, streams: List::default(), ..beat };
+        let len = Body::Heartbeat(beat).start(Epoch(1), &mut bytes).finish();
+        scene.forged_bytes += len;
+        scene.desk.handle_datagram(scene.now, SocketAddrV4::new(BYSTANDER, 9), &bytes[..len]);
+        scene.run(1);
+    }
+    assert!(
+        scene.reflected.1 <= 3 * scene.forged_bytes,
+        "{} forged bytes drew {:?}",
+        scene.forged_bytes,
+        scene.reflected
+    );
+}

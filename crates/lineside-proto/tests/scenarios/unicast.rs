@@ -1,5 +1,6 @@
 //! Desks that multicast does not reach, or reaches only in short datagrams.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use lineside_proto::wire::{Body, Hello, Knock, List, Needs, Report, Rest, SizeProbe, Tag};
@@ -904,4 +905,92 @@ fn a_tunnel_before_a_hundred_desks_is_soon_found_by_all() {
     assert_eq!(bus.publisher(feed).0.counters().small_mtu, 100);
     bus.run(ms(500));
     finish(&mut bus, feed, &desks);
+}
+
+/// A desk that polls once a second has 72 peers of 16 ports. All are down but the last, whose publisher is at this one.
+fn seldom_desk_finds_the_last_of_many_peers(port: u16, mut lost_knocks: u32) {
+    let mut bus = Bus::new();
+    (0..16).for_each(|_| _ = bus.start_subscriber("b"));
+    bus.net.host = 200;
+    let feed = bus.start_publisher("feed");
+    bus.net.lose(move |it| {
+        let is_lost = it.to == feed && matches!(it.body(), Body::Knock(_)) && lost_knocks > 0;
+        lost_knocks -= u32::from(is_lost);
+        is_lost || it.is_multicast
+    });
+    bus.net.host = 1;
+    let (desk, first) = (bus.start_subscriber("a"), feed.address().port() - port);
+    let doors = |host| (first..first + 16).map(move |port| SocketAddrV4::new([192, 0, 2, host].into(), port));
+    bus.subscriber(desk).0.set_peers(&Vec::from_iter((129..=200).flat_map(doors)));
+    bus.keep_publishing(feed, "a", 100, ms(100));
+    poll_every(&mut bus, desk, ms(1000), 20);
+    bus.resume(desk);
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, bus.published(feed, "a"))], "it was found too late");
+}
+
+fn poll_every(bus: &mut Bus, desk: Node, interval: Duration, times: u32) {
+    for _ in 0..times {
+        bus.resume(desk);
+        bus.run(Duration::ZERO);
+        bus.pause(desk);
+        bus.run(interval);
+    }
+}
+
+#[test]
+fn a_desk_that_polls_seldom_finds_the_last_of_many_peers_in_time() {
+    for (port, lost_knocks) in [(0, 0), (1, 0), (2, 0), (0, 1), (0, 2)] {
+        seldom_desk_finds_the_last_of_many_peers(port, lost_knocks);
+    }
+}
+
+#[test]
+fn so_it_does_if_the_publisher_is_at_its_hosts_last_port() {
+    seldom_desk_finds_the_last_of_many_peers(15, 0);
+}
+
+/// Twelve lives of 250 ms close and linger. Multicast may fail after the second.
+fn follow_lingering_lives(does_multicast_fail: bool, polls_a_life: u32, lives_a_poll: usize) {
+    for seed in 0..4 {
+        let mut bus = Bus::seeded(seed);
+        let (desk, mut lives) = (bus.start_subscriber("a"), Vec::new());
+        bus.subscriber(desk).0.set_publisher_ports(1..=16);
+        for turn in 0..60 {
+            if turn == 2 && does_multicast_fail {
+                bus.net.lose(|it| it.is_multicast);
+            }
+            let life = (turn < 12).then(|| bus.start_publisher("feed"));
+            life.into_iter().for_each(|feed| bus.publish(feed, "a", 5));
+            if turn % lives_a_poll == 0 {
+                poll_every(&mut bus, desk, ms(250) / polls_a_life, polls_a_life);
+            } else {
+                bus.run(ms(250));
+            }
+            life.into_iter().for_each(|feed| bus.close(feed));
+            lives.extend(life);
+        }
+        for feed in lives {
+            assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5)], "a life was lost: {:?}", bus.story(desk));
+        }
+    }
+}
+
+#[test]
+fn lingering_lives_are_all_followed_while_multicast_lasts() {
+    follow_lingering_lives(false, 10, 1);
+    follow_lingering_lives(false, 1, 2);
+}
+
+#[test]
+#[should_panic(expected = "a life was lost")]
+fn so_they_are_as_multicast_fails() {
+    follow_lingering_lives(true, 10, 1);
+}
+
+#[test]
+#[should_panic(expected = "a life was lost")]
+fn and_as_it_fails_for_a_desk_that_polls_twice_a_second() {
+    follow_lingering_lives(true, 1, 2);
 }
