@@ -8,12 +8,13 @@ Status: partly fixed
 
 **Cause.** First knocks went 128 to a review, so to a poll, in order of address: eight hosts a second.
 
-**Fix.** Each host's first port goes first, and again each second. The rest go by port. A port that has waited a second also gets the knock that it would get later on. That is sent last and does not count as a try, since it may not fit in the socket.
-The tester's case now has `NewEpoch` after 4 s, and no loss (real, 2 of 2).
+**Fix.** They go by port, so each host's first port goes first. A port that has waited a second also gets the knock that it would get later on, the likely ones first. That is sent last and does not count as a try, since it may not fit in the socket.
+The tester's case now has `NewEpoch` after 4 s, and no loss (real).
+A first version let the likely ports take their turns again ahead of the rest. That made the round longer, and was taken back.
 
 **Test.** `a_desk_that_polls_seldom_finds_the_last_of_many_peers_in_time`, `so_it_does_if_the_publisher_is_at_its_hosts_last_port`, `rare_reviews_reach_the_first_ports_…`.
 
 **Cost.** Up to one more knock a second at each port, as such a desk starts. If those do not fit, later ports of the first hosts are reached later than they were.
 
-**Left.** A stock buffer takes some 256 knocks at dead hosts in a poll. So with 72 peers the last ports wait over 8 s, which is too long for a window of 10 s (a model of the buffer).
+**Left.** A stock buffer takes some 256 knocks at dead hosts in a poll. So with 72 peers the last port waits for the ninth poll, as the last host did, which is too long for a window of 10 s (a model of the buffer).
 `and_their_last_ports_too` is expected to fail. Not tried: renewing the socket between one poll's knocks, which would drop the answers that are on their way.
