@@ -4,150 +4,272 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Open
 
-- [A crowd on a half-full link stays late for seconds after a short cut](a-crowd-stays-late-after-its-cut.md)
-- [Behind a link with 1.3 times the room that it needs, desks with no fault still lose messages](a-rack-with-little-room-loses-messages.md)
+- [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
+- [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)
+- [With a hold that is smaller than a round trip, healthy desks lose messages](a-hold-under-a-round-trip.md)
+- [A life that nobody hears until its successor has begun is only named](a-life-that-is-mute-until-its-successor.md)
 - [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
+- [A site behind a short queue loses messages after its publishers were cut off](a-site-lags-after-its-publishers-are-cut-off.md)
+- [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
+- [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
+- [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
-- [Forty busy publishers that start together may swamp a router in sparse mode](busy-routed-publishers-start-together.md)
-- [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
-- [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
-- [A switch that forgets only the control group still makes a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
+- [On real processes, a desk on a wide link can catch up far too slowly](catch-up-crawls-on-a-busy-machine.md)
+- [Desks lose messages after a narrow uplink has become wide again](catch-up-lags-a-widened-uplink.md)
+- [Desks on slow ports that want half of a small bus lose messages with no fault](each-publisher-fills-a-port.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
-- [One host can pose as many desks, and one desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
-- [Desks without multicast lose messages once their copies pass the budget](over-the-unicast-budget.md)
-- [A desk whose socket always overflows is told very late that a publisher has died](overflow-delays-an-open-notice.md)
-- [A replay shows changes that were recorded as stale as live](replay-shows-late-changes-as-live.md)
+- [Multicast fails during quick restarts, and whole lives are lost though they linger](lives-are-found-out-of-turn-without-multicast.md)
+- [One desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
+- [A slow desk can be given messages from a little before its rewind](slow-desk-starts-a-little-early.md)
+- [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
-- [Some shared outages still draw many NAKs](some-shared-outages-still-draw-many-naks.md)
-- [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
-- [A desk without multicast can still miss the successor of a publisher that closed](successor-missed-as-multicast-fails.md)
-- [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)
+- [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
 
 ## Partly fixed
 
+- [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A full table of senders lets copies through the envelope](a-full-table-lets-copies-through.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
+- [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
+- [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
-- [A life that starts just as a cut ends costs the one before its messages](born-as-a-cut-ends.md)
+- [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
+- [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
+- [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
-- [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
+- [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
+- [A desk on the publishers' network makes far desks lose messages, in sparse mode](desk-on-the-publishers-network.md)
+- [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
+- [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
+- [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A publisher that runs in fits after a long pause sends its backlog faster than desks can take it](fits-hurry-a-backlog.md)
+- [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
 - [A desk whose machine was frozen skips the start of what began meanwhile](frozen-machine-joins-late.md)
-- [A subscription just after its publisher's machine was frozen skips its first messages](frozen-publisher-joined-late.md)
 - [A publisher that is heard but cannot be asked is passed over without a word](heard-and-never-admitted.md)
-- [Desks that hear multicast again stay within the unicast budget, and lose messages](held-to-the-unicast-budget.md)
-- [The lab passes losses and silent gaps at a desk that has a fault](lab-excuses-impaired-desks.md)
-- [The lab passed a run in which nothing arrived](lab-passed-empty-runs.md)
+- [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
+- [Long blocks overflow a small hold, and a desk with no fault loses messages](long-blocks-overflow-a-small-hold.md)
+- [With many `peers`, a desk that polls seldom finds a publisher too late](many-peers-and-rare-polls.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
-- [Python and Java hand over old messages before `Behind`](old-messages-before-behind.md)
 - [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
-- [A desk misses a publisher that the network shuts out, and is called current](publisher-shut-out.md)
+- [The notice for a rewind can name messages that were delivered](overtaken-names-too-much.md)
 - [Sick desks in another rack stop a crowd from catching up](sick-desks-starve-a-backlog-elsewhere.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
-- [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
+- [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
+- [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
+- [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
+- [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)
 - [A tunnel is found seconds late, or never, if the path also loses packets](tunnel-found-late.md)
+- [After quick restarts, a desk that seldom polls falls a window behind](two-polls-for-each-closed-life.md)
 
 ## Fixed
 
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
 - [In Python and Java, one publisher's close held up the rest of the program for ten seconds](a-close-holds-up-the-program.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
+- [A crowd on a half-full link stays late for seconds after a short cut](a-crowd-stays-late-after-its-cut.md)
 - [A desk in a crowd whose hold is full never catches up](a-crowd-with-full-holds-never-gains.md)
+- [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
+- [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
+- [A forked worker keeps its parent's port, and the publisher cannot restart](a-forked-worker-keeps-the-port.md)
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
+- [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
+- [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
+- [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
+- [Another web site could restart the example screen's desk, by framing its page](another-site-can-frame-the-screen.md)
 - [Another web site could press the example screen's buttons](another-site-can-press-the-screens-buttons.md)
+- [What one desk was told of ended lives could hide a missed life from another](anothers-answer-hides-a-missed-life.md)
+- [Without the key, another desk's old requests could cut off a desk with `peers`](anothers-requests-cut-off-a-desk.md)
+- [A life that was taken for dead and still answers leaves a later subscription looking current](answers-but-stays-buried.md)
+- [The audit never met a lingering publisher, and excused too much](audit-excused-too-much.md)
 - [The audit called a starved run kept](audit-passed-starved-runs.md)
+- [A life that comes back after its close passes for current on topics that the desk never heard of](back-after-its-close-passes-for-current.md)
+- [A life that was taken for dead comes back, and its new topics pass for current for a moment](back-before-behind.md)
+- [A desk that starts just after a crash is behind for a window](behind-for-a-life-that-died-before.md)
+- [`Behind` comes after the notice for a missed life, in the same batch](behind-waits-behind-a-missed-life.md)
+- [Java and Python's loops fall behind with time to spare, if frames are long](bindings-end-every-batch-at-20-ms.md)
+- [A life that starts just as a cut ends costs the one before its messages](born-as-a-cut-ends.md)
 - [In Rust, `break` or `?` inside a batch drops the rest, loss notices included](break-drops-batch.md)
+- [A life that was taken for dead, has closed and is heard again is never named to later subscriptions](buried-and-closed-is-never-named.md)
 - [A screen that seldom asks for changes stays seconds behind](changes-gives-a-part.md)
 - [The checker panics at a paused desk that holds no topic](checker-overflows.md)
 - [A clean close took the window away after half a second](close-cut-the-window.md)
+- [On a busy host, a successor that opens just after `close` is taken for a twin](close-takes-effect-late.md)
+- [A quiet publisher with very many topics closes cleanly, and desks get open notices](close-too-short-for-many-streams.md)
 - [A publisher whose address had changed took ten seconds to close](close-waits-with-no-address.md)
 - [The keys of a publisher that has closed stay live while it lingers](closed-keys-stay-live.md)
+- [A closed life that is heard seconds late is announced after its successor, as its twin](closed-life-heard-late-is-a-twin.md)
 - [A snapshot of a life that has closed holds up the next life](closed-snapshot-holds-up-successor.md)
+- [A publisher that is replaced in a short cut, and closes before it ends, is ignored though it lingers](closed-within-a-cut-stays-buried.md)
 - [Closing publishers took every port, and their successors could not be found](closing-publishers-take-every-port.md)
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
-- [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
+- [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
+- [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
+- [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
 - [A dead publisher's last messages are never named, unless it is restarted](dead-tail-never-named.md)
 - [Desks that can send but not receive slow down a healthy desk's catch-up](deaf-rack.md)
+- [Python's `declare_state` succeeds on a topic that keeps no state](declare-state-on-a-plain-topic.md)
 - [After its address changes, a desk misses every new publisher, and is called current](desk-address-changes.md)
 - [A desk that polls once for each frame of its screen catches up at a crawl, and loses messages](desk-that-polls-by-frames.md)
+- [A life that dies just as it comes back leaves its last messages unnamed](dies-just-as-it-is-back.md)
+- [`doctor` gives 0 at a desk with `peers` whose publishers speak another version](doctor-passes-another-version-at-peers.md)
+- [After a long pause a desk crawls on an idle network, and loses messages](drift-in-a-pause-taken-for-a-queue.md)
+- [A dropped topic is let go without a word for what a paused publisher had yet to send](dropped-topic-of-a-paused-publisher.md)
 - [A dropped topic's last messages vanish with no notice](dropped-topic-vanishes.md)
 - [Dropping many topics stalls those that are kept, until they expire](dropping-topics-stalls-the-rest.md)
 - [A life that has closed is announced after its successor](earlier-life-announced-last.md)
+- [A desk that polls until it gets nothing, once a frame, starves after a cut and loses messages](empty-batch-with-full-sockets.md)
+- [A host that has no publisher any more was knocked at eight times a second, for good](endless-knocking.md)
 - [A publisher that comes back to a crowded desk is delivered twice](epoch-told-twice.md)
 - [`pub` and `put` told of an error ten seconds late, and `replay --onto` not at all](errors-told-after-the-close.md)
+- [Behind a deep queue, a desk's backlog costs its healthy neighbours messages](fillers-fill-a-link.md)
 - [A subscription's first messages are named though they arrived, or come though they are older than it](first-notice-names-what-arrived.md)
 - [A busy publisher that runs in fits after a long pause never gets through its backlog](fits-after-a-long-pause.md)
 - [A publisher that runs in fits overflows a link that could have carried it](fits-overflow-a-narrow-link.md)
 - [Forged heartbeats made every desk flood a bystander, and grow without bound](forged-heartbeats-flood-a-bystander.md)
+- [`forget` does nothing for a publisher that has only just closed](forget-just-after-a-close.md)
+- [A switch that forgot only the control group still made a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
 - [A switch that forgets only the control group makes a healthy publisher silent](forgotten-control-group-called-silent.md)
 - [A watch is complete and fresh without a live publisher that does not answer](fresh-without-a-publisher.md)
+- [A subscription just after its publisher's machine was frozen skips its first messages](frozen-publisher-joined-late.md)
+- [`get` prints a part of the state, and gives 0, when one publisher's multicast does not reach the host](get-lacks-a-publisher-that-others-hear.md)
+- [`get --peers` prints a part of the state, and gives 0, after an ordinary restart](get-misses-a-peer-on-its-second-port.md)
+- [`get --peers` prints a part of the state, and gives 0, if an ARP request is lost or many peers are down](get-misses-a-peer-whose-knocks-never-left.md)
 - [`put --follow` deletes a key if its feed dies in mid-line](half-a-line-deletes-a-key.md)
+- [Desks that hear multicast again stay within the unicast budget, and lose messages](held-to-the-unicast-budget.md)
+- [A desk keeps messages of a dropped topic for good if their publisher dies](hold-keeps-a-dropped-topic.md)
+- [Java keys with half a surrogate pair overwrite each other](java-keys-with-half-a-pair.md)
+- [On a path that jitters, a desk never catches up](jitter-stops-a-catch-up.md)
+- [Of two jobs of one name that barely overlap, the second is named and not delivered](jobs-that-barely-overlap.md)
 - [A killed twin keeps its topics behind for hours](killed-twin.md)
 - [The lab excused healthy desks' losses just where the bus failed, and their freezes everywhere](lab-excused-full-links.md)
+- [The lab passed losses and silent gaps at a desk that has a fault](lab-excuses-impaired-desks.md)
+- [The lab would have passed a late start, a false `Silent` or a missed life](lab-left-promises-unjudged.md)
+- [The lab passed a run in which nothing arrived](lab-passed-empty-runs.md)
 - [A hello that comes late stops a desk's copies](late-hello-stops-copies.md)
 - [A dropped topic whose name comes late is never named](late-name-of-a-dropped-topic.md)
+- [Desks that catch up behind a link with little room fill it between them, and their neighbours lose messages](leases-fill-a-link-between-them.md)
+- [A desk that could have caught up leaves the lanes, and loses messages](leaving-the-lanes-too-soon.md)
 - [A life that is found after its successor is never told, and holds up the next](life-found-after-its-successor.md)
+- [A running watcher is never given the state of a publisher that loads, completes and closes](load-complete-close.md)
 - [A log that cannot be written kills a publisher's thread, and `publish` goes on saying yes](log-kills-publisher.md)
+- [A desk that rewinds over a long and lossy path called a healthy publisher silent](long-lossy-path-called-silent.md)
 - [A live desk is handed what is published on `lo`](loopback-reaches-live-desk.md)
+- [`DeskNetworkLoss` stays quiet at 10% loss on a light feed](loss-alarm-misses-a-light-feed.md)
+- [A desk whose heartbeats were lost takes itself for frozen, and delivers messages from before a subscription](lost-heartbeats-taken-for-a-freeze.md)
+- [Where catch-up has a lower class, a crowd on nearly full ports loses messages](lower-class-starves.md)
+- [`ls` lists 8,769 of 20,000 topics, and gives 0](ls-lists-a-part-of-the-topics.md)
 - [2 MB of datagrams took 614 MiB at a desk, and it stayed taken](made-up-lanes-fill-a-desk.md)
 - [Made-up topics could take gigabytes from `ls` and `top`](made-up-topics-fill-an-observer.md)
+- [Messages come again from a publisher that was given up, before its unknown topics are called behind](messages-return-before-the-warning.md)
+- [A desk with `peers` was told that there was no publisher, when that had missed a rotation of the key](missed-rotation-taken-for-no-publisher.md)
 - [A dead publisher that a desk never admitted greyed its screen for longer than the window](named-host-greys-past-the-window.md)
 - [A path that is only a few bytes too narrow freezes a stream for three seconds](nearly-wide-enough-path.md)
 - [A desk whose multicast has failed misses a new publisher, and is called current](new-publisher-without-multicast.md)
 - [After 900 crashes a desk never finds a publisher again](nine-hundred-crashes.md)
 - [After `unwatch` and `watch`, an old change is called live](old-change-after-a-new-watch.md)
+- [A watcher that turns slow is handed old changes before `Stale`](old-changes-before-stale.md)
+- [A desk that is behind its socket neither fetches nor names a new publisher's first messages](old-heartbeats-told-nothing.md)
+- [Python and Java hand over old messages before `Behind`](old-messages-before-behind.md)
 - [Without the key, a desk's own old requests could cut it off from a publisher that had restarted](old-requests-cut-off-a-desk.md)
+- [One host with many desks could slow every other](one-host-outvotes-the-rest.md)
 - [One lost heartbeat puts a new routed publisher's topics behind](one-lost-slow-beat.md)
+- [A screen that draws after each batch gets one message for each frame, for ever](one-message-for-each-frame.md)
 - [A catalog that named one topic of state twice panicked every watcher](one-name-twice-panics-a-watcher.md)
+- [A screen that draws after each batch gets one notice for each frame](one-notice-for-each-frame.md)
 - [One slow application keeps a whole rack from catching up](one-slow-desk-holds-every-backlog.md)
+- [One slow desk slowed a crowd that was catching up](one-slow-member-slows-a-crowd.md)
+- [One desk behind a tunnel had long packets split for everybody](one-tunnel-splits-everybodys-packets.md)
 - [With only the heartbeats lost, one lost packet stops a stream for ever](only-heartbeats-lost.md)
+- [Desks without multicast lost messages that the budget had room for](over-the-unicast-budget.md)
+- [A desk whose socket always overflows is told very late that a publisher has died](overflow-delays-an-open-notice.md)
 - [A desk whose own socket overflows calls a healthy publisher silent](overflow-taken-for-silence.md)
+- [A watcher that once polled seldom is later handed old changes with no `Stale`](overhead-is-never-forgotten.md)
 - [With a key, unicast that was overtaken was dropped as a replay](overtaken-unicast-taken-for-a-replay.md)
+- [Each try of quicker lanes freezes the desks behind a narrow link](parting-lanes-overflows-a-link.md)
 - [A pattern that is dropped during a pause misses a dead publisher's new topic](pattern-dropped-during-a-pause.md)
+- [Another user could take a publisher's port while its socket was renewed](port-open-while-renewed.md)
 - [`pub` gives 0 when a firewall refuses every datagram](pub-with-every-send-refused.md)
 - [After its address changes, a publisher accepts messages that it never sends](publisher-address-changes.md)
+- [A desk misses a publisher that the network shuts out, and is called current](publisher-shut-out.md)
 - [A publisher on a crowded core serves its desks at a fraction of their leases](publisher-that-runs-in-fits.md)
 - [In Python 3.11, a finalizer that uses a watcher hangs the program](python-finalizer-deadlock.md)
+- [A Python watcher with two readers loses updates when they turn slow](python-second-reader-loses-updates.md)
 - [In Python, an exception from a signal's handler loses messages, with no notice](python-signal-loses-events.md)
 - [In Python, a publisher in a `multiprocessing` worker is not closed at exit](python-worker-exit.md)
 - [A desk that was already fetching got a burst at a twentieth of its speed](ration-slows-a-burst.md)
+- [Threads that read a `LiveMap` without pause keep it from its feed](readers-starve-a-live-map.md)
 - [A desk that reads in bouts never finds out that a publisher has died](reading-in-bouts-hides-a-death.md)
+- [`record` gives 0 when it heard nobody, or was full before it had the state](record-ends-well-with-nothing.md)
+- [`record` lacks thousands of changes, and gives 0, once some publisher of state has closed](record-forgets-its-lag-after-a-close.md)
+- [`record` gives 0 without a whole topic, if its publisher closes while the recorder is stopping](record-lacks-a-topic-of-a-closed-life.md)
 - [`record` gave 0, and called its file whole, without the state that it was still fetching](record-stops-without-its-state.md)
 - [Without the key, a few recorded heartbeats a second kept new watches from ever being complete](recorded-heartbeats-hold-up-watches.md)
 - [With a key, a recording greyed every screen for a window after it had stopped](recorded-host-greys-screens.md)
 - [Without the key, recordings made a publisher seal answers that a desk could not open](recordings-spoil-a-publishers-answers.md)
+- [A replay deletes the keys of a publisher that never finished loading](replay-completes-an-unfinished-load.md)
+- [A replay crashes publishers that never crashed](replay-crashes-a-publisher-that-came-back.md)
+- [`replay --from` shows a stale topic as live](replay-from-forgets-notices.md)
 - [`replay --onto` turns a gap into none, and a crash into a clean close](replay-hides-gaps.md)
+- [A replay turns restarts into twins if the recorder was paused](replay-of-a-paused-recorder-has-twins.md)
+- [A replay shows late messages as live if they are their topic's first](replay-shows-a-late-first-message-as-live.md)
 - [A replay shows a dead publisher's state as live](replay-shows-dead-state-as-live.md)
+- [A replay shows changes that were recorded as stale as live](replay-shows-late-changes-as-live.md)
+- [A replay onto a bus gives `NameConflict` where the recording has only a restart](replay-turns-a-restart-into-twins.md)
+- [A replay of many publishers freezes for a window at one restart](replay-waits-for-a-port.md)
+- [A clean restart after a burst is called a conflict, and the old life's messages come after the new one's](restart-after-a-burst-mixes-epochs.md)
 - [A rewind passes over a publisher that has just closed, without a word](rewind-after-closed.md)
 - [A rewind is cancelled in silence if its topic is dropped at once](rewind-cancelled-by-a-quick-drop.md)
 - [A rewind that expires while its publisher is sought is never named](rewind-expires-unnamed.md)
+- [A rewind into a life that has closed is told of losses that it never asked for](rewind-into-a-closed-life-names-too-much.md)
+- [A rewind into a cleanly closed life gives a late desk open notices](rewind-into-a-life-passed-over.md)
 - [A rewind silently skips messages that its stream has passed](rewind-skips-what-was-passed.md)
+- [`keygen --rotate` drops the key file's access list, so running desks are cut off](rotation-drops-the-access-list.md)
 - [Forged heartbeats aim the desks' search for publishers at a bystander](search-aimed-at-a-bystander.md)
 - [A second topic of a stream delivers messages that nobody asked for](second-topic-brings-history.md)
 - [An application that reads less than once a second never finds a publisher](seldom-polled.md)
 - [A desk that is finding a tunnel calls a healthy publisher silent](silent-while-a-tunnel-is-found.md)
+- [An application that was slow is told late that a publisher has died](slow-application-delays-an-open-notice.md)
 - [A desk that is behind its socket ignores every heartbeat](slow-desk-ignores-heartbeats.md)
 - [A desk that cannot fetch all its snapshots in one window never gets any](slow-desk-never-in-step.md)
+- [A key file that is slow to open stops the publisher, and healthy desks lose messages](slow-key-file-stops-the-publisher.md)
 - [A desk without multicast loses messages in a cut well short of the window](slow-return-after-a-cut.md)
+- [A watcher that was slow over one feed never got the state of another](slow-watcher-never-gets-a-new-feed.md)
 - [A small hold loses large messages](small-hold-loses-large-messages.md)
+- [With a long window, a desk waits many seconds for a topic of two keys](small-topic-rests-with-the-large.md)
+- [A snapshot was fetched at a crawl over a wide path whose delay swings](snapshot-crawls-where-delay-swings.md)
 - [With a short window or a very large state, no snapshot is ever offered](snapshot-expires-unoffered.md)
+- [Some shared outages still draw many NAKs](some-shared-outages-still-draw-many-naks.md)
 - [`Stale` overtakes `Removed` and `Synced`, so an old value is drawn as live](stale-overtakes-removed.md)
+- [`stat` shows a killed publisher as stalled while a forked worker lives](stat-shows-a-killed-parent.md)
 - [A new watch calls a snapshot live that is older than the watch](state-older-than-its-watch.md)
 - [`record` and `sub` give 0 when they stop with a gap that they know of](stopping-with-a-gap.md)
 - [Late copies from a dead publisher hide its successor](stragglers-hide-a-restart.md)
 - [`sub` stops early, and gives 0, when the reader of its standard error goes](sub-stops-with-its-log.md)
+- [`sub` gives 0 without a message from before Ctrl-C, if that is the first on its topic](sub-stops-without-a-first-message.md)
+- [`sub` gives 0 without the messages of a publisher whose multicast misses the host](sub-stops-without-a-shut-out-publisher.md)
+- [A desk that keeps subscribing is kept from a restarted publisher for seconds](subscribing-holds-up-a-successor.md)
+- [A desk without multicast could still miss the successor of a publisher that closed](successor-missed-as-multicast-fails.md)
 - [A desk whose multicast has failed never finds the successor of a publisher that closed](successor-of-a-closed-publisher-without-multicast.md)
+- [If multicast fails just after a close, a successor on another host is never found](successor-on-another-host-is-never-found.md)
+- [A life that is found late is only named, though nothing had been told of its successor](successor-overtakes-a-waiting-elder.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
+- [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
+- [`top` says "43 detoured" of 100, and `ls` counts a paused desk as none](top-counts-only-the-worst-desks.md)
 - [A topic that is declared during a cut passes for current, and can be lost with no notice](topic-declared-unheard.md)
 - [A desk behind a tunnel whose backlog is expiring never finds the tunnel, and loses the rest](tunnel-and-a-short-window.md)
 - [Desks behind a tunnel lose messages while they wait for answers to their probes](tunnel-before-many-desks.md)
 - [A twin, even a dead one, deletes keys and leaves the watch complete](twin-deletes-keys.md)
+- [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)
 - [A settings file that cannot be reached turned encryption off](unreachable-settings-turn-the-key-off.md)
+- [One desk's tunnel can have everybody's long packets split for good](unsteady-tunnel-splits-for-all.md)
+- [A successor with no wanted topic costs the life before it its messages](untold-successor-takes-the-turn.md)
 - [`wait_until_complete` waits for ever if another thread ends the watch](wait-for-an-ended-watch.md)
+- [A watcher of many topics that draws ten frames a second goes `Stale` and `Fresh` for ever](watcher-judges-before-it-reads.md)
+- [A watcher of a light feed still gets one change for each frame](watcher-of-a-light-feed-gets-one-a-frame.md)
 - [A desk with `peers` and the wrong key is told that there is no publisher](wrong-key-with-peers.md)
