@@ -5,21 +5,21 @@ Each scene ran once in each batch, unless it is named twice, so one pass of a na
 
 ## The last whole check
 
-All 82 scenes ran, 45 first on da8d4bf (A) and 37 on 9367e4a (B). **No commit has had all 82.** Counting the first run of each, **59 passed, 22 failed and 1 was starved.** With one control and the repeats, that was 88 runs and 200 million deliveries.
-No run had a duplicate, a wrong message or map, a silent gap inside a stream, or a stall. **No desk got a loss notice without one of the checker's excuses.** Healthy desks lost only what a publisher could not send: one that was away for longer than its window, or that crashed.
+All 82 scenes ran, 45 first on da8d4bf (A) and 37 on 9367e4a (B). **No commit has had all 82.** Counting the first run of each, **59 passed, 22 failed and 1 was starved.** With two controls and the repeats, that was 101 runs and 222 million deliveries.
+No run had a duplicate, a wrong message or map, a silent gap inside a stream, or a stall past the window. **No desk got a loss notice without one of the checker's excuses.** Healthy desks lost only what a publisher could not send: one that was away for longer than its window, or that crashed.
 Every scene with a run that was not a pass is below, and a repeat that passed does not undo a failure.
 
 | Scene | Broke | Each run. Pairs are a healthy desk's longest wait and p99.9 in ms, against limits of 250 and 50 |
 |---|---|---|
-| `churn-faults` | P19, P22 | In the first run one notice for a rewind began too early. failed (A) |
-| `naks-outages` | P9 | NAKs for each outage, where 10 are allowed. 20.8 (A); 9.9, passed (A) |
-| `lone-life-in-cut` | P2, P7 | As before, 2,437 messages at 3 desks were never told. failed (A) |
-| `long-pause-busy` | P12 | After a pause of 8 s. 3,420 and 2,128 (A) |
-| `more-fits-busy-control` | P12 | After a pause of 6 s. 2,298 and 1,493 (A) |
-| `over-budget` | P12, P39 | At the start. 1,981 and 551 (A) |
-| `crowd-start` | P6, P12 | 1,591 and 603, starved, noise 106 (A) |
-| `pub-faults` | P12 | After a pause of 2 s. 761 and 367 (B); 19 and 8, passed (B) |
-| `tight-multicast-lost` | P6 | 394 and 326 (A) |
+| `churn-faults` | P19, P22, P3, P12 | One notice for a rewind began too early. In the second run none did, but desks were late after a publisher had paused, and the longest wait is a new subscription's: 68 and 32 (A); 1,031 and 173 (B) |
+| `naks-outages` | P9 | NAKs for each outage, where 10 are allowed: 20.8 (A); 9.9, passed (A); 8.9, passed (B) |
+| `lone-life-in-cut` | P2, P7 | As before, 2,437 messages at 3 desks were never told. 10 and 6 (A) |
+| `tight-multicast-lost` | P6, P29 | In the second run `Closed` was late too, and the four desks without multicast lost 55,017 messages. The scene excuses that, but they lost none in the other four runs. 394 and 326 (A); 8,257 and 8,090 (B); 444 and 362 (B); 480 and 378 (B); 682 and 526 (B) |
+| `long-pause-busy` | P12, P29 | After a pause of 8 s. In the second run `Closed` was late too. 3,420 and 2,128 (A); 3,654 and 2,359 (B) |
+| `more-fits-busy-control` | P12 | After a pause of 6 s. 2,298 and 1,493 (A); 2,460 and 1,573 (B) |
+| `over-budget` | P12, P39 | At the start. 1,981 and 551 (A); 1,907 and 454 (B) |
+| `crowd-start` | P6, P12 | 1,591 and 603, starved, noise 106 (A); 269 and 83 (B) |
+| `pub-faults` | P12 | After a pause of 2 s. 761 and 367 (B); 19 and 8, passed (B); 105 and 60 (B) |
 | `narrow-1.5x-join` | P6, P12 | 320 and 169 (A) |
 | `tight-cut-in-turn` | P6 | 200 and 65 (A) |
 | `rack-1.5x-hopeless` | P6 | 186 and 61 (A) |
@@ -27,16 +27,16 @@ Every scene with a run that was not a pass is below, and a repeat that passed do
 | `tight-small-holds` | P6 | 153 and 56 (A) |
 | `tight-crash-loop` | P6 | 150 and 65 (A) |
 | `start-beside-a-tunnel` | P6 | 104 and 74 (A) |
+| `deaf-rack` | P3, P6 | Two desks were 300 ms late after their excuse, and 469. 80 and 64, noise 84 (A); 97 and 68, noise 81 (B) |
 | `rack-1.3x-deep-hopeless` | P6 | 92 and 71 (A) |
 | `desk-faults-key` | P6 | 84 and 65 (A) |
 | `past-the-window` | P6, P11 | 84 and 54 (B) |
-| `deaf-rack` | P3, P6 | In the first run two desks were 300 ms late after their excuse. 80 and 64, noise 84 (A) |
-| `polls-after-a-cut` | P6 | 77 and 70 (A) |
+| `polls-after-a-cut` | P6 | 77 and 70 (A); 72 and 70 (B) |
 | `restart-in-cut` | P6 | 76 and 56 (B) |
 | `small-holds-full-ports` | P6 | 75 and 67 (A) |
 | `crash-loops` | P6 | 66 and 55, noise 60 (B) |
 
-Of those, `pub-faults`, `past-the-window`, `restart-in-cut`, `crash-loops`, `tight-cut-in-turn`, `rack-1.3x-deep-hopeless`, `rack-1.5x-hopeless` and `start-beside-a-tunnel` **had passed in the check before.** None of them was traced.
+Of those, `pub-faults`, `past-the-window`, `restart-in-cut`, `crash-loops`, `tight-cut-in-turn`, `rack-1.3x-deep-hopeless`, `rack-1.5x-hopeless` and `start-beside-a-tunnel` **had passed in the check before.** None of them was traced, and nor was the wait of 8 s in `tight-multicast-lost`.
 The notice in `churn-faults` led to a bug that showed 3 times of 3 with no fault: a second rewind into a closed life took over the first one's deadline. bfbea17 is meant to mend it, and was not run here. The limit `joined` showed in `churn-faults` and `first-notices`.
 
 | Passed every run on | Scenes |
@@ -50,9 +50,9 @@ The notice in `churn-faults` led to a bug that showed 3 times of 3 with no fault
 | Verdict | Promises |
 |---|---|
 | **Broken,** with messages untold | P2 and P7, for a life that crashes within a desk's fault when no other publisher can tell of it |
-| **Broken,** by delay | P3 (barely, on a noisy machine), P6, P11, P12, P39, and P10 and P50 as far as they include those above. No repair storm showed |
+| **Broken,** by delay | P3, P6, P11, P12, P29, P39, and P10 and P50 as far as they include those above. No repair storm showed |
 | **Broken** otherwise | P9, P19 and P22 (one notice that was too wide), P21 (the limit `joined`) |
-| Held | P1, P4, P5, P8, P13 to P15, P17, P18, P20, P23 to P26, P28 to P38, P40, P43 to P49, P54, P56 |
+| Held | P1, P4, P5, P8, P13 to P15, P17, P18, P20, P23 to P26, P28, P30 to P38, P40, P43 to P49, P54, P56 |
 | Held in the part that was tried | P27, P41, P42, P51 to P53, P55, P57 and P58, as in the check before |
 | Not checked | P16 and P59 |
 

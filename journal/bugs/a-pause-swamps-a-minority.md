@@ -16,3 +16,5 @@ While most desks are strained it may go below the feed's own rate, for twice the
 **Result.** In two real runs of that scene nothing is lost, but messages are up to 7 s late. Simulated, on 120 fresh worlds with a pause and, in half, fits: desks with no fault lost messages in 47 before, and do in 9 now. They are over 250 ms late afterwards in 44, where it was 21.
 
 **Cost.** A paused publisher is current later: it takes half a second to reach ten times its rate, and after strain it may stay near 1.15 times. Two strained desks can thus keep the rest late for several times the pause.
+
+**Attacked by someone else:** Real processes, twice each. After pauses of 8 and 6 s busy desks lost nothing, but were up to 3.7 and 2.5 s late. After one of 2 s in `pub-faults`, which had passed before, all desks were up to 761 ms late in one run of three; the cause was not traced ([runs](../outside-runs.md)).

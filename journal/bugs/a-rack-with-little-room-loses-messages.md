@@ -14,3 +14,5 @@ Status: partly fixed
 Such a desk sees so few packets that it took the full queue for a longer path, so backlogs by unicast now wait for healthy desks too.
 The neighbours' loss fell from about 66,000 messages a draw to about 8,000, in 10 draws of 12 (simulated). The cheapest lanes take 0.87 of that link, and with what is left of heartbeats and answers it is still over full.
 To stop copies whenever the bus is strained froze healthy desks beside a lossy tunnel, and was not kept.
+
+**Attacked by someone else:** Real processes, in five runs of `tight-multicast-lost`. Healthy desks lost nothing. In four they waited up to 0.4 to 0.7 s. In the other they waited 8.3 s, and the desks without multicast lost 55,017 messages ([runs](../outside-runs.md)).

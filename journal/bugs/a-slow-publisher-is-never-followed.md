@@ -22,3 +22,5 @@ A publisher of over 128 topics, and a subscription made later than the desk's fi
 `nor_does_one_that_takes_six` is expected to fail.
 
 **Attacked by someone else:** real processes, with round trips of 1 to 3 s, 6 and 120 topics, staggered subscriptions and rewinds, and a desk that could not send for its first 3 s. Nothing was lost or missed.
+
+**Attacked by someone else:** On real processes the probe `slow-answers`, in which each request takes 4 s, passed its one run ([runs](../outside-runs.md)).

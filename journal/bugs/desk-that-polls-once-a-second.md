@@ -13,3 +13,5 @@ Status: partly fixed
 **Left.** Each lost packet costs another poll, so at 2% loss it stays about two polls behind: `a_desk_that_polls_once_a_second_catches_up` is expected to fail. [Desks that poll more often](desk-that-polls-by-frames.md) are mended.
 
 **Cost.** One that dies is sent up to an eighth of a window at its lease.
+
+**Attacked by someone else:** Real processes. In two runs of `polls-after-a-cut` nothing was lost, though the healthy desks had a p99.9 of 70 ms. `seldom-polls` passed ([runs](../outside-runs.md)).

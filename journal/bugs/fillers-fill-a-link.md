@@ -21,3 +21,5 @@ On the longest blocks a vote of strain stands for longer, since each change draw
 
 **Result.** Simulated, with this and the mends that came with it, on 210 fresh worlds: 35 each of `narrow`, `harsh`, `held` and `site` from seed 4410000, and 70 racks with a sick or deaf desk.
 A desk with no fault loses messages in 4, where it did in 11, and is over 250 ms late in 51, where it was in 61. One with a fault loses what could have been saved in 9, as before.
+
+**Attacked by someone else:** Real processes, once each, behind queues of 200 and 300 ms (`rack-1.3x-deep-hopeless`, `tight-small-holds`). Healthy desks lost nothing, and waited up to 92 and 153 ms ([runs](../outside-runs.md)).

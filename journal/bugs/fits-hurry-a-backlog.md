@@ -22,3 +22,5 @@ What they drop is nearly a window old, and expires before it is fetched.
 **Later.** On real processes twelve desks behind a link with 1.7 times the room still lost about 200,000 messages (`fits-narrow`). The throttle's measure of the usual rate is now the true mean, which does not grow in fits.
 It lasts through further stops, and spreads exactly the time that each stop lost over the next fit. [Its speed follows the votes more closely](a-pause-swamps-a-minority.md) too. `nor_does_it_overflow_a_narrow_link_in_fits` shows it, and that scene lost nothing in two real runs.
 With a pause of 0.7 windows and desks that can take 1.3 times the feed, there is still loss. The simulated application does not read its socket while it works through a released batch, as the library does, so each mended hole overflows it again.
+
+**Attacked by someone else:** On real processes, after the later mend, `fits-narrow` and `fits-busy` each passed twice, and lost nothing ([runs](../outside-runs.md)).

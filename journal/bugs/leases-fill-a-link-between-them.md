@@ -24,3 +24,5 @@ A lease goes back quickly to what its path last took, and slowly beyond. Backlog
 `a_rack_with_little_room_and_a_short_queue_loses_nothing_without_a_fault`.
 
 **Cost.** Wire format 5. While the bus is strained, a backlog on a wide path takes about half a second longer to reach full speed.
+
+**Attacked by someone else:** Real processes, once each. Healthy desks lost nothing with a short queue, cuts in turn or a crash loop. In the last two their p99.9 was 65 ms, and they waited up to 200 ([runs](../outside-runs.md)).

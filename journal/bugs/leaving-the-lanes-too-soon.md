@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `desks_with_small_holds_and_few_shadows_get_over_a_cut`.
 
 **Cost.** A desk with a large backlog uses most of `held_bytes`.
+
+**Attacked by someone else:** Real processes, once each. Desks with holds of 1 and 2 MiB were cut off for 3 s (`tight-small-holds`, `small-holds-full-ports`), and lost nothing ([runs](../outside-runs.md)).

@@ -13,3 +13,5 @@ Status: partly fixed
 **Test.** That one, and `reordered_answers_do_not_slow_a_fetch`. `nor_does_any_draw_of_shared_loss_by_chance` is expected to fail: 4 draws of 41 still lose, since heavy loss by chance still passes for congestion.
 
 **Cost.** Such desks draw more repairs while blocks are long.
+
+**Attacked by someone else:** Only by one run of `smallest-hold` on real processes, which passed. It has 5% loss that is not shared, and the default window ([runs](../outside-runs.md)).

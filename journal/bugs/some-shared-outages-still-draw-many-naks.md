@@ -12,3 +12,5 @@ The rush raised the backoff, but it had fallen again before the next outage.
 **Tests.** `so_does_a_short_one_where_most_losses_are_not_shared`, whose three draws now have 2.3 to 2.9 NAKs for a shared loss, and `so_it_does_in_an_unlucky_draw`, in the simulator's `strained.rs`.
 
 **Cost.** A packet that parity has not mended waits up to 3 ms longer among 400 listeners, and 12 ms on long blocks. In those draws p99 and p99.9 did not change.
+
+**Attacked by someone else:** Real processes, with 96 desks. An outage drew 20.8, 9.9 and 8.9 NAKs in three runs, where 10 are allowed. `naks-shared` passed ([runs](../outside-runs.md)).

@@ -21,3 +21,5 @@ With half as much again of room, a start freezes desks for 0.25 to 1.0 s in twel
 
 **Cost.** Such a load is up to 20 ms later for its first half second. Desks that share a narrow uplink, and each want little, no longer get merged lanes:
 with no merging at all, 27 of 60 narrow worlds broke some rule of stability, against 24. **That can cost healthy desks messages,** which is [a new bug, and open](thin-lanes-fill-a-shared-link.md).
+
+**Attacked by someone else:** Real processes, once each. With no fault, behind an uplink with 1.3 times the room and a queue of 3 or 4 ms, nothing was lost and nobody waited over 25 ms, where it had been 371. No scene has slow ports at every desk ([runs](../outside-runs.md)).

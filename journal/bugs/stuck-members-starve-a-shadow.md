@@ -11,3 +11,5 @@ Status: partly fixed
 **Test.** `a_member_that_asks_for_the_same_for_ever_does_not_keep_another_from_its_turn` in `publisher/catch_up/sweep.rs`.
 
 **Left.** Some draws of that workload still freeze a desk for over 50 ms: `desks_that_start_beside_a_tunnel_…` in the simulator is expected to fail.
+
+**Attacked by someone else:** Real processes, in one run of `start-beside-a-tunnel`. Nothing was lost, but healthy desks had a p99.9 of 74 ms, and waited up to 104 ([runs](../outside-runs.md)).
