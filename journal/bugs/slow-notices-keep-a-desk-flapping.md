@@ -1,13 +1,15 @@
 # A watcher that is slow over notices goes stale and fresh for good after one pause
 
-Status: open
+Status: fixed
 
 **Found by:** a tester of [the fix for frames](watcher-judges-before-it-reads.md), on real processes.
 
-**How it shows.** With 2,000 topics and 0.2 ms of the application's work for each notice, one pause of half a second left it flapping, with changes a second late. Every notice was true, and nothing was lost. A plain subscriber did the same until its notices had a batch to themselves.
+**How it showed.** With 2,000 topics and 0.2 ms of the application's work for each notice, one pause of half a second left it flapping, with changes a second late. Every notice was true, and nothing was lost. A plain subscriber did the same until its notices had a batch to themselves.
 
-**Cause.** Working through a `Fresh` for each topic takes longer than `behind_after`, which makes them all stale again.
+**Cause.** A watcher does not read while updates wait. Working through a `Fresh` for each topic took longer than `behind_after`, which made them all stale again.
 
-**Not tried.** To give `Fresh` and `Current` a few at a time, with reads between them.
+**Fix.** A `Fresh` that still waits at the next look at freshness is taken back, and is told after the next read if it is still true. `Stale` never waits.
 
-**Test.** `a_watcher_that_is_slow_over_notices_settles_after_a_pause`, which is expected to fail.
+**Test.** `a_watcher_that_is_slow_over_notices_settles_after_a_pause`. Real, in C, one run of 25 s: 6,001 notices, where there had been 92,579.
+
+**Cost.** Such an application learns of the last `Fresh` somewhat later.

@@ -45,6 +45,15 @@ impl Round {
             overhead.min(2 * small.took.min(large.took))
         })
     }
+
+    /// How many messages these two show to take no longer than the overhead, if the times err by up to an eighth.
+    fn room(self, other: Self) -> Option<usize> {
+        let overhead = self.overhead(other)?.min(self.took).min(other.took);
+        let times = overhead.div_duration_f32(self.took.abs_diff(other.took) + overhead / 8);
+        let more = (self.messages.abs_diff(other.messages) as f32 * times) as usize;
+        // With shorter rounds, doubling is quick enough, and less of a risk.
+        (overhead >= ALIKE_TIME).then_some(self.messages.min(other.messages) + more)
+    }
 }
 
 pub(crate) struct Portion {
@@ -112,7 +121,7 @@ impl Portion {
             return;
         }
         let round = Round { messages, took: now - self.lent_at };
-        let overhead = round.overhead(self.last);
+        let (overhead, room) = (round.overhead(self.last), round.room(self.last));
         // An application that has had everything may have slept since, and that is no overhead.
         self.last = if self.left_some { round } else { Round::default() };
         let is_alike = overhead.is_none() && self.left_some;
@@ -125,7 +134,8 @@ impl Portion {
         // A quick round is judged by its work, and a slow one as a whole, since its overhead may have been twice the usual.
         let by_work = self.time().div_duration_f32(round.took.saturating_sub(self.overhead));
         let affordable = by_work.max((self.time() + 2 * self.overhead).div_duration_f32(round.took)) * messages as f32;
-        self.events = (affordable.round() as usize).clamp(1, (MOST_EVENTS + self.arrivals()).min(2 * self.events));
+        let events = (affordable.round() as usize).min(2 * self.events).max(room.unwrap_or(0));
+        self.events = events.clamp(1, MOST_EVENTS + self.arrivals());
         if self.alike_for >= ALIKE_TIME {
             self.events = if messages == 1 { 2 } else { self.events.min(messages / 2) };
         }
@@ -250,10 +260,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a window has passed")]
     fn one_that_takes_a_batch_a_second_has_caught_up_within_the_window() {
         let sizes = sizes(10, |_, _| MS * 1000);
         assert!(sizes.iter().sum::<usize>() >= 10_000, "a window has passed: {sizes:?}");
+    }
+
+    #[test]
+    fn its_batches_are_little_more_work_than_its_overhead() {
+        for each in [10, 1000, 20_000, 400_000].map(Duration::from_micros) {
+            let sizes = sizes(40, |_, size| MS * 1000 + each * size);
+            assert!(sizes[1..].iter().all(|&size| each * size as u32 <= MS * 2100), "{each:?}: {sizes:?}");
+        }
     }
 
     #[test]

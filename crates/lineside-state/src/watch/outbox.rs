@@ -82,6 +82,19 @@ impl Outbox {
         }
     }
 
+    /// Takes out each `Fresh`, and says whose they were.
+    pub fn withdraw_fresh(&mut self) -> Vec<Address> {
+        let mut withdrawn = Vec::new();
+        for queued in Vec::from_iter(self.queue.drain(..self.urgent)).into_iter().rev() {
+            match queued {
+                Queued::Stream(address, News::Fresh) => withdrawn.push(address),
+                kept => self.queue.push_front(kept),
+            }
+        }
+        self.urgent -= withdrawn.len();
+        withdrawn
+    }
+
     pub fn withdraw(&mut self, watch: WatchId) {
         let is_kept = |queued: &Queued| {
             let (Queued::Stream((of, ..), _) | Queued::Synced(of, _) | Queued::Unsynced(of)) = queued;

@@ -69,6 +69,10 @@ impl View {
         }
     }
 
+    pub fn take_back_fresh(&mut self) {
+        self.told_stale = Some(true);
+    }
+
     /// Brings the application's keys to the replica's.
     pub fn tell(&mut self, slot: usize, replica: &Replica, standing: Standing, outbox: &mut Outbox) {
         let Some((epoch, seq)) = replica.version() else { return };

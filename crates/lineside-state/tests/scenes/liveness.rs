@@ -332,7 +332,6 @@ fn nor_do_peers_that_are_down_crowd_out_the_first_knocks_at_others() {
 
 /// Its application takes a millisecond over each notice, so half a second over one for each topic.
 #[test]
-#[should_panic(expected = "it still goes stale")]
 fn a_watcher_that_is_slow_over_notices_settles_after_a_pause() {
     let (mut bus, feed, desk, watch) = in_step("signal.>");
     (0..500).for_each(|n| bus.put(feed, &format!("signal.{n}"), "N1", "danger"));
