@@ -9,6 +9,8 @@ use lineside::{Config, Publisher, TopicId};
 /// Unless `close_linger` is given.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
 
+pub type Values = BTreeMap<String, Vec<u8>>;
+
 pub struct Actor {
     pub name: String,
     pub publisher: Publisher,
@@ -16,6 +18,8 @@ pub struct Actor {
     /// A topic of each stream.
     pub streams: HashMap<String, TopicId>,
     pub to_load: HashSet<String>,
+    /// The topics that have had only early changes: the last of those, and what they add up to.
+    early: HashMap<String, (u64, Values)>,
     doubts: HashSet<Doubt>,
     /// While it has any: when desks will have fallen behind.
     doubt_shows_at: Option<Instant>,
@@ -44,13 +48,14 @@ impl Actor {
         }
         let (to_load, settling_time) = (to_load.unwrap_or_default(), config.close_linger.unwrap_or(SETTLING_TIME));
         let (name, behind_after) = (name.to_owned(), config.behind_after);
-        let (topics, streams, doubts, doubt_shows_at, held, busy_at) = Default::default();
+        let (topics, streams, early, doubts, doubt_shows_at, held, busy_at) = Default::default();
         Self {
             name,
             publisher,
             topics,
             streams,
             to_load,
+            early,
             doubts,
             doubt_shows_at,
             held,
@@ -75,7 +80,54 @@ impl Actor {
         Ok(())
     }
 
-    pub fn add(&mut self, stream: &str, topic: &str, id: TopicId) {
+    fn declare_state(&mut self, topic: &str) -> Result<TopicId> {
+        if let Some(&id) = self.topics.get(topic) {
+            return Ok(id);
+        }
+        let id = self.publisher.declare_state(topic)?;
+        self.add(topic, topic, id);
+        Ok(id)
+    }
+
+    /// A topic that has had its whole state.
+    pub fn loaded(&self, topic: &str) -> Option<TopicId> {
+        self.topics.get(topic).copied().filter(|_| !self.early.contains_key(topic))
+    }
+
+    /// Plays a change that comes before its topic's whole state, if it has played all before that one.
+    pub fn change_early(&mut self, topic: &str, seq: u64, key: &str, value: Option<Vec<u8>>) -> Result<()> {
+        if self.loaded(topic).is_some() || seq != self.early.get(topic).map_or(0, |it| it.0) + 1 {
+            return Ok(());
+        }
+        let id = self.declare_state(topic)?;
+        let (last, values) = self.early.entry(topic.to_owned()).or_default();
+        *last = seq;
+        _ = if let Some(value) = &value { values.insert(key.to_owned(), value.clone()) } else { values.remove(key) };
+        self.change(id, key, value)
+    }
+
+    /// Gives a topic its whole state.
+    pub fn load(&mut self, topic: &str, values: Values, is_stale: bool) -> Result<()> {
+        let id = self.declare_state(topic)?;
+        self.set_doubt(Doubt::Stale(topic.to_owned()), is_stale);
+        let (_, early) = self.early.remove(topic).unwrap_or_default();
+        if self.held.iter().any(|it| it.0 == id) {
+            self.release()?;
+        }
+        for key in early.keys().filter(|&key| !values.contains_key(key)) {
+            self.publisher.delete(id, key)?;
+        }
+        for (key, value) in values.iter().filter(|&(key, value)| early.get(key) != Some(value)) {
+            self.publisher.put(id, key, value)?;
+        }
+        self.note_busy(topic);
+        if self.to_load.remove(topic) && self.to_load.is_empty() {
+            self.publisher.mark_complete();
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, stream: &str, topic: &str, id: TopicId) {
         // Desks need time to fall behind on a new topic.
         self.doubt_shows_at = self.is_in_doubt().then(|| Instant::now() + self.behind_after);
         self.topics.insert(topic.to_owned(), id);

@@ -25,7 +25,7 @@ struct Held {
 
 impl Picture {
     pub fn apply(&mut self, line: &StateLine) {
-        let Some(stream) = line.stream() else {
+        let Some(stream) = line.stream().filter(|_| !matches!(line, StateLine::Early { .. })) else {
             match line.clone() {
                 StateLine::Synced { pattern, publishers } => _ = self.synced.insert(pattern, publishers),
                 StateLine::Unsynced { pattern } => _ = self.synced.remove(&pattern),
@@ -49,7 +49,7 @@ impl Picture {
             stale @ StateLine::Stale(_) => held.stale = Some(stale),
             StateLine::Fresh(_) => held.stale = None,
             StateLine::Removed(stream) => _ = self.streams.remove(&place_of(&stream)),
-            StateLine::Synced { .. } | StateLine::Unsynced { .. } => {}
+            StateLine::Early { .. } | StateLine::Synced { .. } | StateLine::Unsynced { .. } => {}
         }
     }
 

@@ -1,5 +1,6 @@
 //! Publishing a recording again, with one publisher for each recorded epoch.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use lineside::{Behind, Config, Current, Epoch, Event, Loss, Publisher, Source};
 use crate::actor::{Actor, Doubt};
 use crate::picture::Picture;
 use crate::recording::{self, Cue, Recorded, Recording};
-use crate::state_output::{Cause, StateLine, Stream};
+use crate::state_output::{Cause, StateLine, Stream, Value};
 
 /// Some notices are of the recorder's own path, which no publisher can bring about. So all also travel as messages.
 const NOTICE_TOPIC: &str = "replay.notice";
@@ -27,6 +28,7 @@ pub struct Restaging {
     back_at: HashMap<Epoch, u64>,
     /// The topics on which each epoch had state from the first. It is not complete without them.
     to_load: HashMap<Epoch, HashSet<String>>,
+    beginnings: HashMap<(Epoch, String), Beginning>,
     /// Each stream's first topic to have a message, or `None` if it keeps state.
     first_topics: HashMap<(Epoch, String), Option<String>>,
     /// The stream of each plain topic.
@@ -53,10 +55,19 @@ pub struct Restaging {
     leaving: Vec<JoinHandle<()>>,
 }
 
+/// A stream's first `in_step`.
+struct Beginning {
+    line: u64,
+    summed_until: u64,
+    /// The early changes that were recorded after it.
+    late: Vec<StateLine>,
+}
+
 impl Restaging {
     /// Reads the whole recording, since only what comes later tells a restart from two publishers of one name.
     pub fn prepare(config: Config, recording: Recording) -> Result<Self> {
-        let (mut busy_until, mut back_at, mut seen) = (HashMap::new(), HashMap::new(), HashSet::new());
+        let (mut busy_until, mut back_at) = (HashMap::new(), HashMap::new());
+        let mut beginnings = HashMap::<_, Beginning>::new();
         let mut to_load: HashMap<_, HashSet<_>> = HashMap::new();
         // Once every pattern is complete with an epoch, any other topic of it was declared later.
         let mut unsynced = HashSet::<_>::from_iter(recording.header.patterns.clone());
@@ -90,9 +101,18 @@ impl Restaging {
                     epochs.insert(stream.publisher.clone(), epoch);
                     back_at.insert(epoch, cue.line);
                     let to_load = to_load.entry(epoch).or_default();
-                    if seen.insert((epoch, stream.topic.clone())) && *seq > 0 && !whole.contains(&epoch) {
-                        to_load.insert(stream.topic.clone());
+                    if let Entry::Vacant(first) = beginnings.entry((epoch, stream.topic.clone())) {
+                        first.insert(Beginning { line: cue.line, summed_until: *seq, late: Vec::new() });
+                        to_load.extend((*seq > 0 && !whole.contains(&epoch)).then(|| stream.topic.clone()));
                     }
+                }
+                Recorded::State(line @ StateLine::Early { stream, .. }) => {
+                    let place = (stream.epoch()?, stream.topic.clone());
+                    match beginnings.get_mut(&place) {
+                        Some(beginning) => beginning.late.push(line.clone()),
+                        None => _ = busy_until.insert(place.0, cue.line),
+                    }
+                    first_topics.insert(place, None);
                 }
                 Recorded::State(StateLine::Unsynced { pattern }) => _ = unsynced.insert(pattern.clone()),
                 Recorded::State(StateLine::Synced { pattern, .. }) => {
@@ -113,6 +133,7 @@ impl Restaging {
             busy_until,
             back_at,
             to_load,
+            beginnings,
             first_topics,
             streams,
             closed,
@@ -239,6 +260,10 @@ impl Restaging {
             StateLine::Put { .. } | StateLine::Delete { .. } | StateLine::InStep { .. } => {
                 return self.play_change(cue, stream, line).map(|()| false);
             }
+            StateLine::Early { .. } => {
+                let is_late = self.beginnings.get(&(epoch, topic())).is_some_and(|it| it.line < cue.line);
+                return if is_late { Ok(false) } else { self.play_early(cue, line).map(|()| false) };
+            }
             StateLine::OutOfDate { cause, .. } => {
                 self.set_doubt(epoch, Doubt::OutOfDate(topic()), true);
                 self.ending.extend((*cause == Cause::EpochEnded && !self.comes_back(cue, epoch)).then_some(epoch));
@@ -260,9 +285,9 @@ impl Restaging {
     }
 
     fn play_change(&mut self, cue: Cue, stream: &Stream, line: &StateLine) -> Result<()> {
-        let loaded = self.actors.get_mut(&stream.epoch()?).and_then(|it| Some((*it.topics.get(&stream.topic)?, it)));
+        let loaded = self.actors.get_mut(&stream.epoch()?).and_then(|it| Some((it.loaded(&stream.topic)?, it)));
         let Some((topic, actor)) = loaded else {
-            return if matches!(line, StateLine::InStep { .. }) { self.load(cue, stream) } else { Ok(()) };
+            return if let StateLine::InStep { seq, .. } = line { self.load(cue, stream, *seq) } else { Ok(()) };
         };
         match line {
             StateLine::Put { key, value, .. } => actor.change(topic, key, Some(value.bytes()?)),
@@ -311,22 +336,28 @@ impl Restaging {
         }
     }
 
+    fn play_early(&mut self, cue: Cue, line: &StateLine) -> Result<()> {
+        let StateLine::Early { stream, key, seq, value } = line else { return Ok(()) };
+        let epoch = stream.epoch()?;
+        if self.beginnings.get(&(epoch, stream.topic.clone())).is_some_and(|it| it.summed_until < *seq) {
+            return Ok(());
+        }
+        let is_behind = self.behind.contains(&stream.topic);
+        let actor = self.actor(cue, Source { publisher: &stream.publisher, epoch })?;
+        actor.set_doubt(Doubt::Behind(stream.topic.clone()), is_behind);
+        actor.change_early(&stream.topic, *seq, key, value.as_ref().map(Value::bytes).transpose()?)
+    }
+
     /// Gives an actor a topic's whole state, of which a restart recorded only the differences.
-    fn load(&mut self, cue: Cue, stream: &Stream) -> Result<()> {
-        let values = Vec::from_iter(self.picture.values(stream).map(|(key, value)| (key.clone(), value.bytes())));
-        let is_stale = self.picture.is_stale(stream);
-        let actor = self.actor(cue, Source { publisher: &stream.publisher, epoch: stream.epoch()? })?;
-        let topic = actor.publisher.declare_state(&stream.topic)?;
-        actor.add(&stream.topic, &stream.topic, topic);
-        actor.set_doubt(Doubt::Stale(stream.topic.clone()), is_stale);
-        for (key, value) in values {
-            actor.publisher.put(topic, &key, &value?)?;
+    fn load(&mut self, cue: Cue, stream: &Stream, seq: u64) -> Result<()> {
+        let epoch = stream.epoch()?;
+        let beginning = self.beginnings.get_mut(&(epoch, stream.topic.clone())).filter(|it| it.summed_until == seq);
+        for line in beginning.map(|it| std::mem::take(&mut it.late)).unwrap_or_default() {
+            self.play_early(cue, &line)?;
         }
-        actor.note_busy(&stream.topic);
-        if actor.to_load.remove(&stream.topic) && actor.to_load.is_empty() {
-            actor.publisher.mark_complete();
-        }
-        Ok(())
+        let values = self.picture.values(stream).map(|(key, value)| Ok((key.clone(), value.bytes()?)));
+        let (values, is_stale) = (values.collect::<Result<_>>()?, self.picture.is_stale(stream));
+        self.actor(cue, Source { publisher: &stream.publisher, epoch })?.load(&stream.topic, values, is_stale)
     }
 
     fn actor(&mut self, cue: Cue, source: Source<'_>) -> Result<&mut Actor> {

@@ -139,3 +139,36 @@ fn a_recording_of_a_publisher_never_answers() {
     let sighting = later.publishers().next().unwrap();
     assert_eq!((sighting.round_trip, sighting.figures), (None, None));
 }
+
+#[test]
+fn what_a_publisher_last_answered_is_not_shown_once_it_has_stopped_answering() {
+    let mut bus = Bus::new(1);
+    bus.report(1, Report::default());
+    bus.run(1000);
+    assert_eq!(bus.sighting().worst_listeners.len(), 1);
+    for _ in 0..4000 {
+        bus.now += Duration::from_millis(1);
+        while bus.observer.poll_transmit(bus.now, &mut [0; 1472]).is_some() {}
+        bus.answers_to(OPERATOR);
+    }
+    let Sighting { is_silent, round_trip, figures, worst_listeners, .. } = bus.sighting();
+    assert_eq!((*is_silent, *round_trip, *figures, worst_listeners.len()), (false, None, None, 0));
+    bus.run(200);
+    assert!(bus.sighting().round_trip.is_some() && bus.sighting().figures.is_some());
+}
+
+#[test]
+fn a_life_that_has_just_crashed_is_no_twin_of_its_successor() {
+    let mut bus = Bus::new(1);
+    bus.run(500);
+    let successor = Publisher::new(Settings::default(), "north", [3; 32], bus.now).unwrap();
+    let mut elder = std::mem::replace(&mut bus.publisher, successor);
+    let mut overlap_after_a_turn_of = |publisher: &mut Publisher| {
+        bus.run(200);
+        std::mem::swap(&mut bus.publisher, publisher);
+        let lives = Vec::from_iter(bus.observer.publishers());
+        [lives[0].overlaps(lives[1]), lives[1].overlaps(lives[0])]
+    };
+    assert_eq!(overlap_after_a_turn_of(&mut elder), [false; 2]);
+    assert_eq!(overlap_after_a_turn_of(&mut elder), [true; 2]);
+}

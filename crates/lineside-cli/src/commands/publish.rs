@@ -122,7 +122,7 @@ impl Feed<'_> {
                 if self.interrupt.is_requested() {
                     return Ok(());
                 }
-                std::thread::sleep(early.min(Interrupt::CHECK_INTERVAL));
+                self.interrupt.sleep(early);
             }
         }
         self.publisher.publish(self.topic, message).with_context(|| format!("message {}", self.sent + 1))?;

@@ -99,7 +99,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             && !interrupt.is_requested()
         {
             out.flush()?;
-            std::thread::sleep(early.min(Interrupt::CHECK_INTERVAL));
+            interrupt.sleep(early);
         }
         if interrupt.is_requested() {
             return Ok(false);

@@ -158,7 +158,8 @@ impl Survey {
         let mut accounts = BTreeMap::<_, Vec<_>>::new();
         for now in sightings {
             let before: Vec<_> = earlier.iter().flatten().filter(|it| it.epoch == now.epoch).collect();
-            let has_twin = sightings.iter().any(|it| it.name == now.name && it.epoch != now.epoch && is_live(it));
+            let mut namesakes = sightings.iter().filter(|it| it.name == now.name && it.epoch != now.epoch);
+            let has_twin = namesakes.any(|it| is_live(it) && it.overlaps(now));
             survey.publishers.push(Publisher::of(now, &before, has_twin));
             if is_live(now) {
                 survey.topics.extend(Topic::all_of(now, before.first().copied(), addresses));

@@ -615,3 +615,46 @@ fn a_life_that_was_only_named_does_not_end_its_successor_in_a_replay() {
         assert!(events.take_while(|it| it["payload"] != "two").any(|it| it["payload"] == "other"));
     });
 }
+
+/// Two lives come and go while the recorder is paused. Its watcher would have only the sum of the second.
+#[test]
+fn a_recording_has_the_first_changes_of_each_life() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("incident");
+    let mut recorder = start(&host, &format!("record {} a --interface lo", file.display()));
+    eventually("it records", || fs::read_to_string(&file).ok().filter(|text| !text.is_empty()));
+    recorder.pause().unwrap();
+    let _lives = ["N17=danger\nN17=clear\n", "N17=caution\nN17=\n"].map(|changes| {
+        let mut life = start(&host, "put a --follow --name box --interface lo --set close_linger=60s");
+        feed(&mut life, changes);
+        eventually("they are sent", || (counter(&life, "messages_published") >= 2).then_some(()));
+        life.terminate().unwrap();
+        eventually("it has closed", || (!run(&host, "ls --interface lo --json").1.contains("\"live\"")).then_some(()));
+        life
+    });
+    recorder.resume().unwrap();
+    eventually("the file has them", || {
+        let text = fs::read_to_string(&file).unwrap();
+        ["danger", "clear", "caution"].iter().all(|value| text.contains(&format!("\"{value}\""))).then_some(())
+    });
+}
+
+/// One was recorded after the state that includes it, and another twice. The third was lost.
+#[test]
+fn a_replay_onto_a_bus_plays_them_once_and_in_order() {
+    let early = |seq: u64, key, value| json!({"event": "early", "seq": seq, "key": key, "value": value});
+    let put = |seq: Value, value| json!({"event": "put", "seq": seq, "key": "N17", "value": value});
+    let lines = [
+        early(1, "N18", "danger"),
+        early(5, "N17", "last"),
+        put(Value::Null, "clear"),
+        json!({"event": "in_step", "seq": 4}),
+        early(2, "N17", "caution"),
+        put(json!(5), "last"),
+    ];
+    rehearse("sub --rewind 60s", &lines, |events| {
+        let changes = events.filter(|it| it["key"].is_string()).map(|it| format!("{} {}", it["key"], it["value"]));
+        let changes = Vec::from_iter(changes.take(5)).join(", ").replace('"', "");
+        assert_eq!(changes, "N18 danger, N17 caution, N18 null, N17 clear, N17 last");
+    });
+}
