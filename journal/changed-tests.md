@@ -123,3 +123,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The audit: `Unmixed`, for twins | A living twin whose conflict has been told may go on from its open notice before `Back`, as any other publisher may | It failed `medley`, where an exact notice came 2 ms before `Back`. All is then owed again, and `Back` is still due within a second | **Looser, and the old rule was wrong:** promise 5 lets a twin resume, and nothing promises `Back` first. It needs a true `NameConflict` and a living twin. What follows a successor or a close still fails, as do disorder and a late `Back` |
 | `a_small_topic_is_not_written_seldom_…`, now `a_large_topic_is_written_at_once_…` | Three snapshots of the large topic come first | It tests both | Stricter: the small topic has the same limit, with less room |
 | `rare_reviews_reach_the_first_ports_…`, `and_their_last_ports_too` | The first now demands every port in nine polls, where it asked for six ports. The expected failure demands them in eight, not nine | Nine are now met. Both are stricter | Stricter: the old demand of the expected failure is now in the test that passes, and eight polls are fewer than nine |
+| `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh` | Its desk has a key, as the file always said. It is still expected to fail. A new test demands that such a watch is complete all the while | With no key the recording now leaves the watch incomplete, so the test passed for a wrong reason | Not yet |

@@ -7,8 +7,9 @@ and a subscriber with a wildcard is `Behind` on `>`. A recording was to change n
 
 **Cause.** It came with the mends for [a publisher that is heard and cannot be asked](heard-and-never-admitted.md), whose topics used to pass for current. That was the worse bug.
 
-**Why it stays.** A living publisher that cannot hear the desk sends the same bytes as its recording does. Only a clock that all hosts trust could tell them apart, and the bus has none.
-Other publishers are no help: one whose port takes nothing in answers none of them either, and its messages are really being missed.
-A watch that lists its publishers is not affected, and a new key makes old recordings useless.
+**What no bus can mend.** Take two runs. In one, a publisher whose port takes nothing in declares a watched topic and publishes on it. In the other, all that it sent in such a run last year is played, with the same timing.
+Nothing that it sends can depend on what another process has chosen, since it hears none. So every desk and every other publisher reads the same bytes at the same times in both runs, and must do the same.
+In the first the screen lacks live messages and must say so, so it says so in the second. Only a clock that all hosts trust could tell them apart, and the bus has none.
+The harm is the least that this allows: it ends with the playing, a watch that lists its publishers is not affected, and a new key makes old recordings useless.
 
-**Test.** `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh`, in `lineside-state`, which is expected to fail.
+**Test.** `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh`, in `lineside-state`, which is expected to fail. `under_a_key_that_holds_for_a_watch_that_expects_nobody_too` shows that the watch stays complete.

@@ -8,12 +8,15 @@ Status: partly fixed
 
 **Cause.** The watcher looked for a stream named `>` in the subscriber's notice, and found none.
 
-**Fix.** On that notice, if the life kept state, lacked names, and had answered or closed, a watch that expects nobody and has a wildcard or no stream waits for that publisher. That lasts until a life of it is complete, or `forget`.
+**Fix.** The subscriber now lists each life that has gone with topics of state unnamed. A watch that expects nobody, and has a wildcard or no stream, waits for that publisher until a life of it is complete, or `forget`.
+A life is listed when it gets the notice for `>` and lacks names, which with no key includes one that never answered. It is also listed when a publisher that saw it end counted more topics of state than the desk did.
+That covers one that began and left within a cut, and one that was known and declared a topic in the cut. A plain job that was missed undoes no watch.
 
-**Still open.** The watch stays complete, naming only the others, in two cases. `watch_expecting` covers both.
-- The life crashed without ever answering. Counting those was tried: recorded heartbeats then kept a watch from ever being complete.
-- The desk learns of it only from a publisher that saw it end: after a cut, or with a key if it never answered. That publisher does not say whether it kept state, so any plain job that was missed would undo every watch for good. A flag on the wire would mend it, and was not tried.
+**What no bus can mend.** Under a key, a life that answered nobody. All that anyone has of it is its heartbeats, none of which depends on anything that was chosen since the watch began.
+A recording of them gives every process the same bytes at the same times. If the watch waited, whoever lacks the key could undo every watch for good, and a recording may have an effect only while it is played.
+`watch_expecting` covers it. So it does [a life that no living publisher heard](heard-and-never-admitted.md).
 
-**Test.** `a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_until_it_is_back_or_forgotten`. Expected to fail: `so_it_does_for_one_that_crashed_without_ever_answering`, `and_for_one_that_began_and_left_during_a_cut`.
+**Test.** In `scenes/endings.rs`, from `a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_…` on. `and_for_such_a_one_under_a_key` is expected to fail.
 
-**Cost.** Such a watch also waits for a publisher whose topics it would not have selected. On a bus with no key, a recording of one's close has that effect too.
+**Cost.** The wire changed: a heartbeat that tells of an end, and each end in an answer, is a byte longer. Such a watch also waits for a publisher whose topics it would not have selected. On a bus with no key, a recording or a forgery has that effect too.
+After a cut the watch may be complete for up to a second, until the other publishers have been asked.

@@ -27,6 +27,8 @@ layout! {
         pub count: u64,
         /// That life's epoch.
         pub epoch: Tag,
+        /// How many of its topics kept state.
+        pub state_topics: u32,
     }
 }
 
@@ -69,6 +71,8 @@ layout! {
         pub lived: Duration,
         /// For how much of that it had been closed.
         pub lingered: Duration,
+        /// How many of its topics kept state.
+        pub state_topics: u32,
     }
 }
 

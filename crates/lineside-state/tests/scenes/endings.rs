@@ -211,8 +211,7 @@ fn a_life_that_is_first_heard_closed_removes_the_topics_that_it_has_dropped() {
 }
 
 /// The desk hears its heartbeats, and has none of its names, until it has gone.
-fn leave_unnamed(has_answered: bool, has_closed: bool) -> (Bus, usize, [WatchId; 2]) {
-    let mut bus = Bus::new(1);
+fn leave_unnamed(mut bus: Bus, has_answered: bool, has_closed: bool) -> (Bus, usize, [WatchId; 2]) {
     let (desk, other) = (bus.start_desk(Pace::Every), bus.start_feed("other"));
     bus.complete(other);
     let watches = [&[][..], &["other"]].map(|expected| bus.watch(desk, "signal.>", expected));
@@ -239,7 +238,7 @@ fn a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_until_it_is_
     for (case, (has_answered, has_closed)) in
         [(true, true), (true, false), (false, true)].repeat(2).into_iter().enumerate()
     {
-        let (mut bus, desk, [open, listed]) = leave_unnamed(has_answered, has_closed);
+        let (mut bus, desk, [open, listed]) = leave_unnamed(Bus::new(1), has_answered, has_closed);
         assert_eq!((bus.synced(desk, open), bus.status(desk, open).waiting_for), (None, vec!["box".into()]), "{case}");
         assert!(bus.synced(desk, listed).is_some());
         if case < 3 {
@@ -253,17 +252,23 @@ fn a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_until_it_is_
     }
 }
 
-/// The desk reads the same bytes as from a recording.
 #[test]
-#[should_panic(expected = "it is complete without box")]
 fn so_it_does_for_one_that_crashed_without_ever_answering() {
-    let (mut bus, desk, [open, _]) = leave_unnamed(false, false);
+    let (mut bus, desk, [open, _]) = leave_unnamed(Bus::new(1), false, false);
     assert!(bus.synced(desk, open).is_none(), "it is complete without box");
 }
 
-/// The publisher that saw it end does not say whether it kept state.
+/// It answers nobody, so the desk reads the same bytes as from a recording, which must have no lasting effect.
 #[test]
 #[should_panic(expected = "it is complete without box")]
+fn and_for_such_a_one_under_a_key() {
+    let mut bus = Bus::new(1);
+    bus.settings.is_keyed = true;
+    let (mut bus, desk, [open, _]) = leave_unnamed(bus, false, false);
+    assert!(bus.synced(desk, open).is_none(), "it is complete without box");
+}
+
+#[test]
 fn and_for_one_that_began_and_left_during_a_cut() {
     let (mut bus, other, desk, watch) = running(Pace::Every);
     bus.kill(other);
@@ -279,4 +284,43 @@ fn and_for_one_that_began_and_left_during_a_cut() {
     bus.heal(desk);
     bus.run(3000);
     assert!(bus.synced(desk, watch).is_none(), "it is complete without box");
+}
+
+/// Under a key, "box" does something and crashes while the desk is cut off. Returns whom the watch then waits for.
+fn crash_within_a_cut(is_known: bool, cut_ms: u64, act: impl Fn(&mut Bus, usize)) -> Vec<String> {
+    let mut bus = Bus::new(1);
+    bus.settings.is_keyed = true;
+    let (desk, _, _) = (bus.start_desk(Pace::Every), bus.start_feed("witness"), bus.start_feed("second"));
+    let watch = bus.watch(desk, "signal.>", &[]);
+    let known = is_known.then(|| bus.start_feed("box"));
+    known.into_iter().for_each(|feed| bus.put(feed, "track.north", "T1", "free"));
+    known.into_iter().for_each(|feed| bus.complete(feed));
+    bus.run(500);
+    bus.nodes[desk].is_cut = true;
+    let feed = known.unwrap_or_else(|| bus.start_feed("box"));
+    act(&mut bus, feed);
+    bus.run(200);
+    bus.kill(feed);
+    bus.run(cut_ms);
+    bus.heal(desk);
+    bus.run(3000);
+    let waiting_for = bus.status(desk, watch).waiting_for;
+    assert_eq!(bus.synced(desk, watch).is_some(), waiting_for.is_empty());
+    bus.desk(desk).watches.forget("box");
+    bus.run(3000);
+    assert!(bus.synced(desk, watch).is_some());
+    waiting_for
+}
+
+#[test]
+fn and_for_one_that_crashed_during_a_cut_if_it_had_topics_of_state_that_were_not_heard_of() {
+    for (is_known, cut_ms) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 1200), (it, 4000)]) {
+        let load = |bus: &mut Bus, feed| bus.put(feed, "signal.north", "N17", "danger");
+        assert_eq!(crash_within_a_cut(is_known, cut_ms, load), ["box"], "{is_known} {cut_ms}");
+        let add_plain_topic = |bus: &mut Bus, feed| {
+            let now = bus.now();
+            bus.feed(feed).publisher.declare(now, "signal.log").unwrap();
+        };
+        assert_eq!(crash_within_a_cut(is_known, cut_ms, add_plain_topic), [""; 0], "{is_known} {cut_ms}");
+    }
 }

@@ -39,14 +39,18 @@ fn heartbeats_of(life: u8) -> Vec<Vec<u8>> {
 
 /// How long a new desk takes to be complete, if it is within a minute. It is played five heartbeats a second.
 fn time_to_sync(tapes: &[Vec<Vec<u8>>]) -> Option<usize> {
-    time_until(tapes, &["box"], |status| status.is_complete)
+    time_until(tapes, (&["box"], false), |status| status.is_complete)
 }
 
-fn time_until(tapes: &[Vec<Vec<u8>>], expected: &[&str], is_reached: impl Fn(Status) -> bool) -> Option<usize> {
+fn time_until(
+    tapes: &[Vec<Vec<u8>>],
+    (expected, is_keyed): (&[&str], bool),
+    is_reached: impl Fn(Status) -> bool,
+) -> Option<usize> {
     let (mut now, buffer) = (Instant::from_nanos(1 << 40), &mut [0; 1472]);
     let (mut feed, mut keeper) = signal_box("box", "signal.north", 9, now);
-    let (mut desk, mut watches) =
-        (Subscriber::new(Settings::default(), [1; 32], now).unwrap(), Watches::new(Pace::Every));
+    let settings = Settings { is_keyed, ..Settings::default() };
+    let (mut desk, mut watches) = (Subscriber::new(settings, [1; 32], now).unwrap(), Watches::new(Pace::Every));
     let watch = watches.watch(now, &mut desk, "signal.>", expected).unwrap();
     (0..60_000).find(|millis| {
         now += TICK;
@@ -82,11 +86,23 @@ fn recorded_heartbeats_do_not_keep_a_watch_from_being_complete() {
     );
 }
 
+#[test]
+fn under_a_key_that_holds_for_a_watch_that_expects_nobody_too() {
+    let (tapes, was_complete) = ([1, 2, 3].map(heartbeats_of), std::cell::Cell::new(false));
+    assert!(time_until(&tapes, (&[], true), |status| status.is_complete).is_some_and(|millis| millis < 2000));
+    let is_undone = |status: Status| was_complete.replace(status.is_complete) && !status.is_complete;
+    assert_eq!(time_until(&tapes, (&[], true), is_undone), None);
+}
+
 /// The desk reads the same bytes as from a living publisher that cannot hear it.
 #[test]
 #[should_panic(expected = "the recording has disturbed the desk")]
 fn nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh() {
     let is_stale = |status: Status| status.is_complete && !status.is_fresh;
-    assert_eq!(time_until(&[], &[], is_stale), None);
-    assert_eq!(time_until(&[1, 2, 3].map(heartbeats_of), &[], is_stale), None, "the recording has disturbed the desk");
+    assert_eq!(time_until(&[], (&[], true), is_stale), None);
+    assert_eq!(
+        time_until(&[1, 2, 3].map(heartbeats_of), (&[], true), is_stale),
+        None,
+        "the recording has disturbed the desk"
+    );
 }

@@ -59,6 +59,7 @@ struct Life {
     alive_at: Instant,
     /// Once it has closed, the uptimes at which it did so and at which it will leave.
     closing: Option<(Duration, Duration)>,
+    state_topics: u32,
     asked_at: Option<Instant>,
     unanswered: u8,
 }
@@ -70,6 +71,7 @@ struct Ended {
     gone_by: Duration,
     lived: Duration,
     lingered: Duration,
+    state_topics: u32,
     /// It has answered again since.
     is_back: bool,
 }
@@ -116,6 +118,7 @@ impl Witness {
         }
         let Some(life) = self.lives.get_mut(&epoch) else { return };
         life.closing = life.closing.or(beat.closed_at.0.zip(beat.leaving_in.map(|left| beat.uptime + left)));
+        life.state_topics = life.state_topics.max(beat.state_topics());
         if beat.uptime > life.uptime {
             life.hear(now, beat.uptime);
             if life.proof.is_none() {
@@ -185,7 +188,7 @@ impl Witness {
 
     pub fn last_end(&self) -> Option<LastEnd> {
         let count = self.forgotten_ends + self.ends.len() as u64;
-        self.ends.back().map(|end| LastEnd { count, epoch: Tag(end.epoch.0) })
+        self.ends.back().map(|end| LastEnd { count, epoch: Tag(end.epoch.0), state_topics: end.state_topics })
     }
 
     /// An answer of at most so many bytes.
@@ -193,8 +196,8 @@ impl Witness {
         let mut lives = vec![0; max_bytes - Ends::HEADER_BYTES];
         let (mut writer, mut until) = (Writer::new(&mut lives), recall.first.max(self.forgotten_ends));
         for it in self.ends.iter().skip((until - self.forgotten_ends).try_into().unwrap_or(usize::MAX)) {
-            let Ended { epoch: Epoch(epoch), gone_by, lived, lingered, .. } = *it;
-            let end = End { epoch: Tag(epoch), name: &it.name, gone_by, lived, lingered };
+            let Ended { epoch: Epoch(epoch), gone_by, lived, lingered, state_topics, .. } = *it;
+            let end = End { epoch: Tag(epoch), name: &it.name, gone_by, lived, lingered, state_topics };
             if !it.is_back && gone_by >= recall.since && !writer.try_put(&end) {
                 break;
             }
@@ -243,6 +246,7 @@ impl Witness {
                 uptime: beat.uptime,
                 alive_at: now,
                 closing: None,
+                state_topics: 0,
                 asked_at: None,
                 unanswered: 0,
             };
@@ -273,7 +277,15 @@ impl Life {
         let lived = self.uptime + unheard;
         let lingered = self.closing.map_or(Duration::ZERO, |(closed_at, _)| lived.saturating_sub(closed_at));
         let gone_by = self.alive_at + unheard - born_at;
-        Ended { epoch, name: self.name.clone(), gone_by, lived, lingered, is_back: false }
+        Ended {
+            epoch,
+            name: self.name.clone(),
+            gone_by,
+            lived,
+            lingered,
+            state_topics: self.state_topics,
+            is_back: false,
+        }
     }
 }
 

@@ -48,11 +48,13 @@ impl EpochNotices {
         !self.told_of_epoch && !self.has_missed_its_turn
     }
 
-    /// It needs no announcement, which would seem to replace any living epoch of its name.
-    pub fn tell_of_unnamed(&mut self, inbox: &mut Inbox) {
-        if !std::mem::replace(&mut self.has_told_of_unnamed, true) {
+    /// It needs no announcement, which would seem to replace any living epoch of its name. Says whether it is news.
+    pub fn tell_of_unnamed(&mut self, inbox: &mut Inbox) -> bool {
+        let is_news = !std::mem::replace(&mut self.has_told_of_unnamed, true);
+        if is_news {
             inbox.push(self.slot, QueuedEvent::LossOfUnnamed);
         }
+        is_news
     }
 
     /// The application hears only of publishers that have, or have had, a topic that it wants.
