@@ -3,7 +3,8 @@
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
-/// A reading of a monotonic clock, in nanoseconds from any origin. Arithmetic saturates.
+/// A reading of a monotonic clock, in nanoseconds from an origin. Arithmetic saturates, so a subscriber knows the order
+/// only of publishers that were born since then.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Instant(u64);
 

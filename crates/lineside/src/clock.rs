@@ -9,13 +9,26 @@ use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFl
 use crate::Result;
 use crate::error::Doing;
 
+/// The host booted this long after the origin: 18 years. Instants stop at that, and publishers' births must keep their order.
+const BOOTED_AFTER_NANOS: u64 = 1 << 59;
+
 /// The monotonic clock. The wall clock is never read, so setting it changes nothing.
 ///
 /// It counts time spent suspended. Otherwise a desk that woke from sleep would think its subscriptions younger than
 /// they are, and skip the beginnings of streams without a notice.
 pub(crate) fn now() -> Instant {
     let time = nix::time::ClockId::CLOCK_BOOTTIME.now().expect("Linux always has a monotonic clock");
-    Instant::from_nanos(time.tv_sec() as u64 * 1_000_000_000 + time.tv_nsec() as u64)
+    after_boot(time.tv_sec() as u64 * 1_000_000_000 + time.tv_nsec() as u64)
+}
+
+/// The instant at which `CLOCK_BOOTTIME` reads so many nanoseconds.
+pub(crate) fn after_boot(nanos: u64) -> Instant {
+    Instant::from_nanos(nanos.saturating_add(BOOTED_AFTER_NANOS))
+}
+
+/// And what it reads at an instant.
+pub(crate) fn nanos_since_boot(at: Instant) -> u64 {
+    at.as_nanos().saturating_sub(BOOTED_AFTER_NANOS)
 }
 
 /// The source of an epoch and of the secrets behind it.
@@ -40,7 +53,7 @@ impl Alarm {
 
     pub(crate) fn set(&self, at: Instant) {
         // To the kernel, zero means never.
-        let at = Duration::from_nanos(at.as_nanos().max(1));
+        let at = Duration::from_nanos(nanos_since_boot(at).max(1));
         self.0
             .set(Expiration::OneShot(at.into()), TimerSetTimeFlags::TFD_TIMER_ABSTIME)
             .expect("an open timer accepts any instant");
@@ -50,5 +63,29 @@ impl Alarm {
 impl AsFd for Alarm {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddrV4;
+
+    use lineside_proto::{Publisher, Settings, Subscriber};
+
+    use super::*;
+
+    #[test]
+    fn a_desk_that_has_just_booted_knows_which_of_two_old_publishers_is_the_younger() {
+        let (now, year, buffer) = (after_boot(1_000_000_000), Duration::from_secs(365 * 86_400), &mut [0; 1472]);
+        let mut desk = Subscriber::new(Settings::default(), [0; 32], now).unwrap();
+        for age in [2, 1] {
+            let mut feed = Publisher::new(Settings::default(), "box", [age; 32], Instant::default()).unwrap();
+            feed.mark_complete();
+            while let Some(sent) = feed.poll_transmit(Instant::default() + year * age.into(), buffer) {
+                desk.handle_datagram(now, SocketAddrV4::new([192, 0, 2, age].into(), 1), &buffer[..sent.len]);
+            }
+        }
+        let births = Vec::from_iter(desk.state_sources().map(|it| it.born_by()));
+        assert!(births[0] < births[1], "{births:?}");
     }
 }

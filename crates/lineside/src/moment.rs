@@ -14,7 +14,7 @@ pub struct Moment(pub i64);
 impl Moment {
     /// Reads the clock.
     pub fn now() -> Self {
-        Self(clock::now().as_nanos() as i64)
+        Self(clock::nanos_since_boot(clock::now()) as i64)
     }
 
     /// It may lie before the host started, but by no more than 292 years.
