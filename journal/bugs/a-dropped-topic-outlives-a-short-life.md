@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_life_that_is_first_heard_closed_removes_the_topics_that_it_has_dropped`.
 
 **Cost.** None that was measured.
+
+**Attacked by someone else:** real processes, with one or three short lives during a pause or a cut, with and without a key, and with only `peers`. All 20 desks deleted the keys and were complete.

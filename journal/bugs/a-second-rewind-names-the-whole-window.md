@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `so_does_a_second_rewind_whenever_it_follows_the_first`.
 
 **Cost.** None. Rewinds that wait together still share a deadline.
+
+**Attacked by someone else:** real processes, with three rewinds into a closed life of 400 to 5,000 streams, under 10% loss, a round trip of 40 ms, ten polls a second, or only `peers`. The notices were narrow. With a round trip of 100 ms the whole window is named.

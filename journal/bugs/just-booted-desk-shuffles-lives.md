@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_desk_that_has_just_booted_knows_which_of_two_old_publishers_is_the_younger`, in `lineside/src/clock.rs`.
 
 **Cost.** None.
+
+**Attacked by someone else:** real processes, each desk in a time namespace whose clock had just begun. Four lives came in order, 5 of 5, and a map followed the younger twin, 10 of 10. Thirty random runs of keyed state, in which some hosts had just booted, showed no wrong map.

@@ -22,3 +22,5 @@ At first waiting messages counted too, so a burst on another stream widened a no
 **Left.** That first notice names delivered messages too. A notice is a range, so to be exact takes one for each skip, which is what lost messages. `those_few_notices_name_nothing_else` is expected to fail.
 
 **Attacked again:** real processes. Waiting messages count towards the 4,096, so during a burst on another stream a rewind past only 30 skips named 14 delivered messages.
+
+**Attacked by someone else:** again on real processes, while 20,000 messages of another stream waited. With 30 skips on each of 1 or 100 streams, every notice was exact. With 9,000 skips, two of 4,112 were wide, as said above.

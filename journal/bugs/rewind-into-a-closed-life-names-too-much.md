@@ -17,3 +17,5 @@ Status: fixed
 **Attacked by someone else:** real processes. It holds for 20 topics, and a life that is paused has its window named. Of 400 topics only the 144 that fit in one request are asked about, and the rest have their whole window named.
 
 At first only the 144 streams that fit in one request were asked about. Now each answer draws the next request: `a_rewind_into_hundreds_of_a_closed_lifes_streams_…`.
+
+**Attacked by someone else:** again on real processes, with up to 5,000 streams. All were narrowed. In one run with the smallest datagrams, 40 of 5,000 had open notices, and had them twice. That was not traced.
