@@ -21,4 +21,4 @@ A recording of them gives every process the same bytes at the same times. If the
 **Cost.** The wire changed: a heartbeat that tells of an end, and each end in an answer, is a byte longer. Such a watch also waits for a publisher whose topics it would not have selected. On a bus with no key, a recording or a forgery has that effect too.
 After a cut the watch may be complete for up to a second, until the other publishers have been asked.
 
-**Attacked by someone else:** real processes. A job with no watched topic ran twice during a desk's pause or cut of 13 s, and the second run lingered and was complete. The watch then waited for that job until the run ended: 7 of 8 after a pause, and 4 of 4 after a cut. With only the second run it was complete.
+**Attacked by someone else:** real processes. A job with no watched topic ran twice during a desk's pause or cut of 13 s, and the second run lingered and was complete. The watch then waited for that job for as long as it was observed, 8 s: 7 of 8 after a pause, and 4 of 4 after a cut. With only the second run it was complete.

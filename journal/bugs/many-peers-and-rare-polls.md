@@ -19,4 +19,4 @@ A first version let the likely ports take their turns again ahead of the rest. T
 **Left.** A stock buffer takes some 256 knocks at dead hosts in a poll. So with 72 peers the last port waits for the ninth poll, as the last host did, which is too long for a window of 10 s (a model of the buffer).
 `and_their_last_ports_too` is expected to fail. Not tried: renewing the socket between one poll's knocks, which would drop the answers that are on their way.
 
-**Attacked by someone else:** real processes, with 30 to 90 peers down, a stock buffer and 2 to 40 polls a second. Publishers on first and last ports were found within 4 s, and lost nothing. But knocking by port parted one host's ports: with 72 peers, a new desk that rewound over a clean restart found the earlier life too late, and had only a notice for it (5 of 5, and 0 of 4 before).
+**Attacked by someone else:** real processes, with 30 to 90 peers down, a stock buffer and two or more polls a second. Publishers on first and last ports were found within 4 s, and lost nothing. But knocking by port parted one host's ports: with 72 peers, a new desk that rewound over a clean restart found the earlier life too late, and had only a notice for it (5 of 5, and 0 of 4 before).
