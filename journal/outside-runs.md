@@ -3,6 +3,46 @@
 Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
+## Every promise, on 346ff44
+
+Of the 82 scenes 33 ran, once each: **25 passed and 8 failed.** Of the 24 probes `dead-epochs` failed, as before. Scenes and probes that were written for the occasion, and are not in `outside/`, added the faults of known issues, 17 random draws of faults,
+and 30 of settings, which all passed. Four runs of the random faults gave no verdict, by a mistake in their plan, and were run again. The scenes had 84 million deliveries, with **no duplicate, wrong message or map, or silent gap inside a stream.**
+
+| Run | Broke | Figures. Pairs are a healthy desk's longest wait and p99.9 in ms |
+|---|---|---|
+| **New:** 12,000 messages a second, a stock socket buffer, and desks that take all that waits once or twice a second | P3, P6, P12, P25, P57 | With no fault they lost 251,975, and 256,045, with notices. Streams stalled for 12 s. One that came back every 0.3 s lost 11,611, and at 0.2 s none. With a large buffer it passed |
+| Such desks with a large buffer, through 13 quick restarts | P3, P7, P25 | Those that poll once a second lost 18,096, and 39,760. One life was only named. At a twelfth of the rate it passed |
+| A desk that rewinds beside a hopeless crowd | P3, P6 | It was 10 s late, and lost 182, and 249. Without the crowd it passed |
+| Probes: answers that take 6 s; one batch a second | P3, P12 | About 190 of 2,000 were lost; 2,827 were, 13.9 s behind |
+| `lone-life-in-cut`; a probe of a watch that is cut off over a whole life | P2, P7, P46 | 2,437 messages were never told; the watch was `Synced` with no word of that publisher |
+| `long-pause-busy`, `over-budget`, `tight-multicast-lost` | P6, P12, P39 | 3,435 and 2,208; 1,928 and 445; 607 and 514 |
+| `crowd-start`, `bad-port`, `past-the-window`, `pub-faults` | P6, P10 to P12 | A p99.9 of 87, 75, 57 and 55 |
+| Sixty desks on a lossy link; ports that are nearly full; a site whose publishers were cut off | P6, P12 | No healthy desk lost anything, unlike in the simulator. The first two had a p99.9 of 58 and 71, or were starved |
+| Multicast fails during quick restarts | P33 | A lingering life was called `Silent`, twice. Nothing was lost |
+| Random faults | P12, P19, P21, P28, P35 | Of 17 draws, six had a rewind into a closed life that named too much: in each one traced, that life could not be asked. In three a living publisher that was away for a second or so got the open notice for `>`, and in one a life that crashed 14 ms before the desk began. One had a rewind 1.2 s late. In one run of eight of one draw, after a link had been down, ages were 484 ms too old for a second, and four messages were newer than their `unsubscribe` |
+| Probes: a rewind past 8,000 skips; a recording under a key | P22; P37 | 3,904 delivered messages were named; `>` was `Behind` |
+| A count of the library's readings of the wall clock | P57 | It is read at each receive. Steps of up to a second, and readings that jump by days, lost nothing |
+
+**P16 and P59,** checked for the first time. The real runs had 8 cores, where their figures had 32.
+
+| Command | Result |
+|---|---|
+| `sim workloads/peak.toml --duration 4` | 1,827 million deliveries, none lost. **Each of the eight figures in performance.md came again exactly.** With `--seed 7` none was lost, p99.9 was 2.5 ms and the freeze 235 ms |
+| `run workloads/one-full-desk.toml --pin-desks` | 423,000 messages a second, none lost, on 0.38 of a core and 11 MiB, where 0.39 and 11 are given |
+| `run workloads/peak.toml --rate-div 10 --desk-div 100 --seed 51251` | **Starved** three times: a desk waited for a core for 75% of the run. Freezes were 1.1 and 2.1 s, and in the third a desk lost 44,084 |
+| The same with four desks, at a third of the rate and at all of it | **Starved.** Forty publishers took 3 million a second, and the desks lost 21% and 79%. In the second, 30,920 notices were late |
+| The shootout's `latency` and `crowd`, three runs of 3 s | All was delivered, but the old figures did not come again. `latency` had a p99 of 22 ms, and 5.8 at 1% loss, against 0.26 and 0.35. `crowd` had a p99.9 of 38 ms, against 1.84 |
+
+| Verdict | Promises |
+|---|---|
+| **Broken,** with messages lost or untold | P2, P3, P6, P7, P12, P46, P57 |
+| **Broken,** by delay | P4 and P25, P11, P39, and P10 and P50 as far as they include the others. No repair storm showed |
+| **Broken** otherwise | P19, P21, P22, P28, P33, P35 (too old, never too young), P37, and P59 for the figures that are marked as old |
+| Held in these runs | P1, P5, P8, P9 (9.8 NAKs, and 0.6), P13 to P15, P17, P18, P20, P23, P24, P26, P29 to P32, P34, P36, P38, P40, P41, P43 to P45, P47 to P49, P53, P54, P56 |
+| Held in the part that was tried | P16 (simulated, for less than a window), P27 (with thousands of topics a publisher grew by 25 to 38 MiB more than its window), P42 (not routers), P51, P52, P55, P58 (two probes), P59 (simulated) |
+
+So of the brief's five, the first held. The second and fifth fail for a life that is unseen or only named, the third where desks poll seldom or wait behind others, and the fourth in that desks trouble their neighbours. No publisher waited.
+
 ## The last whole check
 
 All 82 scenes ran, 45 first on da8d4bf (A) and 37 on 9367e4a (B). **No commit has had all 82.** Counting the first run of each, **59 passed, 22 failed and 1 was starved.** With two controls and the repeats, that was 101 runs and 222 million deliveries.
