@@ -6,12 +6,12 @@ Each scene ran once in each batch, unless it is named twice, so one pass of a na
 ## Every promise, on 346ff44
 
 Of the 82 scenes 33 ran, once each: **25 passed and 8 failed.** Of the 24 probes `dead-epochs` failed, as before. Scenes and probes that were written for the occasion, and are not in `outside/`, added the faults of known issues, 17 random draws of faults,
-and 30 of settings, which all passed. Four runs of the random faults gave no verdict, by a mistake in their plan, and were run again. The scenes had 84 million deliveries, with **no duplicate, wrong message or map, or silent gap inside a stream.**
+and 30 of settings, which all passed. Four runs of the random faults and six of the settings gave no verdict, by mistakes in their plans, and were run again. The scenes had 84 million deliveries, with **no duplicate, wrong message or map, or silent gap inside a stream.**
 
 | Run | Broke | Figures. Pairs are a healthy desk's longest wait and p99.9 in ms |
 |---|---|---|
 | **New:** 12,000 messages a second, a stock socket buffer, and desks that take all that waits once or twice a second | P3, P6, P12, P25, P57 | With no fault they lost 251,975, and 256,045, with notices. Streams stalled for 12 s. One that came back every 0.3 s lost 11,611, and at 0.2 s none. With a large buffer it passed |
-| Such desks with a large buffer, through 13 quick restarts | P3, P7, P25 | Those that poll once a second lost 18,096, and 39,760. One life was only named. At a twelfth of the rate it passed |
+| Such desks with a large buffer, through 13 quick restarts | P3, P7, P25 | Those that poll once a second lost 18,096, and 39,760. One life was only named. Without the restarts it passed |
 | A desk that rewinds beside a hopeless crowd | P3, P6 | It was 10 s late, and lost 182, and 249. Without the crowd it passed |
 | Probes: answers that take 6 s; one batch a second | P3, P12 | About 190 of 2,000 were lost; 2,827 were, 13.9 s behind |
 | `lone-life-in-cut`; a probe of a watch that is cut off over a whole life | P2, P7, P46 | 2,437 messages were never told; the watch was `Synced` with no word of that publisher |
