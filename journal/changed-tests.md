@@ -124,3 +124,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_small_topic_is_not_written_seldom_…`, now `a_large_topic_is_written_at_once_…` | Three snapshots of the large topic come first | It tests both | Stricter: the small topic has the same limit, with less room |
 | `rare_reviews_reach_the_first_ports_…`, `and_their_last_ports_too` | The first now demands every port in nine polls, where it asked for six ports. The expected failure demands them in eight, not nine | Nine are now met. Both are stricter | Stricter: the old demand of the expected failure is now in the test that passes, and eight polls are fewer than nine |
 | `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh` | Its desk has a key, as the file always said. It is still expected to fail. A new test demands that such a watch is complete all the while | With no key the recording now leaves the watch incomplete, so the test passed for a wrong reason | Not yet |
+| The checker's and the audit's rule that `Behind` and `Current` alternate | A topic that was dropped while behind may have one `Current` when it is wanted again | [Without it a screen stays grey](bugs/grey-after-a-change-of-subscription.md). The old rule took a drop to end the warning, which no document said | Not yet |

@@ -1,11 +1,12 @@
 import pickle
+import sys
 import time
 from collections.abc import Callable
 from datetime import timedelta
 from typing import assert_never
 
 import lineside
-from lineside import Deaf, Event, Hearing, Message, Publisher, Subscriber
+from lineside import Behind, Deaf, Event, Hearing, Message, Publisher, Subscriber
 
 MS = timedelta(milliseconds=1)
 
@@ -54,6 +55,24 @@ def test_a_loop_that_turns_slow_is_told_before_its_next_message(subscriber: Subs
 def test_so_is_one_that_has_just_unsubscribed(subscriber: Subscriber, publisher: Publisher) -> None:
     another = subscriber.subscribe("another")
     assert turn_slow(subscriber, publisher, lambda: subscriber.unsubscribe(another))
+
+
+def test_a_loop_that_has_waited_for_the_lock_is_told_before_its_second_message(
+    subscriber: Subscriber, publisher: Publisher
+) -> None:
+    def wait_after_a_poll(_: object, event: str, function: object) -> None:
+        if event == "c_return" and getattr(function, "__name__", "") == "poll_into":
+            sys.setprofile(None)
+            time.sleep(0.3)
+
+    publisher.publish("signal.17", b"first")
+    next(event for event in subscriber if isinstance(event, Message))
+    for _ in range(50):
+        publisher.publish("signal.17", b"clear")
+    time.sleep(0.02)
+    sys.setprofile(wait_after_a_poll)
+    events = (event for event in subscriber if isinstance(event, Message | Behind))
+    assert Behind in (type(next(events)), type(next(events)))
 
 
 def test_the_limit_is_a_setting(publisher: Publisher) -> None:

@@ -92,7 +92,10 @@ impl Restaging {
                     streams.entry(message.topic.to_owned()).or_insert_with(|| message.stream.to_owned());
                 }
                 Recorded::Event(Event::Closed(source)) => _ = closed.insert(source.epoch),
-                Recorded::Event(Event::NameConflict(source)) => _ = twins.insert(source.epoch),
+                Recorded::Event(Event::NameConflict(source)) => {
+                    twins.insert(source.epoch);
+                    back_at.insert(source.epoch, cue.line);
+                }
                 Recorded::Event(Event::Back(source)) => _ = back_at.insert(source.epoch, cue.line),
                 Recorded::State(StateLine::InStep { stream, seq }) => {
                     let epoch = stream.epoch()?;
@@ -193,7 +196,7 @@ impl Restaging {
     fn perform(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
         let may_end_a_doubt = matches!(
             recorded,
-            Recorded::Event(Event::Current(_) | Event::Back(_) | Event::Loss(_))
+            Recorded::Event(Event::Current(_) | Event::Back(_) | Event::NameConflict(_) | Event::Loss(_))
                 | Recorded::State(StateLine::Fresh(_) | StateLine::Removed(_))
         );
         self.actors.values_mut().filter(|it| may_end_a_doubt || it.shows_doubt()).try_for_each(Actor::release)?;
@@ -233,7 +236,10 @@ impl Restaging {
             Event::Loss(loss) => self.play_loss(cue, loss)?,
             Event::NewEpoch(source) => _ = self.actor(cue, source)?,
             Event::Closed(source) => self.ending.push(source.epoch),
-            Event::Silent(Source { epoch, .. }) | Event::Back(Source { epoch, .. }) => {
+            // A life that comes back to find its name taken is told of only as a twin.
+            Event::Silent(Source { epoch, .. })
+            | Event::Back(Source { epoch, .. })
+            | Event::NameConflict(Source { epoch, .. }) => {
                 let is_silent = matches!(event, Event::Silent(_));
                 _ = if is_silent { self.silent.insert(epoch) } else { self.silent.remove(&epoch) };
                 self.set_doubt(epoch, Doubt::Silent, is_silent);

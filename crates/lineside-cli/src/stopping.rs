@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use lineside::Subscriber;
+
 use crate::interrupt::Interrupt;
 
 /// How long a command that has been told to stop goes on, for what was published before that.
@@ -27,15 +29,23 @@ impl Stopping {
         Self { interrupt, started: Instant::now(), timeout, asked_at: None, has_given_up: false }
     }
 
-    /// How long the next poll may wait, or `None` if it is time to stop. `lag` is the age of the oldest thing that may be missing.
-    pub fn next_wait(&mut self, lag: impl FnOnce() -> Option<Duration>) -> Option<Duration> {
+    /// How long the next poll may wait, or `None` if it is time to stop. `lag` is the age of the oldest thing that may be
+    /// missing, beside the subscriber's.
+    pub fn next_wait(
+        &mut self,
+        subscriber: &mut Subscriber,
+        lag: impl FnOnce() -> Option<Duration>,
+    ) -> Option<Duration> {
         if let Some(left) = self.timeout.checked_sub(self.started.elapsed())
             && !self.interrupt.is_requested()
         {
             return Some(left.min(Interrupt::CHECK_INTERVAL));
         }
+        if self.asked_at.is_none() {
+            subscriber.look_again();
+        }
         let waited = self.asked_at.get_or_insert_with(Instant::now).elapsed();
-        lag().filter(|&lag| lag > waited)?;
+        subscriber.lag().max(lag()).filter(|&lag| lag > waited)?;
         self.has_given_up = waited >= PATIENCE;
         (!self.has_given_up).then_some(LOOK_INTERVAL)
     }

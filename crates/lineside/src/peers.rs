@@ -3,11 +3,11 @@
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 use std::str::FromStr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Serialize, Serializer};
 
 use crate::error::Doing;
@@ -15,6 +15,9 @@ use crate::{Config, Ports, Result, sys};
 
 /// A publisher that restarts in a new pod has a new address.
 const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
+
+/// Names beyond so many share a thread.
+const MOST_THREADS: usize = 16;
 
 /// A host with publishers, written like `feed1`, `192.0.2.7:15000` or `feed1:15000-15003`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +27,10 @@ pub struct Peer {
 }
 
 impl Peer {
+    fn address(&self) -> Option<Ipv4Addr> {
+        self.host.parse().ok()
+    }
+
     /// All the IPv4 addresses of the host. This waits for the name service.
     pub fn look_up(&self) -> std::io::Result<Vec<Ipv4Addr>> {
         let found = (self.host.as_str(), 0).to_socket_addrs()?;
@@ -56,80 +63,139 @@ impl Serialize for Peer {
     }
 }
 
-/// Looks the peers up again and again, on a thread of its own, since a name service can take seconds to fail.
+/// Looks the peers' names up again and again, on threads of their own, since a name service can take seconds to fail.
 pub(crate) struct Resolver {
-    news: Arc<Mutex<Option<Vec<SocketAddrV4>>>>,
-    has_tried_all: Arc<AtomicBool>,
-    /// Dropping it ends the thread.
-    _running: mpsc::Sender<()>,
+    found: Arc<Mutex<Found>>,
+    /// Dropping them ends the threads.
+    _running: Vec<mpsc::Sender<()>>,
+}
+
+struct Found {
+    /// Of each peer that has been tried.
+    addresses: Vec<Option<Vec<SocketAddrV4>>>,
+    is_news: bool,
 }
 
 impl Resolver {
     /// There is none without peers.
     pub(crate) fn start(config: &Config) -> Result<Option<Self>> {
-        if config.peers.is_empty() {
-            return Ok(None);
-        }
-        let (news, (running, stopped)) = (Arc::<Mutex<_>>::default(), mpsc::channel());
-        let (peers, usual_ports, theirs) = (config.peers.clone(), config.publisher_ports(), Arc::clone(&news));
-        let has_tried_all = Arc::<AtomicBool>::default();
-        let tried = Arc::clone(&has_tried_all);
-        let resolve = move || {
-            let mut known = vec![Known::default(); peers.len()];
-            loop {
-                for (index, peer) in peers.iter().enumerate() {
-                    if known[index].renew(peer, peer.ports.unwrap_or(usual_ports)) {
-                        let all = known.iter().flat_map(|it| &it.addresses).copied().collect();
-                        _ = theirs.lock().map(|mut news| *news = Some(all));
+        Self::looking_up(config, Peer::look_up)
+    }
+
+    fn looking_up(config: &Config, look_up: LookUp) -> Result<Option<Self>> {
+        let found = Arc::new(Mutex::new(Found { addresses: vec![None; config.peers.len()], is_news: false }));
+        let entries = config.peers.iter().enumerate().map(|(index, peer)| {
+            let ports = peer.ports.unwrap_or(config.publisher_ports());
+            Entry { index, peer: peer.clone(), ports, look_up, is_failing: false }
+        });
+        let (numeric, named): (Vec<_>, Vec<_>) = entries.partition(|it| it.peer.address().is_some());
+        numeric.into_iter().for_each(|mut entry| entry.renew(&found));
+        let mut running = Vec::new();
+        for first in 0..named.len().min(MOST_THREADS) {
+            let mut entries = Vec::from_iter(named[first..].iter().step_by(MOST_THREADS).cloned());
+            let (found, (sender, stopped)) = (Arc::clone(&found), mpsc::channel());
+            let resolve = move || {
+                loop {
+                    entries.iter_mut().for_each(|entry| entry.renew(&found));
+                    if stopped.recv_timeout(LOOK_UP_EVERY) != Err(RecvTimeoutError::Timeout) {
+                        return;
                     }
                 }
-                tried.store(true, Ordering::Release);
-                if stopped.recv_timeout(LOOK_UP_EVERY) != Err(RecvTimeoutError::Timeout) {
-                    return;
-                }
-            }
-        };
-        sys::spawn_without_signals("lineside-peers", resolve).doing("start a thread")?;
-        Ok(Some(Self { news, has_tried_all, _running: running }))
+            };
+            sys::spawn_without_signals("lineside-peers", resolve).doing("start a thread")?;
+            running.push(sender);
+        }
+        Ok((!config.peers.is_empty()).then_some(Self { found, _running: running }))
     }
 
     /// Whether each peer has been looked up once. Ask before taking the news, which then has all that was found.
     pub(crate) fn has_tried_all(&self) -> bool {
-        self.has_tried_all.load(Ordering::Acquire)
+        self.found.lock().addresses.iter().all(Option::is_some)
     }
 
     /// Every address at which a publisher may be, if that has changed.
     pub(crate) fn take_news(&self) -> Option<Vec<SocketAddrV4>> {
-        self.news.try_lock().ok()?.take()
+        let Found { addresses, is_news } = &mut *self.found.lock();
+        std::mem::take(is_news).then(|| addresses.iter().flatten().flatten().copied().collect())
     }
 }
 
-#[derive(Clone, Default)]
-struct Known {
-    addresses: Vec<SocketAddrV4>,
+/// The address of one of these peers. It waits for the name service only if all are names, and then for the first to be found.
+pub(crate) fn any_address(peers: &[Peer]) -> Option<Ipv4Addr> {
+    // A publisher may share the setting, and find itself there under a name that means the loopback interface.
+    let is_far = |host: &Ipv4Addr| !host.is_loopback();
+    peers.iter().filter_map(Peer::address).find(is_far).or_else(|| {
+        let (sender, found) = mpsc::channel();
+        for peer in peers.iter().take(MOST_THREADS) {
+            let (peer, sender) = (peer.clone(), sender.clone());
+            _ = sys::spawn_without_signals("lineside-peers", move || _ = sender.send(peer.look_up()));
+        }
+        drop(sender);
+        found.into_iter().flatten().flatten().find(is_far)
+    })
+}
+
+type LookUp = fn(&Peer) -> std::io::Result<Vec<Ipv4Addr>>;
+
+#[derive(Clone)]
+struct Entry {
+    index: usize,
+    peer: Peer,
+    ports: Ports,
+    look_up: LookUp,
     is_failing: bool,
 }
 
-impl Known {
-    /// Says whether the addresses have changed. A name that fails keeps those that it had.
-    fn renew(&mut self, peer: &Peer, ports: Ports) -> bool {
-        let found = peer.look_up().and_then(|hosts| match hosts.is_empty() {
+impl Entry {
+    /// A name that fails keeps the addresses that it had.
+    fn renew(&mut self, found: &Mutex<Found>) {
+        let hosts = (self.look_up)(&self.peer).and_then(|hosts| match hosts.is_empty() {
             true => Err(std::io::Error::other("it has no IPv4 address")),
             false => Ok(hosts),
         });
-        let was_failing = std::mem::replace(&mut self.is_failing, found.is_err());
-        match found {
-            Ok(mut hosts) => {
-                hosts.sort_unstable();
-                let at_each_port = |&host| ports.iter().map(move |port| SocketAddrV4::new(host, port));
-                let addresses = Vec::from_iter(hosts.iter().flat_map(at_each_port));
-                std::mem::replace(&mut self.addresses, addresses) != self.addresses
-            }
-            Err(_) if was_failing => false,
-            Err(error) => {
-                crate::log::warn(format!("cannot find the peer `{}`: {error}; will keep trying", peer.host));
-                false
-            }
+        if let (false, Err(error)) = (std::mem::replace(&mut self.is_failing, hosts.is_err()), &hosts) {
+            crate::log::warn(format!("cannot find the peer `{}`: {error}; will keep trying", self.peer.host));
         }
+        let Found { addresses, is_news } = &mut *found.lock();
+        let known = addresses[self.index].get_or_insert_default();
+        if let Ok(mut hosts) = hosts {
+            hosts.sort_unstable();
+            let at_each_port = |&host| self.ports.iter().map(move |port| SocketAddrV4::new(host, port));
+            *is_news |= std::mem::replace(known, hosts.iter().flat_map(at_each_port).collect()) != *known;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn peers(text: &str) -> Vec<Peer> {
+        text.split(' ').map(|it| it.parse().unwrap()).collect()
+    }
+
+    #[test]
+    fn a_name_that_hangs_holds_up_no_other_peer() {
+        let look_up: LookUp = |peer| match peer.host.as_str() {
+            "hung" => loop {
+                std::thread::park();
+            },
+            "feed" => Ok(vec![Ipv4Addr::new(192, 0, 2, 2)]),
+            _ => peer.look_up(),
+        };
+        let config = Config { peers: peers("hung feed 192.0.2.1"), ..Config::default() };
+        let resolver = Resolver::looking_up(&config, look_up).unwrap().unwrap();
+        let has_both = |_| {
+            std::thread::sleep(Duration::from_millis(10));
+            resolver.take_news().is_some_and(|all| BTreeSet::from_iter(all.iter().map(|it| it.ip())).len() == 2)
+        };
+        assert!((0..6000).any(has_both) && !resolver.has_tried_all());
+    }
+
+    #[test]
+    fn nor_is_a_name_asked_for_to_choose_the_interface_if_there_is_an_address() {
+        assert_eq!(any_address(&peers("feed.invalid 127.0.0.1 192.0.2.1")), Some(Ipv4Addr::new(192, 0, 2, 1)));
     }
 }

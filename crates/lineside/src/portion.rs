@@ -3,10 +3,12 @@
 //! The time from one poll to the next is a *round*. Part of it is work on the messages, and part is *overhead*, such as
 //! drawing a frame, which a smaller batch does not shorten. Two rounds of different sizes tell them apart.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lineside_proto::Instant;
+
+use crate::clock;
 
 /// About how long an application with no overhead should take over a batch.
 const BATCH_TIME: Duration = Duration::from_millis(10);
@@ -61,7 +63,12 @@ pub(crate) struct Portion {
     /// So many notices have a batch to themselves.
     alone_from: usize,
     overhead: Duration,
+    /// The longest that the application has lately waited to begin on a batch, and the longest that it has waited twice.
+    /// Both wear off as it runs without waiting.
+    lead_in: Duration,
+    usual_lead_in: Duration,
     lent_at: Instant,
+    returned_at: Instant,
     left_some: bool,
     last: Round,
     alike_for: Duration,
@@ -69,8 +76,19 @@ pub(crate) struct Portion {
 
 impl Portion {
     pub(crate) fn new(alone_from: usize) -> Self {
-        let (overhead, lent_at, last, alike_for) = Default::default();
-        Self { events: FIRST_EVENTS, alone_from, overhead, lent_at, left_some: false, last, alike_for }
+        let (overhead, lead_in, usual_lead_in, lent_at, returned_at, last, alike_for) = Default::default();
+        Self {
+            events: FIRST_EVENTS,
+            alone_from,
+            overhead,
+            lead_in,
+            usual_lead_in,
+            lent_at,
+            returned_at,
+            left_some: false,
+            last,
+            alike_for,
+        }
     }
 
     /// The most that a batch may have.
@@ -85,42 +103,51 @@ impl Portion {
 
     /// The most messages that a desk could be sent during its overhead, at 3 million a second.
     fn arrivals(&self) -> usize {
-        3 * self.overhead.as_micros() as usize
+        3 * (self.overhead + self.usual_lead_in).as_micros() as usize
     }
 
     /// About how long the application should work on a batch. One with an overhead may spend as long again.
     pub(crate) fn time(&self) -> Duration {
-        BATCH_TIME + self.overhead
+        BATCH_TIME + self.overhead + self.usual_lead_in
     }
 
     /// Says how many to lend of the waiting events, each given as whether it is a message. There may be more behind those.
     pub(crate) fn lend(&mut self, now: Instant, waiting: impl ExactSizeIterator<Item = bool>, has_more: bool) -> usize {
         let (count, notices) = (waiting.len(), waiting.take(MOST_NOTICES).take_while(|is_message| !is_message).count());
         // A long frame would age the messages more than the notices do.
-        let alone_from = if self.overhead < 5 * BATCH_TIME { self.alone_from } else { MOST_NOTICES };
+        let alone_from = if self.time() < 6 * BATCH_TIME { self.alone_from } else { MOST_NOTICES };
         let most = notices + if notices < alone_from { self.events } else { 0 };
         (self.lent_at, self.left_some) = (now, has_more || count > most);
         count.min(most)
     }
 
+    /// How much of the wait before the first event is the application's habit, as on waiting for a display, and no pause.
+    pub(crate) fn excuse(&self, taken: &Taken) -> Duration {
+        (taken.begun_at() - self.lent_at).min(2 * self.lead_in)
+    }
+
     /// Whether the application has had its batch for much longer than was meant.
-    pub(crate) fn is_overdue(&self, now: Instant) -> bool {
-        now > self.lent_at + self.time() + BATCH_TIME
+    pub(crate) fn is_overdue(&self, now: Instant, taken: &Taken) -> bool {
+        now > self.lent_at + self.excuse(taken) + self.time() + BATCH_TIME
     }
 
     /// For a portion whose events feed another's.
     pub(crate) fn keep_up_with(&mut self, other: &Self) {
-        (self.events, self.overhead) = (self.events.max(other.events), other.overhead);
+        (self.events, self.overhead) = (self.events.max(other.events), other.overhead + other.usual_lead_in);
     }
 
     /// The application is back for more, after these events. Notices are quickly dealt with, so those at the front show
     /// nothing of its speed, and one quick batch shows little.
-    pub(crate) fn note_return(&mut self, now: Instant, mut taken: impl ExactSizeIterator<Item = bool>) {
-        let messages = if taken.any(|is_message| is_message) { 1 + taken.len() } else { 0 };
+    pub(crate) fn note_return(&mut self, now: Instant, taken: &Taken, mut events: impl ExactSizeIterator<Item = bool>) {
+        let wait = taken.begun_at() - self.lent_at;
+        let (took, ran) = ((now - self.lent_at).saturating_sub(wait), (now - self.returned_at).saturating_sub(wait));
+        self.usual_lead_in = self.usual_lead_in.saturating_sub(ran).max(wait.min(self.lead_in));
+        (self.lead_in, self.returned_at) = (self.lead_in.saturating_sub(ran).max(wait), now);
+        let messages = if events.any(|is_message| is_message) { 1 + events.len() } else { 0 };
         if messages == 0 {
             return;
         }
-        let round = Round { messages, took: now - self.lent_at };
+        let round = Round { messages, took };
         let (overhead, room) = (round.overhead(self.last), round.room(self.last));
         // An application that has had everything may have slept since, and that is no overhead.
         self.last = if self.left_some { round } else { Round::default() };
@@ -144,12 +171,28 @@ impl Portion {
 
 /// How far the application has read in what it was lent. It is atomic so that a batch can go to another thread.
 #[derive(Default)]
-pub(crate) struct Taken(AtomicUsize);
+pub(crate) struct Taken {
+    count: AtomicUsize,
+    begun_at: AtomicU64,
+}
 
 impl Taken {
     #[inline]
     pub(crate) fn reach(&self, count: usize) {
-        self.0.store(self.0.load(Relaxed).max(count), Relaxed);
+        let before = self.count();
+        if before == 0 {
+            self.begun_at.store(clock::now().as_nanos(), Relaxed);
+        }
+        self.count.store(before.max(count), Relaxed);
+    }
+
+    /// The rest is not read after all.
+    pub(crate) fn end_at(&mut self, count: usize) {
+        *self.count.get_mut() = count;
+    }
+
+    fn begun_at(&self) -> Instant {
+        Instant::from_nanos(self.begun_at.load(Relaxed))
     }
 
     /// Counts these items as they are read, after so many others.
@@ -164,8 +207,9 @@ impl Taken {
         })
     }
 
+    #[inline]
     pub(crate) fn count(&self) -> usize {
-        self.0.load(Relaxed)
+        self.count.load(Relaxed)
     }
 
     /// How many to discard, now that the application is back. One that reads none polls only to keep the bus going.
@@ -193,7 +237,7 @@ mod tests {
         let round = |number| {
             let size = portion.lend(now, messages(usize::MAX), false);
             now += took(number, size as u32);
-            portion.note_return(now, messages(size));
+            portion.note_return(now, &Taken::default(), messages(size));
             size
         };
         (0..rounds).map(round).collect()
@@ -228,7 +272,7 @@ mod tests {
     /// Lends what is waiting, of which the application takes so long. Says how much that was.
     fn round(portion: &mut Portion, waiting: &[bool], has_more: bool, took: Duration) -> usize {
         let lent = portion.lend(Instant::default(), waiting.iter().copied(), has_more);
-        portion.note_return(Instant::default() + took, waiting[..lent].iter().copied());
+        portion.note_return(Instant::default() + took, &Taken::default(), waiting[..lent].iter().copied());
         lent
     }
 

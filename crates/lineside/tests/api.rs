@@ -281,6 +281,24 @@ fn an_application_that_draws_after_each_batch_gets_many_messages_for_each_frame(
     });
 }
 
+/// Each batch was overdue after its first event.
+#[test]
+fn so_does_one_that_waits_for_its_display_before_it_reads_each_batch() {
+    on_two_hosts(0.0, |publisher, mut subscriber| {
+        subscriber.subscribe("a").unwrap();
+        let topic = publisher.declare("a").unwrap();
+        (0..2000).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
+        let (mut taken, mut frames) = (0, 0);
+        while taken < 2000 {
+            assert!(frames < 200, "{taken} messages in {frames} frames");
+            let batch = subscriber.poll(Duration::from_secs(1)).unwrap();
+            thread::sleep(Duration::from_millis(60));
+            let messages = batch.filter_map(message_of).count();
+            (taken, frames) = (taken + messages, frames + usize::from(messages > 0));
+        }
+    });
+}
+
 /// As Java and Python ask, once a batch has taken 20 ms.
 #[test]
 fn a_binding_does_not_end_the_batch_of_an_application_whose_frames_are_longer() {

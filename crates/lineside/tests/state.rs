@@ -147,6 +147,28 @@ fn a_watcher_that_draws_after_each_batch_gets_many_changes_for_each_frame() {
     }
 }
 
+#[test]
+fn so_does_one_whose_pattern_also_brings_many_plain_messages() {
+    let network = Network::with_hosts(2).unwrap();
+    let publisher = signal_box(&network, 0);
+    let plain = publisher.declare("signal.alarms").unwrap();
+    let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
+    watcher.watch("signal.>").unwrap();
+    poll_until(&mut watcher, |it| matches!(it, Update::Synced { .. }));
+    let (mut taken, mut frames) = (0, 0);
+    while taken < 150 {
+        assert!(frames < 100, "{taken} changes in {frames} frames");
+        for _ in 0..5 * usize::from(frames < 30) {
+            put(&publisher, "signal.north", "N17", "clear");
+            (0..500).for_each(|_| _ = publisher.publish(plain, b"").unwrap());
+            sleep(Duration::from_millis(8));
+        }
+        let changes = watcher.poll(PATIENCE).unwrap().filter(|it| matches!(it, Update::Put { .. })).count();
+        (taken, frames) = (taken + changes, frames + usize::from(changes > 0));
+        sleep(Duration::from_millis(if frames < 30 { 0 } else { 40 }));
+    }
+}
+
 /// On a busy machine a `Stale` may be true, so one round without it will do.
 #[test]
 fn a_watcher_reads_what_has_come_before_it_calls_a_stream_stale() {

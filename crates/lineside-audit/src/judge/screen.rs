@@ -1,6 +1,6 @@
 //! The warnings that stood on a desk's screen, and when: `Behind` for each topic, and `Deaf`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lineside::Loss;
 
@@ -23,7 +23,7 @@ pub(super) struct Screen<'a> {
 
 impl<'a> Screen<'a> {
     pub fn read(desk: &Life, lines: &[Line<'a>], interest: &mut Interest<'a>, verdict: &mut Verdict) -> Self {
-        let mut screen = Self::default();
+        let (mut screen, mut warned) = (Self::default(), BTreeSet::new());
         for &Line { at, fact } in lines {
             let event = || format!("{} at {}: {fact:?}", desk.record, seconds(at));
             let is_deaf = screen.deaf.last().is_some_and(|&(_, until)| until == NEVER);
@@ -37,7 +37,9 @@ impl<'a> Screen<'a> {
                     let spans = screen.behind.entry(topic).or_default();
                     let standing = spans.last_mut().filter(|(_, until)| *until > at);
                     let is_warning = matches!(fact, Fact::Behind { .. });
-                    verdict.check(Rule::Alternating, standing.is_none() == is_warning, event);
+                    // A topic that was dropped while behind has either when it is wanted again.
+                    let was_warned = if is_warning { !warned.insert(topic) } else { warned.remove(topic) };
+                    verdict.check(Rule::Alternating, if is_warning { standing.is_none() } else { was_warned }, event);
                     match standing {
                         Some((_, until)) if !is_warning => *until = at,
                         None if is_warning => spans.push((at, dropped.unwrap_or(at))),

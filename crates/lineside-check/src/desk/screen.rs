@@ -4,7 +4,7 @@
 //! same of every message still to come, with the limit for its age. A desk knows only when a message was scheduled, and
 //! its publisher may have been late, so it keeps the claims that look wrong for the judge.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use lineside_workload::{FOREVER, MARGIN, MILLISECOND, Nanos, Plan, SECOND, Span};
 
@@ -36,6 +36,8 @@ pub(super) struct Screen {
     topic_named: HashMap<String, usize>,
     /// By topic, where `None` stands for all.
     warnings: BTreeMap<Option<usize>, Warning>,
+    /// The topics that were dropped while behind, and have had no word since.
+    dropped_behind: HashSet<usize>,
     /// By publisher: when its latest epoch was announced. Nothing is claimed of an epoch before then.
     announced_at: Vec<Nanos>,
     /// The boldest claim about each publisher's messages in each tick, with its excess.
@@ -54,6 +56,7 @@ impl Screen {
             held_since: HashMap::new(),
             topic_named: HashMap::new(),
             warnings: BTreeMap::new(),
+            dropped_behind: HashSet::new(),
             announced_at: vec![FOREVER; plan.publishers.len()],
             boldest: BTreeMap::new(),
             claims: Vec::new(),
@@ -69,7 +72,9 @@ impl Screen {
     pub(super) fn unsubscribed(&mut self, plan: &Plan, now: Nanos, topic: usize) {
         self.held_since.remove(&topic);
         self.topic_named.remove(&plan.topics[topic].name);
-        self.end_warning(now, Some(topic));
+        if self.end_warning(now, Some(topic)) {
+            self.dropped_behind.insert(topic);
+        }
     }
 
     pub(super) fn new_epoch(&mut self, now: Nanos, publisher: usize) {
@@ -81,9 +86,10 @@ impl Screen {
         let topic = topic.map(|name| self.topic_named.get(name).copied().ok_or("is not held")).transpose()?;
         // While every topic is behind, a poll assures nothing, and a topic's own warning may then take over from that.
         let assured_at = self.warnings.get(&None).map_or(self.polled_at, |all| all.assured_at);
+        let was_dropped = topic.is_some_and(|topic| self.dropped_behind.remove(&topic));
         let was_behind = match is_behind {
             true => self.warnings.insert(topic, Warning { since: now, assured_at }).is_some(),
-            false => self.end_warning(now, topic),
+            false => self.end_warning(now, topic) || was_dropped,
         };
         if was_behind == is_behind { Err("was so already") } else { Ok(()) }
     }

@@ -146,7 +146,9 @@ fn standing_notices(recording: Recording, at: Duration) -> Result<HashSet<u64>> 
             Event::Behind(it) => _ = behind.insert(it.topic.to_owned(), cue.line),
             Event::Current(it) => _ = behind.remove(it.topic),
             Event::Silent(it) => _ = silent.insert(it.publisher.to_owned(), cue.line),
-            Event::Back(it) | Event::Closed(it) | Event::NewEpoch(it) => _ = silent.remove(it.publisher),
+            Event::Back(it) | Event::Closed(it) | Event::NewEpoch(it) | Event::NameConflict(it) => {
+                _ = silent.remove(it.publisher)
+            }
             Event::Deaf(_) => deaf = Some(cue.line),
             Event::Hearing => deaf = None,
             _ => {}

@@ -658,3 +658,38 @@ fn a_replay_onto_a_bus_plays_them_once_and_in_order() {
         assert_eq!(changes, "N18 danger, N17 caution, N18 null, N17 clear, N17 last");
     });
 }
+
+#[test]
+fn a_replay_onto_a_bus_lets_a_life_go_on_that_came_back_as_a_twin() {
+    let lines = [
+        json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
+        json!({"event": "in_step", "seq": 5}),
+        json!({"event": "loss", "first": 6, "last": null, "cause": "publisher_gone"}),
+        json!({"event": "name_conflict"}),
+        json!({"event": "put", "key": "N17", "seq": 6, "value": "danger"}),
+    ];
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = write_recording(directory.path(), &lines);
+    let _replay = start(&host, &format!("replay {file} --interface lo --onto training --hold"));
+    let get = || run(&host, "get a --bus training --interface lo --timeout 2s");
+    eventually("it is live", || (get() == (0, "a N17=danger\n".to_owned())).then_some(()));
+}
+
+/// The publisher's port is one that is knocked at only once a second.
+#[test]
+fn sub_with_peers_looks_for_new_publishers_before_it_ends_well() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let _other = start(network.host(0), "pub other --set unicast_ports=15000");
+    let mut desk =
+        start(network.host(1), &format!("sub a --raw --set peers={}:15000-15015", lineside_testnet::address_of(0)));
+    eventually("it has settled", || (counter(&desk, "publishers") > 0).then_some(()));
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let mut publisher = start(network.host(0), "pub a --set unicast_ports=15009");
+    feed(&mut publisher, "one\n");
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    let was_up = reading(&publisher).is_some();
+    desk.terminate().unwrap();
+    let (code, out) = finish(desk);
+    assert!(code == 3 || out == "one\n" || !was_up, "{code}: {out}");
+}

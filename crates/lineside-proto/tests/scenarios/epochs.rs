@@ -812,6 +812,17 @@ fn assert_brief_life_is_named(mut bus: Bus, go_away: impl FnOnce(&mut Bus, Node)
 }
 
 #[test]
+fn a_notice_for_topics_that_were_never_named_is_counted() {
+    let mut bus = Bus::new();
+    let (desk, old) = (bus.start_subscriber("b"), start_again(&mut bus));
+    bus.run(ms(250));
+    bus.crash(old);
+    bus.run(ms(11_000));
+    assert_eq!(bus.account(desk, old, ">"), [unnamed(old)]);
+    assert_eq!(bus.subscriber(desk).0.counters().loss_notices, 1);
+}
+
+#[test]
 fn a_life_that_crashes_within_a_pause_is_named() {
     assert_brief_life_is_named(Bus::new(), Bus::pause);
 }

@@ -295,6 +295,29 @@ fn a_topic_that_is_dropped_while_behind_is_not_called_current() {
     assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0);
 }
 
+/// As on turning a page. An application that greys a topic from `Behind` to `Current` would keep it grey.
+#[test]
+fn it_is_once_it_is_wanted_again_and_has_shown_itself_to_be() {
+    for is_over in [false, true] {
+        let (mut bus, feed, _) = Bus::pair();
+        let desk = bus.start_subscriber("other");
+        let id = bus.subscribe(desk, "a", NOW);
+        bus.run(ms(200));
+        bus.pause(feed);
+        bus.run(LIMIT);
+        bus.unsubscribe(desk, id);
+        bus.run(ms(20));
+        bus.subscribe(desk, "*", NOW);
+        bus.run(if is_over { ms(0) } else { ms(400) });
+        bus.resume(feed);
+        bus.run(ms(500));
+        let signs =
+            Vec::from_iter(bus.screen(desk).signs.iter().filter(|&it| [behind("a"), current("a")].contains(it)));
+        let (behind, current) = (&behind("a"), &current("a"));
+        assert_eq!(signs, if is_over { vec![behind, current] } else { vec![behind, behind, current] });
+    }
+}
+
 #[test]
 fn topics_whose_names_do_not_come_are_behind_as_one() {
     let (mut bus, feed, desk) = Bus::pair();

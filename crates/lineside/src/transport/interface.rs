@@ -6,7 +6,7 @@ use lineside_proto::Group;
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
 
 use crate::error::Doing;
-use crate::{Config, Error, Result};
+use crate::{Config, Error, Result, peers};
 
 /// A network interface with an IPv4 address.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,13 +20,14 @@ pub struct Interface {
 }
 
 impl Interface {
-    /// The interface that `config` names. If it names none: the one that the routing table gives for the first
+    /// The interface that `config` names. If it names none: the one that the routing table gives for one
     /// of its peers or for the bus, or else the only one there is, or else the loopback interface.
     pub fn find(config: &Config) -> Result<Self> {
         let candidates = candidates()?;
         let chosen = match &config.interface {
             Some(wanted) => named(&candidates, wanted),
-            None => routed_source(config).map_or_else(|| sole(&candidates), |it| named(&candidates, &it.to_string())),
+            None => routed_source(config, &candidates)
+                .map_or_else(|| sole(&candidates), |it| named(&candidates, &it.to_string())),
         };
         let chosen = chosen.map_err(|problem| Error::NoInterface {
             problem,
@@ -67,12 +68,15 @@ fn candidates() -> Result<Vec<Candidate>> {
 }
 
 /// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
-fn routed_source(config: &Config) -> Option<IpAddr> {
+fn routed_source(config: &Config, candidates: &[Candidate]) -> Option<IpAddr> {
     let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
     let group = config.addresses().socket_address(Group::CONTROL);
-    let peer = config.peers.first().and_then(|peer| peer.look_up().ok()?.first().copied());
-    // A publisher may share the setting, and find itself there under a name that means the loopback interface.
-    let peer = peer.filter(|peer| !peer.is_loopback());
+    let mut networks = candidates.iter().map(|it| it.address).filter(|it| !it.is_loopback());
+    if let (Some(only), None, false) = (networks.next(), networks.next(), config.peers.is_empty()) {
+        // That spares a wait for the name service.
+        return Some(only.into());
+    }
+    let peer = peers::any_address(&config.peers);
     peer.and_then(|peer| probe.connect((peer, group.port())).ok()).or_else(|| probe.connect(group).ok())?;
     Some(probe.local_addr().ok()?.ip()).filter(|source| !source.is_unspecified())
 }

@@ -38,9 +38,9 @@ final class Batch {
         message = new Message(space());
     }
 
-    void begin(int size) {
+    void begin(int size, long began) {
         records.position(0).limit(size);
-        began = System.nanoTime();
+        this.began = began;
         taken = 0;
     }
 

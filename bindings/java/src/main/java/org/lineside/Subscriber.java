@@ -202,12 +202,14 @@ public final class Subscriber implements AutoCloseable {
             return;
         }
         try {
+            // Before the call, since a collector's pause may hold up its return.
+            long began = System.nanoTime();
             int size = Native.poll(address, timeoutNanos, batch.space());
             if (size > batch.space().length) {
                 batch.reserve(Math.max(size, 2 * batch.space().length));
                 Native.poll(address, 0, batch.space());
             }
-            batch.begin(size);
+            batch.begin(size, began);
         } finally {
             handle.release();
         }

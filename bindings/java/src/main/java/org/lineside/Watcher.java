@@ -122,8 +122,8 @@ public final class Watcher extends Watching {
         }
         try {
             if (timeoutNanos >= 0) {
-                received.addAll(takeUpdates(timeoutNanos));
                 receivedAt = System.nanoTime();
+                received.addAll(takeUpdates(timeoutNanos));
             } else if (System.nanoTime() - receivedAt > Batch.LONGEST_NANOS && Native.isOverdue(address)) {
                 endBatch(address);
             }

@@ -1,0 +1,15 @@
+# A topic that is behind when its subscription changes stays grey for good
+
+Status: fixed
+
+**Found by:** a tester of the client libraries, on real processes.
+
+**How it showed.** After `unsubscribe` and a narrower `subscribe` during a publisher's pause, 400 live messages came and `Current` never did.
+
+**Cause.** Dropping a topic ended its `Behind` without a word, which no document said.
+
+**Fix.** The subscriber remembers such topics, up to 65,536. One that is wanted again is told `Behind` anew, or else `Current` once it has been held for `behind_after`.
+
+**Test.** `it_is_once_it_is_wanted_again_and_has_shown_itself_to_be`. Two judges now allow that one `Current` ([changed tests](../changed-tests.md)).
+
+**Cost.** An application that forgets a `Behind` at `unsubscribe` may get a `Current` that it does not need.

@@ -1,0 +1,17 @@
+# One name in `peers` that cannot be looked up keeps a desk from the others
+
+Status: partly fixed
+
+**Found by:** a tester of the core, on real processes.
+
+**How it showed.** With a name server that did not answer, an address listed after two names was first knocked at after 30 s, and messages expired. Desks and publishers waited 10 s to open. A desk with two interfaces chose the wrong one, and was deaf for good.
+
+**Cause.** Peers were looked up one after another, addresses too. The interface was chosen by the first peer alone.
+
+**Fix.** Addresses are used at once, and up to 16 names are looked up side by side. A host with one network asks for no name to choose its interface. Another takes any peer's address, or else the first name to be found.
+
+**Left.** A host with several networks, only names in `peers` and no `interface` still waits for the name service as it opens. If no name is found it takes the route for multicast, and keeps that. It is then told `Deaf`.
+
+**Test.** `a_name_that_hangs_holds_up_no_other_peer`, `nor_is_a_name_asked_for_to_choose_the_interface_if_there_is_an_address`. What is left has none.
+
+**Cost.** Up to 16 threads, where there was one.

@@ -1,0 +1,15 @@
+# A loss notice for `>` is not counted, so no alarm fires
+
+Status: fixed
+
+**Found by:** a tester of the operator's tools, on real processes.
+
+**How it showed.** A desk was told of a job that lived and died within its cut, and `loss_notices` stayed 0.
+
+**Cause.** Only a stream's notices were counted.
+
+**Fix.** Both kinds of notice for `>` are counted.
+
+**Test.** `a_notice_for_topics_that_were_never_named_is_counted`.
+
+**Cost.** None.
