@@ -93,6 +93,8 @@ pub struct SubscriberRecord {
     pub(crate) silences: Vec<Tiding>,
     /// Each notice for `>`.
     pub(crate) unnamed: Vec<Tiding>,
+    /// The epoch and time of each more, that had only an address for its publisher.
+    pub(crate) nameless: Vec<(u64, Nanos)>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,

@@ -71,6 +71,8 @@ found! {
     a_topic_named_late_is_never_taken_for_current,
     a_desk_on_copies_finds_a_restarted_publisher,
     a_small_mtu_is_found_in_time_through_loss,
+    a_topic_taken_up_again_in_a_cut_has_its_own_notice,
+    a_life_whose_only_witness_dies_is_named,
 }
 
 #[test]

@@ -94,6 +94,10 @@ impl Ledger {
         }
     }
 
+    pub(super) fn note_nameless(&mut self, at: Nanos, epoch: u64) {
+        self.record.nameless.push((epoch, at));
+    }
+
     /// Checks a message that its slot did not expect. If it counts as a delivery, readies the slot for the next.
     #[cold]
     pub(super) fn message(&mut self, slots: &mut [Slot], now: Nanos, message: Delivery, stamp: Stamp) -> Option<Class> {

@@ -81,7 +81,9 @@ impl Checker {
 
     /// The application has a loss notice.
     pub fn loss(&mut self, now: Nanos, notice: Notice) {
-        if notice.stream == UNNAMED {
+        if notice.stream == UNNAMED && notice.publisher.parse::<std::net::SocketAddrV4>().is_ok() {
+            self.ledger.note_nameless(now, notice.epoch);
+        } else if notice.stream == UNNAMED {
             self.ledger.note(now, notice.publisher, notice.epoch, |record| &mut record.unnamed);
         } else if let Some(stream) = self.ledger.loss(&mut self.slots, now, notice) {
             self.screen.loss(&self.plan, (stream, notice.epoch, notice.first));

@@ -140,6 +140,7 @@ impl<'a> Audit<'a> {
         }
         audit.check_overdue();
         record.unnamed.iter().for_each(|notice| audit.check_unnamed(notice));
+        record.nameless.iter().for_each(|&(epoch, at)| audit.check_nameless(epoch, at));
         audit
     }
 
@@ -285,6 +286,7 @@ impl<'a> Audit<'a> {
 
     fn has_unnamed(&self, debt: &Debt) -> bool {
         self.record.unnamed.iter().any(|it| (it.publisher, it.epoch) == (debt.publisher, debt.life.epoch))
+            || self.record.nameless.iter().any(|&(epoch, _)| epoch == debt.life.epoch)
     }
 
     /// Whether one end was impaired for all of the time that the topic was held in a life, and that life was either
@@ -347,6 +349,18 @@ impl<'a> Audit<'a> {
         let (name, theirs) =
             (&self.plan().subscribers[self.record.subscriber].name, &self.plan().publishers[publisher].name);
         self.violations.add(breach, name, at, format_args!("a notice for > named a life of {theirs} that {why}"));
+    }
+
+    /// One with no name is held to the same.
+    fn check_nameless(&mut self, epoch: u64, at: Nanos) {
+        match self.world.lives.iter().position(|lives| lives.iter().any(|life| life.epoch == epoch)) {
+            Some(publisher) => self.check_unnamed(&Tiding { publisher, epoch, at, was_announced: false }),
+            None if self.world.has_every_life.iter().all(|&it| it) => {
+                let name = &self.plan().subscribers[self.record.subscriber].name;
+                self.violations.add(Breach::WrongRange, name, at, format_args!("a notice for > named no life"));
+            }
+            None => {}
+        }
     }
 
     fn check_overdue(&mut self) {

@@ -1,6 +1,8 @@
 //! Holds ages, `Behind`, `Current` and `Silent` against the true clock.
 
-use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Spans, nanos, seconds};
+use lineside_workload::{
+    Effect, FOREVER, MARGIN, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Spans, nanos, seconds,
+};
 
 use super::audit::Audit;
 use super::world::World;
@@ -34,6 +36,7 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
             .map(|(index, impaired)| own.union(impaired).union(&distant(world, Process::Publisher(index))))
             .collect();
         let without_multicast = without_multicast(plan, record.subscriber);
+        let in_doubt = without_multicast.union(&unwitnessed(world, audit));
         let has_outages = Paths::new(plan).worst_of(Process::Subscriber(record.subscriber)).outage > 0;
         for &Tiding { publisher, at, .. } in record.silences.iter().filter(|it| it.at < plan.duration && !has_outages) {
             let before = Span { from: at - SECOND, until: at };
@@ -46,7 +49,7 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
             let streams = alarm.topic.map_or(0..plan.streams.len(), |topic| plan.topics[topic].streams.clone());
             // Once the feeds have stopped, no message is there to show that something is wrong.
             let mut unexplained = vec![Span { from: alarm.span.from, until: alarm.span.until.min(plan.duration) }];
-            let blind = alarm.topic.is_none().then_some(&without_multicast);
+            let blind = alarm.topic.is_none().then_some(&in_doubt);
             for cause in streams.map(|stream| &causes[plan.streams[stream].publisher]).chain(blind) {
                 unexplained.retain(|span| span.until - span.from > LONG_ALARM);
                 unexplained = unexplained.iter().flat_map(|&span| cause.gaps_in(span)).collect();
@@ -69,6 +72,23 @@ fn without_multicast(plan: &Plan, subscriber: usize) -> Spans {
         effect => effect == Effect::Forget,
     });
     faults.map(|fault| Span { until: (fault.span.until + SECOND).min(FOREVER), ..fault.span }).collect()
+}
+
+/// When a subscriber could not know that a life was over: it never met it, and a life that could have said so died too.
+/// That lasts for a window, or two seconds, and must end in the notice for that life.
+fn unwitnessed(world: &World, audit: &Audit) -> Spans {
+    let (record, lives) = (audit.record, || world.lives.iter().flatten());
+    let unmet = lives().filter(|life| record.from < life.dead_by + MARGIN && life.dead_by < FOREVER);
+    let unmet = unmet.filter(|life| record.epochs.iter().all(|&(_, epoch)| epoch != life.epoch));
+    let doubts = unmet.filter_map(|life| {
+        let mut witnesses = lives().filter(|it| it.epoch != life.epoch && !it.span.overlap(life.span).is_empty());
+        let is_lost = witnesses.any(|it| it.dead_by < life.dead_by + 2 * SECOND);
+        let due = life.dead_by + world.plan.window.max(2 * SECOND) + 2 * MARGIN;
+        let told_at = record.nameless.iter().find(|(epoch, _)| *epoch == life.epoch).map(|&(_, at)| at);
+        let until = told_at.or((record.until < due).then_some(due)).filter(|_| is_lost)?;
+        Some(Span { from: life.span.until, until: until.min(due) })
+    });
+    doubts.collect()
 }
 
 /// When a process is at the end of a long link.

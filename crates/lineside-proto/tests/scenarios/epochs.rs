@@ -872,6 +872,31 @@ fn so_it_is_if_the_only_one_that_did_has_closed_and_lingers() {
     }
 }
 
+#[test]
+fn so_it_is_if_that_one_has_spoken_of_it_and_then_crashed() {
+    for (is_keyed, is_dead) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = is_keyed;
+        let (witness, desk) = (bus.start_publisher("witness"), bus.start_subscriber("a"));
+        bus.run(ms(100));
+        bus.net.lose(move |it| it.to == desk && it.from != witness);
+        let feed = start_again(&mut bus);
+        bus.run(ms(500));
+        bus.crash(witness);
+        if is_dead {
+            bus.crash(feed);
+        }
+        bus.run(ms(9000));
+        assert!(bus.screen(desk).is_behind(">"));
+        bus.run(ms(2000));
+        assert_eq!(bus.story_of(desk, feed), [unnamed(feed)]);
+        bus.net.heal();
+        bus.run(ms(20_000));
+        assert_eq!(bus.story_of(desk, feed).contains(&NewEpoch(feed)), !is_dead);
+        assert_eq!(bus.story_of(desk, feed).iter().filter(|it| **it == unnamed(feed)).count(), 1);
+    }
+}
+
 /// The witness cannot tell it from one that has crashed, and it is no recording, since it answered the witness.
 #[test]
 fn a_missed_life_that_was_only_muted_or_paused_is_named_and_then_delivered_whole() {

@@ -127,6 +127,27 @@ fn a_topic_that_is_taken_up_again_while_it_is_owed_something_runs_on_without_a_b
 }
 
 #[test]
+fn a_topic_that_is_taken_up_again_after_its_open_notice_has_another() {
+    for is_replaced in [false, true] {
+        let (mut bus, feed, desk, id) = following();
+        bus.net.cut(desk);
+        bus.run(ms(11_000));
+        bus.unsubscribe(desk, id);
+        bus.run(ms(500));
+        bus.subscribe(desk, "a", NOW);
+        bus.publish(feed, "a", 3);
+        bus.run(ms(500));
+        bus.crash(feed);
+        if is_replaced {
+            bus.start_publisher("feed");
+            bus.net.heal();
+        }
+        bus.run(ms(if is_replaced { 1000 } else { 10_500 }));
+        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), GoneFrom(feed, 3), GoneFrom(feed, 3)]);
+    }
+}
+
+#[test]
 fn each_topic_of_one_stream_is_owed_up_to_its_own_drop() {
     let (mut bus, feed, _) = Bus::pair();
     let topics = ["route.set", "route.clear", "route.lock"];

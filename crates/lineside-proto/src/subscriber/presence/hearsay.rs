@@ -22,6 +22,9 @@ const KNOCK_EVERY: Duration = ms(250);
 /// Whatever window a heartbeat states, this is long enough for one publisher to name all the others.
 const LONGEST_DOUBT: Duration = Duration::from_secs(15);
 
+/// A publisher that is still there has told of a life's end by then.
+const END_TOLD_WITHIN: Duration = ms(2000);
+
 const ASK_EVERY: Duration = ms(90);
 
 #[derive(Debug, Clone, Copy)]
@@ -32,6 +35,8 @@ struct Sought {
     is_in_doubt: bool,
     /// Until then it may be publishing unheard.
     doubted_until: Instant,
+    /// Present once it is said to have answered, and so is no recording.
+    answered_from: Option<SocketAddrV4>,
 }
 
 #[derive(Debug, Default)]
@@ -57,9 +62,12 @@ impl Hearsay {
         }
         // The time that naming all of them takes, at a quiet start's pace. A recording may have no effect beyond that.
         let round = 2 * HEARTBEAT_INTERVAL * (among + count + 1) as u32 + ms(500);
-        let doubt = if life.has_answered { window.min(LONGEST_DOUBT).max(round) } else { round.min(LONGEST_DOUBT) };
-        let new = Sought { missed_at: now, knocked_at: now, is_in_doubt: false, doubted_until: now };
+        let for_its_end = window.clamp(END_TOLD_WITHIN, LONGEST_DOUBT).max(round);
+        let doubt = if life.has_answered { for_its_end } else { round.min(LONGEST_DOUBT) };
+        let new =
+            Sought { missed_at: now, knocked_at: now, is_in_doubt: false, doubted_until: now, answered_from: None };
         let sought = self.sought.entry(epoch).or_insert(new);
+        sought.answered_from = life.has_answered.then_some(life.address).or(sought.answered_from);
         sought.is_in_doubt |= !is_known || now - sought.missed_at > UNHEARD_AFTER;
         sought.doubted_until = sought.doubted_until.max(now + doubt);
         // A name may be forged, so each buys one knock at the most.
@@ -68,6 +76,12 @@ impl Hearsay {
             sought.knocked_at = now;
             life.address
         })
+    }
+
+    /// The lives that were real, and that nobody names any more or has told the end of: where, and since when, each was missed.
+    pub fn lapsed(&self, now: Instant) -> Vec<(Epoch, SocketAddrV4, Instant)> {
+        let lapsed = self.sought.iter().filter(|(_, it)| now >= it.doubted_until);
+        lapsed.filter_map(|(&epoch, it)| Some((epoch, it.answered_from?, it.missed_at))).collect()
     }
 
     /// Says whether any life is shut out.
