@@ -126,3 +126,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh` | Its desk has a key, as the file always said. It is still expected to fail. A new test demands that such a watch is complete all the while | With no key the recording now leaves the watch incomplete, so the test passed for a wrong reason | Not yet |
 | The checker's and the audit's rule that `Behind` and `Current` alternate | A topic that was dropped while behind may have one `Current` when it is wanted again | [Without it a screen stays grey](bugs/grey-after-a-change-of-subscription.md). The old rule took a drop to end the warning, which no document said | Not yet |
 | The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
+| `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Not yet |

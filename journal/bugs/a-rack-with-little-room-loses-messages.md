@@ -1,18 +1,23 @@
 # Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages
 
-Status: partly fixed
+Status: fixed
 
-**How it shows.** Simulated, with 12 desks behind one uplink, four publishers, 1% loss and a queue of 16 KiB. Four desks lose multicast for 12 s, and the other eight lose messages, with notices.
+**Found by:** a tester of recovery, in the simulator, and the real scene `tight-multicast-lost`.
 
-**Cause.** Copies have no lease, and are a second feed on the link for each desk until they give way.
+**How it showed.** Simulated, with 12 desks behind one uplink, four publishers, 1% loss and a queue of 16 KiB. Four desks lost multicast for 12 s, and the other eight lost messages in 9 draws of 12, with notices.
+On real processes the neighbours waited 0.4 to 0.7 s in four runs, and 8.3 s in the fifth ([runs](../outside-runs.md)).
 
-**Tried.** [Leases no longer fill such a link](leases-fill-a-link-between-them.md), which mended the other cases of it.
+**Causes.**
 
-**Test.** `several_desks_that_lose_multicast_cost_a_rack_with_little_room_nothing` is expected to fail.
+1. Each such desk was sent copies at once. They have no lease, and offered the link six times its speed until they gave way.
+2. Those desks then hear only heartbeats, 150 ms apart. The queue that others filled between two of them passed for jitter, or a longer path, so their leases kept it full.
+3. The neighbours' old holes were scattered. Each fetch reset their turns in the sweep, the first streams won every tie, and the last ones' holes expired while new ones were mended.
 
-**Tried next, and kept.** Copies stop as soon as a neighbour fetches from behind a queue. A desk that has given way and has a backlog gets one heartbeat in three: they had taken 12% of the link.
-Such a desk sees so few packets that it took the full queue for a longer path, so backlogs by unicast now wait for healthy desks too.
-The neighbours' loss fell from about 66,000 messages a draw to about 8,000, in 10 draws of 12 (simulated). The cheapest lanes take 0.87 of that link, and with what is left of heartbeats and answers it is still over full.
-To stop copies whenever the bus is strained froze healthy desks beside a lossy tunnel, and was not kept.
+**Fix.** A desk fetches until it has caught up and is at ease, and only then gets copies. On a strained bus, a change in delay between packets that are over a step apart shows nothing about the path.
+Half of a shadow's packets go to its oldest hole. From earlier work, copies stop as soon as a neighbour fetches from behind a queue, and [leases no longer fill such a link](leases-fill-a-link-between-them.md).
 
-**Attacked by someone else:** Real processes, in five runs of `tight-multicast-lost`. Healthy desks lost nothing. In four they waited up to 0.4 to 0.7 s. In the other they waited 8.3 s, and the desks without multicast lost 55,017 messages ([runs](../outside-runs.md)).
+**Tests.** `several_desks_that_lose_multicast_cost_a_rack_with_little_room_nothing`, `nor_do_several_that_lose_multicast_freeze_their_rack` and `an_old_hole_in_a_later_stream_does_not_wait_for_ever`.
+
+**Result.** Simulated, the neighbours lose nothing in 18 draws, but still wait up to about 1.7 s on that link.
+
+**Cost.** A desk without multicast fetches for its first 300 ms or more, and its messages are about 100 ms later meanwhile.

@@ -1,14 +1,16 @@
 # Desks lose messages after a narrow uplink has become wide again
 
-Status: open
+Status: partly fixed
 
 **Found by:** the swarm (`--promises-only`, seed 10000000302833, one of 24,000 fresh ones), in the simulator.
 
-**How it shows.** The publishers' uplinks carry 436 kbit/s until 2.0 s, and the window is 3 s. Twenty desks then take up to 2.8 s to catch up, where par is 0.3 s, and lose the oldest messages, with notices.
+**How it showed.** The publishers' uplinks carry 436 kbit/s until 2.0 s, and the window is 3 s. Twenty desks then take up to 2.8 s to catch up, where par is 0.3 s, and lose the oldest messages, with notices.
 The seed's own draw now loses only 7, which the judge excuses. But 20 other draws of 30 lose from 1 to 65 that could have been saved.
 
-**Cause.** Not established. The pace of catching up seems to stay low after the path has widened.
+**Causes.** A lease that was already at its least took the congestion for a limit of its path, and crept up from there. And a cut was given a round trip to show, which had been measured through the old queue, so 550 ms of clear packets were ignored.
 
-**Tried.** Nothing yet.
+**Fix.** Congestion that finds a lease near its least shows no limit. A packet that comes promptly counts from 100 ms after a cut, whatever the round trip was. One step of a long delay after none may be a straggler, and cuts nothing.
 
-**Test.** `desks_catch_up_in_time_once_an_uplink_is_wide_again` is expected to fail.
+**Test.** `desks_catch_up_in_time_once_an_uplink_is_wide_again`. `so_they_do_in_every_draw` is expected to fail.
+
+**Result.** Simulated, 4 draws of 200 still lose a few messages that were about to expire, where 68 of 100 did. The ramp from the allowance still takes 0.7 s of the 1.0 that is left.

@@ -1,6 +1,6 @@
 # Long blocks overflow a small hold, and a desk with no fault loses messages
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** `shared_loss_by_chance_is_no_jam`, when a change to the wire gave it another draw.
 
@@ -10,7 +10,10 @@ Status: partly fixed
 
 **Fix.** A desk whose hold takes fewer than 16 blocks asks without waiting for parity (`subscriber/live/lane.rs`). Gaps on a path that reorders are no longer a vote for longer blocks.
 
-**Test.** That one, and `reordered_answers_do_not_slow_a_fetch`. `nor_does_any_draw_of_shared_loss_by_chance` is expected to fail: 4 draws of 41 still lose, since heavy loss by chance still passes for congestion.
+**Test.** That one, and `reordered_answers_do_not_slow_a_fetch`.
+
+**Later.** Ten draws of 200 still lost. One cut left the evidence of loss between its two limits, where a lease neither grows nor is doubted, and on a thin feed it stayed there for half a second.
+Loss that goes on after a cut, with no queue, is now doubted at once, and evidence fades while there is no queue. None of 100 draws loses (`nor_does_any_draw_of_shared_loss_by_chance`).
 
 **Cost.** Such desks draw more repairs while blocks are long.
 

@@ -1,6 +1,6 @@
 # Sick desks in another rack stop a crowd from catching up
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Simulated, with wide links: six desks were cut off for 8 s, and could have caught up in half a second. With four bad ports elsewhere, each in turn, they lost most of what they had missed.
 The mend for sick desks that cost their neighbours had caused this.
@@ -11,6 +11,7 @@ The mend for sick desks that cost their neighbours had caused this.
 
 **Test.** `sick_desks_elsewhere_do_not_starve_a_crowd_on_wide_links`.
 
-**Left.** On ports with three times the room that they need, the respites are too short, and the same crowd still loses over half of what it missed (`sick_desks_elsewhere_do_not_starve_a_crowd_on_narrow_ports`, expected to fail).
+**Later.** On ports with three times the room that they need, the same crowd still lost messages in 21 draws of 24, since each new sick desk had 600 ms to show that waiting did not cure it.
+Once one has shown that, desks that lose as heavily get no right of way for a quarter of the window. None of those draws now loses (`sick_desks_elsewhere_do_not_starve_a_crowd_on_narrow_ports`). The cost: a healthy desk that lags meanwhile is protected only by the leases.
 
 **Attacked by someone else:** with lone desks and crowds, on wide, lossy, disordered and narrow paths. All lose nothing but the crowd on narrow ports.

@@ -67,7 +67,8 @@ fn the_smallest_hold_loses_no_large_message() {
 #[test]
 #[should_panic(expected = " 0 lost, freeze")]
 fn nor_does_it_freeze_a_screen() {
-    assert_of_draws(include_str!("found/large_messages_and_a_short_window.toml"), 1..=40, Some(64), loses_nothing);
+    let text = include_str!("found/large_messages_and_a_short_window.toml");
+    (1..=400).for_each(|seed| assert_of_draws(text, seed..=seed, Some(64), loses_nothing));
 }
 
 #[track_caller]
@@ -150,7 +151,6 @@ fn nor_do_desks_that_are_killed_with_delayed_messages_on_their_way() {
 }
 
 #[test]
-#[should_panic(expected = "they lost messages")]
 fn nor_does_any_draw_of_shared_loss_by_chance() {
     let mut draws = draws(include_str!("found/shared_loss_by_chance_is_no_jam.toml"), 1..=100, Some(64));
     assert!(draws.all(|(_, report)| loses_nothing(&report)), "they lost messages");
@@ -207,9 +207,14 @@ fn assert_nothing_savable_is_lost(text: &str, seeds: RangeInclusive<u64>) {
 }
 
 #[test]
-#[should_panic(expected = "savable messages were lost")]
 fn desks_catch_up_in_time_once_an_uplink_is_wide_again() {
     assert_nothing_savable_is_lost(include_str!("found/uplink_wide_again.toml"), 1..=6);
+}
+
+#[test]
+#[should_panic(expected = "savable messages were lost")]
+fn so_they_do_in_every_draw() {
+    assert_nothing_savable_is_lost(include_str!("found/uplink_wide_again.toml"), 7..=400);
 }
 
 #[test]

@@ -4,10 +4,12 @@
 //! `copies`, by the `prices` of their lanes, and the `splitter` cuts up what would not pass.
 
 mod copies;
+mod fillers;
 mod prices;
 mod roster;
 mod splitter;
 
 pub(super) use self::copies::Copies;
+pub(super) use self::fillers::Fillers;
 pub(super) use self::roster::Roster;
 pub(super) use self::splitter::Splitter;
