@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `so_it_does_if_only_a_desk_on_its_own_host_still_hears_it`.
 
 **Cost.** None.
+
+**Attacked by someone else:** on real processes at 8ee4236, with a local desk on multicast, and with `peers` of 127.0.0.1, `localhost` and the host's own address. `pub` gave 1 each time.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_request_ends_a_sleep_at_once_even_if_it_came_just_before`.
 
 **Cost.** None.
+
+**Attacked by someone else:** 12 restarts of `put` on a single port, at once and after 0.3 s, on real processes at 8ee4236. The successor always got the port, and its state was on the bus.

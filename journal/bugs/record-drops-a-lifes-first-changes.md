@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_recording_has_the_first_changes_of_each_life`, `a_replay_onto_a_bus_plays_them_once_and_in_order`.
 
 **Cost.** A new kind of line. A life that begins during a recording has its load in the file twice, as changes and as a state.
+
+**Attacked by someone else:** on real processes at 8ee4236. In 22 recordings of busy restarts, with pauses, cuts, 20% loss or no fault, no change was missing, and 30 random recordings that were replayed `--from` chosen lines ended on the right state. Three faults showed. A printed replay can step back and end on an old value, since it prints late `early` lines as ordinary ones (6 runs of 13 ended so). A replay `--onto` from within a life's load keeps it stale for good, if the recorder was behind at its last early change (3 of 3). Both are new with this fix. And the elder twin's changes are still left out, with 0 (4 of 4).

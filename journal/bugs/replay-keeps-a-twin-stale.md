@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_replay_onto_a_bus_lets_a_life_go_on_that_came_back_as_a_twin`.
 
 **Cost.** None.
+
+**Attacked by someone else:** on real processes at 8ee4236. It holds for a life's first time as a twin. If a standby takes its name a second time, the replay is still stale for good (3 of 3): `NameConflict` is told only once for each life.

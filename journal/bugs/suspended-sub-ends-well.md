@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_suspended_sub_that_is_ended_first_reads_what_came_meanwhile`.
 
 **Cost.** None.
+
+**Attacked by someone else:** `sub` and `record` were suspended and ended in seven settings, with multicast and with `peers`, on real processes at 8ee4236. They had everything or gave 3, except with `peers` for a publisher that had come and gone meanwhile, which is a stated limit.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `one_signal_that_comes_twice_is_one_request`.
 
 **Cost.** A very quick second Ctrl-C needs a third. Each command has one more thread.
+
+**Attacked by someone else:** 40 runs of `pub` and `record` under `timeout` on busy cores, at 8ee4236. All gave 0, and every recording had its last line.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `what_a_publisher_last_answered_is_not_shown_once_it_has_stopped_answering`, `a_life_that_has_just_crashed_is_no_twin_of_its_successor`.
 
 **Cost.** On a very lossy path a publisher may show as `UNREACHABLE` for a moment.
+
+**Attacked by someone else:** on real processes at 8ee4236: blocked requests, crashes with restarts, real twins, 20 `top`s at once, 20% loss, a cut, and pauses of either side. It held, except that a `top` which was itself paused over a restart showed `TWIN` in one picture. That was tried once.

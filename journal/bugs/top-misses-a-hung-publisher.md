@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `top_shows_a_desk_as_behind_while_one_of_its_publishers_hangs`.
 
 **Cost.** A field of the wire means something wider. While a dead publisher has no successor, its desks all show as `BEHIND`.
+
+**Attacked by someone else:** on real processes at 8ee4236, with one of two publishers stopped, and with one cut off from one desk. Exactly the desks that were behind showed so.

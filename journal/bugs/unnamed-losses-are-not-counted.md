@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_notice_for_topics_that_were_never_named_is_counted`.
 
 **Cost.** None.
+
+**Attacked by someone else:** on real processes at 8ee4236, with three jobs that crashed within a cut and one that crashed in sight. The counter equalled the notices each time.
