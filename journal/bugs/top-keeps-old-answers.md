@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** On a very lossy path a publisher may show as `UNREACHABLE` for a moment.
 
-**Attacked by someone else:** on real processes at 8ee4236: blocked requests, crashes with restarts, real twins, 20 `top`s at once, 20% loss, a cut, and pauses of either side. It held, except that a `top` which was itself paused over a restart showed `TWIN` in one picture. That was tried once.
+**Attacked by someone else:** on real processes at 8ee4236: blocked requests, crashes with restarts, real twins, 20 `top`s at once, 20% loss, a cut, and pauses of either side. It held, except that a `top` which was itself paused over a restart showed `TWIN` in one picture (5 of 5).
