@@ -55,7 +55,7 @@ From the requirements, the README, [promises.md](../docs/promises.md), the other
 | Only what was asked for | `Wanted` | Of every message, and every notice that names a stream. After `unsubscribe` nothing comes but through trouble, and a message must be older than the call |
 | 2. No silent gap, from the call to `subscribe` | `NoSilentGap` | Every owed message is delivered or named before its stream moves on or its epoch ends. That includes late topics, rewinds, and what was 250 ms old when its topic was dropped |
 | Notices are exact | `ExactNotice`, `NoHistory` | They name published messages, with the true cause. Nothing starts over 100 ms early |
-| Topics whose names never arrived are told of, as the stream `>` | `ExactNotice`, `Unmixed` | The epoch is over, has a twin or was cut off for a window, and may have a wanted topic that the desk was told nothing of. It is demanded for a topic, or a whole life of 200 ms or more, that had under 500 ms of clear time. It stands in for no other notice, nor for `Silent` |
+| Topics whose names never arrived are told of, as the stream `>` | `ExactNotice`, `Unmixed` | The epoch is over, has a twin, was cut off for a window or fell silent unannounced (under a key, only as another publisher could see), and may have a wanted topic that the desk was told nothing of. It is demanded for a topic, or a whole life of 200 ms or more, that had under 500 ms of clear time. It stands in for no other notice, nor for `Silent` |
 | `Silent` within 500 ms; `Back` | `SilenceTold`, `SilenceTrue` | 500 ms of the desk's running time. No false alarm, and `Back` within 1 s |
 | 3. Repairable for 10 s | `FullWindow`, `Repaired` | Nothing expires a microsecond early. With 1 s of clear time in its window, a message is delivered |
 | A gap stalls for the window at most | `NoStall` | 1 s more, including the known gaps of a dead publisher |

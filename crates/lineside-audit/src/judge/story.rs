@@ -7,7 +7,7 @@ use lineside::Loss;
 use super::epoch::Epoch;
 use super::hardship::Hardship;
 use super::interest::matches;
-use super::limits::CAUSE_FOR_SILENCE;
+use super::limits::{CAUSE_FOR_SILENCE, TIME_TO_DRAIN, TIME_TO_GIVE_UP};
 use super::spans::Spans;
 use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Fact, Life, Line, Micros, News, SECOND, WINDOW};
@@ -182,9 +182,26 @@ impl<'a> Reader<'a, '_> {
         epoch.may_be_taken_for_gone(at) || (severed.within(since, at) >= SECOND && unheard.within(since, at) >= WINDOW)
     }
 
+    /// Under a key only another publisher's word shows that a life was no recording. That one must have had an answer
+    /// from it, and then none for a while, up to about now.
+    fn may_be_seen_to_end(&self, epoch: &Epoch<'a>, at: Micros) -> bool {
+        let hushed: Spans = epoch.hardship.maybe_severed.iter().chain(epoch.hardship.stopped.iter()).collect();
+        let is_witness = |other: &Epoch<'a>| {
+            let met_by = at - TIME_TO_GIVE_UP;
+            other.source != epoch.source
+                && !other.life.is_stranger
+                && hushed.outside(epoch.opened.max(other.opened), met_by) > 0
+                && at - TIME_TO_DRAIN < other.life.ended
+        };
+        hushed.within(at - SECOND, at) >= CAUSE_FOR_SILENCE
+            && hushed.within(at - TIME_TO_GIVE_UP - TIME_TO_DRAIN, at) >= TIME_TO_GIVE_UP
+            && self.epochs.values().any(is_witness)
+    }
+
     /// It names no stream, so it settles no message, and stands in for no other notice.
     fn read_unnamed(&mut self, epoch: &Epoch<'a>, at: Micros, event: impl Fn() -> String) {
-        let may_be_unanswered = !self.is_keyed && self.trouble(epoch, SECOND, at) >= CAUSE_FOR_SILENCE;
+        let may_be_unanswered = self.trouble(epoch, SECOND, at) >= CAUSE_FOR_SILENCE
+            && (!self.is_keyed || self.may_be_seen_to_end(epoch, at));
         let is_due = self.may_get_open_notices(epoch, at);
         let story = self.stories.entry(epoch.source.epoch).or_default();
         let untold = epoch.streams.iter().filter(|(name, _)| !story.streams.contains_key(*name));
