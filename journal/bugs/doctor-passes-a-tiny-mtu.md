@@ -1,6 +1,6 @@
 # `doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** a tester of the operator's tools, on real processes.
 
@@ -10,11 +10,12 @@ Status: partly fixed
 
 **Fix.** Eight welcomes with no filler between them fail the check `mtu`, and so does a full filler that is shorter than this host's setting. `doctor` waits for the verdict.
 
-**Still open.** `doctor` must run at the desk. The desk does not report such a path, so from elsewhere nothing names the cause. That needs a flag in the report, and a way
-for the desk to tell lost fillers from probes that a busy publisher passed over. It has not been tried. `a_desk_whose_mtu_is_below_the_base_says_so` is expected to fail.
+A desk now reports such a path too, so `top` and `doctor` name it from anywhere. It takes sixteen rounds of probes with no filler, while hellos are answered and nothing else of a filler's length comes.
+That tells it from a desk whose probes a busy publisher passes over, or that gets no unicast. It takes some 4 s from the first long message that is missed.
 
 **Test.** `a_path_that_not_even_halves_of_packets_fit` and `a_publisher_with_a_smaller_max_datagram`. The tester's case then failed the check in 9 runs of 9.
+For the report: `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_probes_go_unanswered_for_another_reason_does_not`, and on real sockets `such_a_path_to_a_desk_is_seen_from_elsewhere`.
 
-**Cost.** None.
+**Cost.** A bit in the report, and a probe each second from such a desk.
 
-**Attacked by someone else:** only for false alarms: 18 runs on a sound path at up to 20% loss, on real processes, gave none.
+**Attacked by someone else:** only for false alarms: 18 runs on a sound path at up to 20% loss, on real processes, gave none. Not the report.

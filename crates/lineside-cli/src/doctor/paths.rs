@@ -34,6 +34,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);
     let one_value = "give `groups` one value on every host";
     let too_long = "nothing is lost, but each long packet goes twice; lower `max_datagram` to the path's MTU less 28";
+    let too_narrow = "give the path an MTU of 1,280 or more, or lower `max_datagram` on every host to its MTU less 28";
     let starved = format!("raise `unicast_budget` there, or mend the desks' multicast: {NO_MULTICAST}");
     let unheard = format!("{NO_MULTICAST}. Behind a Linux router, use `sources`");
     let findings = [
@@ -74,10 +75,13 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
         }),
         // Datagrams that are too long for this host's setting have a finding of their own.
         publishers(&|it| it.has_tiny_mtu && observer.socket_counters().dropped_oversize == 0, name).map(|who| {
-            let cure =
-                "give the path an MTU of 1,280 or more, or lower `max_datagram` on every host to its MTU less 28";
-            mtu.failure(format!("only short packets from {who} reach this host, so long messages never will"), cure)
+            mtu.failure(
+                format!("only short packets from {who} reach this host, so long messages never will"),
+                too_narrow,
+            )
         }),
+        desks(|it| it.needs.has_tiny_mtu)
+            .map(|who| mtu.failure(format!("only short packets reach {who}, so long messages never will"), too_narrow)),
         publishers(&|it| it.datagrams_shorter_by > 0, &|it| {
             format!("{} has {}", it.name, config.max_datagram - it.datagrams_shorter_by)
         })

@@ -74,6 +74,19 @@ fn a_path_that_not_even_halves_of_packets_fit() {
 }
 
 #[test]
+fn such_a_path_to_a_desk_is_seen_from_elsewhere() {
+    let network = Network::with_hosts(3).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip length > 576").unwrap();
+    let _publisher =
+        start(network.host(0), &format!("pub news {} --name box --rate 10 --count 6000", "x".repeat(1400)));
+    let _desk = start(network.host(1), "sub news");
+    eventually("doctor fails", || {
+        let (code, said) = run(network.host(2), "doctor");
+        (code == 1 && said.contains("only short packets reach 10.201.0.2")).then_some(())
+    });
+}
+
+#[test]
 fn a_publisher_with_a_smaller_max_datagram() {
     let network = Network::with_hosts(2).unwrap();
     let _publisher = start(network.host(0), "pub news --name box --set max_datagram=600");

@@ -35,14 +35,24 @@ pub struct Needs {
     pub has_small_mtu: bool,
     /// It lacks multicast, but only that of the control group, so it needs no copies of lanes.
     pub hears_lanes: bool,
+    /// Not even datagrams of [`BASE_DATAGRAM`] bytes arrive. Only an operator can help that.
+    pub has_tiny_mtu: bool,
 }
 
-/// `hears_lanes` is a bit of the second number, since a rare field comes before the first, which must stay a flag.
+impl Needs {
+    /// Whether the publisher can make up for any of it.
+    pub fn call_for_service(self) -> bool {
+        self.lacks_multicast || self.has_small_mtu || self.hears_lanes
+    }
+}
+
+/// The later ones are bits of the second number, since a rare field comes before the first, which must stay a flag.
 impl Field<'_> for Needs {
     fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         match (reader.get()?, reader.get::<u64>()?) {
-            (lacks_multicast, bits @ 0..=3) => {
-                Ok(Self { lacks_multicast, has_small_mtu: bits & 1 != 0, hears_lanes: bits & 2 != 0 })
+            (lacks_multicast, bits @ 0..=7) => {
+                let [has_small_mtu, hears_lanes, has_tiny_mtu] = [1, 2, 4].map(|bit| bits & bit != 0);
+                Ok(Self { lacks_multicast, has_small_mtu, hears_lanes, has_tiny_mtu })
             }
             _ => Err(Malformed::Invalid("Needs out of range")),
         }
@@ -50,7 +60,9 @@ impl Field<'_> for Needs {
 
     fn write(&self, writer: &mut Writer<'_>) {
         writer.put(&self.lacks_multicast);
-        writer.put(&(u64::from(self.has_small_mtu) | u64::from(self.hears_lanes) << 1));
+        writer.put(
+            &(u64::from(self.has_small_mtu) | u64::from(self.hears_lanes) << 1 | u64::from(self.has_tiny_mtu) << 2),
+        );
     }
 }
 

@@ -1,6 +1,8 @@
 //! Desks that multicast does not reach, or reaches only in short datagrams.
 
+use std::cell::RefCell;
 use std::net::SocketAddrV4;
+use std::rc::Rc;
 use std::time::Duration;
 
 use lineside_proto::wire::{Body, Hello, Knock, List, Needs, Report, Rest, SizeProbe, Tag};
@@ -405,14 +407,48 @@ fn a_full_queue_is_not_taken_for_a_small_mtu() {
 
 /// `top`, and `doctor` on any other host, know only what the desk reports.
 #[test]
-#[should_panic(expected = "no report tells of its path")]
 fn a_desk_whose_mtu_is_below_the_base_says_so() {
     let (mut bus, feed, _) = Bus::pair();
     bus.net.lose(|it| it.bytes.len() > 1000);
-    let reports = bus.net.record(|it| matches!(it.body(), Body::Hello(hello) if hello.needs.has_small_mtu));
+    let reports = reports_of_a_tiny_mtu(&mut bus);
     bus.try_publish(feed, "a", 1400).unwrap();
     bus.run(ms(8000));
     assert!(!reports.borrow().is_empty(), "no report tells of its path");
+    assert_eq!(bus.publisher(feed).0.counters().packets_split, 0);
+
+    // It goes on saying so once the message has expired, and until the path is mended.
+    for is_mended in [false, true] {
+        if is_mended {
+            bus.net.heal();
+        }
+        bus.run(ms(if is_mended { 1500 } else { 10_000 }));
+        let reports = reports_of_a_tiny_mtu(&mut bus);
+        bus.run(ms(2000));
+        assert_eq!(reports.borrow().is_empty(), is_mended);
+    }
+}
+
+fn reports_of_a_tiny_mtu(bus: &mut Bus) -> Rc<RefCell<Vec<Datagram>>> {
+    bus.net.record(|it| matches!(it.body(), Body::Hello(hello) if hello.needs.has_tiny_mtu))
+}
+
+#[test]
+fn a_desk_whose_probes_go_unanswered_for_another_reason_does_not() {
+    let no_unicast: fn(&Datagram) -> bool =
+        |it| matches!(it.body(), Body::Welcome(_) | Body::SizeProbe(_) | Body::Fetch(_));
+    let passed_over: fn(&Datagram) -> bool = |it| matches!(it.body(), Body::SizeProbe(_) | Body::Fetch(_));
+    for (is_lost, bytes) in [(no_unicast, 100), (passed_over, 1300)] {
+        let (mut bus, feed, _) = Bus::pair();
+        bus.keep_publishing(feed, "a", bytes, ms(700));
+        bus.run(ms(1000));
+        let (reports, probes) =
+            (reports_of_a_tiny_mtu(&mut bus), bus.net.record(|it| matches!(it.body(), Body::SizeProbe(_))));
+        bus.net.lose(move |it| is_lost(it) || matches!(it.purpose, Purpose::Repair | Purpose::Parity));
+        bus.net.lose_next(1, Purpose::Data);
+        bus.run(ms(9000));
+        assert!(reports.borrow().is_empty(), "with messages of {bytes} bytes");
+        assert!(probes.borrow().len() > 16, "{} probes", probes.borrow().len());
+    }
 }
 
 #[test]
