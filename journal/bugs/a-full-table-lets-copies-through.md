@@ -13,5 +13,7 @@ Status: partly fixed
 **Cost.** Up to 8 MiB, once the table has been full. A datagram with a brief window is refused if eight others overtake it, and is repaired like any other loss.
 
 **What is left** cannot be mended in the envelope. With no trusted clock, a recording of a sender is the same as that sender's first datagram, and recordings can be of more senders than any table holds.
+For a proof, play more first datagrams than the receiver has bits of memory. Then two different sets of them leave it in the same state, and some datagram is in one set and not the other.
+It is a copy after the one and a newcomer after the other, so either a copy opens or a newcomer is refused. We let the copy open, since the protocol drops it.
 A brief window is for one address, so that copies cannot use up the counters of a desk with `peers`, whose requests open from anywhere. One such request played from enough addresses therefore fills the table too.
 `so_is_one_that_comes_after_a_hundred_thousand_others` is expected to fail.

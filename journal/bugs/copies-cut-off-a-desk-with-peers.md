@@ -16,6 +16,9 @@ Status: partly fixed
 - What is sealed for one such desk opens at another. It is genuine, and every answer that depends on its asker carries a nonce or [a token](anothers-answer-hides-a-missed-life.md), so the worst seen is a brief `Behind`.
   To seal for the desk's sender id would mend it, but a recorded request played from the desk's address would then cut the desk off, which is worse. In a trial, another desk's requests were played from there once a second, and the publisher would have chosen the wrong id 100 times of 100.
 
+**Not tried.** Neither has been shown to be beyond mending. A desk that is not behind NAT could bind some requests to its own address, which would end both for it. Behind NAT, its requests could cover the publisher's sender id,
+which no recording from an earlier life does, and answers could then be sealed for the desk's id.
+
 **Tests.** In `lineside-seal --test replays`: `copies_that_outrun_the_requests_...`, and, expected to fail, `nor_do_copies_that_have_outrun_them_from_the_first` and
 `what_is_sealed_for_one_desk_with_peers_opens_at_no_other`.
 

@@ -15,6 +15,10 @@ Status: partly fixed
 `nor_does_it_get_more_when_the_window_is_full` shows it, and is expected to fail. No cap can keep both this promise and the window: a desk that was paused, or is off the lanes,
 sends the same fetches, and loses messages unless it is served faster than the feed. Shadows are not charged to anyone: they take a crowd.
 
+**No bus could do better.** Let a desk be cut off until its oldest missing message has a second left, with more than a twentieth of a second's work in the window for that second. The third promise has it served in time.
+One who means harm can keep silent for as long, and then send the very same datagrams. The publisher's input is the same, so its output is. All that can be bounded is how often that is repeated, and the ration does that.
+What is drawn goes after live data, and takes turns with other desks' fetches.
+
 **Tried.** A cap from the first byte, of 10 MB/s or three times the feed. That test then passes, but a desk that comes back a second before a burst of 40 MB expires loses much of it.
 `a_desk_that_missed_a_burst_gets_it_all_in_the_last_second_of_the_window` now shows that. To ration only what is asked for twice would pass both, and stop nobody who asks for the window in order.
 
