@@ -18,5 +18,21 @@ and is then let out as after a pause.
 **Cost.** The turns go by the clock, so they cost as much behind quick routers. A busy routed publisher alone opens its lanes after about 0.12 s, and not 0.06 s. Of forty, the first opens after 3 s and the last after 7.3 s, and until then its
 topics may be `Behind`. What is let out then has less than a whole window left in which to be fetched, and a crash meanwhile loses it. With `sources` nobody waits.
 
-**Left.** **It is not enough on FRR:** with the cores to itself, `sparse-busy` still loses 20,915 of 140,781 ([every run](../routers.md#every-run-on-the-present-recovery)).
-A rendezvous point that is slower than the model, or a window much under 10 s, can still be swamped: `nor_do_they_with_a_window_that_is_shorter_than_their_turns` is expected to fail. Desks could say when a probe has come, which would also spare quick routers the wait. Shadows and later maps are probed only 70 ms or less ahead.
+**That was not enough on FRR,** where `sparse-busy` still lost 20,915 and 55,758 of 140,781. Captures on the routers' links showed four more causes.
+
+| Cause | Fix |
+|---|---|
+| The routers built some 30 trees a second, and were asked for 900. They finished 30 of those in the whole run | A crowd shares forty lanes, and ten more each second (`publisher/mapping/tree_pace.rs`) |
+| One probe only begins a tree. It is finished by later packets, which were then the messages | A single lane is probed from its first second, every 600 ms |
+| What was held back was let out at up to 30,000 packets a second, as if each feed were alone and quiet | It goes at 1.15 to 2.5 times the feed's rate, or of 100 a second. A crowd holds back before its far desks are heard from |
+| The last to start had missed the others' first heartbeats, took itself to be alone, and opened all its lanes at once | The others greet it |
+
+With one lane each and nothing else, it lost 7,433, and with earlier probes too, 3,841. With a gentle release as well it lost none, but was 7 s late until the hold began sooner. [The runs](../routers.md#with-few-lanes-at-first) on the final code passed.
+
+**Tests of that.** `nor_do_they_with_a_window_that_is_shorter_than_their_turns` was expected to fail, and passes. Without the greeting, `nor_do_forty_busy_ones` and `nor_do_forty_that_are_too_busy_for_one_lane` fail.
+`forty_that_began_with_a_lane_each_…` shows that all lanes come in the end.
+
+**Its cost.** Forty take up to 100 s to have all their lanes, and meanwhile a desk gets more that it does not want: about 128 kB a second for each lane, or four times that if the feed grows.
+
+**Left.** A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `nor_with_that_window_do_those_that_are_too_busy_for_one_lane` is expected to fail.
+Emulated routers cannot carry forty such feeds, so only the model has tried them. Feeds that all outgrow their lanes at once, in those 100 s, open new ones together, and shadows are still probed only 70 ms or less ahead.

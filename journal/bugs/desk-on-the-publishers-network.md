@@ -1,6 +1,6 @@
 # A desk on the publishers' network makes far desks lose messages, in sparse mode
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** On two FRR routers, with forty publishers that started together at 400 messages a second, far desks lost 39 deliveries of 34,608, with notices. The last publisher was found after 7.6 s.
 
@@ -12,5 +12,12 @@ Status: partly fixed
 
 **Cost.** Far desks get two heartbeats from each publisher that both groups bring, until the router has admitted all to the control group, which takes two minutes for forty.
 
-**Left.** With forty, and the cores to itself, the lab's `light-beside` passes, but `sparse-beside` [loses 25 of 174,718](../routers.md#every-run-on-the-present-recovery). Until the standby group's trees stand, far desks live on unicast, which emulated routers
-cannot carry while they build them. A near desk that stands by for a trouble of its own brings the delay back. Neither has a test but those cases.
+**With forty** at 2,000 messages a second, the lab's `sparse-beside` still lost 25 of 174,718, and in another run was 5.35 s late. Captures showed three causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The router was building 450 trees for lanes, beside those of the standby group | [Few lanes at first](busy-routed-publishers-start-together.md) | `busy_ones_are_not_five_seconds_late_beside_a_desk_on_their_network` |
+| A desk knocked at a publisher only when it was named a second time. The one that it heard named each once in 4 s, so all were found, fetched from and given trees in the same second | It knocks 250 ms after the first | `a_far_desk_finds_those_that_one_publisher_names_before_it_names_them_again` |
+| In one run a desk got nothing on the standby group, and `>` stayed behind. It took the few on the control group, which also come only once, for that group's use, and never reported it again. Why the router had dropped it was not captured | It reports the group again while it misses anybody | `a_far_desk_reports_the_standby_group_again_if_a_router_has_lost_that_alone` |
+
+Far desks still live on unicast for the first 3 to 4 s ([the runs](../routers.md#with-few-lanes-at-first)), and for longer if a near desk stands by for a trouble of its own.

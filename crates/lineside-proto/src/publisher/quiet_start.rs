@@ -4,6 +4,7 @@
 //! until its tree stands. Publishers often start together, and whatever one sends then queues ahead of the first
 //! heartbeats of the rest. So at first a publisher beats slowly and has no lanes, and desks fetch what it publishes.
 //! Those that started together then open their lanes in turn. Each is probed first, so that its messages find a tree.
+//! One that begins with a single lane needs no turn to itself, and probes that lane for as long as heartbeats' trees take.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +30,7 @@ struct Turns {
 /// While fetching is cheap, routers are given all the time that they could want. Then only what slow ones need.
 const LEISURELY: Turns = Turns { alone: TOGETHER, heartbeat_trees: ms(100), lane_trees: ms(500) };
 const BRISK: Turns = Turns { alone: PROBES_AHEAD, heartbeat_trees: ms(75), lane_trees: ms(110) };
+const SINGLE_LANE: Turns = Turns { alone: PROBES_AHEAD, heartbeat_trees: ms(85), lane_trees: ms(8) };
 
 /// From a lane's probe to its messages: so long, and so much more for each peer, whose probes may be in the way.
 const PROBES_AHEAD: Duration = ms(90);
@@ -40,7 +42,8 @@ const CHEAP_BYTES: u64 = 64 << 10;
 /// Routers that are building a crowd's trees are asked to carry no more fetched bytes in a second, for all of it together.
 const CROWDS_BYTES: u64 = 4 << 20;
 
-/// Far desks are heard from late, and so many must be reckoned with.
+/// Far desks are heard from late, and so many must be reckoned with: by a crowd that spares its routers, and against the budget.
+const FEWEST_LISTENERS: usize = 4;
 const LIKELY_LISTENERS: usize = 100;
 
 #[derive(Debug)]
@@ -53,6 +56,7 @@ pub(super) struct QuietStart {
     /// The epochs that started with ours. The lower go first.
     peers: BTreeSet<u64>,
     pub is_busy: bool,
+    lanes: usize,
     probed_at: Option<Instant>,
 }
 
@@ -65,16 +69,16 @@ impl QuietStart {
             unicast_budget: settings.unicast_budget as u64,
             peers: BTreeSet::new(),
             is_busy: false,
+            lanes: usize::MAX,
             probed_at: None,
         })
     }
 
-    /// Takes in another publisher's heartbeat.
-    pub fn overhear(&mut self, now: Instant, epoch: Epoch, uptime: Duration, has_answered: bool) {
+    /// Takes in another publisher's heartbeat, and says whether that is a new peer.
+    pub fn overhear(&mut self, now: Instant, epoch: Epoch, uptime: Duration, has_answered: bool) -> bool {
         let age = now - self.born_at;
-        if uptime.abs_diff(age) < TOGETHER && self.peers.len() < MOST_PEERS && (has_answered || age < TOGETHER) {
-            self.peers.insert(epoch.0);
-        }
+        let is_peer = uptime.abs_diff(age) < TOGETHER && (has_answered || age < TOGETHER);
+        is_peer && self.peers.len() < MOST_PEERS && self.peers.insert(epoch.0)
     }
 
     /// A peer that has not answered in time is a recording, or has died, and builds no trees.
@@ -85,16 +89,30 @@ impl QuietStart {
     /// Takes in what has been published so far. Says whether it is more than desks could fetch, and had better wait.
     pub fn weigh(&mut self, now: Instant, bytes: u64, listeners: usize) -> bool {
         let age = now - self.born_at;
-        self.is_busy |= bytes * listeners.max(1) as u64 > CHEAP_BYTES * (1 + age.as_secs());
+        let likely = listeners.max(self.crowd().min(FEWEST_LISTENERS));
+        self.is_busy |= bytes * likely as u64 > CHEAP_BYTES * (1 + age.as_secs());
         let copies_for = |desks: usize| (bytes as f64 * desks as f64 / (age + PROBES_AHEAD).as_secs_f64()) as u64;
         let is_too_much = copies_for(listeners.max(LIKELY_LISTENERS)) > self.unicast_budget
-            || copies_for(listeners * self.peers.len()) > CROWDS_BYTES;
+            || copies_for(likely * self.peers.len()) > CROWDS_BYTES;
         self.is_busy && is_too_much && !self.is_over(now)
+    }
+
+    /// How many have started together, with this one.
+    pub fn crowd(&self) -> usize {
+        self.peers.len() + 1
+    }
+
+    /// A feed that outgrows the lanes that it has probed begins again.
+    pub fn set_lanes(&mut self, lanes: usize) {
+        if std::mem::replace(&mut self.lanes, lanes) < lanes {
+            self.probed_at = None;
+        }
     }
 
     /// Whether it is time to choose the lanes, and probe them.
     pub fn may_probe(&self, now: Instant) -> bool {
-        self.probed_at.is_some() || now + self.probes_ahead() >= self.turn()
+        let is_early = self.lanes == 1 && now - self.born_at >= TOGETHER;
+        self.probed_at.is_some() || is_early || now + self.probes_ahead() >= self.turn()
     }
 
     pub fn note_probed(&mut self, now: Instant) {
@@ -103,7 +121,9 @@ impl QuietStart {
 
     pub fn is_over(&self, now: Instant) -> bool {
         (self.is_busy && now - self.born_at >= self.longest_wait)
-            || self.probed_at.is_some_and(|at| now >= at + self.probes_ahead())
+            || self
+                .probed_at
+                .is_some_and(|at| now >= at + self.probes_ahead() && (self.lanes > 1 || now >= self.turn()))
     }
 
     fn probes_ahead(&self) -> Duration {
@@ -111,7 +131,11 @@ impl QuietStart {
     }
 
     fn turn(&self) -> Instant {
-        let turns = if self.is_busy { BRISK } else { LEISURELY };
+        let turns = match self.is_busy {
+            _ if self.lanes == 1 => SINGLE_LANE,
+            true => BRISK,
+            false => LEISURELY,
+        };
         let (peers, before_us) = (self.peers.len() as u32, self.peers.range(..self.epoch.0).count() as u32);
         self.born_at + turns.alone + turns.heartbeat_trees * peers + turns.lane_trees * before_us
     }

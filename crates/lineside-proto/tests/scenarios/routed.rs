@@ -74,7 +74,12 @@ fn one_lost_heartbeat_does_not_put_a_new_publishers_topic_behind() {
 }
 
 /// Forty publishers of thirteen topics start together, behind routers in sparse mode. Each of four desks must get everything.
-fn forty_start_together(mut bus: Bus, every: Duration, has_desk_beside: bool) {
+fn forty_start_together(bus: Bus, every: Duration, has_desk_beside: bool) -> Duration {
+    forty_start_with(bus, 400, every, has_desk_beside).1
+}
+
+/// Returns the bus, and the longest that any message took.
+fn forty_start_with(mut bus: Bus, bytes: usize, every: Duration, has_desk_beside: bool) -> (Bus, Duration) {
     let is_busy = every < ms(100);
     (bus.settings.ttl, bus.net.has_igmp_v2, bus.net.router) = (3, true, Some(Router::default()));
     // No two topics have the same audience, so each gets a lane.
@@ -104,7 +109,7 @@ fn forty_start_together(mut bus: Bus, every: Duration, has_desk_beside: bool) {
         let feed = bus.start_publisher(&format!("feed{host}"));
         for (number, topic) in (1..=13).map(|number| (number, format!("feed{host}.{number}"))) {
             bus.declare(feed, &topic, &[&topic]);
-            bus.keep_publishing(feed, &topic, 400, every);
+            bus.keep_publishing(feed, &topic, bytes, every);
             streams.push((feed, number, topic));
         }
         bus.run(ms(2));
@@ -125,6 +130,8 @@ fn forty_start_together(mut bus: Bus, every: Duration, has_desk_beside: bool) {
             bus.worst_latency(desk)
         );
     }
+    let latest = desks.into_iter().map(|desk| bus.worst_latency(desk)).max().unwrap();
+    (bus, latest)
 }
 
 #[test]
@@ -138,16 +145,97 @@ fn nor_do_forty_busy_ones() {
 }
 
 #[test]
-#[should_panic(expected = "Expired")]
-fn nor_do_they_with_a_window_that_is_shorter_than_their_turns() {
+fn nor_do_forty_that_are_too_busy_for_one_lane() {
+    forty_start_with(Bus::new(), 1000, ms(50), false);
+}
+
+fn with_a_short_window() -> Bus {
     let mut bus = Bus::new();
     bus.settings.window = ms(5000);
-    forty_start_together(bus, ms(50), false);
+    bus
+}
+
+#[test]
+fn nor_do_they_with_a_window_that_is_shorter_than_their_turns() {
+    forty_start_together(with_a_short_window(), ms(50), false);
+}
+
+#[test]
+#[should_panic(expected = "Expired")]
+fn nor_with_that_window_do_those_that_are_too_busy_for_one_lane() {
+    forty_start_with(with_a_short_window(), 1000, ms(50), false);
+}
+
+/// As in the lab's `sparse-beside`, what was held back came late, and far desks fetched it all.
+#[test]
+fn busy_ones_are_not_five_seconds_late_beside_a_desk_on_their_network() {
+    let latest = forty_start_together(Bus::new(), ms(50), true);
+    assert!(latest < ms(5000), "{latest:?}");
+}
+
+#[test]
+fn forty_that_began_with_a_lane_each_come_to_have_all_their_lanes_a_few_at_a_time() {
+    let (mut bus, _) = forty_start_with(Bus::new(), 400, ms(1300), false);
+    let probes = bus.net.record(|it| matches!(it.body(), Body::Probe(_)));
+    let mut trees = HashSet::new();
+    for _ in 0..70 {
+        bus.run(ms(1000));
+        let before = trees.len();
+        for probe in probes.take() {
+            if let Body::Probe(lane) = probe.body() {
+                trees.insert((probe.from, lane.group));
+            }
+        }
+        assert!(trees.len() - before <= 50, "{} trees in a second", trees.len() - before);
+    }
+    assert!(trees.len() > 40 * 8, "only {} trees", trees.len());
 }
 
 #[test]
 fn a_desk_on_the_publishers_network_costs_the_far_ones_nothing() {
     forty_start_together(Bus::new(), ms(1300), true);
+}
+
+/// A router admits one of forty to the control group. That one names each of the others once in four seconds.
+#[test]
+fn a_far_desk_finds_those_that_one_publisher_names_before_it_names_them_again() {
+    let mut bus = routed_bus();
+    let desk = bus.start_subscriber(">");
+    bus.subscriber(desk).0.set_publisher_ports(1..=40);
+    let feeds = Vec::from_iter((2..42).map(|host| {
+        bus.net.host = host;
+        bus.start_publisher(&format!("feed{host}"))
+    }));
+    bus.net.lose(move |it| it.is_multicast && it.to == desk && it.from != feeds[0]);
+    bus.run(ms(2500));
+    assert_eq!(bus.subscriber(desk).0.counters().publishers, 40);
+}
+
+/// The few whom the router has admitted to the control group are heard only once too, and used to pass for that group's use.
+#[test]
+fn a_far_desk_reports_the_standby_group_again_if_a_router_has_lost_that_alone() {
+    let mut bus = routed_bus();
+    (bus.net.has_igmp_v2, bus.net.router) = (true, Some(Router::default()));
+    let [_, desk] = [50, FAR].map(|host| {
+        bus.net.host = host;
+        bus.start_subscriber(">")
+    });
+    bus.subscriber(desk).0.set_publisher_ports(2..=17);
+    bus.run(ms(1200));
+    for host in 1..=12 {
+        bus.net.host = host;
+        let feed = bus.start_publisher(&format!("feed{host}"));
+        bus.keep_publishing(feed, "a", 100, ms(100));
+    }
+    for is_lost in [false, true] {
+        if is_lost {
+            bus.net.forget(desk, bus.settings.standby_group());
+        }
+        bus.run(ms(7000));
+        let counters = bus.subscriber(desk).0.counters();
+        assert_eq!((counters.publishers, counters.without_multicast), (12, 0), "lost: {is_lost}");
+        assert!(!bus.screen(desk).is_behind(">"));
+    }
 }
 
 #[test]

@@ -21,6 +21,9 @@ const MAKING_ROOM: f64 = 0.5;
 /// A quiet feed may go faster, up to so many messages a second.
 const QUIET_RATE: f64 = 100_000.0;
 
+/// After a quiet start the usual rate counts as no less than this. Forty then send what a slow router can still forward.
+const LEAST_RATE_IF_HELD: f64 = 100.0;
+
 /// What strain leaves of the speed: the first time, when it was rising quickly, and later.
 const CUTS: [f64; 2] = [0.5, 0.8];
 
@@ -42,6 +45,7 @@ pub(super) struct Throttle {
     first_stop: (Instant, Duration),
     /// In messages a second, before that.
     former_rate: f64,
+    quiet_rate: f64,
     sent: usize,
     speed: f64,
     /// As far as the last strain showed.
@@ -61,6 +65,7 @@ impl Throttle {
             reviewed_at: now,
             first_stop: (now, stopped_for),
             former_rate: usual_per_second.max(QUIET_RATE / 200.0),
+            quiet_rate: QUIET_RATE,
             sent: 0,
             speed: FIRST_SPEED,
             safe_speed: None,
@@ -69,6 +74,11 @@ impl Throttle {
             arrears: (Duration::ZERO, 1.0),
             fits_until: now,
         }
+    }
+
+    /// For what a quiet start has held back. Many do so together, and so none of them counts as quiet.
+    pub fn after_hold(now: Instant, held_for: Duration) -> Self {
+        Self { former_rate: LEAST_RATE_IF_HELD, quiet_rate: 0.0, ..Self::new(now, held_for, 0.0) }
     }
 
     /// It has stopped again. What the listeners can take has not changed.
@@ -121,7 +131,7 @@ impl Throttle {
             age.as_secs_f64() + (stop.as_secs_f64() - self.sent as f64 / usual).max(0.0) / SPEEDS.start();
         let has_time = now - ended_at < stop * 2 && longest_wait < window.as_secs_f64() * LONGEST_WAIT;
         let least = if votes.median == Pressure::Strained && has_time { MAKING_ROOM } else { *SPEEDS.start() };
-        let mut speeds = (least, SPEEDS.end().max(QUIET_RATE / usual));
+        let mut speeds = (least, SPEEDS.end().max(self.quiet_rate / usual));
         if now < self.fits_until {
             // Fits are bursts already. They need only keep up, until the backlog grows old.
             speeds =

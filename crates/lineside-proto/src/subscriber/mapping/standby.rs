@@ -98,6 +98,9 @@ impl Standby {
         if self.stay.is_none() {
             self.stay = Some(Stay { since: now, useful_at: None, feeds: BTreeMap::new() });
             groups.set_standing_by(true);
+        } else {
+            // What comes only once may be coming by the control group, and this one be forgotten.
+            groups.remind_of_standby();
         }
         if doubt == Doubt::Deaf {
             groups.set_away(true);

@@ -31,6 +31,8 @@ const ASK_EVERY: Duration = ms(90);
 struct Sought {
     missed_at: Instant,
     knocked_at: Instant,
+    /// A name may be forged, so each buys one knock at the most.
+    unknocked: Option<SocketAddrV4>,
     /// One that we have heard ourselves may have just died, and must be named again.
     is_in_doubt: bool,
     /// Until then it may be publishing unheard.
@@ -48,34 +50,35 @@ pub struct Hearsay {
 }
 
 impl Hearsay {
-    /// A publisher with this window, among so many, hears a life that we do not. Returns its address if a knock is due.
-    pub fn hear_of(
-        &mut self,
-        now: Instant,
-        (life, is_known): (Sighting, bool),
-        window: Duration,
-        among: usize,
-    ) -> Option<SocketAddrV4> {
+    /// A publisher with this window, among so many, hears a life that we do not.
+    pub fn hear_of(&mut self, now: Instant, (life, is_known): (Sighting, bool), window: Duration, among: usize) {
         let (epoch, count) = (Epoch(life.epoch.0), self.sought.len());
         if count == MAX_SOUGHT && !self.sought.contains_key(&epoch) {
-            return None;
+            return;
         }
         // The time that naming all of them takes, at a quiet start's pace. A recording may have no effect beyond that.
         let round = 2 * HEARTBEAT_INTERVAL * (among + count + 1) as u32 + ms(500);
         let for_its_end = window.clamp(END_TOLD_WITHIN, LONGEST_DOUBT).max(round);
         let doubt = if life.has_answered { for_its_end } else { round.min(LONGEST_DOUBT) };
-        let new =
-            Sought { missed_at: now, knocked_at: now, is_in_doubt: false, doubted_until: now, answered_from: None };
+        let new = Sought {
+            missed_at: now,
+            knocked_at: now,
+            unknocked: None,
+            is_in_doubt: false,
+            doubted_until: now,
+            answered_from: None,
+        };
         let sought = self.sought.entry(epoch).or_insert(new);
         sought.answered_from = life.has_answered.then_some(life.address).or(sought.answered_from);
         sought.is_in_doubt |= !is_known || now - sought.missed_at > UNHEARD_AFTER;
         sought.doubted_until = sought.doubted_until.max(now + doubt);
-        // A name may be forged, so each buys one knock at the most.
-        let ip = life.address.ip();
-        (now - sought.knocked_at >= KNOCK_EVERY && !ip.is_multicast() && !ip.is_broadcast()).then(|| {
-            sought.knocked_at = now;
-            life.address
-        })
+        sought.unknocked = Some(life.address).filter(|it| !it.ip().is_multicast() && !it.ip().is_broadcast());
+    }
+
+    /// Where to knock now. It does not wait to be named again, which among many publishers takes seconds.
+    pub fn poll_knocks(&mut self, now: Instant) -> impl Iterator<Item = SocketAddrV4> {
+        let due = self.sought.values_mut().filter(move |it| now - it.knocked_at >= KNOCK_EVERY);
+        due.filter_map(move |it| it.unknocked.take().inspect(|_| it.knocked_at = now))
     }
 
     /// The lives that were real, and that nobody names any more or has told the end of: where, and since when, each was missed.
