@@ -128,5 +128,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
 | `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Not yet |
 | The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail | Not yet |
+| The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail. On real processes, a bus that gave the notice for any life that had yet to answer broke the rule 15 times in `slow` with a key | Not yet |
 | `a_desk_whose_mtu_is_below_the_base_says_so` | It looks for `has_tiny_mtu`, not `has_small_mtu`, and is no longer expected to fail | The other flag would have packets split in vain. It also demands that none is, and that the report lasts until the path is mended | Not yet |
 | `nor_do_they_with_a_window_that_is_shorter_than_their_turns`, `nor_do_forty_busy_ones` | Unchanged, but the first is no longer expected to fail. Each has a new twin with longer messages | Their feeds now begin with one lane, so only the twins take turns. The twin of the first is expected to fail | Not yet |
+| `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | Not yet |

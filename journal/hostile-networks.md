@@ -98,6 +98,9 @@ The last three then ran for 3 minutes more at 17bc7d5. Each target had had over 
 reported a timeout, because we had stopped the process for five minutes; its input takes 1 ms. At 300 inputs a second, the last
 three are far from exhausted.
 
+On wire format 5, at 346ff44, the six targets ran for 22 minutes in all, at the lowest priority on busy cores, and found nothing. That was only 6.1 million inputs for the parser, 240,000 for the envelope,
+and from 3,600 to 17,000 for each of the others.
+
 A fuzzer that finds nothing may be blind, so seven bugs were planted: two in the decoder, two missing bounds checks, two underflows, and
 the replay check removed. The fuzzers' own inputs caught all seven. The shrunken corpus of that moment caught five, missing both bounds checks.
 With only two desks the publisher seldom sends parity and never shares a catch-up, which is why the scripts have a chorus of sixteen more.

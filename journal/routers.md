@@ -86,11 +86,39 @@ The `together` cases end before the last dozen publishers have had their turn, s
 
 Random faults among routed publishers (`scenarios/chaos.rs`) found a publisher that spun, when a shadow's probe fell due just before its lanes opened. The last run in each row came after that was mended.
 
+## With few lanes at first
+
+Real processes and emulated routers, on 8 cores to themselves, while the rest of the machine was busy. [What was changed](bugs/busy-routed-publishers-start-together.md), and [for a desk beside the publishers](bugs/desk-on-the-publishers-network.md).
+**All 15 cases passed,** in several sittings and not as one `make test-networks`. Each ran once but `sparse-beside`, which ran three times and once had only 0.07 s to spare. Nothing was lost.
+
+| Case | Each heard within | Latest message | Entries |
+|---|---|---|---|
+| `sparse-busy` | 1.5 s | 3.4 s | 292 |
+| `sparse-beside` | 2.2 s each time | 4.9 s, 2.4 s, 1.9 s | 194, 214, 237 |
+| `light-beside` | 2.5 s | 1.9 s | 244 |
+| `sparse-together` | 1.5 s | 1.2 s | 290 |
+| `sparse-staggered` | 0.7 s | 2.0 s | 995 |
+| `ssm-together` | 0.5 s | 1.0 s | 242 |
+| `ssm-staggered` | 0.2 s | 0.6 s | 507 |
+
+The `together` cases end while most publishers have two or four lanes, so only the fake clock has shown all of them come. Each draft before it was run too:
+
+| Code | `sparse-busy` | `sparse-beside` |
+|---|---|---|
+| Unchanged | **Lost 55,758** | **5.35 s late** |
+| One lane each | **Lost 7,433** | |
+| Probed early and often | **Lost 3,841** | |
+| What was held is let out gently | **7.0 s late** | Passed |
+| Held from the start, and the lighter feeds too | Passed | **A false `Behind` of `>`,** at a desk that had lost the standby group |
+| The lighter feeds are not held, and the last to start is greeted | | Passed, **5.37 s late,** passed |
+
 ## Every run on the present recovery
+
+These came before.
 
 ### With the cores to itself
 
-At 072a245, with release builds, real processes and emulated routers on 8 cores that ran nothing else. At most 2% of their time was stolen. Each case ran once. **13 of the 15 passed, so `make test-networks` fails.**
+At 072a245, with release builds, real processes and emulated routers on 8 cores that ran nothing else. At most 2% of their time was stolen. Each case ran once. **13 of the 15 passed, so `make test-networks` failed.**
 
 | Case | Result | Each heard within | Latest message | Entries |
 |---|---|---|---|---|
@@ -139,9 +167,9 @@ Real processes and emulated routers, on 8 cores of a virtual machine whose other
 | Multicast has failed, and a new publisher starts | `a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows` | [Fixed](bugs/new-publisher-without-multicast.md). See also [successors](bugs/successor-missed-as-multicast-fails.md) |
 | A tunnel with loss, or after congestion | `found/tunnel_with_loss.toml`, `found/tunnel_after_congestion.toml`, the lab's `tunnel` | [No loss](bugs/tunnel-found-late.md). [No longer splits for all](bugs/unsteady-tunnel-splits-for-all.md) |
 | A switch forgets, with many desks and large messages | `a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one_second`; `forgotten` and `switch-restart`, now with a window of 10 s | Those two pass. [With a window of 1 s](bugs/held-to-the-unicast-budget.md), see there |
-| Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Partly fixed](bugs/busy-routed-publishers-start-together.md): in a model. It still loses on FRR |
+| Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Fixed](bugs/busy-routed-publishers-start-together.md), but for feeds that need several lanes and have a short window |
 | 2,000 messages a second across the routers | `sparse-*`, `ssm-*` | Restored. They pass with the cores to themselves, and lose messages on a starved machine |
-| A desk on the publishers' network | `a_desk_on_the_publishers_network_costs_the_far_ones_nothing`, `sparse-beside`, `light-beside` | [Partly fixed](bugs/desk-on-the-publishers-network.md) |
+| A desk on the publishers' network | `a_desk_on_the_publishers_network_costs_the_far_ones_nothing`, `sparse-beside`, `light-beside` | [Fixed](bugs/desk-on-the-publishers-network.md) |
 | Over 32 `sources` through a Linux bridge | `a_desk_hears_the_last_of_forty_sources_though_a_bridge_keeps_only_32` | Fixed |
 | A publisher that `sources` or `ttl` shuts out | `a_publisher_that_only_other_publishers_hear_is_found_by_unicast`, and its kin; `small-ttl` | [See there](bugs/publisher-shut-out.md) |
 | Beside a paused desk or a publisher, under IGMPv2 or in sparse mode | `a_forgotten_desk_loses_nothing_and_meets_new_publishers_though_a_neighbour_holds_the_control_group` | [Fixed, unless the neighbour was paused while deaf](bugs/forgotten-beside-a-paused-desk.md) |
