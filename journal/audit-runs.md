@@ -35,7 +35,7 @@ No run showed a wrong message or map, a duplicate, disorder, a silent gap or an 
 | `Repaired`, in `medley` with no key | Most had under 2 s of clear time, and 16,256 had more. [A desk with no fault lost messages](bugs/catch-up-crawls-on-a-busy-machine.md) |
 | `Undisturbed`, in `unicast` | The examples are of desks with only `peers` that had just started. [One was 1.3 s late](bugs/catch-up-crawls-on-a-busy-machine.md) |
 | `Unmixed` | A twin went on from its open notice just before `Back`. [The judge was wrong](changed-tests.md), and judged again neither record breaks it |
-| `ExactNotice` | Under a key, a living publisher that was muted or paused, and had never answered the desk, got the notice for `>` after a second or two. Others had vouched for it, we infer, so it was no recording. [Promise 2](../docs/promises.md#2-no-silent-gap) gives that notice, and `a_missed_life_that_was_only_muted_or_paused_…` shows that nothing is lost. [The judge was wrong](changed-tests.md) |
+| `ExactNotice` | Under a key, a living publisher that was muted or paused, and had never answered the desk, got the notice for `>` after a second or two. Others had vouched for it, we infer, so it was no recording. [Promise 2](../docs/promises.md#2-no-silent-gap) gives that notice, and `a_missed_life_that_was_only_muted_or_paused_…` shows that nothing is lost. [The judge was wrong](changed-tests.md). With the new rule, one run of `slow` with a key kept every promise |
 | `BehindTold` | Just after a backlog of 10 s had cleared, `Behind` came 0.33 s after a topic was stale, of which 87 ms is not excused. [The cause was not found](bugs/behind-comes-late-on-starved-cores.md) |
 | `NoHistory` | In the one that we read, the time between two joined subscriptions, which is a stated limit |
 | `BehindTrue`, and the other `Undisturbed` | Not traced |
