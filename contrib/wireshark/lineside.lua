@@ -27,7 +27,7 @@ local layouts = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
         "lane_cost number", "closed_at !time", "has_backlogs flag", "needs_cheap_lanes flag", "needs_right_of_way flag", "is_strained flag",
-        "is_hurried flag", "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
+        "is_merged flag", "is_hurried flag", "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
     Sighting = { "other_epoch tag", "other_address address", "other_port number", "has_answered flag" },
@@ -40,7 +40,7 @@ local layouts = {
     Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
     Report = {
         "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "is_crowded_out flag",
-        "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
+        "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
         "desk_name !text",
     },
     Needs = { "lacks_multicast flag", "path_bits number" },

@@ -20,6 +20,6 @@ With half as much again of room, a start freezes desks for 0.25 to 1.0 s in twel
 `nor_does_it_behind_a_short_queue_with_little_room` is expected to fail. Taking 8 messages for enough halved that freeze, but doubled the other, since blocks then fell too far before strain was heard.
 
 **Cost.** Such a load is up to 20 ms later for its first half second. Desks that share a narrow uplink, and each want little, no longer get merged lanes:
-with no merging at all, 27 of 60 narrow worlds broke some rule of stability, against 24. **That can cost healthy desks messages,** which is [a new bug, and open](thin-lanes-fill-a-shared-link.md).
+with no merging at all, 27 of 60 narrow worlds broke some rule of stability, against 24. **That can cost healthy desks messages,** which was [a new bug](thin-lanes-fill-a-shared-link.md), whose fix replaces this rule for merging.
 
 **Attacked by someone else:** Real processes, once each. With no fault, behind an uplink with 1.3 times the room and a queue of 3 or 4 ms, nothing was lost and nobody waited over 25 ms, where it had been 371. No scene has slow ports at every desk ([runs](../outside-runs.md)).

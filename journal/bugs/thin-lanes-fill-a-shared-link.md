@@ -1,25 +1,32 @@
 # Many desks behind a lossy link that is over half full lose messages with no fault
 
-Status: open
+Status: partly fixed
 
 **Found by:** the swarm (`harsh` 70037 and 1009), in the simulator.
 
-**How it shows.** Sixty desks share an uplink that is 0.56 full, at 1.4 to 2.3% loss. Those with no fault lose 8,000 to 58,000 messages, with notices.
+**How it showed.** Sixty desks share an uplink that is 0.56 full, at 1.4 to 2.3% loss. Those with no fault lost 8,000 to 58,000 messages, with notices.
 
-**Cause.** Parity and repairs take a third to a half of the link, even on the longest blocks. Lanes no longer merge where that would bring some desk more, since its own port may be what is full, but a shared link carries them all anyway.
-Seed 1009 lost nothing in 6 draws with merging, and does in 4 without. Seed 70037 has a queue of three packets, and loses either way, a quarter as much with merging.
+**Cause.** Parity and repairs took a third to a half of the link, even on the longest blocks. [An earlier fix](strain-floods-slow-ports.md) had stopped lanes from merging where that would bring some desk more, since its own port might be what was full.
 
-**Tried.** Merging always, which floods slow ports. A publisher would have to tell a shared link from many ports, as by whether its desks lose the same packets.
+**Fix.** Each desk measures its narrowest link by the spacing of packets, and says whether the whole bus would fit (`subscriber/path/width.rs`). Merging brings more only to those that say so, which can overflow no link on their paths.
+Jitter makes a link seem quicker, so a desk that has had a queue needs pairs that agree. Lanes part again as far as a desk that is flooded needs. Three smaller faults showed on the way:
 
-These were tried too, in the simulator, and none was kept. Seed 1009 lost in 12 of the 14 draws that were used for the last.
+| Fault | Fix |
+|---|---|
+| The first overflow passed for chance, and drew parity for half of the link | A desk behind a full queue reports 2% at most |
+| A lane held back four packets, and sent them at once into a queue of three | Beyond 16 ms it sends each when it is full |
+| NAKs were repeated too soon while a queue grew | They wait for the queue that the last gap showed |
 
-- Merging fully once distress has lasted. Seed 1009 lost under 900 in 5 draws. But with no way back, a cut of eight desks on slow ports cost their healthy neighbours 1.9 million messages.
-- The same on trial, undone when strain spreads or backlogs grow. A few sick desks still cost their neighbours 450,000.
-- Counting parity in a lane's load, or always allowing 1.2 times the busiest strained listener's. Each mended some draws, and made slow ports worse.
-- A bounded trial. Strain alone brings no listener more than it had. When several hosts have been strained and behind for a second, by no outage, and few others are short of room,
-  any may get 1.25 times what the busiest strained one had. The old routes come back if strain spreads, or backlogs grow by over 16 messages a strained desk: less proves nothing, since publishers merge at different times.
-  Seed 1009 lost in none of the 14 draws (6 of them fresh), and 39 messages in one of two more. It mended [the flooded ports](each-publisher-fills-a-port.md) too. `harsh` 5116 was no better, and 40 fresh worlds from 6200 lost nothing either way.
-  **But healthy desks lost thousands in two tests that pass without it:** `a_rack_with_little_room_and_a_short_queue_loses_nothing_without_a_fault` and `desks_that_are_cut_off_in_turn_cost_a_rack_with_little_room_nothing`.
-  They probably need the merge that strain brings at once. Next: keep that merge, and let the trial undo it as well as extend it.
+**Result.** Simulated, in draws where a desk with no fault loses: seed 1009 in 0 of 10 (4 of 5 before), `harsh` 5116 in 0 of 10 (5 of 5), the test's small copy in 0 of 10 (10 of 10).
 
-**Test.** `sixty_desks_behind_a_lossy_link_that_is_over_half_full_lose_nothing` is expected to fail.
+**Tried.** Merging always, or on trial with a way back: either flooded slow ports, or merged too late for racks with little room.
+
+**Left.** Behind a queue of three packets at over 2% loss, desks still lose: 2,000 to 11,000 messages in seed 70037, where it was 32,000 to 47,000, and hundreds in `site` 7340.
+Repairs and answers overflow that queue in steady running. Merging from the very first message, beginning at 64 ms, and spacing all of a publisher's packets each helped, and even together left a loss in most draws.
+Several desks on slow ports that want different topics keep lanes apart, even if a shared link elsewhere needs them merged.
+
+**Test.** `thin_lanes_merge_for_desks_that_share_a_link` and `they_part_as_far_as_a_port_that_slows_needs`, in `bystanders.rs`; `nor_does_it_if_their_delay_jitters` and `nor_when_the_load_has_just_risen`, in `strained.rs`.
+`sixty_desks_behind_a_lossy_link_that_is_over_half_full_lose_nothing` is expected to fail.
+
+**Cost.** A byte in reports and in heartbeats of wire format 5. Under strain, desks of a small bus get more that they do not want. A paused one's socket then holds less that it does, and it lost 59,000 messages where it had lost 36,000 (`harsh` 7312).
+Those desks still freeze for 0.5 to 2 s as the load begins.

@@ -13,10 +13,11 @@ Status: partly fixed
 | Every record named its topic and number: 6 or 7 bytes on messages of 25 to 50 | One that follows its topic's last takes 2 (`wire/record.rs`) |
 | A publisher used 184 groups at most, though it had 294, so ports carried much that was unwanted | It uses up to 368, which is as many as a report can list |
 | When blocks fell below 16 ms, every thin lane got its parity at once: a port went from 0.97 to 1.22 in one step | Parity that is seldom needed comes back by degrees (`publisher/live/protection.rs`) |
+| Each desk's repairs were multicast, and took a quarter of every other port | They go by unicast where desks fill links of their own, and few lose from a block (`publisher/live/repair.rs`). The small copy lost in 3 simulated draws of 3, and now in none of 20 |
 
-**Tests.** `a_topics_next_message_is_not_named`, `a_publisher_with_many_topics_uses_the_groups_that_it_has`, `parity_that_is_seldom_needed_comes_back_by_degrees`.
+**Tests.** `a_topics_next_message_is_not_named`, `a_publisher_with_many_topics_uses_the_groups_that_it_has`, `parity_that_is_seldom_needed_comes_back_by_degrees`, `many_desks_that_want_thin_streams_keep_up_on_half_full_ports`.
 
-**Still open.** `many_desks_that_want_thin_streams_keep_up_on_half_full_ports` is expected to fail, and so does world 6025838000007 at full size ([runs](../full-size-runs.md)).
+**Still open.** World 6025838000007 fails at full size ([runs](../full-size-runs.md)). Some eighty desks hear each of its lanes, so each block needs parity, and unicast cannot help.
 There the first map, made before any rate is known, overflows most ports for 0.3 s. The desks that overflow then ask for repairs, which are multicast, and keep the others overflowing.
 
 **Tried.**
@@ -24,6 +25,7 @@ There the first map, made before any rate is known, overflows most ports for 0.3
 | Idea | Result, simulated |
 |---|---|
 | Packets wait 32 or 64 ms to fill | Worse. Parity is as long as the longest packet, and desks fetch what has not yet been sent |
+| Unicast repairs whether or not the links are known to be separate | A rack with little room lost messages in 10 draws of 25 |
 | No parity unasked on the longest blocks | The same bytes in a copy of 515, with seven times the NAKs. World 6025838000007 still collapsed |
 | Blocks of up to 32 packets under strain | No gain in a copy of 515, and longer freezes behind a narrow uplink |
 | With no parity unasked, a desk of a crowd sends no NAK while it sees a queue | In 6025838000007 the median port fell from 1.1 to 0.8 and the backlog shrank, until catching up overflowed the ports again at 0.8 s |

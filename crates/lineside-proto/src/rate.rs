@@ -2,23 +2,22 @@
 
 use std::time::Duration;
 
-/// Readings fade over about this many seconds.
-const MEMORY_SECONDS: f64 = 1.0;
-
+/// Readings fade over about `MEMORY_MS`.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Rate {
+pub(crate) struct Rate<const MEMORY_MS: u32 = 1000> {
     last: Option<(Duration, u64)>,
     messages: f64,
     seconds: f64,
 }
 
-impl Rate {
+impl<const MEMORY_MS: u32> Rate<MEMORY_MS> {
     pub fn observe(&mut self, uptime: Duration, newest: u64) {
         let Some((then, before)) = self.last.replace((uptime, newest)) else { return };
         // The wait for a stream's first message says nothing about its rate.
         if newest > 0 && uptime > then {
             let elapsed = (uptime - then).as_secs_f64();
-            let kept = MEMORY_SECONDS / (MEMORY_SECONDS + elapsed);
+            let memory = f64::from(MEMORY_MS) / 1e3;
+            let kept = memory / (memory + elapsed);
             self.messages = self.messages * kept + newest.saturating_sub(before) as f64;
             self.seconds = self.seconds * kept + elapsed;
         }

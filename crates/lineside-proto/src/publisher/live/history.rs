@@ -41,8 +41,14 @@ impl Buffers {
 pub(super) struct Resends {
     pub to_all: Option<Instant>,
     pub to_one: Option<(SocketAddrV4, Instant)>,
-    /// The first two desks whose outages began with this packet.
-    pub began_outage_of: [Option<SocketAddrV4>; 2],
+    /// The first two desks that could be answered alone. For an outage, only its first packet keeps them.
+    askers: [Option<SocketAddrV4>; 2],
+}
+
+impl Resends {
+    pub fn is_among_first_askers(&mut self, peer: SocketAddrV4) -> bool {
+        self.askers.iter_mut().any(|asker| *asker.get_or_insert(peer) == peer)
+    }
 }
 
 #[derive(Debug)]

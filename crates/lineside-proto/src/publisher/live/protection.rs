@@ -101,10 +101,12 @@ impl Protection {
         self.block_time
     }
 
-    /// A lane whose blocks are short holds each back whole, to cut it well. Any other sends a packet when it is full.
+    /// A lane whose blocks are short holds each back whole, to cut it well. Any other sends a packet when it is full, and
+    /// so do all beyond the longest linger, when a whole block at once could overflow a short queue.
     #[inline]
     pub fn packets_in_draft(&self) -> usize {
-        if self.has_short_blocks() { SHORT_BLOCK.min(self.block_limit).into() } else { 1 }
+        let is_held = self.has_short_blocks() && self.block_time <= LONGEST_LINGER;
+        if is_held { SHORT_BLOCK.min(self.block_limit).into() } else { 1 }
     }
 
     pub fn tariff(&self) -> Option<Tariff> {

@@ -10,6 +10,7 @@ use crate::time::ms;
 use crate::tuning::{LOAD_FORGOTTEN_IN, NEW_LOAD, SLOWEST_LINK, SMALL_BUS, SMALLEST_SURGE};
 
 const SHOWS_IN: Duration = ms(1000);
+const DESKS_KNOW_IN: Duration = ms(140);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum NewLoad {
@@ -28,6 +29,7 @@ pub struct Surge {
     /// The most messages in any recent period.
     carried: f64,
     seen_at: Option<Instant>,
+    known_at: Instant,
 }
 
 impl Surge {
@@ -43,12 +45,21 @@ impl Surge {
         if self.messages <= self.carried * NEW_LOAD + SMALLEST_SURGE {
             return None;
         }
+        // One load may seem new for two periods.
+        if now >= self.known_at + DESKS_KNOW_IN {
+            self.known_at = now + DESKS_KNOW_IN;
+        }
         let of_bus = (self.bytes * publishers) as f64 / HEARTBEAT_INTERVAL.as_secs_f64();
         if of_bus <= SMALL_BUS {
             return (of_bus > SLOWEST_LINK).then_some(NewLoad::Small);
         }
         self.seen_at = Some(now);
         Some(NewLoad::Large)
+    }
+
+    /// Whether what desks have said of their paths' width is of the present load.
+    pub fn is_known(&self, now: Instant) -> bool {
+        now >= self.known_at
     }
 
     /// Whether the streams' rates have yet to show a large one.

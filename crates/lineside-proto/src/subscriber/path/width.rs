@@ -1,0 +1,174 @@
+//! Whether the narrowest link before the desk could carry the whole bus. If so, merged lanes can overflow none on its path.
+//!
+//! No packet follows another sooner than that link can carry it, and on a busy link some follow at once, whoever shares
+//! it (Keshav's packet pair). Jitter or a shaper makes a link seem quicker, so a desk that has had a queue wants surer
+//! proof, and a flood overrules what is less than sure.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::time::{ms, us};
+use crate::wire::{FRAMING_BYTES, Width};
+
+/// The speed is the least of so many of the quickest, among so many packets.
+const QUICKEST: usize = 8;
+const PACKETS: u16 = 256;
+
+/// A gap may have been this much longer than it seemed, which leaves a shorter packet than this nothing to say.
+const GAP_ERROR: Duration = us(25);
+const SHORTEST_BYTES: usize = 256;
+
+/// Speeds, in times the bus's messages: the least that lanes need, one that leaves room for heavy loss and some catching
+/// up, and one at which they could build no queue.
+const BARE: f64 = 1.2;
+const WIDE: f64 = 1.5;
+const AMPLE: f64 = 4.0;
+
+/// A desk that gets this part of what its link can carry has no neighbours behind it that want other things.
+const FILLING: f64 = 0.6;
+
+/// Beyond this speed, the error is most of a gap.
+const QUICKEST_MEASURED: f64 = 10_000_000.0;
+
+/// An idle bus fits anything, which says nothing of the load to come. That shows in full after two heartbeats.
+const IDLE: f64 = 10_000.0;
+const STEPS_OF_PROOF: u8 = 3;
+
+/// A queue, or too little of what merged lanes carry, is no chance after so many steps, and is remembered so long.
+const STEPS_OF_QUEUE: u8 = 2;
+const STEPS_OF_FLOOD: u8 = 10;
+const REMEMBERED_FOR: Duration = ms(60_000);
+
+/// What a step showed. Like all speeds here, these are in bytes a second.
+#[derive(Debug, Clone, Copy)]
+pub struct Traffic {
+    /// The messages of every publisher, wanted or not.
+    pub bus: f64,
+    /// Those on the desk's lanes, if some are merged and its path is full.
+    pub offered: Option<f64>,
+    pub is_queued: bool,
+    /// Otherwise any delay or loss may be the desk's own.
+    pub is_all_read: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct WidthMeter {
+    came_at: Instant,
+    packets: u16,
+    /// Ascending: of these packets, and of those before.
+    quickest: [f64; QUICKEST],
+    earlier: [f64; QUICKEST],
+    wide_steps: u8,
+    queued_steps: u8,
+    /// It has had a queue, so only a speed that is certain and would explain one will do.
+    wary_until: Instant,
+    step_bytes: usize,
+    /// The mean of a few steps.
+    arriving: f64,
+    /// While too little comes of merged lanes: for how many steps, and the most in any.
+    shortfall: Option<(u8, f64)>,
+    /// What came in the last flood, and until when that stands.
+    limit: Option<(f64, Instant)>,
+    width: Width,
+}
+
+impl WidthMeter {
+    pub fn get(&self) -> Width {
+        self.width
+    }
+
+    #[inline]
+    pub fn note_datagram(&mut self, came_at: Instant, bytes: usize) {
+        let bytes = bytes + FRAMING_BYTES;
+        self.step_bytes += bytes;
+        // Two sockets are not read in the order of arrival.
+        if came_at < self.came_at {
+            return;
+        }
+        let gap = came_at - std::mem::replace(&mut self.came_at, came_at) + GAP_ERROR;
+        if bytes < SHORTEST_BYTES {
+            return;
+        }
+        let speed = bytes as f64 / gap.as_secs_f64();
+        if speed > self.quickest[0] {
+            self.quickest[0] = speed;
+            self.quickest.sort_by(f64::total_cmp);
+        }
+        self.packets = (self.packets + 1) % PACKETS;
+        if self.packets == 0 {
+            self.earlier = std::mem::take(&mut self.quickest);
+        }
+    }
+
+    /// Ends a step.
+    pub fn review(&mut self, now: Instant, elapsed: Duration, traffic: Traffic) {
+        let Traffic { bus, offered, is_queued, is_all_read } = traffic;
+        self.queued_steps = self.queued_steps.saturating_add(1) * u8::from(is_queued && is_all_read);
+        if self.queued_steps >= STEPS_OF_QUEUE {
+            self.wary_until = now + REMEMBERED_FOR;
+        }
+        let needed = bus * if self.width == Width::Enough { (WIDE + BARE) / 2.0 } else { WIDE };
+        let windows = [self.quickest, self.earlier];
+        let speed = self.quickest[0].max(self.earlier[0]);
+        let is_certain = windows.into_iter().any(|it| least_speed(it) > needed && it[0] < bus * AMPLE);
+        let arrived = std::mem::take(&mut self.step_bytes) as f64 / elapsed.as_secs_f64();
+        self.arriving += (arrived - self.arriving) / 3.0;
+        self.watch_for_flood(now, arrived, offered.filter(|_| is_all_read && !is_certain));
+        let is_wide = bus > IDLE && (is_certain || (now >= self.wary_until && speed > needed));
+        self.wide_steps = self.wide_steps.saturating_add(1) * u8::from(is_wide);
+        let filling = speed * if self.width == Width::Filled { FILLING / 1.5 } else { FILLING };
+        self.width = match self.limit {
+            Some((limit, until)) if now < until && limit < needed => Width::Flooded,
+            _ if self.wide_steps >= STEPS_OF_PROOF => Width::Enough,
+            _ if !is_wide && (1.0..QUICKEST_MEASURED).contains(&speed) && self.arriving > filling => Width::Filled,
+            _ => Width::Unproven,
+        };
+    }
+
+    fn watch_for_flood(&mut self, now: Instant, arrived: f64, offered: Option<f64>) {
+        let (steps, most) = self.shortfall.map_or((1, arrived), |(steps, most)| (steps + 1, arrived.max(most)));
+        self.shortfall = offered.is_some_and(|it| most < it * BARE).then_some((steps, most));
+        if self.shortfall.take_if(|_| steps >= STEPS_OF_FLOOD).is_some() {
+            self.limit = Some((most, now + REMEMBERED_FOR));
+        }
+    }
+}
+
+/// A link gives the quickest pairs one speed. Jitter spreads them out, and raises even the least by more than that spread.
+fn least_speed(quickest: [f64; QUICKEST]) -> f64 {
+    quickest[0] * (quickest[0] / quickest[QUICKEST - 2].max(1.0)).powi(3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tuning::STEP;
+
+    const CALM: Traffic = Traffic { bus: 1e6, offered: None, is_queued: false, is_all_read: true };
+
+    /// For a second, each step brings twelve packets of 1,000 bytes this far apart.
+    fn width_after(meter: &mut WidthMeter, gap: Duration, traffic: Traffic) -> Width {
+        let start = meter.came_at + STEP;
+        for now in (0..40).map(|step| start + STEP * step) {
+            (0..12).for_each(|packet| meter.note_datagram(now + gap * packet, 1000 - FRAMING_BYTES));
+            meter.review(now + STEP, STEP, traffic);
+        }
+        meter.get()
+    }
+
+    #[test]
+    fn pairs_show_whether_the_bus_would_fit() {
+        let meter = &mut WidthMeter::default();
+        let widths = [2000, 500, 2000].map(|gap| width_after(meter, us(gap), CALM));
+        assert_eq!(widths, [Width::Filled, Width::Enough, Width::Filled]);
+    }
+
+    #[test]
+    fn a_flood_overrules_them_unless_they_explain_it_or_the_desk_is_slow_itself() {
+        let (meter, flood) = (&mut WidthMeter::default(), Traffic { offered: Some(1e6), ..CALM });
+        assert_eq!(width_after(meter, us(500), flood), Width::Enough);
+        assert_eq!(width_after(meter, us(5), Traffic { is_all_read: false, ..flood }), Width::Enough);
+        assert_eq!(width_after(meter, us(5), flood), Width::Flooded);
+        assert_eq!(width_after(meter, us(5), CALM), Width::Flooded);
+    }
+}

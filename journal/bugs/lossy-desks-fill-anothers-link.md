@@ -1,0 +1,17 @@
+# A few desks with very lossy ports make another rack lose messages
+
+Status: partly fixed
+
+**Found by:** a developer, in the simulator, while attacking a fix.
+
+**How it showed.** Four desks beside the publishers lost 30% of their packets. Twelve healthy ones behind an uplink with 1.3 or 1.4 times the room lost up to 8,000 messages, with notices.
+
+**Cause.** The repairs that the four asked for were multicast, and took a third of the uplink.
+
+**Fix.** On long blocks, a desk that reports far more loss than the typical one is answered by unicast (`publisher/live/repair.rs`).
+
+**Result.** Simulated. With 1.4 times the room the rack lost in 4 draws of 5, and now in none of 10. With 1.3 times it lost 5,000 to 8,000 in every draw, and now about 100 in half of them: a desk is slow to report heavy loss.
+
+**Test.** `lossy_desks_before_a_narrow_link_cost_those_behind_it_nothing`, in `bystanders.rs`.
+
+**Cost.** None was seen. Those repairs still count against the lane's allowance.
