@@ -99,7 +99,7 @@ reported a timeout, because we had stopped the process for five minutes; its inp
 three are far from exhausted.
 
 On wire format 5, at 346ff44, the six targets ran for 22 minutes in all, at the lowest priority on busy cores, and found nothing. That was only 6.1 million inputs for the parser, 240,000 for the envelope,
-and from 3,600 to 17,000 for each of the others.
+and from 3,600 to 17,000 for each of the others. At a20744f the publisher, the subscriber and the watcher had 6.7 minutes of a processor between them, for 35,000 inputs more, and found nothing.
 
 A fuzzer that finds nothing may be blind, so seven bugs were planted: two in the decoder, two missing bounds checks, two underflows, and
 the replay check removed. The fuzzers' own inputs caught all seven. The shrunken corpus of that moment caught five, missing both bounds checks.

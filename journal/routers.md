@@ -101,6 +101,9 @@ Real processes and emulated routers, on 8 cores to themselves, while the rest of
 | `ssm-together` | 0.5 s | 1.0 s | 242 |
 | `ssm-staggered` | 0.2 s | 0.6 s | 507 |
 
+**At a20744f, with other changes merged, `sparse-busy` then lost 30,149 of 140,781,** and `sparse-beside` passed (3.8 s). Neither was repeated. The machine's load was 32, and each process took over half as much time again as in an earlier run.
+The first router sent its first registers after 1.7 s, where earlier captures show 0.4 s for the same heartbeats. So the lanes' trees stood only after 6 to 7 s, and the lanes had opened by the clock at 3.5 s. The merged changes were not ruled out as a further cause.
+
 The `together` cases end while most publishers have two or four lanes, so only the fake clock has shown all of them come. Each draft before it was run too:
 
 | Code | `sparse-busy` | `sparse-beside` |
@@ -167,7 +170,7 @@ Real processes and emulated routers, on 8 cores of a virtual machine whose other
 | Multicast has failed, and a new publisher starts | `a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows` | [Fixed](bugs/new-publisher-without-multicast.md). See also [successors](bugs/successor-missed-as-multicast-fails.md) |
 | A tunnel with loss, or after congestion | `found/tunnel_with_loss.toml`, `found/tunnel_after_congestion.toml`, the lab's `tunnel` | [No loss](bugs/tunnel-found-late.md). [No longer splits for all](bugs/unsteady-tunnel-splits-for-all.md) |
 | A switch forgets, with many desks and large messages | `a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one_second`; `forgotten` and `switch-restart`, now with a window of 10 s | Those two pass. [With a window of 1 s](bugs/held-to-the-unicast-budget.md), see there |
-| Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Fixed](bugs/busy-routed-publishers-start-together.md), but for feeds that need several lanes and have a short window |
+| Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Partly fixed](bugs/busy-routed-publishers-start-together.md): not if the routers are slower still |
 | 2,000 messages a second across the routers | `sparse-*`, `ssm-*` | Restored. They pass with the cores to themselves, and lose messages on a starved machine |
 | A desk on the publishers' network | `a_desk_on_the_publishers_network_costs_the_far_ones_nothing`, `sparse-beside`, `light-beside` | [Fixed](bugs/desk-on-the-publishers-network.md) |
 | Over 32 `sources` through a Linux bridge | `a_desk_hears_the_last_of_forty_sources_though_a_bridge_keeps_only_32` | Fixed |

@@ -27,12 +27,15 @@ topics may be `Behind`. What is let out then has less than a whole window left i
 | What was held back was let out at up to 30,000 packets a second, as if each feed were alone and quiet | It goes at 1.15 to 2.5 times the feed's rate, or of 100 a second. A crowd holds back before its far desks are heard from |
 | The last to start had missed the others' first heartbeats, took itself to be alone, and opened all its lanes at once | The others greet it |
 
-With one lane each and nothing else, it lost 7,433, and with earlier probes too, 3,841. With a gentle release as well it lost none, but was 7 s late until the hold began sooner. [The runs](../routers.md#with-few-lanes-at-first) on the final code passed.
+With one lane each and nothing else, it lost 7,433, and with earlier probes too, 3,841. With a gentle release as well it lost none, but was 7 s late until the hold began sooner. [The runs](../routers.md#with-few-lanes-at-first) then passed twice, and failed once.
 
 **Tests of that.** `nor_do_they_with_a_window_that_is_shorter_than_their_turns` was expected to fail, and passes. Without the greeting, `nor_do_forty_busy_ones` and `nor_do_forty_that_are_too_busy_for_one_lane` fail.
 `forty_that_began_with_a_lane_each_…` shows that all lanes come in the end.
 
 **Its cost.** Forty take up to 100 s to have all their lanes, and meanwhile a desk gets more that it does not want: about 128 kB a second for each lane, or four times that if the feed grows.
 
-**Left.** A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `nor_with_that_window_do_those_that_are_too_busy_for_one_lane` is expected to fail.
+**Left.** **Lanes still open by the clock.** On a busier machine the routers were some four times slower, and `sparse-busy` lost 30,149. No test on the fake clock shows that case.
+The mend to try is for desks to say when a lane's probes come, and for the lane to wait for that as long as its window allows.
+
+A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `nor_with_that_window_do_those_that_are_too_busy_for_one_lane` is expected to fail.
 Emulated routers cannot carry forty such feeds, so only the model has tried them. Feeds that all outgrow their lanes at once, in those 100 s, open new ones together, and shadows are still probed only 70 ms or less ahead.
