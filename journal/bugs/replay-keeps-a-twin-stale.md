@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** None.
 
 **Attacked by someone else:** on real processes at 8ee4236. It holds for a life's first time as a twin. If a standby takes its name a second time, the replay is still stale for good (3 of 3): `NameConflict` is told only once for each life.
+
+**Mended since.** A later message or state of that life also ends the doubt, and the test has that case.

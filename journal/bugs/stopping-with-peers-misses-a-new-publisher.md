@@ -12,6 +12,8 @@ Status: fixed
 
 **Test.** `sub_with_peers_looks_for_new_publishers_before_it_ends_well`.
 
-**Cost.** With `peers` they take 0.1 s longer to stop, or more with dozens of them.
+**Cost.** With `peers` they take 1.2 s to stop. With hundreds that are down they may give 3 needlessly.
 
 **Attacked by someone else:** on real processes at 8ee4236. It held in 45 stops on a near path, and gave no false alarm with 200 dead peers, though that stop took 1.9 s of the 2 s allowed. At a round trip of 80 ms `sub` still lacked the message and gave 0 in 4 stops of 5, and at 160 ms in 5 of 5. The recorder's watcher does not look again, so 4 recordings of 6 had a new publisher's change and not its state, and gave 0.
+
+**Mended since.** A recorder's watcher knocks too (`record_with_peers_does_not_end_well_without_the_state_of_a_new_publisher`), and answers are waited for as long as at the start.

@@ -95,10 +95,18 @@ impl Actor {
     }
 
     /// Plays a change that comes before its topic's whole state, if it has played all before that one.
-    pub fn change_early(&mut self, topic: &str, seq: u64, key: &str, value: Option<Vec<u8>>) -> Result<()> {
+    pub fn change_early(
+        &mut self,
+        topic: &str,
+        seq: u64,
+        key: &str,
+        value: Option<Vec<u8>>,
+        is_behind: bool,
+    ) -> Result<()> {
         if self.loaded(topic).is_some() || seq != self.early.get(topic).map_or(0, |it| it.0) + 1 {
             return Ok(());
         }
+        self.set_doubt(Doubt::Behind(topic.to_owned()), is_behind);
         let id = self.declare_state(topic)?;
         let (last, values) = self.early.entry(topic.to_owned()).or_default();
         *last = seq;

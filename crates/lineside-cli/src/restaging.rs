@@ -109,10 +109,10 @@ impl Restaging {
                         to_load.extend((*seq > 0 && !whole.contains(&epoch)).then(|| stream.topic.clone()));
                     }
                 }
-                Recorded::State(line @ StateLine::Early { stream, .. }) => {
+                Recorded::State(line @ StateLine::Early { stream, seq, .. }) => {
                     let place = (stream.epoch()?, stream.topic.clone());
                     match beginnings.get_mut(&place) {
-                        Some(beginning) => beginning.late.push(line.clone()),
+                        Some(it) => it.late.extend((*seq <= it.summed_until).then(|| line.clone())),
                         None => _ = busy_until.insert(place.0, cue.line),
                     }
                     first_topics.insert(place, None);
@@ -200,6 +200,12 @@ impl Restaging {
                 | Recorded::State(StateLine::Fresh(_) | StateLine::Removed(_))
         );
         self.actors.values_mut().filter(|it| may_end_a_doubt || it.shows_doubt()).try_for_each(Actor::release)?;
+        // A life that was taken for dead is told of as a twin only the first time that it comes back.
+        if let Recorded::Event(Event::Message(_)) | Recorded::State(StateLine::InStep { .. }) = recorded
+            && let Some(Source { epoch, .. }) = recorded.source().filter(|it| !self.silent.contains(&it.epoch))
+        {
+            self.set_doubt(epoch, Doubt::Silent, false);
+        }
         let is_notice = match recorded {
             Recorded::Event(event) => self.play_event(cue, event)?,
             Recorded::State(line) => self.play_state(cue, line)?,
@@ -350,8 +356,7 @@ impl Restaging {
         }
         let is_behind = self.behind.contains(&stream.topic);
         let actor = self.actor(cue, Source { publisher: &stream.publisher, epoch })?;
-        actor.set_doubt(Doubt::Behind(stream.topic.clone()), is_behind);
-        actor.change_early(&stream.topic, *seq, key, value.as_ref().map(Value::bytes).transpose()?)
+        actor.change_early(&stream.topic, *seq, key, value.as_ref().map(Value::bytes).transpose()?, is_behind)
     }
 
     /// Gives an actor a topic's whole state, of which a restart recorded only the differences.

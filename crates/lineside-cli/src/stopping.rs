@@ -30,22 +30,23 @@ impl Stopping {
     }
 
     /// How long the next poll may wait, or `None` if it is time to stop. `lag` is the age of the oldest thing that may be
-    /// missing, beside the subscriber's.
+    /// missing, beside the subscriber's. It is told whether the stop has only just been asked for.
     pub fn next_wait(
         &mut self,
         subscriber: &mut Subscriber,
-        lag: impl FnOnce() -> Option<Duration>,
+        lag: impl FnOnce(bool) -> Option<Duration>,
     ) -> Option<Duration> {
         if let Some(left) = self.timeout.checked_sub(self.started.elapsed())
             && !self.interrupt.is_requested()
         {
             return Some(left.min(Interrupt::CHECK_INTERVAL));
         }
-        if self.asked_at.is_none() {
+        let is_first = self.asked_at.is_none();
+        if is_first {
             subscriber.look_again();
         }
         let waited = self.asked_at.get_or_insert_with(Instant::now).elapsed();
-        subscriber.lag().max(lag()).filter(|&lag| lag > waited)?;
+        subscriber.lag().max(lag(is_first)).filter(|&lag| lag > waited)?;
         self.has_given_up = waited >= PATIENCE;
         (!self.has_given_up).then_some(LOOK_INTERVAL)
     }

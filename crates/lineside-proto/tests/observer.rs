@@ -172,3 +172,15 @@ fn a_life_that_has_just_crashed_is_no_twin_of_its_successor() {
     assert_eq!(overlap_after_a_turn_of(&mut elder), [false; 2]);
     assert_eq!(overlap_after_a_turn_of(&mut elder), [true; 2]);
 }
+
+#[test]
+fn nor_is_it_if_the_heartbeats_of_both_are_read_late() {
+    let mut bus = Bus::new(1);
+    bus.run(500);
+    bus.publisher = Publisher::new(Settings::default(), "north", [3; 32], bus.now).unwrap();
+    bus.run(500);
+    let mut observer = Observer::new(&Settings::default(), [2; 32]).unwrap();
+    bus.overheard.iter().for_each(|bytes| observer.handle_datagram(bus.now, FEED, bytes));
+    let lives = Vec::from_iter(observer.publishers());
+    assert!(!lives[0].overlaps(lives[1]));
+}

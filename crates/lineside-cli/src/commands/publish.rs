@@ -96,10 +96,16 @@ impl Feed<'_> {
         while self.sent < count {
             message.clear();
             let mut bounded = input.by_ref().take(MAX_MESSAGE_BYTES as u64 + 1);
+            let asked_at = Instant::now();
             let read = if whole { bounded.read_to_end(&mut message) } else { bounded.read_until(b'\n', &mut message) };
             // An interrupted read may have returned part of a message.
             if (read.context("cannot read standard input")? == 0 && !whole) || self.interrupt.is_requested() {
                 break;
+            }
+            // Time without input earns no burst.
+            if let Some(interval) = self.interval {
+                let late = self.started.elapsed().saturating_sub(interval.mul_f64(self.sent as f64));
+                self.started += late.min(asked_at.elapsed());
             }
             message.pop_if(|last| *last == b'\n' && !whole);
             ensure!(

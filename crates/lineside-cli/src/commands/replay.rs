@@ -15,6 +15,7 @@ use crate::interrupt::Interrupt;
 use crate::picture::Picture;
 use crate::recording::{Cue, End, Recorded, Recording};
 use crate::restaging::Restaging;
+use crate::state_output::{Cause, StateLine};
 use crate::stopping::STOPPED_BEHIND;
 
 #[derive(clap::Args)]
@@ -104,7 +105,10 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         if interrupt.is_requested() {
             return Ok(false);
         }
-        saw_loss |= matches!(recorded, Recorded::Event(Event::Loss(_)));
+        saw_loss |= matches!(
+            recorded,
+            Recorded::Event(Event::Loss(_)) | Recorded::State(StateLine::OutOfDate { cause: Cause::Loss, .. })
+        );
         play(cue, recorded, &mut out).map(|()| true)
     });
     let flaw = match outcome {

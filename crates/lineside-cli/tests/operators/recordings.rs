@@ -659,20 +659,26 @@ fn a_replay_onto_a_bus_plays_them_once_and_in_order() {
     });
 }
 
-#[test]
-fn a_replay_onto_a_bus_lets_a_life_go_on_that_came_back_as_a_twin() {
-    let lines = [
-        json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
-        json!({"event": "in_step", "seq": 5}),
-        json!({"event": "loss", "first": 6, "last": null, "cause": "publisher_gone"}),
-        json!({"event": "name_conflict"}),
-        json!({"event": "put", "key": "N17", "seq": 6, "value": "danger"}),
-    ];
+fn assert_replay_ends_live(lines: &[Value]) {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
-    let file = write_recording(directory.path(), &lines);
+    let file = write_recording(directory.path(), lines);
     let _replay = start(&host, &format!("replay {file} --interface lo --onto training --hold"));
     let get = || run(&host, "get a --bus training --interface lo --timeout 2s");
     eventually("it is live", || (get() == (0, "a N17=danger\n".to_owned())).then_some(()));
+}
+
+/// The second time, it is not called one again.
+#[test]
+fn a_replay_onto_a_bus_lets_a_life_go_on_that_came_back_as_a_twin() {
+    for back in [json!({"event": "name_conflict"}), json!({"event": "in_step", "seq": 5})] {
+        assert_replay_ends_live(&[
+            json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
+            json!({"event": "in_step", "seq": 5}),
+            json!({"event": "loss", "first": 6, "last": null, "cause": "publisher_gone"}),
+            back,
+            json!({"event": "put", "key": "N17", "seq": 6, "value": "danger"}),
+        ]);
+    }
 }
 
 /// The publisher's port is one that is knocked at only once a second.
@@ -692,4 +698,73 @@ fn sub_with_peers_looks_for_new_publishers_before_it_ends_well() {
     desk.terminate().unwrap();
     let (code, out) = finish(desk);
     assert!(code == 3 || out == "one\n" || !was_up, "{code}: {out}");
+}
+
+#[test]
+fn a_printed_replay_does_not_end_on_one_that_was_recorded_late() {
+    let lines = [
+        json!({"event": "put", "seq": null, "key": "N17", "value": "danger"}),
+        json!({"event": "in_step", "seq": 2}),
+        json!({"event": "early", "seq": 1, "key": "N17", "value": "clear"}),
+    ];
+    let directory = tempfile::tempdir().unwrap();
+    let file = write_recording(directory.path(), &lines);
+    assert_eq!(run(&Namespace::new().unwrap(), &format!("replay {file}")).1, "a N17=danger\n");
+}
+
+#[test]
+fn a_replay_from_the_middle_of_a_load_does_not_stay_behind() {
+    assert_replay_ends_live(&[
+        json!({"event": "behind", "lag_us": 900_000}),
+        json!({"event": "early", "seq": 2, "key": "N17", "value": "danger"}),
+        json!({"event": "current"}),
+        json!({"event": "put", "seq": null, "key": "N17", "value": "danger"}),
+        json!({"event": "in_step", "seq": 2}),
+    ]);
+}
+
+#[test]
+fn a_recording_has_the_changes_of_an_elder_twin() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("incident");
+    let await_line = |text: &str| {
+        eventually(text, || fs::read_to_string(&file).is_ok_and(|it| it.contains(text)).then_some(()));
+    };
+    let mut elder = start(&host, "put a N17=first --follow --name box --interface lo");
+    let _recorder = start(&host, &format!("record {} a --interface lo", file.display()));
+    await_line("first");
+    let _younger = start(&host, "put a N17=second --name box --interface lo");
+    await_line("second");
+    await_line("name_conflict");
+    feed(&mut elder, "N17=third\n");
+    await_line("third");
+}
+
+#[test]
+fn a_desk_with_peers_has_all_of_a_replay_that_has_more_feeds_than_ports() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let message = |n| json!({"event": "message", "publisher": format!("box{n}"), "epoch": format!("{n}"), "seq": 1, "payload": "x"});
+    let directory = tempfile::tempdir().unwrap();
+    let file = write_recording(directory.path(), &Vec::from_iter((1..=18).map(message)));
+    let _replay = start(network.host(0), &format!("replay {file} --onto training --hold"));
+    let options = format!("--bus training --rewind 60s --timeout 30s --set peers={}", lineside_testnet::address_of(0));
+    assert_eq!(run(network.host(1), &format!("sub a --raw --count 18 {options}")), (0, "x\n".repeat(18)));
+}
+
+/// Its port is one that is knocked at only once a second.
+#[test]
+fn record_with_peers_does_not_end_well_without_the_state_of_a_new_publisher() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("incident");
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let _other = start(network.host(0), "put a.1 N17=other --set unicast_ports=15000");
+    let peers = format!("peers={}:15000-15015", lineside_testnet::address_of(0));
+    let mut recorder = start(network.host(1), &format!("record {} a.* --set {peers}", file.display()));
+    eventually("it has settled", || fs::read_to_string(&file).ok().filter(|it| it.contains("synced")));
+    let publisher = start(network.host(0), "put a.2 N17=danger --set unicast_ports=15009");
+    eventually("it is up", || reading(&publisher));
+    recorder.terminate().unwrap();
+    let (code, text) = (finish(recorder).0, fs::read_to_string(&file).unwrap());
+    assert!(code == 3 || parse_lines(&text).iter().any(|it| it["event"] == "in_step" && it["topic"] == "a.2"));
 }
