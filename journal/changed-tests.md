@@ -124,7 +124,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_small_topic_is_not_written_seldom_…`, now `a_large_topic_is_written_at_once_…` | Three snapshots of the large topic come first | It tests both | Stricter: the small topic has the same limit, with less room |
 | `rare_reviews_reach_the_first_ports_…`, `and_their_last_ports_too` | The first now demands every port in nine polls, where it asked for six ports. The expected failure demands them in eight, not nine | Nine are now met. Both are stricter | Stricter: the old demand of the expected failure is now in the test that passes, and eight polls are fewer than nine |
 | `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh` | Its desk has a key, as the file always said. It is still expected to fail. A new test demands that such a watch is complete all the while | With no key the recording now leaves the watch incomplete, so the test passed for a wrong reason | Not yet |
-| The checker's and the audit's rule that `Behind` and `Current` alternate | A topic that was dropped while behind may have one `Current` when it is wanted again | [Without it a screen stays grey](bugs/grey-after-a-change-of-subscription.md). The old rule took a drop to end the warning, which no document said | Not yet |
+| The checker's and the audit's rule that `Behind` and `Current` alternate | A topic that was dropped while behind may have one `Current` when it is wanted again | [Without it a screen stays grey](bugs/grey-after-a-change-of-subscription.md). The old rule took a drop to end the warning, which no document said | Right, and looser only by that one `Current`: the topic must be held, and its last word must have been `Behind`. **Neither judge demands it,** nor that it waits for `behind_after`, so both still pass a screen that stays grey |
 | The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
 | `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Not yet |
 | The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail | Not yet |

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `one_that_takes_a_batch_a_second_has_caught_up_within_the_window`. Real, in C, two runs each: subscribers were at worst 5.2 s behind (was 13.3), and watchers 5.0 (was 16.6).
 
 **Cost.** An application that is slow over each message, and is paused for about the same time in two polls running, is given one batch that is eight times too long. Where batches can end early, that one does.
+
+**Attacked by someone else:** real C desks with one batch a second, at 1,000 messages a second, on busy cores, one run each. A subscriber was at worst 6.9 s behind, and a watcher 5.9 s. Nothing was lost. It held.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `it_is_once_it_is_wanted_again_and_has_shown_itself_to_be`. Two judges now allow that one `Current` ([changed tests](../changed-tests.md)).
 
 **Cost.** An application that forgets a `Behind` at `unsubscribe` may get a `Current` that it does not need.
+
+**Attacked by someone else:** real Python and C desks. A killed or paused publisher's topic was `Behind` anew after up to 35 s away, and never wrongly `Current`. **A topic still stays grey for good if it is dropped again while its new `Behind` waits unread:** 52 and 68 of 100 topics, in C with an array of 16. With one drop, or a large array, none did.

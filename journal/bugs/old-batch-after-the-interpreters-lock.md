@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `test_a_loop_that_has_waited_for_the_lock_is_told_before_its_second_message`. Real: one message before each `Behind`. Java's change has no test of its own.
 
 **Cost.** None.
+
+**Attacked by someone else:** real Python subscribers and watchers. With stalls 2.5 s apart, one old message came before each notice. With stalls 0.3 s apart, 4 to 33 came, which is the cost of [excusing a late start](a-late-start-gets-one-event.md). Java's change was not tried with a collector's pause.

@@ -15,3 +15,5 @@ Status: partly fixed
 **Test.** `a_name_that_hangs_holds_up_no_other_peer`, `nor_is_a_name_asked_for_to_choose_the_interface_if_there_is_an_address`. What is left has none.
 
 **Cost.** Up to 16 threads, where there was one.
+
+**Attacked by someone else:** the three runs that first showed it now pass, on real processes. **But the order of `peers` no longer chooses the interface.** A desk with two networks and no multicast, whose first peer is its feed's name, is deaf for good if a later peer is an address on the other network (2 runs of 2), and by chance if that is a name (1 start of 16). The build before heard its feed in each case.

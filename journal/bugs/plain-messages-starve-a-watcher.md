@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `so_does_one_whose_pattern_also_brings_many_plain_messages`. Real: all 30 a second at frames of 50, 100 and 200 ms.
 
 **Cost.** None.
+
+**Attacked by someone else:** real Rust watchers beside 10,000 plain messages a second, with 2 and 30 changes a second, frames of 50 to 200 ms, and polls that do not wait. It held. **But C watchers of 2,000 topics that draw and are slow over notices were given changes 0.9 to 1.7 s old on streams that were not `Stale`,** as they first caught up. The build before did not show that. Reading on is the likely cause, which is not proven.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_watcher_that_is_slow_over_notices_settles_after_a_pause`. Real, in C, one run of 25 s: 6,001 notices, where there had been 92,579.
 
 **Cost.** Such an application learns of the last `Fresh` somewhat later.
+
+**Attacked by someone else:** real Rust and C watchers of up to 2,000 topics, with pauses and changes of watch. `Stale` and `Fresh` alternated, no change was skipped, and with frames of up to 50 ms they settled on idle cores. **With frames of 100 ms and 0.2 ms for each notice, it still flaps for good,** even with no pause, and changes are up to 7 s late. With no work for notices it settles.
