@@ -328,3 +328,29 @@ fn a_late_offer_of_an_earlier_snapshot_does_not_stand_in_for_the_rest_of_a_later
     bus.run(3000);
     bus.assert_shows(desk, watch, feed, "track");
 }
+
+/// The second desk is offered the snapshot that was written for the first, and its welcome is ahead of its heartbeats.
+#[test]
+fn a_snapshot_that_is_older_than_the_window_is_not_reported_lost() {
+    for seed in 0..10 {
+        let mut bus = Bus::with_defaults(seed);
+        bus.settings.window = Duration::from_millis(300);
+        let feed = bus.start_feed("box");
+        (0..200).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+        bus.complete(feed);
+        bus.run(1000);
+        let first = bus.start_desk(Pace::Every);
+        bus.watch(first, "track", &["box"]);
+        bus.run(600);
+        let desk = bus.start_desk(Pace::Every);
+        bus.nodes[desk].is_mute = true;
+        bus.run(200);
+        bus.nodes[desk].lacks_multicast = true;
+        bus.run(30);
+        (bus.nodes[desk].is_mute, bus.loss) = (false, 0.2);
+        let watch = bus.watch(desk, "track", &["box"]);
+        bus.run(4000);
+        assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 0, "with seed {seed}");
+        bus.assert_shows(desk, watch, feed, "track");
+    }
+}

@@ -360,8 +360,9 @@ impl Stream {
     }
 
     /// Gives up on what was published before this uptime, as the last heartbeat or a record that is held shows.
+    /// A snapshot outlives the window, and expires whole.
     pub fn expire_before(&mut self, edge: Duration, outlet: &mut Outlet<'_>) {
-        if self.interest == Interest::Following && self.next < self.known {
+        if self.interest == Interest::Following && self.next < self.known && self.stop == u64::MAX {
             let claimed = self.progress.newest_before(edge).map(|newest| newest + 1);
             let held = self.held.last_run_before(Stamp::at(edge));
             self.settle_before(claimed.max(held).unwrap_or_default(), Cause::Expired, outlet);
