@@ -350,7 +350,7 @@ fn a_snapshot_that_is_older_than_the_window_is_not_reported_lost() {
         (bus.nodes[desk].is_mute, bus.loss) = (false, 0.2);
         let watch = bus.watch(desk, "track", &["box"]);
         bus.run(4000);
-        assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 0, "with seed {seed}");
+        assert_eq!(bus.desk(desk).subscriber.counters().messages_lost, 0, "with seed {seed}");
         bus.assert_shows(desk, watch, feed, "track");
     }
 }
