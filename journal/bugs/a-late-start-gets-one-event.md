@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** One more reading of the clock for each batch. After a pause between a poll and its first event, a second one there within as long again does not end its batch.
 
 **Attacked by someone else:** real Rust and Java desks. A wait of 33 ms before or after the batch keeps up. **The same wait just after the first event still gets one event a round,** as with `peek`, or a transaction that a Java handler begins at its first message: 59 s behind after 60 s, and told so.
+
+**Mended since.** A fixed cost just after the first event also ended every batch there. The batch of two messages that is tried now and then is never ended early: `or_once_it_has_seen_the_first_event`.

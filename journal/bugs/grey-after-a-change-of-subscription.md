@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** An application that forgets a `Behind` at `unsubscribe` may get a `Current` that it does not need.
 
 **Attacked by someone else:** real Python and C desks. A killed or paused publisher's topic was `Behind` anew after up to 35 s away, and never wrongly `Current`. **A topic still stays grey for good if it is dropped again while its new `Behind` waits unread:** 52 and 68 of 100 topics, in C with an array of 16. With one drop, or a large array, none did.
+
+**Mended since.** A topic is still remembered while its second `Behind` waits: `so_it_is_if_it_was_dropped_again_before_its_second_warning_was_read`.

@@ -8,11 +8,11 @@ Status: partly fixed
 
 **Cause.** Peers were looked up one after another, addresses too. The interface was chosen by the first peer alone.
 
-**Fix.** Addresses are used at once, and up to 16 names are looked up side by side. A host with one network asks for no name to choose its interface. Another takes any peer's address, or else the first name to be found.
+**Fix.** Addresses are used at once, and up to 16 names are looked up side by side. A host with one network asks for no name to choose its interface. Another takes the first peer that has an address. (Taking whichever came soonest made a desk with two networks deaf, and was undone.)
 
-**Left.** A host with several networks, only names in `peers` and no `interface` still waits for the name service as it opens. If no name is found it takes the route for multicast, and keeps that. It is then told `Deaf`.
+**Left.** A host with several networks, a name first in `peers` and no `interface` still waits for the name service as it opens. If no peer has an address it takes the route for multicast, and keeps that. It is then told `Deaf`.
 
-**Test.** `a_name_that_hangs_holds_up_no_other_peer`, `nor_is_a_name_asked_for_to_choose_the_interface_if_there_is_an_address`. What is left has none.
+**Test.** `a_name_that_hangs_holds_up_no_other_peer`, `the_first_peer_that_has_an_address_chooses_the_interface`. What is left has none.
 
 **Cost.** Up to 16 threads, where there was one.
 

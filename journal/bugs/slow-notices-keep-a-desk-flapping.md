@@ -1,6 +1,6 @@
 # A watcher that is slow over notices goes stale and fresh for good after one pause
 
-Status: fixed
+Status: partly fixed
 
 **Found by:** a tester of [the fix for frames](watcher-judges-before-it-reads.md), on real processes.
 
@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** Such an application learns of the last `Fresh` somewhat later.
 
 **Attacked by someone else:** real Rust and C watchers of up to 2,000 topics, with pauses and changes of watch. `Stale` and `Fresh` alternated, no change was skipped, and with frames of up to 50 ms they settled on idle cores. **With frames of 100 ms and 0.2 ms for each notice, it still flaps for good,** even with no pause, and changes are up to 7 s late. With no work for notices it settles.
+
+**Left.** One that also draws frames of 100 ms still flaps, with changes up to 7 s late. Its batch may last as long as its frame, and a change that is left over costs a further frame with no read. Nothing is lost, and the notices are true. Reading while changes wait was not tried: reviews need the queue to be empty. `one_that_is_slow_over_notices_and_draws_long_frames_settles_too` is expected to fail.

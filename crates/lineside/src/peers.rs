@@ -120,19 +120,18 @@ impl Resolver {
     }
 }
 
-/// The address of one of these peers. It waits for the name service only if all are names, and then for the first to be found.
-pub(crate) fn any_address(peers: &[Peer]) -> Option<Ipv4Addr> {
+/// The address of the first of these peers that has one. Names are looked up side by side.
+pub(crate) fn first_address(peers: &[Peer], look_up: LookUp) -> Option<Ipv4Addr> {
     // A publisher may share the setting, and find itself there under a name that means the loopback interface.
     let is_far = |host: &Ipv4Addr| !host.is_loopback();
-    peers.iter().filter_map(Peer::address).find(is_far).or_else(|| {
-        let (sender, found) = mpsc::channel();
-        for peer in peers.iter().take(MOST_THREADS) {
-            let (peer, sender) = (peer.clone(), sender.clone());
-            _ = sys::spawn_without_signals("lineside-peers", move || _ = sender.send(peer.look_up()));
-        }
-        drop(sender);
-        found.into_iter().flatten().flatten().find(is_far)
-    })
+    let numeric = peers.iter().position(|peer| peer.address().is_some_and(|it| is_far(&it)));
+    let named = peers.iter().take(numeric.unwrap_or(usize::MAX).min(MOST_THREADS));
+    let answers = Vec::from_iter(named.map(|peer| {
+        let (peer, (sender, answer)) = (peer.clone(), mpsc::channel());
+        _ = sys::spawn_without_signals("lineside-peers", move || _ = sender.send(look_up(&peer)));
+        answer
+    }));
+    answers.iter().flat_map(mpsc::Receiver::recv).flatten().flatten().find(is_far).or_else(|| peers[numeric?].address())
 }
 
 type LookUp = fn(&Peer) -> std::io::Result<Vec<Ipv4Addr>>;
@@ -195,7 +194,18 @@ mod tests {
     }
 
     #[test]
-    fn nor_is_a_name_asked_for_to_choose_the_interface_if_there_is_an_address() {
-        assert_eq!(any_address(&peers("feed.invalid 127.0.0.1 192.0.2.1")), Some(Ipv4Addr::new(192, 0, 2, 1)));
+    fn the_first_peer_that_has_an_address_chooses_the_interface() {
+        let look_up: LookUp = |peer| match peer.host.as_str() {
+            "retired" => Err(std::io::Error::other("no such name")),
+            "slow" => {
+                std::thread::sleep(Duration::from_millis(50));
+                Ok(vec![Ipv4Addr::new(192, 0, 2, 2)])
+            }
+            "quick" => Ok(vec![Ipv4Addr::new(192, 0, 2, 3)]),
+            _ => peer.look_up(),
+        };
+        for (text, host) in [("retired 127.0.0.1 192.0.2.1 quick", 1), ("retired slow quick 192.0.2.1", 2)] {
+            assert_eq!(first_address(&peers(text), look_up), Some(Ipv4Addr::new(192, 0, 2, host)), "{text}");
+        }
     }
 }

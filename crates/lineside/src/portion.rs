@@ -70,6 +70,8 @@ pub(crate) struct Portion {
     lent_at: Instant,
     returned_at: Instant,
     left_some: bool,
+    /// Two messages are being tried. They show nothing if the batch ends after the first.
+    tries_two: bool,
     last: Round,
     alike_for: Duration,
 }
@@ -86,6 +88,7 @@ impl Portion {
             lent_at,
             returned_at,
             left_some: false,
+            tries_two: false,
             last,
             alike_for,
         }
@@ -118,17 +121,23 @@ impl Portion {
         let alone_from = if self.time() < 6 * BATCH_TIME { self.alone_from } else { MOST_NOTICES };
         let most = notices + if notices < alone_from { self.events } else { 0 };
         (self.lent_at, self.left_some) = (now, has_more || count > most);
+        self.tries_two = self.alike_for >= ALIKE_TIME && self.events == 2 && notices == 0;
         count.min(most)
     }
 
     /// How much of the wait before the first event is the application's habit, as on waiting for a display, and no pause.
-    pub(crate) fn excuse(&self, taken: &Taken) -> Duration {
+    fn excuse(&self, taken: &Taken) -> Duration {
         (taken.begun_at() - self.lent_at).min(2 * self.lead_in)
+    }
+
+    /// Whether a batch that was due back at this time must end.
+    pub(crate) fn is_past(&self, now: Instant, due_at: Instant, taken: &Taken) -> bool {
+        now > due_at && now > due_at + self.excuse(taken) && !self.tries_two
     }
 
     /// Whether the application has had its batch for much longer than was meant.
     pub(crate) fn is_overdue(&self, now: Instant, taken: &Taken) -> bool {
-        now > self.lent_at + self.excuse(taken) + self.time() + BATCH_TIME
+        self.is_past(now, self.lent_at + self.time() + BATCH_TIME, taken)
     }
 
     /// For a portion whose events feed another's.

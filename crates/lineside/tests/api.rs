@@ -284,6 +284,16 @@ fn an_application_that_draws_after_each_batch_gets_many_messages_for_each_frame(
 /// Each batch was overdue after its first event.
 #[test]
 fn so_does_one_that_waits_for_its_display_before_it_reads_each_batch() {
+    wait_in_each_batch(false);
+}
+
+/// As on beginning a transaction.
+#[test]
+fn or_once_it_has_seen_the_first_event() {
+    wait_in_each_batch(true);
+}
+
+fn wait_in_each_batch(peeks: bool) {
     on_two_hosts(0.0, |publisher, mut subscriber| {
         subscriber.subscribe("a").unwrap();
         let topic = publisher.declare("a").unwrap();
@@ -291,7 +301,8 @@ fn so_does_one_that_waits_for_its_display_before_it_reads_each_batch() {
         let (mut taken, mut frames) = (0, 0);
         while taken < 2000 {
             assert!(frames < 200, "{taken} messages in {frames} frames");
-            let batch = subscriber.poll(Duration::from_secs(1)).unwrap();
+            let mut batch = subscriber.poll(Duration::from_secs(1)).unwrap().peekable();
+            _ = peeks && batch.peek().is_some();
             thread::sleep(Duration::from_millis(60));
             let messages = batch.filter_map(message_of).count();
             (taken, frames) = (taken + messages, frames + usize::from(messages > 0));

@@ -664,7 +664,11 @@ fn assert_replay_ends_live(lines: &[Value]) {
     let file = write_recording(directory.path(), lines);
     let _replay = start(&host, &format!("replay {file} --interface lo --onto training --hold"));
     let get = || run(&host, "get a --bus training --interface lo --timeout 2s");
-    eventually("it is live", || (get() == (0, "a N17=danger\n".to_owned())).then_some(()));
+    // A doubt takes a moment to show.
+    for _ in 0..2 {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        eventually("it is live", || (get() == (0, "a N17=danger\n".to_owned())).then_some(()));
+    }
 }
 
 /// The second time, it is not called one again.

@@ -319,6 +319,29 @@ fn it_is_once_it_is_wanted_again_and_has_shown_itself_to_be() {
 }
 
 #[test]
+fn so_it_is_if_it_was_dropped_again_before_its_second_warning_was_read() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("other");
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(200));
+    bus.pause(feed);
+    bus.run(LIMIT);
+    bus.unsubscribe(desk, id);
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.pause(desk);
+    bus.run(ms(400));
+    let (subscriber, now) = bus.subscriber(desk);
+    subscriber.check_freshness(now);
+    bus.unsubscribe(desk, id);
+    bus.resume(desk);
+    bus.resume(feed);
+    bus.run(ms(100));
+    bus.subscribe(desk, "a", NOW);
+    bus.run(ms(500));
+    assert!(!bus.screen(desk).is_behind("a"));
+}
+
+#[test]
 fn topics_whose_names_do_not_come_are_behind_as_one() {
     let (mut bus, feed, desk) = Bus::pair();
     bus.net.lose(|datagram| matches!(datagram.body(), Body::Catalog(_)));

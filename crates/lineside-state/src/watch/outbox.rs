@@ -38,6 +38,8 @@ pub(super) struct Outbox {
     queue: VecDeque<Queued>,
     /// How many at the front have overtaken the rest.
     urgent: usize,
+    /// How often it has been emptied.
+    pub round: u64,
     keys: String,
     values: Vec<u8>,
 }
@@ -74,6 +76,7 @@ impl Outbox {
         self.queue.drain(..count.min(self.queue.len()));
         self.urgent = self.urgent.saturating_sub(count);
         if self.queue.is_empty() {
+            self.round += 1;
             self.keys.clear();
             self.values.clear();
             self.keys.shrink_to(KEPT_BYTES);

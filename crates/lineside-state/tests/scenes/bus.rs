@@ -41,6 +41,10 @@ pub struct Desk {
     /// At `Pace::Every`, what the application spends on each update, and how many it is given at a time.
     pub update_us: u64,
     pub portion: usize,
+    /// What it spends after each batch.
+    pub frame_us: u64,
+    /// It takes in all that has come before it gives any of that, as a watcher does that fills a batch.
+    pub reads_ahead: bool,
     busy_until_us: u64,
     lent_events: usize,
 }
@@ -132,6 +136,8 @@ impl Bus {
             looks_every_ms: 1,
             update_us: 0,
             portion: 256,
+            frame_us: 0,
+            reads_ahead: false,
             busy_until_us: 0,
             lent_events: 0,
         };
@@ -303,10 +309,13 @@ impl Bus {
         let truth = (self.forgery == 0.0).then_some((&self.histories, &self.diaries));
         while let Some(desk) = node.desk.as_mut().filter(|it| it.busy_until_us < (ms + 1) * 1000) {
             let has_more = desk.watches.updates().len() > 0 || node.work(now, sent);
+            while node.desk.as_ref().is_some_and(|it| it.reads_ahead) && node.work(now, sent) {}
             let desk = node.desk.as_mut().unwrap();
             desk.watches.check_freshness(now, &desk.subscriber);
             let shown = if desk.pace == Pace::Every { desk.show(desk.portion, ms, truth) } else { 0 };
-            desk.busy_until_us = desk.busy_until_us.max(ms * 1000) + shown as u64 * desk.update_us;
+            desk.busy_until_us = desk.busy_until_us.max(ms * 1000)
+                + shown as u64 * desk.update_us
+                + u64::from(shown > 0) * desk.frame_us;
             if !has_more && shown == 0 {
                 break;
             }
@@ -354,11 +363,13 @@ impl Bus {
 impl Node {
     /// As `Watcher::work`. Says whether there is more to do.
     fn work(&mut self, now: Instant, sent: &mut Sent) -> bool {
-        let (Desk { subscriber, watches, portion, lent_events, .. }, buffer) =
+        let (Desk { subscriber, watches, portion, lent_events, reads_ahead, .. }, buffer) =
             (self.desk.as_mut().unwrap(), &mut [0; 1472]);
         subscriber.consume_events(std::mem::take(lent_events));
-        watches.tend(now, subscriber);
-        if watches.updates().len() > 0 {
+        if watches.updates().len() == 0 {
+            watches.tend(now, subscriber);
+        }
+        if watches.updates().len() > 0 && !*reads_ahead {
             return true;
         }
         if subscriber.events(now).len() == 0 {

@@ -330,6 +330,37 @@ fn nor_do_peers_that_are_down_crowd_out_the_first_knocks_at_others() {
     assert!(knocks.len() == 640 && fitting.min() >= Some(5), "{bursts:?}");
 }
 
+#[test]
+fn a_stream_is_stale_while_old_changes_wait_that_the_subscriber_has_handed_over() {
+    let (mut bus, feed, desk, watch) = in_step("signal.>");
+    bus.put(feed, "signal.0", "N1", "danger");
+    bus.run(500);
+    (bus.desk(desk).update_us, bus.desk(desk).portion, bus.desk(desk).reads_ahead) = (10_000, 1, true);
+    (0..100).for_each(|_| bus.put(feed, "signal.0", "N1", "clear"));
+    bus.run(300);
+    assert!(bus.pane(desk, watch, "box", "signal.0").is_stale);
+    bus.run(1000);
+    assert!(!bus.pane(desk, watch, "box", "signal.0").is_stale);
+}
+
+/// A watcher lets such an application work on a batch for as long as it draws.
+#[test]
+#[should_panic(expected = "it still goes stale")]
+fn one_that_is_slow_over_notices_and_draws_long_frames_settles_too() {
+    let (mut bus, feed, desk, watch) = in_step("signal.>");
+    (0..500).for_each(|n| bus.put(feed, &format!("signal.{n}"), "N1", "danger"));
+    bus.run(2000);
+    (bus.desk(desk).update_us, bus.desk(desk).portion, bus.desk(desk).frame_us) = (1000, 120, 100_000);
+    bus.nodes[feed].is_paused = true;
+    bus.run(500);
+    bus.nodes[feed].is_paused = false;
+    for tick in 0..1200 {
+        bus.put(feed, "signal.0", "N1", "danger");
+        bus.run(10);
+        assert!(tick < 1000 || !bus.pane(desk, watch, "box", "signal.0").is_stale, "it still goes stale");
+    }
+}
+
 /// Its application takes a millisecond over each notice, so half a second over one for each topic.
 #[test]
 fn a_watcher_that_is_slow_over_notices_settles_after_a_pause() {

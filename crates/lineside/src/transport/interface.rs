@@ -6,7 +6,7 @@ use lineside_proto::Group;
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
 
 use crate::error::Doing;
-use crate::{Config, Error, Result, peers};
+use crate::{Config, Error, Peer, Result, peers};
 
 /// A network interface with an IPv4 address.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,8 +20,8 @@ pub struct Interface {
 }
 
 impl Interface {
-    /// The interface that `config` names. If it names none: the one that the routing table gives for one
-    /// of its peers or for the bus, or else the only one there is, or else the loopback interface.
+    /// The interface that `config` names. If it names none: the one that the routing table gives for the first
+    /// of its peers that has an address or for the bus, or else the only one there is, or else the loopback interface.
     pub fn find(config: &Config) -> Result<Self> {
         let candidates = candidates()?;
         let chosen = match &config.interface {
@@ -76,7 +76,7 @@ fn routed_source(config: &Config, candidates: &[Candidate]) -> Option<IpAddr> {
         // That spares a wait for the name service.
         return Some(only.into());
     }
-    let peer = peers::any_address(&config.peers);
+    let peer = peers::first_address(&config.peers, Peer::look_up);
     peer.and_then(|peer| probe.connect((peer, group.port())).ok()).or_else(|| probe.connect(group).ok())?;
     Some(probe.local_addr().ok()?.ip()).filter(|source| !source.is_unspecified())
 }
