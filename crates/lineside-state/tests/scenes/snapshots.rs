@@ -349,7 +349,10 @@ fn a_snapshot_that_is_older_than_the_window_is_not_reported_lost() {
         bus.run(30);
         (bus.nodes[desk].is_mute, bus.loss) = (false, 0.2);
         let watch = bus.watch(desk, "track", &["box"]);
-        bus.run(4000);
+        bus.run(1000);
+        // One that did not answer in time can be found again only by multicast.
+        bus.heal(desk);
+        bus.run(3000);
         assert_eq!(bus.desk(desk).subscriber.counters().messages_lost, 0, "with seed {seed}");
         bus.assert_shows(desk, watch, feed, "track");
     }
