@@ -767,7 +767,8 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 /**
  * Stores the next events, at most `capacity`, waiting up to `timeout_ns` for the first (for ever, if it is
  * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
- * subscriber next polls, subscribes, unsubscribes or closes.
+ * subscriber next polls, subscribes, unsubscribes or closes. If the program keeps sleeping between polls, and has not
+ * asked for the descriptor, it may wait up to 250 ms for repairs whatever the timeout.
  */
 static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lineside_event *events, size_t capacity,
                                             int64_t timeout_ns, size_t *count) {

@@ -244,6 +244,38 @@ fn an_application_that_polls_once_a_second_gets_its_messages() {
     });
 }
 
+/// Its sockets hold a twentieth of each burst, and the rest takes many round trips. A starved round proves nothing.
+#[test]
+fn an_application_that_sleeps_after_an_empty_batch_has_first_had_what_its_socket_dropped() {
+    let network = Network::with_hosts(2).unwrap();
+    let publisher = network.host(0).run(|| Publisher::open(&closing_at_once(), "feed")).unwrap();
+    let topic = publisher.declare("signal").unwrap();
+    network.host(1).run(|| {
+        let mut subscriber = Subscriber::open(&Config { socket_buffer_bytes: 65_536, ..Config::default() }).unwrap();
+        subscriber.subscribe("signal").unwrap();
+        let (began, mut newest) = (Instant::now(), Seq(0));
+        while began.elapsed() < PATIENCE {
+            let last = (0..2000).map(|_| publisher.publish(topic, &[0; 1000]).unwrap()).max();
+            std::thread::sleep(Duration::from_millis(500));
+            loop {
+                let batch = subscriber.poll(Duration::ZERO).unwrap();
+                if batch.is_empty() {
+                    break;
+                }
+                batch.for_each(|event| {
+                    if let Event::Message(message) = event {
+                        newest = message.seq
+                    }
+                });
+            }
+            if Some(newest) == last {
+                return;
+            }
+        }
+        panic!("it never had everything when it went to sleep");
+    });
+}
+
 /// Each read of 64 datagrams brings it more than a second's work, so it must go on reading and asking while events wait.
 /// After a cut, live datagrams give no event either, since they wait behind the gap.
 #[test]

@@ -188,11 +188,11 @@ fn a_desk_that_polls_once_or_twice_a_second_loses_nothing() {
         .for_each(|seed| [500, 1000].into_iter().for_each(|every| _ = loses_nothing_in_fits(seed, [1, every], 0.02)));
 }
 
-/// A lost packet costs it one more poll, and a lost repair another.
+/// It cannot stay for an answer, as the `sleepers` do. So a lost packet costs it one more poll, and a lost repair another.
 #[test]
-#[should_panic(expected = "messages behind")]
+#[should_panic(expected = ", with seed")]
 fn a_desk_that_polls_once_a_second_catches_up() {
-    catches_up_in_fits(10, [1, 1000], 0.02);
+    (10..40).for_each(|seed| catches_up_in_fits(seed, [1, 1000], 0.02));
 }
 
 /// Each of its stops is long enough to throttle its lanes.

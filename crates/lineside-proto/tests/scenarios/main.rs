@@ -25,6 +25,7 @@ mod recordings;
 mod right_of_way;
 mod routed;
 mod silence;
+mod sleepers;
 mod subscriptions;
 mod unicast;
 mod window;

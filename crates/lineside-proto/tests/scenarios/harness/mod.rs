@@ -229,6 +229,16 @@ impl Bus {
         self.processes[node.0].time_per_message = time_per_message;
     }
 
+    /// Makes a subscriber's application poll until a batch is empty, and then sleep. Its sockets have the stock size.
+    pub fn sleep_when_empty(&mut self, node: Node, sleep: Duration) {
+        self.processes[node.0].sleep = sleep;
+    }
+
+    /// The longest poll of such an application, and all that it has slept.
+    pub fn polls_and_sleep(&self, node: Node) -> (Duration, Duration) {
+        (self.processes[node.0].longest_poll, self.processes[node.0].slept)
+    }
+
     /// The messages and losses of one stream.
     pub fn account(&self, node: Node, publisher: Node, stream: &str) -> Vec<Told> {
         self.processes[node.0].story().about(|from, about| from == publisher && about == Some(stream))

@@ -11,6 +11,9 @@ use super::story::{Ledger, Story};
 /// What the socket of a stopped process holds.
 const SOCKET_DATAGRAMS: usize = 256;
 
+/// What each of the two sockets holds under a stock `rmem_max`, if the datagrams are long.
+const STOCK_DATAGRAMS: usize = 184;
+
 /// How many datagrams a driver reads before it runs timers.
 const BATCH: usize = 64;
 
@@ -26,8 +29,14 @@ pub struct Process {
     pub is_running: bool,
     pub socket_datagrams: usize,
     pub time_per_message: Duration,
-    /// Until when a slow application is busy with the last message.
+    /// If not zero, its application polls with no timeout, and sleeps this long after an empty batch.
+    pub sleep: Duration,
+    /// Until when the application is asleep, or busy with the last message. Its next poll begins then.
     busy_until: Duration,
+    /// Present while such a poll waits: until when.
+    waits_until: Option<Duration>,
+    pub longest_poll: Duration,
+    pub slept: Duration,
     node: Node,
     /// Each with when it came, in the bus's time.
     socket: VecDeque<(Duration, Datagram)>,
@@ -50,7 +59,11 @@ impl Process {
             is_running: true,
             socket_datagrams: SOCKET_DATAGRAMS,
             time_per_message,
+            sleep: Duration::ZERO,
             busy_until,
+            waits_until: None,
+            longest_poll: Duration::ZERO,
+            slept: Duration::ZERO,
             node,
             socket,
             overflowed: 0,
@@ -80,11 +93,18 @@ impl Process {
         if !self.time_per_message.is_zero() && !datagram.is_multicast {
             // Unicast has a socket of its own, and so overtakes a backlog.
             self.socket.insert(self.socket.iter().take_while(|it| !it.1.is_multicast).count(), (now, datagram));
-        } else if self.is_running || self.socket.len() < self.socket_datagrams {
+        } else if self.has_room_for(&datagram) {
             self.socket.push_back((now, datagram));
         } else {
             self.overflowed += 1;
         }
+    }
+
+    fn has_room_for(&self, datagram: &Datagram) -> bool {
+        if self.sleep.is_zero() || self.socket_datagrams > SOCKET_DATAGRAMS {
+            return self.is_running || self.socket.len() < self.socket_datagrams;
+        }
+        self.socket.iter().filter(|it| it.1.is_multicast == datagram.is_multicast).count() < STOCK_DATAGRAMS
     }
 
     /// When it next has something to do, in the bus's time.
@@ -98,6 +118,7 @@ impl Process {
         };
         let nanos = ((deadline - self.origin.1).as_nanos() * MILLION).div_ceil(self.ticks_per_million);
         let due_at = self.origin.0 + Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX));
+        let due_at = if self.sleep.is_zero() { due_at } else { due_at.min(self.waits_until.unwrap_or(now)) };
         let due_at = if self.socket.is_empty() && !self.has_events() { due_at } else { now };
         Some(due_at.max(self.busy_until))
     }
@@ -110,7 +131,7 @@ impl Process {
         if !self.is_running || bus_time < self.busy_until {
             return;
         }
-        let now = self.clock(bus_time);
+        let (now, polled_at) = (self.clock(bus_time), self.clock(self.busy_until.max(self.origin.0)));
         // As in a real driver, nothing is read until the application has taken every event.
         let reads = if self.has_events() { 0 } else { BATCH };
         let batch = self.socket.drain(..self.socket.len().min(reads));
@@ -152,7 +173,19 @@ impl Process {
                 let at_once = if self.time_per_message.is_zero() { usize::MAX } else { 1 };
                 let taken = subscriber.events(now).take(at_once).map(|event| story.take(event, ledger)).count();
                 subscriber.consume_events(taken);
-                self.busy_until = bus_time + self.time_per_message * taken as u32;
+                if self.sleep.is_zero() {
+                    return self.busy_until = bus_time + self.time_per_message * taken as u32;
+                }
+                self.longest_poll = self.longest_poll.max(bus_time - self.busy_until);
+                self.waits_until = None;
+                if taken > 0 {
+                    self.busy_until = bus_time;
+                } else if self.socket.is_empty() {
+                    self.waits_until = Some(self.busy_until + subscriber.patience(polled_at));
+                    if self.waits_until.take_if(|until| *until <= bus_time).is_some() {
+                        (self.busy_until, self.slept) = (bus_time + self.sleep, self.slept + self.sleep);
+                    }
+                }
             }
         }
     }

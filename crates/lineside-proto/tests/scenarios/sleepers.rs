@@ -1,0 +1,171 @@
+//! Applications that poll until a batch is empty, and then sleep for longer than their sockets last.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::harness::{Bus, Fate, Node, ms};
+
+const TOPICS: [&str; 4] = ["a", "b", "c", "d"];
+const FEED_BYTES_PER_SECOND: f64 = 12_000.0 * 240.0;
+
+/// A feed of 12,000 messages a second at 1% loss, a desk that always polls, and three that will not.
+struct Room {
+    bus: Bus,
+    feed: Node,
+    healthy: Node,
+    desks: [Node; 3],
+    /// Sent to the first of those alone.
+    own_bytes: Rc<Cell<usize>>,
+}
+
+impl Room {
+    fn new(seed: u64, one_way: Duration) -> Self {
+        let mut bus = Bus::seeded(seed);
+        let (feed, healthy) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+        let desks = [(); 3].map(|()| bus.start_subscriber(">"));
+        let own_bytes = Rc::new(Cell::new(0));
+        let count = own_bytes.clone();
+        bus.net.filter(move |it, _| {
+            count.set(count.get() + if it.to == desks[0] && !it.is_multicast { it.bytes.len() } else { 0 });
+            Fate::Arrives
+        });
+        bus.net.lose_at_random(0.01);
+        bus.net.filter(move |_, _| Fate::Late(one_way));
+        TOPICS.iter().for_each(|topic| bus.declare(feed, topic, &[topic]));
+        bus.run(ms(1000));
+        TOPICS.iter().for_each(|topic| bus.keep_publishing(feed, topic, 240, Duration::from_micros(333)));
+        bus.run(ms(500));
+        Self { bus, feed, healthy, desks, own_bytes }
+    }
+
+    fn sleep(&mut self, millis: [u64; 3]) {
+        self.desks.into_iter().zip(millis).for_each(|(desk, it)| self.bus.sleep_when_empty(desk, ms(it)));
+    }
+
+    /// They run for a millisecond twice a second, whatever their polls would wait for.
+    fn run_in_fits(&mut self, seconds: u32) {
+        for _ in 0..2 * seconds {
+            self.desks.into_iter().for_each(|desk| self.bus.pause(desk));
+            self.bus.run(ms(499));
+            self.desks.into_iter().for_each(|desk| self.bus.resume(desk));
+            self.bus.run(ms(1));
+        }
+    }
+
+    /// What the first has been sent alone, as a multiple of so much of the feed.
+    fn copies(&self, time: Duration) -> f64 {
+        self.own_bytes.take() as f64 / FEED_BYTES_PER_SECOND / time.as_secs_f64()
+    }
+
+    fn assert_nothing_is_lost(&self) {
+        for (desk, topic) in self.desks.into_iter().flat_map(|desk| TOPICS.map(|topic| (desk, topic))) {
+            let account = self.bus.account(desk, self.feed, topic);
+            assert!(account.len() == 1, "it lost messages: {:?}", &account[..2]);
+        }
+    }
+}
+
+#[test]
+fn they_lose_nothing_with_a_stock_socket_buffer_and_fetch_it_only_once() {
+    let mut room = Room::new(0, Duration::ZERO);
+    room.sleep([1000, 500, 300]);
+    let speeds = Vec::from_iter((0..1600).map(|_| (room.bus.run(ms(10)), room.copies(ms(10))).1));
+    room.assert_nothing_is_lost();
+    for desk in room.desks {
+        let (latency, (longest_poll, slept)) = (room.bus.worst_latency(desk), room.bus.polls_and_sleep(desk));
+        assert!(latency < ms(2500) && longest_poll < ms(60), "{latency:?} late, and a poll of {longest_poll:?}");
+        assert!(slept > ms(12_000), "it had only {slept:?} to itself");
+    }
+    let (mean, peak) = (speeds.iter().sum::<f64>() / 1600.0, speeds.iter().copied().fold(0.0, f64::max));
+    assert!(mean < 1.1 && peak < 25.0, "it drew {mean:.2} times the feed, and {peak:.0} times in a burst");
+    assert!(room.bus.worst_latency(room.healthy) < ms(10));
+}
+
+#[test]
+fn nor_do_they_from_afar() {
+    let mut room = Room::new(1, ms(50));
+    room.sleep([1000, 500, 300]);
+    room.bus.run(ms(16_000));
+    room.assert_nothing_is_lost();
+}
+
+/// No answer comes while a poll waits, so they get only what their two sockets hold.
+#[test]
+#[should_panic(expected = "it lost messages")]
+fn nor_with_a_round_trip_that_is_longer_than_a_poll_may_wait() {
+    let mut room = Room::new(1, ms(150));
+    room.sleep([500; 3]);
+    room.bus.run(ms(16_000));
+    assert!(room.copies(ms(16_000)) < 0.6, "it drew what it had no room for");
+    room.assert_nothing_is_lost();
+}
+
+#[test]
+#[should_panic(expected = "it lost messages")]
+fn nor_do_desks_that_cannot_stay_for_an_answer() {
+    let mut room = Room::new(2, Duration::ZERO);
+    room.run_in_fits(16);
+    room.assert_nothing_is_lost();
+}
+
+/// Their debts put the bus on long blocks, and each drew more than the feed into a socket that was full.
+#[test]
+fn those_cost_their_publisher_little_and_their_neighbours_nothing() {
+    let mut room = Room::new(2, Duration::ZERO);
+    room.run_in_fits(12);
+    let (copies, latency) = (room.copies(ms(12_000)), room.bus.worst_latency(room.healthy));
+    assert!(copies < 0.4 && latency < ms(10), "{copies:.2} times the feed, and a neighbour {latency:?} late");
+}
+
+/// Each lost packet cost it another sleep, and a lost repair another.
+#[test]
+fn on_a_lossy_path_one_that_sleeps_for_a_second_is_no_further_behind_than_that() {
+    for seed in 10..13 {
+        let (mut bus, feed, desk) = Bus::seeded(seed).with_pair();
+        bus.enlarge_socket(desk);
+        bus.keep_publishing(feed, "a", 300, Duration::from_micros(333));
+        bus.run(ms(1000));
+        bus.net.cut(desk);
+        bus.run(ms(4000));
+        bus.net.heal();
+        bus.net.lose_at_random(0.02);
+        bus.sleep_when_empty(desk, ms(1000));
+        bus.run(ms(5000));
+        for _ in 0..70 {
+            bus.run(ms(100));
+            let lag = bus.published(feed, "a").end() - bus.settled(desk, feed, "a").end();
+            assert!(lag < 3300, "it is {lag} messages behind, with seed {seed}");
+        }
+        assert_eq!(bus.account(desk, feed, "a").len(), 1);
+    }
+}
+
+#[test]
+fn a_poll_waits_only_so_long_for_a_publisher_that_has_died_and_not_once_it_is_silent() {
+    let mut room = Room::new(3, Duration::ZERO);
+    room.sleep([1000, 200, 3000]);
+    room.bus.run(ms(6500));
+    room.bus.crash(room.feed);
+    room.bus.run(ms(9000));
+    for (desk, most) in room.desks.into_iter().zip([250, 100, 250]) {
+        assert!(room.bus.polls_and_sleep(desk).0 <= ms(most));
+        let (subscriber, now) = room.bus.subscriber(desk);
+        assert_eq!(subscriber.patience(now), Duration::ZERO);
+    }
+}
+
+#[test]
+fn pauses_that_are_no_habit_make_no_poll_wait() {
+    let mut room = Room::new(4, Duration::ZERO);
+    for _ in 0..3 {
+        room.bus.pause(room.desks[0]);
+        room.bus.run(ms(500));
+        room.bus.resume(room.desks[0]);
+        for _ in 0..1200 {
+            room.bus.run(ms(1));
+            let (subscriber, now) = room.bus.subscriber(room.desks[0]);
+            assert_eq!(subscriber.patience(now), Duration::ZERO);
+        }
+    }
+}
