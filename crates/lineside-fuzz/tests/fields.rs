@@ -22,8 +22,8 @@ fn layout(kind: u8) -> &'static str {
         3 => "nnnn",
         4 => "nnnnnn.",
         5 => "tnnnnn*(n)",
-        16 | 25 => "tbnnn!(n?(n))?(n)nnnnnn!(n)nnnnnnn?(a)?(tann)?(ntn)n*(nnn?(n)n)",
-        17 => "tttnnnnnn?(n)nnnn!(b)nnb*(n)",
+        16 | 25 => "tbnnn!(n?(n))?(n)nnnnnn!(n)nnnnnnnn?(a)?(tann)?(ntn)n*(nnn?(n)n)",
+        17 => "tttnnnnnnn?(n)nnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",
         20 => "nn*(bn!(n)?(b))",
@@ -41,7 +41,7 @@ fn layout(kind: u8) -> &'static str {
         40 => "t*(nn)",
         41 => "*(nnnnnn)",
         48 => "tt",
-        49 => "tnnnnnnnnnnnnnn*(annnnnnnn?(n)nnnn!(b)nnn)",
+        49 => "tnnnnnnnnnnnnnn*(annnnnnnnn?(n)nnnn!(b)nnn)",
         _ => unreachable!("a new kind of packet needs a layout here"),
     }
 }
