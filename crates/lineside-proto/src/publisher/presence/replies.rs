@@ -2,20 +2,28 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use super::Catalog;
 use crate::budget::Budget;
 use crate::publisher::window::Window;
+use crate::time::ms;
 use crate::wire::{
     self, Body, Figures, Filler, List, ListenerState, Locate, Located, Rest, Snapshot, SnapshotOffer, Start, Status,
     Tag, Welcome,
 };
-use crate::{Epoch, Instant, Purpose, Transmit};
+use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
 /// Enough for several thousand subscribers that all find a restarted publisher at once.
 const MAX_WAITING: usize = 4096;
 const REPLIES_PER_SECOND: u32 = 100_000;
 const PAGES_PER_LOOKUP: u8 = 16;
+
+/// When so many desks ask for names between two heartbeats, their answers may keep our own link's queue full. The next
+/// heartbeat is then followed by a few pages for all, and a pause before it makes room for them, however long that queue is.
+const CROWD: usize = 16;
+const PAGES_FOR_ALL: u8 = 3;
+const HUSH: Duration = ms(10);
 
 #[derive(Debug)]
 pub enum Reply {
@@ -68,11 +76,26 @@ impl Reply {
 pub struct Replies {
     waiting: VecDeque<(SocketAddrV4, Reply)>,
     budget: Budget,
+    /// Since the last heartbeat: up to a crowd of those that have asked for names, and the first name that any lacked.
+    askers: Vec<SocketAddrV4>,
+    first_lacked: u32,
+    beat_at: Instant,
+    is_hushed: bool,
+    /// The next name for all, and how many pages are left.
+    for_all: (u32, u8),
 }
 
 impl Replies {
     pub fn new() -> Self {
-        Self { waiting: VecDeque::new(), budget: Budget::new(REPLIES_PER_SECOND, MAX_WAITING as u32) }
+        Self {
+            waiting: VecDeque::new(),
+            budget: Budget::new(REPLIES_PER_SECOND, MAX_WAITING as u32),
+            askers: Vec::new(),
+            first_lacked: u32::MAX,
+            beat_at: Instant::default(),
+            is_hushed: false,
+            for_all: (0, 0),
+        }
     }
 
     /// Says whether there was room. If not, the subscriber asks again.
@@ -84,18 +107,43 @@ impl Replies {
         has_room
     }
 
+    pub fn push_names(&mut self, peer: SocketAddrV4, first_topic: u32) -> bool {
+        if self.askers.len() < CROWD && !self.askers.contains(&peer) {
+            self.askers.push(peer);
+        }
+        self.first_lacked = self.first_lacked.min(first_topic);
+        self.push(peer, Reply::Catalog { next_topic: first_topic, pages_sent: 0 })
+    }
+
+    pub fn note_heartbeat(&mut self, now: Instant, topics: u32) {
+        if self.askers.len() == CROWD && self.first_lacked < topics {
+            self.for_all = (self.first_lacked, PAGES_FOR_ALL);
+        }
+        self.askers.clear();
+        (self.first_lacked, self.beat_at, self.is_hushed) = (u32::MAX, now, false);
+    }
+
     pub fn deadline(&self) -> Instant {
-        if self.waiting.is_empty() { Instant::NEVER } else { self.budget.ready_at() }
+        let has_any = self.for_all.1 > 0 || !(self.waiting.is_empty() || self.is_hushed);
+        if has_any { self.budget.ready_at() } else { Instant::NEVER }
     }
 
     pub fn poll_transmit(
         &mut self,
         now: Instant,
+        next_beat_at: Instant,
         epoch: Epoch,
         catalog: &Catalog,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        let (peer, reply) = self.waiting.pop_front_if(|_| self.budget.try_spend(now))?;
+        if let (next_topic, pages @ 1..) = &mut self.for_all {
+            let len = catalog.write_page(epoch, next_topic, false, wire::base_of(buffer));
+            *pages = if *next_topic < catalog.topic_count() { *pages - 1 } else { 0 };
+            return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
+        }
+        // Between heartbeats that are hurried, a pause would leave no time to answer.
+        self.is_hushed = self.askers.len() == CROWD && now >= (next_beat_at - HUSH).max(self.beat_at + HUSH);
+        let (peer, reply) = self.waiting.pop_front_if(|_| !self.is_hushed && self.budget.try_spend(now))?;
         let buffer = if matches!(reply, Reply::Filler { is_full: true }) { buffer } else { wire::base_of(buffer) };
         let len = match reply {
             Reply::Written(datagram) => {
