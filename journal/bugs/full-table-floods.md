@@ -7,6 +7,7 @@ With a table of 1,024 nobody freezes or loses any (simulated, ports a quarter fu
 
 **Cause.** On a bus that is not routed, lanes may take all of `groups`, and shadows need places of their own while any desk of the rack is still on the lanes.
 
-**Tried.** Nothing. Setting `groups` to half of the table should avoid it. A cure would keep lanes to half of `groups` everywhere, as on a routed bus, which makes them coarser.
+**Tried.** Nothing was built. Keeping lanes to half of `groups` would not do here: twelve publishers each need a lane and a shadow, which is 24 groups.
+A cure would send a shadow on its lane's own group when there is no other, but desks tell the two apart by group. With at least two groups for each publisher, shadows have places of their own.
 
 **Test.** `a_crowd_that_fills_its_switchs_table_costs_its_neighbours_nothing` is expected to fail.

@@ -9,7 +9,7 @@ Status: partly fixed
 **Cause.** Parity and repairs took a third to a half of the link, even on the longest blocks. [An earlier fix](strain-floods-slow-ports.md) had stopped lanes from merging where that would bring some desk more, since its own port might be what was full.
 
 **Fix.** Each desk measures its narrowest link by the spacing of packets, and says whether the whole bus would fit (`subscriber/path/width.rs`). Merging brings more only to those that say so, which can overflow no link on their paths.
-Jitter makes a link seem quicker, so a desk that has had a queue needs pairs that agree. Lanes part again as far as a desk that is flooded needs. Three smaller faults showed on the way:
+Jitter makes a link seem quicker, so a desk that has had a queue needs pairs that agree. One whose queue is mostly of others' packets needs less room, 1.22 times the bus and not 1.5. Lanes part again as far as a desk that is flooded needs. Three smaller faults showed on the way:
 
 | Fault | Fix |
 |---|---|
@@ -18,6 +18,8 @@ Jitter makes a link seem quicker, so a desk that has had a queue needs pairs tha
 | NAKs were repeated too soon while a queue grew | They wait for the queue that the last gap showed |
 
 **Result.** Simulated, in draws where a desk with no fault loses: seed 1009 in 0 of 10 (4 of 5 before), `harsh` 5116 in 0 of 10 (5 of 5), the test's small copy in 0 of 10 (10 of 10).
+Forty desks that want little and two that want all, with 1.5 times the room, lost in 5 draws of 60 before, in 19 while 1.5 was asked of every link, and now in 1. With 1.4 times they still lose in 8 of 10, a twentieth as much.
+Of 100 fresh narrow worlds none lost at such a desk, before or after, and 31 lost at a desk with a fault where 32 had. On real processes four `tight-*` scenes lost nothing, in five runs, before the rule for shared queues.
 
 **Tried.** Merging always, or on trial with a way back: either flooded slow ports, or merged too late for racks with little room.
 
@@ -25,8 +27,8 @@ Jitter makes a link seem quicker, so a desk that has had a queue needs pairs tha
 Repairs and answers overflow that queue in steady running. Merging from the very first message, beginning at 64 ms, and spacing all of a publisher's packets each helped, and even together left a loss in most draws.
 Several desks on slow ports that want different topics keep lanes apart, even if a shared link elsewhere needs them merged.
 
-**Test.** `thin_lanes_merge_for_desks_that_share_a_link` and `they_part_as_far_as_a_port_that_slows_needs`, in `bystanders.rs`; `nor_does_it_if_their_delay_jitters` and `nor_when_the_load_has_just_risen`, in `strained.rs`.
+**Test.** `thin_lanes_merge_for_desks_that_share_a_link`, `so_they_do_if_it_has_little_room` and `they_part_as_far_as_a_port_that_slows_needs`, in `bystanders.rs`; `nor_does_it_if_their_delay_jitters` and `nor_when_the_load_has_just_risen`, in `strained.rs`.
 `sixty_desks_behind_a_lossy_link_that_is_over_half_full_lose_nothing` is expected to fail.
 
 **Cost.** A byte in reports and in heartbeats of wire format 5. Under strain, desks of a small bus get more that they do not want. A paused one's socket then holds less that it does, and it lost 59,000 messages where it had lost 36,000 (`harsh` 7312).
-Those desks still freeze for 0.5 to 2 s as the load begins.
+Those desks still freeze for 0.5 to 2 s as the load begins. The hellos and welcomes that follow a move can overflow a link that is nearly full: those forty desks freeze for 1.1 s in the median draw, where it was 0.4.

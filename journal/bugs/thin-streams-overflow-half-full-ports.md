@@ -17,7 +17,7 @@ Status: partly fixed
 
 **Tests.** `a_topics_next_message_is_not_named`, `a_publisher_with_many_topics_uses_the_groups_that_it_has`, `parity_that_is_seldom_needed_comes_back_by_degrees`, `many_desks_that_want_thin_streams_keep_up_on_half_full_ports`.
 
-**Still open.** World 6025838000007 fails at full size ([runs](../full-size-runs.md)). Some eighty desks hear each of its lanes, so each block needs parity, and unicast cannot help.
+**Still open.** `so_do_twice_as_many` is expected to fail, and world 6025838000007 failed at full size ([runs](../full-size-runs.md)). Some eighty desks hear each of its lanes, so each block needs parity, and unicast cannot help.
 There the first map, made before any rate is known, overflows most ports for 0.3 s. The desks that overflow then ask for repairs, which are multicast, and keep the others overflowing.
 
 **Tried.**

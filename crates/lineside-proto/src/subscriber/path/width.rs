@@ -24,6 +24,9 @@ const BARE: f64 = 1.2;
 const WIDE: f64 = 1.5;
 const AMPLE: f64 = 4.0;
 
+/// A link that others have filled carries most of the bus anyway.
+const WIDE_IF_SHARED: f64 = 1.22;
+
 /// A desk that gets this part of what its link can carry has no neighbours behind it that want other things.
 const FILLING: f64 = 0.6;
 
@@ -62,6 +65,8 @@ pub struct WidthMeter {
     queued_steps: u8,
     /// It has had a queue, so only a speed that is certain and would explain one will do.
     wary_until: Instant,
+    /// That queue was mostly of what others get.
+    is_shared: bool,
     step_bytes: usize,
     /// The mean of a few steps.
     arriving: f64,
@@ -103,16 +108,20 @@ impl WidthMeter {
     /// Ends a step.
     pub fn review(&mut self, now: Instant, elapsed: Duration, traffic: Traffic) {
         let Traffic { bus, offered, is_queued, is_all_read } = traffic;
+        let windows = [self.quickest, self.earlier];
+        let speed = self.quickest[0].max(self.earlier[0]);
+        let arrived = std::mem::take(&mut self.step_bytes) as f64 / elapsed.as_secs_f64();
+        self.arriving += (arrived - self.arriving) / 3.0;
         self.queued_steps = self.queued_steps.saturating_add(1) * u8::from(is_queued && is_all_read);
         if self.queued_steps >= STEPS_OF_QUEUE {
             self.wary_until = now + REMEMBERED_FOR;
+            // Once lanes have merged, it gets all that the others do.
+            self.is_shared =
+                (self.is_shared && self.width == Width::Enough) || arrived.max(self.arriving) < speed * FILLING;
         }
-        let needed = bus * if self.width == Width::Enough { (WIDE + BARE) / 2.0 } else { WIDE };
-        let windows = [self.quickest, self.earlier];
-        let speed = self.quickest[0].max(self.earlier[0]);
+        let wide = if self.is_shared && now < self.wary_until { WIDE_IF_SHARED } else { WIDE };
+        let needed = bus * if self.width == Width::Enough { (wide + BARE) / 2.0 } else { wide };
         let is_certain = windows.into_iter().any(|it| least_speed(it) > needed && it[0] < bus * AMPLE);
-        let arrived = std::mem::take(&mut self.step_bytes) as f64 / elapsed.as_secs_f64();
-        self.arriving += (arrived - self.arriving) / 3.0;
         self.watch_for_flood(now, arrived, offered.filter(|_| is_all_read && !is_certain));
         let is_wide = bus > IDLE && (is_certain || (now >= self.wary_until && speed > needed));
         self.wide_steps = self.wide_steps.saturating_add(1) * u8::from(is_wide);
