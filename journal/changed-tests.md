@@ -123,15 +123,21 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The audit: `Unmixed`, for twins | A living twin whose conflict has been told may go on from its open notice before `Back`, as any other publisher may | It failed `medley`, where an exact notice came 2 ms before `Back`. All is then owed again, and `Back` is still due within a second | **Looser, and the old rule was wrong:** promise 5 lets a twin resume, and nothing promises `Back` first. It needs a true `NameConflict` and a living twin. What follows a successor or a close still fails, as do disorder and a late `Back` |
 | `a_small_topic_is_not_written_seldom_…`, now `a_large_topic_is_written_at_once_…` | Three snapshots of the large topic come first | It tests both | Stricter: the small topic has the same limit, with less room |
 | `rare_reviews_reach_the_first_ports_…`, `and_their_last_ports_too` | The first now demands every port in nine polls, where it asked for six ports. The expected failure demands them in eight, not nine | Nine are now met. Both are stricter | Stricter: the old demand of the expected failure is now in the test that passes, and eight polls are fewer than nine |
-| `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh` | Its desk has a key, as the file always said. It is still expected to fail. A new test demands that such a watch is complete all the while | With no key the recording now leaves the watch incomplete, so the test passed for a wrong reason | Not yet |
+| `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh` | Its desk has a key, as the file always said. It is still expected to fail. A new test demands that such a watch is complete all the while | With no key the recording now leaves the watch incomplete, so the test passed for a wrong reason | As strict under a key: the same assertion fails. With no key a recording now undoes such a watch for good, which `docs/security.md` says |
 | The checker's and the audit's rule that `Behind` and `Current` alternate | A topic that was dropped while behind may have one `Current` when it is wanted again | [Without it a screen stays grey](bugs/grey-after-a-change-of-subscription.md). The old rule took a drop to end the warning, which no document said | Right, and looser only by that one `Current`: the topic must be held, and its last word must have been `Behind`. **Neither judge demands it,** nor that it waits for `behind_after`, so both still pass a screen that stays grey |
-| The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
-| `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Not yet |
-| The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail | Not yet |
-| The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail. On real processes, a bus that gave the notice for any life that had yet to answer broke the rule 15 times in `slow` with a key | Not yet |
-| `a_desk_whose_mtu_is_below_the_base_says_so` | It looks for `has_tiny_mtu`, not `has_small_mtu`, and is no longer expected to fail | The other flag would have packets split in vain. It also demands that none is, and that the report lasts until the path is mended | Not yet |
-| `nor_do_they_with_a_window_that_is_shorter_than_their_turns`, `nor_do_forty_busy_ones` | Unchanged, but the first is no longer expected to fail. Each has a new twin with longer messages | Their feeds now begin with one lane, so only the twins take turns. The twin of the first is expected to fail | Not yet |
-| `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | Not yet |
-| `wire.rs`: heartbeats, reports and one bad hello | Each has one more byte | `is_merged` and `width` are new fields | Not yet |
-| `a_desk_that_polls_once_a_second_catches_up` | Still expected to fail, over seeds 10 to 39 where it had seed 10 alone, and by a lag or a loss | Seed 10 came to pass by luck: 9 draws of 30 fail, before and after. No limit or timing changed | Not yet |
-| The harness of `lineside-proto/tests/scenarios` | It gains `sleep_when_empty`, which only `sleepers.rs` uses | No driver there polled until a batch was empty | Not yet |
+| The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | The old rule was wrong, but **the new one is looser than its reason.** It asks only that some life died which had overlapped, even if another witness lives and must tell within 2 s. It excuses only `Behind` of `>`, and only if the notice follows |
+| `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Stricter: the first 40 draws are among the 400, with the same limit and the same stated failure |
+| The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail. On real processes, a bus that gave the notice for any life that had yet to answer broke the rule 15 times in `slow` with a key | Looser, and the old rule was wrong: promise 2 had that sentence before. The notice settles no message. It does not ask whether the desk could hear the witness |
+| `a_desk_whose_mtu_is_below_the_base_says_so` | It looks for `has_tiny_mtu`, not `has_small_mtu`, and is no longer expected to fail | The other flag would have packets split in vain. It also demands that none is, and that the report lasts until the path is mended | Stricter: the same scene and time. The old test named a flag where it meant any report, and `such_a_path_to_a_desk_is_seen_from_elsewhere` shows that `doctor` reads this one |
+| `nor_do_they_with_a_window_that_is_shorter_than_their_turns`, `nor_do_forty_busy_ones` | Unchanged, but the first is no longer expected to fail. Each has a new twin with longer messages | Their feeds now begin with one lane, so only the twins take turns. The twin of the first is expected to fail | As strict: sizes, rates, window and limits are the same. The twins keep the turns under test, and the one that fails is in the README |
+| `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | As strict: every packet must still be put together again byte for byte |
+| `wire.rs`: heartbeats, reports and one bad hello | Each has one more byte | `is_merged` and `width` are new fields | As strict: the bytes are still compared whole, and the bad hello is refused for the same reason |
+| `a_desk_that_polls_once_a_second_catches_up` | Still expected to fail, over seeds 10 to 39 where it had seed 10 alone, and by a lag or a loss | Seed 10 came to pass by luck: 9 draws of 30 fail, before and after. No limit or timing changed | It demands more: seed 10 is among the draws. **Its mark is looser,** since either of two faults satisfies it. The README names both, and `…_loses_nothing` still refuses a loss in four draws |
+| The harness of `lineside-proto/tests/scenarios` | It gains `sleep_when_empty`, which only `sleepers.rs` uses | No driver there polled until a batch was empty | As strict: with no `sleep`, every path is as it was |
+| `lineside-fuzz --test fields`, again | Its table has `is_merged` and `width` | It failed without them, and passes with no other change | Not yet |
+| In the simulator: `several_desks_that_lose_multicast_…`, `sick_desks_elsewhere_…_on_narrow_ports`, `a_short_backlog_does_not_expire_…`, `nor_those_of_desks_that_want_half_of_it`, `many_desks_that_want_thin_streams_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Yes, and not by luck: on d7e313e each scene kept its promises and lost nothing that its test forbids in ten fresh draws, seeds 501 to 510 |
+| `nor_does_any_draw_of_shared_loss_by_chance`, `desks_catch_up_in_time_…`, `and_for_one_that_began_and_left_during_a_cut`, `a_watcher_that_is_slow_over_notices_…`, `one_that_takes_a_batch_a_second_…` | They are no longer expected to fail | Their bugs are mended, or what is left has an expected failure of its own | Yes. Only the marks went. `so_they_do_in_every_draw` keeps the second's other draws in view |
+| `so_it_does_for_one_that_crashed_without_ever_answering` | It is no longer expected to fail, and its scene takes the bus as an argument | It is mended with no key. `and_for_such_a_one_under_a_key` is the same scene with one, and is expected to fail | Yes. The scene and the assertion are the same |
+| The checker: a notice for `>` whose publisher is an address | It is taken for the life with that epoch, where it named no publisher | [A life whose witnesses have gone](bugs/the-last-witness-dies.md) has no known name | Looser by that form alone: the life must have existed, and have ended or been hidden. It does not ask that the witnesses have gone |
+| `a_snapshot_that_is_older_than_the_window_…` | Just after it was written, it came to count lost messages and not notices, and multicast comes back after 1 s of its 4 | A desk that hears no heartbeat for a window rightly has an open notice, and with no `peers` cannot find a publisher without multicast | Sound: its first form demanded what is not promised. With the fix taken out it still fails, with 38 lost in the first draw |
+| The harness of `lineside-state/tests/scenes`; `assert_replay_ends_live` | The first gains `frame_us` and `reads_ahead`. The second looks twice, half a second apart | New scenes need the first. A doubt takes a moment to show | As strict: both settings are off in every older scene. The second is stricter |

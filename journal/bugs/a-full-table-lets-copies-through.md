@@ -17,3 +17,6 @@ For a proof, play more first datagrams than the receiver has bits of memory. The
 It is a copy after the one and a newcomer after the other, so either a copy opens or a newcomer is refused. We let the copy open, since the protocol drops it.
 A brief window is for one address, so that copies cannot use up the counters of a desk with `peers`, whose requests open from anywhere. One such request played from enough addresses therefore fills the table too.
 `so_is_one_that_comes_after_a_hundred_thousand_others` is expected to fail.
+
+**Checked by someone else:** the counting argument holds for an envelope that must judge each datagram at once. One that first challenged a newcomer could refuse every copy, but that is what the protocol's nonce does, one layer up.
+A larger table would pass the test and only move the bound. No fix is left that would change an event.

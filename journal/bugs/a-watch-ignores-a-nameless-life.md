@@ -22,3 +22,5 @@ A recording of them gives every process the same bytes at the same times. If the
 After a cut the watch may be complete for up to a second, until the other publishers have been asked.
 
 **Attacked by someone else:** real processes. A job with no watched topic ran twice during a desk's pause or cut of 13 s, and the second run lingered and was complete. The watch then waited for that job for as long as it was observed, 8 s: 7 of 8 after a pause, and 4 of 4 after a cut. With only the second run it was complete.
+
+**Checked by someone else:** the argument holds for a life that answered nobody. It does not cover one that answered a witness which [then died too](the-last-witness-dies.md). On the fake clock the subscriber had the notice for `>`, and the watch was complete and fresh without that life's keys. **That can be mended.**

@@ -15,7 +15,7 @@ Status: partly fixed
 `nor_does_it_get_more_when_the_window_is_full` shows it, and is expected to fail. No cap can keep both this promise and the window: a desk that was paused, or is off the lanes,
 sends the same fetches, and loses messages unless it is served faster than the feed. Shadows are not charged to anyone: they take a crowd.
 
-**No bus could do better.** Let a desk be cut off until its oldest missing message has a second left, with more than a twentieth of a second's work in the window for that second. The third promise has it served in time.
+**No bus could keep it in every case.** Let a desk be cut off until its oldest missing message has a second left, with more than a twentieth of a second's work in the window for that second. The third promise has it served in time.
 One who means harm can keep silent for as long, and then send the very same datagrams. The publisher's input is the same, so its output is. All that can be bounded is how often that is repeated, and the ration does that.
 What is drawn goes after live data, and takes turns with other desks' fetches.
 
@@ -23,3 +23,6 @@ What is drawn goes after live data, and takes turns with other desks' fetches.
 `a_desk_that_missed_a_burst_gets_it_all_in_the_last_second_of_the_window` now shows that. To ration only what is asked for twice would pass both, and stop nobody who asks for the window in order.
 
 **Attacked by someone else:** the test passed only while the window was nearly empty, and the ration [held back honest desks in a burst](ration-slows-a-burst.md). Desks behind one NAT have a ration each.
+
+**Checked by someone else:** the argument holds: no bus keeps both promises when a burst is about to expire. **It does not cover the test's own scene, where a fix is left to try.** That feed is steady, so its window expires at 5,000 messages a second, and the test allows 20,000 packets.
+To serve an address at a twentieth, or as fast as its holes will expire if that is more, could pass both tests. A desk that was paused for a whole window would then take seconds longer to be current. No message is lost to this bug.
