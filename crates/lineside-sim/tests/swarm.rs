@@ -75,6 +75,60 @@ found! {
     a_life_whose_only_witness_dies_is_named,
 }
 
+/// Tries a file with its own seed, and then with others that have the same hold and timers.
+fn try_draws(text: &str, draws: u64) {
+    let line = text.lines().find(|line| line.starts_with("seed = ")).expect("it has a seed");
+    let first: u64 = line["seed = ".len()..].parse().expect("a number");
+    for seed in (0..draws).map(|draw| first + 40 * draw) {
+        trial(&text.replace(line, &format!("seed = {seed}"))).unwrap_or_else(|it| panic!("--seed {seed}: {it}"));
+    }
+}
+
+#[test]
+fn a_path_that_grows_longer_twice_is_no_queue() {
+    try_draws(include_str!("found/a_path_that_grows_longer_twice.toml"), 3);
+}
+
+#[test]
+fn nor_is_a_detour_that_keeps_coming_back() {
+    try_draws(include_str!("found/a_detour_that_keeps_coming_back.toml"), 8);
+}
+
+#[test]
+fn a_backlog_is_paid_quickly_once_its_path_is_empty() {
+    try_draws(include_str!("found/uplinks_wide_again_after_a_long_queue.toml"), 2);
+    try_draws(include_str!("found/narrow_ports_wide_again_after_a_cut.toml"), 2);
+}
+
+#[test]
+fn so_it_is_at_a_desk_that_started_on_a_strained_bus() {
+    try_draws(include_str!("found/desks_that_start_on_a_strained_bus.toml"), 3);
+}
+
+#[test]
+#[should_panic(expected = "could have been saved")]
+fn and_in_every_draw_of_large_messages_through_loss() {
+    try_draws(include_str!("found/large_messages_after_narrow_uplinks.toml"), 200);
+}
+
+#[test]
+#[should_panic(expected = "could have been saved")]
+fn nothing_savable_is_lost_after_a_long_pause_while_the_delay_changes() {
+    try_draws(include_str!("found/a_long_pause_and_a_changing_delay.toml"), 40);
+}
+
+#[test]
+#[should_panic(expected = "is open-ended, but that life had not ended")]
+fn desks_without_multicast_are_all_served_if_their_messages_fit_the_budget() {
+    try_draws(include_str!("found/peers_near_the_budget.toml"), 10);
+}
+
+#[test]
+#[should_panic(expected = "healthy desks lost")]
+fn and_lose_nothing_when_a_publisher_restarts_several_times_under_load() {
+    try_draws(include_str!("found/quick_restarts_without_multicast.toml"), 100);
+}
+
 #[test]
 fn publishers_that_restart_together_do_not_swamp_their_desks() {
     let outcome = trial(include_str!("found/publishers_that_restart_together_do_not_swamp_their_desks.toml"));
