@@ -141,3 +141,13 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker: a notice for `>` whose publisher is an address | It is taken for the life with that epoch, where it named no publisher | [A life whose witnesses have gone](bugs/the-last-witness-dies.md) has no known name | Looser by that form alone: the life must have existed, and have ended or been hidden. It does not ask that the witnesses have gone |
 | `a_snapshot_that_is_older_than_the_window_…` | Just after it was written, it came to count lost messages and not notices, and multicast comes back after 1 s of its 4 | A desk that hears no heartbeat for a window rightly has an open notice, and with no `peers` cannot find a publisher without multicast | Sound: its first form demanded what is not promised. With the fix taken out it still fails, with 38 lost in the first draw |
 | The harness of `lineside-state/tests/scenes`; `assert_replay_ends_live` | The first gains `frame_us` and `reads_ahead`. The second looks twice, half a second apart | New scenes need the first. A doubt takes a moment to show | As strict: both settings are off in every older scene. The second is stricter |
+| The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it, and no publisher that the desk hears well outlived it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
+| `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Not yet |
+| The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail | Not yet |
+| The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail. On real processes, a bus that gave the notice for any life that had yet to answer broke the rule 15 times in `slow` with a key | Not yet |
+| `a_desk_whose_mtu_is_below_the_base_says_so` | It looks for `has_tiny_mtu`, not `has_small_mtu`, and is no longer expected to fail | The other flag would have packets split in vain. It also demands that none is, and that the report lasts until the path is mended | Not yet |
+| `nor_do_they_with_a_window_that_is_shorter_than_their_turns`, `nor_do_forty_busy_ones` | Unchanged, but the first is no longer expected to fail. Each has a new twin with longer messages | Their feeds now begin with one lane, so only the twins take turns. The twin of the first is expected to fail | Not yet |
+| `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | Not yet |
+| `wire.rs`: heartbeats, reports and one bad hello | Each has one more byte | `is_merged` and `width` are new fields | Not yet |
+| `a_desk_that_polls_once_a_second_catches_up` | Still expected to fail, over seeds 10 to 39 where it had seed 10 alone, and by a lag or a loss | Seed 10 came to pass by luck: 9 draws of 30 fail, before and after. No limit or timing changed | Not yet |
+| The harness of `lineside-proto/tests/scenarios` | It gains `sleep_when_empty`, which only `sleepers.rs` uses | No driver there polled until a batch was empty | Not yet |

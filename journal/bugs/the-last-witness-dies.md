@@ -1,6 +1,6 @@
 # A life that a desk has only heard of is never named if its witnesses die too
 
-Status: fixed
+Status: partly fixed
 
 **Found by:** the swarm (`--promises-only`, seed 33077689), in the simulator.
 
@@ -15,3 +15,7 @@ The search lasts at least 2 s, so that a witness that lives can tell first. The 
 **Test.** `so_it_is_if_that_one_has_spoken_of_it_and_then_crashed` in `scenarios/epochs.rs`, and `a_life_whose_only_witness_dies_is_named` in the simulator. So do 100 other draws pass, where 13 failed.
 
 **Cost.** With a window under 2 s, `Behind` of `>` can last that long after the life was last named.
+
+**Attacked by someone else:** a review found that the notice was not counted, which is mended, and that a watch which expects nobody becomes complete and fresh without such a life. That is open: `a_watch_waits_for_a_life_whose_witness_has_gone` in `lineside-state/tests/scenes/endings.rs` is expected to fail.
+
+**Tried.** The watch was made to wait for the address. No successor has that name, so it waited for good after a restart, and the random scenes (`chaos`, seed 21) failed. The fix that is left to try is for a sighting to carry the life's name and whether it keeps state.

@@ -5,6 +5,7 @@ use lineside_workload::{
 };
 
 use super::audit::Audit;
+use super::lives::Life;
 use super::world::World;
 use crate::desk::LONG_ALARM;
 use crate::path::Paths;
@@ -74,15 +75,20 @@ fn without_multicast(plan: &Plan, subscriber: usize) -> Spans {
     faults.map(|fault| Span { until: (fault.span.until + SECOND).min(FOREVER), ..fault.span }).collect()
 }
 
-/// When a subscriber could not know that a life was over: it never met it, and a life that could have said so died too.
+/// When a subscriber could not know that a life was over: it never met it, a life that could have said so died too, and no sound one is left.
 /// That lasts for a window, or two seconds, and must end in the notice for that life.
 fn unwitnessed(world: &World, audit: &Audit) -> Spans {
     let (record, lives) = (audit.record, || world.lives.iter().flatten());
     let unmet = lives().filter(|life| record.from < life.dead_by + MARGIN && life.dead_by < FOREVER);
     let unmet = unmet.filter(|life| record.epochs.iter().all(|&(_, epoch)| epoch != life.epoch));
     let doubts = unmet.filter_map(|life| {
+        let telling = Span { from: life.span.until - MARGIN, until: life.dead_by + 2 * SECOND };
+        let must_tell = |(lives, impaired): (&Vec<Life>, &Spans)| {
+            impaired.gaps_in(telling) == [telling] && lives.iter().any(|it| it.span.overlap(telling) == telling)
+        };
         let mut witnesses = lives().filter(|it| it.epoch != life.epoch && !it.span.overlap(life.span).is_empty());
-        let is_lost = witnesses.any(|it| it.dead_by < life.dead_by + 2 * SECOND);
+        let is_lost =
+            witnesses.any(|it| it.dead_by < telling.until) && !world.lives.iter().zip(&audit.impaired).any(must_tell);
         let due = life.dead_by + world.plan.window.max(2 * SECOND) + 2 * MARGIN;
         let told_at = record.nameless.iter().find(|(epoch, _)| *epoch == life.epoch).map(|&(_, at)| at);
         let until = told_at.or((record.until < due).then_some(due)).filter(|_| is_lost)?;

@@ -324,3 +324,25 @@ fn and_for_one_that_crashed_during_a_cut_if_it_had_topics_of_state_that_were_not
         assert_eq!(crash_within_a_cut(is_known, cut_ms, add_plain_topic), [""; 0], "{is_known} {cut_ms}");
     }
 }
+
+/// The desk has only heard of "box", from a publisher that then crashes too.
+#[test]
+#[should_panic(expected = "it is complete without box")]
+fn a_watch_waits_for_a_life_whose_witness_has_gone() {
+    let mut bus = Bus::new(1);
+    let (desk, witness) = (bus.start_desk(Pace::Every), bus.start_feed("witness"));
+    bus.complete(witness);
+    let watch = bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    let feed = bus.start_feed("box");
+    (bus.nodes[desk].is_mute, bus.nodes[feed].is_shut_out) = (true, true);
+    bus.put(feed, "signal.north", "N17", "danger");
+    bus.complete(feed);
+    bus.run(600);
+    bus.kill(feed);
+    bus.kill(witness);
+    bus.heal(desk);
+    bus.run(8000);
+    assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 2, "one for each life");
+    assert!(bus.synced(desk, watch).is_none(), "it is complete without box");
+}
