@@ -26,6 +26,7 @@ A wait of 500 ms cured a round trip of 300 ms with sleeps of 1 s, but not of 0.5
 A stay does not wait for lives that have yet to have their turn, so after [a row of quick restarts](two-polls-for-each-closed-life.md) at this rate, desks that sleep for 1 s still lose messages (real, 2 runs of 2).
 
 **Cost.** **`poll` no longer always returns by its timeout.** For such an application it may wait half an absence, and 250 ms at most, as when a publisher dies. On a short path it is usually 2 ms (fake clock).
+That breaks P54, and `a_poll_of_theirs_returns_by_its_timeout` is expected to fail.
 A watcher that is sent only what gives no update may wait several times in one poll, for a stay in all.
 An application that polls until a batch is empty may spend as long on that as it sleeps. Each such desk draws nearly a whole copy of the feed by unicast, since nobody else lacks the same at the same time:
 the publisher sent 122 to 183 Mbit/s, much as before, against 31 with a large buffer.

@@ -718,6 +718,7 @@ enum lineside_status lineside_watcher_forget(struct lineside_watcher *watcher, c
 /**
  * Calls `handler` with each of the next updates, waiting up to `timeout_ns` for the first (for ever, if it is
  * negative). There are none if the time ran out or a signal arrived. The handler must not use this watcher.
+ * It may wait for repairs as `lineside_poll` does.
  */
 enum lineside_status lineside_watcher_poll(struct lineside_watcher *watcher,
                                            int64_t timeout_ns,

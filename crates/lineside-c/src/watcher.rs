@@ -63,6 +63,7 @@ pub unsafe extern "C" fn lineside_watcher_forget(watcher: Option<&mut Watcher>, 
 
 /// Calls `handler` with each of the next updates, waiting up to `timeout_ns` for the first (for ever, if it is
 /// negative). There are none if the time ran out or a signal arrived. The handler must not use this watcher.
+/// It may wait for repairs as `lineside_poll` does.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_watcher_poll(
     watcher: Option<&mut Watcher>,

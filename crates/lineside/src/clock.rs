@@ -12,7 +12,7 @@ use crate::error::Doing;
 /// The host booted this long after the origin: 18 years. Instants stop at that, and publishers' births must keep their order.
 const BOOTED_AFTER_NANOS: u64 = 1 << 59;
 
-/// The monotonic clock. The wall clock is never read, so setting it changes nothing.
+/// The monotonic clock. Setting the wall clock does not move it.
 ///
 /// It counts time spent suspended. Otherwise a desk that woke from sleep would think its subscriptions younger than
 /// they are, and skip the beginnings of streams without a notice.

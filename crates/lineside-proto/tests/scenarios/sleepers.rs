@@ -155,6 +155,17 @@ fn a_poll_waits_only_so_long_for_a_publisher_that_has_died_and_not_once_it_is_si
     }
 }
 
+/// The price of losing nothing: its timeout is zero.
+#[test]
+#[should_panic(expected = "beyond its timeout")]
+fn a_poll_of_theirs_returns_by_its_timeout() {
+    let mut room = Room::new(3, ms(50));
+    room.sleep([500; 3]);
+    room.bus.run(ms(3000));
+    let longest_poll = room.bus.polls_and_sleep(room.desks[0]).0;
+    assert!(longest_poll < ms(10), "it waited {longest_poll:?} beyond its timeout");
+}
+
 #[test]
 fn pauses_that_are_no_habit_make_no_poll_wait() {
     let mut room = Room::new(4, Duration::ZERO);

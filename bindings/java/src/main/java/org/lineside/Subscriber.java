@@ -92,7 +92,7 @@ public final class Subscriber implements AutoCloseable {
      * <p>If the handler turns slow the batch ends early, so that {@link Event.Behind} can come, and the next has the rest.
      * If it throws, that event counts as handled, and the next poll begins with the one after it.
      *
-     * @param timeout how long to wait for the first event
+     * @param timeout how long to wait for the first event. If the application keeps staying away, repairs may add 250 ms
      * @param handler takes each event, and may keep it
      * @return how many there were: 0 if the time ran out, and -1 if the subscriber has been closed
      * @throws IOException if the sockets fail
@@ -107,7 +107,7 @@ public final class Subscriber implements AutoCloseable {
      * Like {@link #poll}, but allocates nothing for a message: the handler is lent the same {@link Message} object
      * every time, and must not keep it. Read its bytes with {@link Message#borrowPayload}.
      *
-     * @param timeout how long to wait for the first event
+     * @param timeout how long to wait for the first event. If the application keeps staying away, repairs may add 250 ms
      * @param handler takes each event, and may keep any but a message
      * @return as for {@link #poll}
      * @throws IOException if the sockets fail

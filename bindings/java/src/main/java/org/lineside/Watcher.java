@@ -55,7 +55,7 @@ public final class Watcher extends Watching {
      * <p>If the handler turns slow the batch ends early, so that {@link Update.Stale} can come, and the next has the rest.
      * If it throws, that update counts as handled, and the next poll begins with the one after it.
      *
-     * @param timeout how long to wait for the first update
+     * @param timeout how long to wait for the first update. If the application keeps staying away, repairs may add 250 ms
      * @param handler takes each update, and may keep it
      * @return how many there were: 0 if the time ran out, and -1 if the watcher has been closed
      * @throws IOException if the sockets fail
