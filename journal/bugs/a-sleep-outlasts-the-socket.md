@@ -15,7 +15,7 @@ Its debt never shrank, which is a vote for long blocks, and two such votes set t
 In a stay, a poll that would be empty or short waits until each feed has been heard afresh and has once had no hole. A sleeper's debt is no vote. It keeps off the shadows, and its lease is capped, since it had grown to 400 MB/s.
 Credit for answers that it will sleep through is no more than its sockets held.
 
-On real processes the same scene loses nothing, and the neighbours' p99.9 is 2 to 4 ms (5 runs, on three builds; the last once). Desks that take one batch for each frame of 0.1 to 0.5 s lose nothing either (one run).
+On real processes the same scene loses nothing, and the neighbours' p99.9 is 2 to 4 ms (5 runs, on three drafts of the fix; the first draft lost nothing, but had 62 ms). The final wording of the habit's rule has run only on the fake clock and in the test below. Desks that take one batch for each frame of 0.1 to 0.5 s lose nothing either (one run).
 On the fake clock that holds for sleeps of 0.1 to 3 s, and with sleeps of 0.5 or 1 s for round trips of up to 200 ms.
 
 **Tests.** `sleepers.rs`, where a test fails without each of the stay, the vote, the cap and the credit. On real sockets, `an_application_that_sleeps_after_an_empty_batch_has_first_had_what_its_socket_dropped`.
