@@ -18,7 +18,9 @@ Now one that is unanswered for 12 heartbeats sends a Locate for every stream wit
 **Cost.** The protocol changed, but no format. An address that is unproven can draw a Located, no longer than its request, and up to 128 names on the control group once a second.
 
 **Left.** On the fake clock, 100 messages a second lose nothing at 4.5 s an answer. At 1,000 a second nothing is lost at 3 s, and 0.7 s of messages at 4 s, since a lease has no round trips to grow in.
-A publisher of over 128 topics, and a subscription made later than the desk's first, still take four round trips. Beyond 5 s even two are longer than the window, and with one a forged address could draw a window of messages.
+A publisher of over 128 topics, and a subscription made later than the desk's first, still take four round trips. 
+**What no bus can mend.** A new desk lacks what was published before it joined the lanes, and any packet that it loses. Only the publisher has those, and it must be asked. The first request cannot show that its sender receives at its address, or is not a recording.
+If that were answered with messages, by unicast or on a group, one forged datagram could aim a window of them at a bystander or at every desk. So messages answer only a request that depends on an earlier answer. At over half a window each, that one comes too late.
 `nor_does_one_that_takes_six` is expected to fail.
 
 **Attacked by someone else:** real processes, with round trips of 1 to 3 s, 6 and 120 topics, staggered subscriptions and rewinds, and a desk that could not send for its first 3 s. Nothing was lost or missed.

@@ -19,7 +19,9 @@ Now, once 4,096 such notices wait, a stream gets only 16 more, and the first spa
 
 At first waiting messages counted too, so a burst on another stream widened a notice for 30 skips: `messages_that_wait_do_not_make_a_rewinds_notices_wider`.
 
-**Left.** That first notice names delivered messages too. A notice is a range, so to be exact takes one for each skip, which is what lost messages. `those_few_notices_name_nothing_else` is expected to fail.
+**Left.** That first notice names delivered messages too. A notice is a range of a stream, and says nothing of topics. Where delivered and skipped messages alternate, each exact notice covers one message, so *n* skips take *n* notices.
+They are owed at once, and were what lost live messages. To spread two million so thinly that they did no harm, at 10,000 a second, would leave gaps untold for 200 s. So with such notices no bus can be both exact and prompt.
+One that named a topic could be, and would change the interface in four languages. `those_few_notices_name_nothing_else` is expected to fail.
 
 **Attacked again:** real processes. Waiting messages count towards the 4,096, so during a burst on another stream a rewind past only 30 skips named 14 delivered messages.
 

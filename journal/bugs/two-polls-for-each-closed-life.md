@@ -12,10 +12,12 @@ Status: partly fixed
 And a first Hello is not put off for a heartbeat that has already waited in the socket, which cost another poll.
 On real processes the same desk is now at most 1.6 s behind and loses nothing (7 runs). On the fake clock, thirty lives leave it 2.2 s behind, or 4.1 s if each has 1,500 messages.
 
-**Still open.** A life that owes over 256 kB is not fetched ahead, since such backlogs would take the link and the hold from the life whose turn it is. Thirty or even ten lives of 3,000 messages still lose some, with notices.
-By reading, nor is one that only a rewind reaches, as it is asked where that begins only in its turn. See also [the desk that polls once a second](desk-that-polls-once-a-second.md).
+**Then.** A life that owed over 256 kB was not fetched ahead, nor one that only a rewind reached. Now a desk that seldom polls fetches any ahead, and a stream that a rewind covers whole needs no Locate.
+Thirty lives of 3,000 or 5,000 messages lose nothing, and leave it 5.1 or 7.1 s behind (fake clock).
 
-**Tests.** `a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts`, and `so_it_does_if_each_life_has_much_to_say`, which is expected to fail.
+**Still open.** Thirty lives of 8,000 messages are more than the hold takes, and some expire, with notices. What is left of each is fetched in its turn, by a lease that begins afresh. Handing one life's lease to the next was not tried.
+
+**Tests.** `a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts`, `so_it_does_if_each_life_has_much_to_say` and `so_does_one_that_rewinds_into_them`. `and_if_they_say_more_than_it_can_hold` is expected to fail.
 
 **Cost.** Each life of the row may send a first window of 16 kB at the same moment, and more as that arrives. Nothing is asked for ahead while the hold is a quarter full.
 A desk that lacks a closed life's last packet fetches it without waiting for parity, if a successor is waiting.

@@ -1126,9 +1126,37 @@ fn a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "the desk fell too far behind")]
 fn so_it_does_if_each_life_has_much_to_say() {
     follow_quick_restarts(3000);
+}
+
+/// Thirty of these are more than its hold takes.
+#[test]
+#[should_panic(expected = "the desk fell too far behind")]
+fn and_if_they_say_more_than_it_can_hold() {
+    follow_quick_restarts(8000);
+}
+
+#[test]
+fn so_does_one_that_rewinds_into_them() {
+    let (mut bus, mut story) = (Bus::new(), Vec::new());
+    for _ in 0..30 {
+        let feed = start_again(&mut bus);
+        bus.run(ms(45));
+        bus.close(feed);
+        bus.run(ms(5));
+        story.extend([NewEpoch(feed), Got(feed, 1..=2), Closed(feed)]);
+    }
+    let desk = bus.start_subscriber("b");
+    bus.enlarge_socket(desk);
+    bus.subscribe(desk, "a", ms(5000));
+    for _ in 0..12 {
+        bus.resume(desk);
+        bus.run(NOW);
+        bus.pause(desk);
+        bus.run(ms(500));
+    }
+    assert_eq!(bus.story(desk), story);
 }
 
 fn assert_lives_keep_their_turns_as_a_cut_ends(others: &[&str]) {
@@ -1640,4 +1668,21 @@ fn so_does_a_second_rewind_whenever_it_follows_the_first() {
             assert_eq!(bus.account(desk, feed, topic), [Gone(feed, 2..=2)], "{topic}, {gap} ms, away: {is_away}");
         }
     }
+}
+
+#[test]
+fn a_closed_life_that_lingers_through_a_cut_of_over_a_minute_is_still_reached_by_a_rewind() {
+    let mut bus = Bus::new();
+    bus.settings.window = ms(300_000);
+    let (desk, feed) = (bus.start_subscriber("b"), start_again(&mut bus));
+    bus.run(ms(500));
+    bus.close(feed);
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    bus.run(ms(65_000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.subscribe(desk, "a", ms(200_000));
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "a");
 }

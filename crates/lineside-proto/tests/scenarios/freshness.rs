@@ -510,3 +510,22 @@ fn unknown_topics_are_behind_again_as_soon_as_their_publisher_is_back() {
     }
     assert!(bus.screen(desk).is_behind(">"));
 }
+
+#[test]
+fn a_rewind_on_a_stream_that_is_followed_already_is_behind_from_its_call() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a.x", 200);
+    bus.keep_publishing(feed, "b", 100, Duration::from_micros(200));
+    bus.run(ms(1000));
+    let desk = bus.start_subscriber("a.x");
+    bus.subscribe(desk, "b", NOW);
+    bus.run(ms(1000));
+    bus.net.filter(|_, _| Fate::Late(ms(15)));
+    bus.subscribe(desk, "a.>", ms(9000));
+    assert!(lag(&mut bus, desk, "a.x").unwrap() >= ms(2000));
+    bus.run(ms(500));
+    bus.assert_got_all(desk, feed, "a.x");
+    assert_eq!(bus.screen(desk).signs, [behind("a.x"), current("a.x")]);
+    assert!(bus.screen(desk).oldest_unwarned < LIMIT);
+}

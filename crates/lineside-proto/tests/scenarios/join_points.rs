@@ -23,6 +23,27 @@ fn a_subscription_begins_at_its_call_however_late_it_finds_the_publisher() {
 }
 
 #[test]
+fn so_it_does_however_long_the_answers_wait_in_its_socket() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(1005));
+    let desk = bus.start_subscriber("a");
+    for _ in 0..5 {
+        bus.run(NOW);
+        bus.pause(desk);
+        bus.run(ms(60));
+        bus.net.lose(|it| it.is_multicast);
+        bus.run(ms(200));
+        bus.net.heal();
+        bus.resume(desk);
+    }
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 101..=230)]);
+}
+
+#[test]
 fn a_subscription_older_than_the_window_gets_a_notice_that_covers_all_it_was_owed() {
     let (mut bus, feed, _) = Bus::pair();
     bus.keep_publishing(feed, "a", 1000, ms(1));

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use lineside_proto::wire::{Body, Hello, Knock, List, Needs, Report, Rest, SizeProbe, Tag};
 use lineside_proto::{Group, Purpose};
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::harness::Told::*;
 use crate::harness::siege::Siege;
@@ -1020,13 +1021,70 @@ fn lingering_lives_are_all_followed_while_multicast_lasts() {
 }
 
 #[test]
-#[should_panic(expected = "a life was lost")]
 fn so_they_are_as_multicast_fails() {
     follow_lingering_lives(true, 10, 1);
 }
 
 #[test]
-#[should_panic(expected = "a life was lost")]
 fn and_as_it_fails_for_a_desk_that_polls_twice_a_second() {
     follow_lingering_lives(true, 1, 2);
+}
+
+/// Twelve lives of 100 to 300 ms. From the third on the desk hears no multicast, and with an even seed nor do they.
+fn loses_a_lingering_life(seed: u64, poll_ms: u64, has_peers: bool, loss: f64) -> bool {
+    let (mut bus, mut lives) = (Bus::seeded(seed), Vec::new());
+    let desk = bus.start_subscriber("a");
+    bus.enlarge_socket(desk);
+    bus.subscriber(desk).0.set_publisher_ports(1..=16);
+    if has_peers {
+        let door = |port| SocketAddrV4::new(*desk.address().ip(), port);
+        bus.subscriber(desk).0.set_peers(&Vec::from_iter((1..=16).map(door)));
+    }
+    let (mut dice, mut restart_at) = (ChaCha8Rng::seed_from_u64(seed), 0);
+    for tick in (0..15_000).step_by(25) {
+        if tick == restart_at {
+            lives.last().into_iter().for_each(|&feed| bus.close(feed));
+            if lives.len() == 2 {
+                bus.net.lose(move |it| it.is_multicast && (it.to == desk || seed.is_multiple_of(2)));
+                bus.net.lose_at_random(loss);
+            }
+            if lives.len() < 12 {
+                lives.push(bus.start_publisher("feed"));
+                bus.publish(lives[lives.len() - 1], "a", 5);
+                restart_at += 25 * dice.random_range(4..=12);
+            }
+        }
+        if tick % poll_ms == 0 { poll_every(&mut bus, desk, ms(25), 1) } else { bus.run(ms(25)) }
+    }
+    lives.iter().any(|&feed| bus.account(desk, feed, "a") != [Got(feed, 1..=5)])
+}
+
+#[test]
+fn so_they_are_however_they_are_looked_for() {
+    for (poll_ms, loss) in [(25, 0.02), (250, 0.02), (500, 0.02), (1000, 0.02)] {
+        for (seed, has_peers) in [(0, false), (1, false), (2, true), (103, false), (107, false), (115, false)] {
+            assert!(!loses_a_lingering_life(seed, poll_ms, has_peers, loss), "{seed} {poll_ms} {has_peers}");
+        }
+    }
+}
+
+#[test]
+fn a_new_desk_with_many_peers_that_rewinds_gets_the_earlier_life_first_though_that_has_a_later_port() {
+    let mut bus = Bus::new();
+    bus.net.lose(|it| it.is_multicast);
+    bus.net.port = Some(110);
+    let old = bus.start_publisher("feed");
+    bus.publish(old, "a", 5);
+    bus.run(ms(100));
+    bus.close(old);
+    bus.run(ms(100));
+    let new = bus.start_publisher("feed");
+    bus.publish(new, "a", 5);
+    bus.run(ms(1000));
+    let down = (0..72 * 16).map(|door| SocketAddrV4::new([198, 51, 100, (door / 16) as u8].into(), 90 + door % 16));
+    let desk = bus.start_subscriber("b");
+    bus.subscribe(desk, "a", ms(8000));
+    bus.subscriber(desk).0.set_peers(&Vec::from_iter(down.chain([old.address(), new.address()])));
+    bus.run(ms(2000));
+    [old, new].into_iter().for_each(|feed| bus.assert_got_all(desk, feed, "a"));
 }

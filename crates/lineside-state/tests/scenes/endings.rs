@@ -346,3 +346,25 @@ fn a_watch_waits_for_a_life_whose_witness_has_gone() {
     assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 2, "one for each life");
     assert!(bus.synced(desk, watch).is_none(), "it is complete without box");
 }
+
+#[test]
+fn a_watch_does_not_wait_for_an_unnamed_life_whose_successor_has_listed_its_topics_and_closed() {
+    for (lingered_ms, is_cut) in (100..1000).step_by(150).flat_map(|it| [(it, false), (it, true)]) {
+        let mut bus = Bus::new(1);
+        let (desk, _) = (bus.start_desk(Pace::Every), is_cut.then(|| bus.start_feed("witness")));
+        let watch = bus.watch(desk, "signal.>", &[]);
+        bus.run(500);
+        (bus.nodes[desk].is_cut, bus.nodes[desk].is_paused) = (is_cut, !is_cut);
+        for time_ms in [2500, lingered_ms] {
+            let job = bus.start_feed("job");
+            bus.put(job, "other", "key", "value");
+            bus.complete(job);
+            bus.run(50);
+            bus.close(job);
+            bus.run(time_ms);
+        }
+        bus.heal(desk);
+        bus.run(3000);
+        assert!(bus.synced(desk, watch).is_some(), "{lingered_ms} {:?}", bus.status(desk, watch));
+    }
+}

@@ -37,7 +37,7 @@ impl Clog {
     }
 }
 
-fn has_absent_neighbour(interface: &Interface) -> bool {
+pub(super) fn has_absent_neighbour(interface: &Interface) -> bool {
     let is_absent = |row: String| {
         let mut columns = row.split_whitespace();
         columns.nth(2) == Some("0x0") && columns.last() == Some(&interface.name)

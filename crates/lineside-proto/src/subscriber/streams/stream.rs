@@ -15,7 +15,7 @@ use super::reorder_buffer::ReorderBuffer;
 use super::sink::Outlet;
 use super::skips::{self, Skips};
 use super::{Hold, JoinPoint, QueuedEvent};
-use crate::subscriber::freshness::Progress;
+use crate::subscriber::freshness::{Progress, PublisherClock};
 use crate::wire::{Record, Stamp};
 use crate::{Cause, Instant, Position, StreamId, TopicId};
 
@@ -176,6 +176,14 @@ impl Stream {
 
     pub fn is_rewinding(&self) -> bool {
         self.rewind.is_some()
+    }
+
+    /// The age of the oldest message that could be owed and not handed over. A rewind counts from its call.
+    #[inline]
+    pub fn lag(&self, now: Instant, clock: &PublisherClock) -> Duration {
+        let of_rewind =
+            |it: &Rewind| clock.age(now, it.start.uptime()).min((now - it.join.since).saturating_add(it.join.rewind));
+        self.progress.lag(now, clock).max(self.rewind.as_deref().map_or(Duration::ZERO, of_rewind))
     }
 
     /// About how many messages are owed and have not arrived.

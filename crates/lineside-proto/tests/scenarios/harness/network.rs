@@ -16,13 +16,13 @@ use super::router::{FAR, Router};
 /// One way.
 const LATENCY: Duration = Duration::from_micros(100);
 
-/// One life of one process, and its host.
+/// One life of one process, and its host and port.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Node(pub(super) usize, u8);
+pub struct Node(pub(super) usize, u8, u16);
 
 impl Node {
     pub fn address(self) -> SocketAddrV4 {
-        SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, self.1), self.0 as u16)
+        SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, self.1), self.2)
     }
 }
 
@@ -56,6 +56,8 @@ type Filter = Box<dyn FnMut(&Datagram, &mut ChaCha8Rng) -> Fate>;
 pub struct Network {
     /// The host of the processes that start next.
     pub host: u8,
+    /// The port of the next one alone. Otherwise ports count up.
+    pub port: Option<u16>,
     /// Whether a host reports a group only when its first process joins, and its processes are driven as the library's are.
     pub has_igmp_v2: bool,
     pub router: Option<Router>,
@@ -75,6 +77,7 @@ impl Network {
         let rng = ChaCha8Rng::seed_from_u64(seed);
         Self {
             host: 1,
+            port: None,
             has_igmp_v2: false,
             router: None,
             nodes: Vec::new(),
@@ -154,7 +157,7 @@ impl Network {
 
     pub(super) fn add_node(&mut self) -> Node {
         self.groups.push(BTreeSet::new());
-        let node = Node(self.nodes.len(), self.host);
+        let node = Node(self.nodes.len(), self.host, self.port.take().unwrap_or(self.nodes.len() as u16));
         self.nodes.push(node);
         node
     }

@@ -67,7 +67,8 @@ pub struct Process {
     pub node: Node,
     pub is_running: bool,
     pub resumed: Duration,
-    pub socket: VecDeque<Datagram>,
+    /// Each with when it came.
+    pub socket: VecDeque<(Duration, Datagram)>,
     pub clock: Clock,
 }
 
@@ -285,12 +286,12 @@ impl World {
                 let process = self.processes.iter_mut().find(|it| it.node == datagram.to).unwrap();
                 // Unicast has a socket of its own.
                 if !datagram.is_multicast && matches!(process.role, Role::Desk(_)) {
-                    let place = process.socket.iter().take_while(|it| !it.is_multicast).count();
+                    let place = process.socket.iter().take_while(|it| !it.1.is_multicast).count();
                     if place < 256 {
-                        process.socket.insert(place, datagram);
+                        process.socket.insert(place, (self.now, datagram));
                     }
                 } else if process.socket.len() < 512 {
-                    process.socket.push_back(datagram);
+                    process.socket.push_back((self.now, datagram));
                 }
             }
             (0..self.processes.len()).for_each(|index| self.step(index));
@@ -317,7 +318,7 @@ impl World {
                 process
                     .socket
                     .drain(..)
-                    .for_each(|it| life.publisher.handle_datagram(now, it.from.address(), &it.bytes));
+                    .for_each(|(_, it)| life.publisher.handle_datagram(now, it.from.address(), &it.bytes));
                 while let Some(sent) = life.publisher.poll_transmit(now, &mut buffer) {
                     self.net.send(at, process.node, sent.to, sent.purpose, &buffer[..sent.len]);
                 }
@@ -329,8 +330,10 @@ impl World {
         };
         if desk.subscriber.events(now).len() == 0 {
             let most = if desk.frame.is_zero() { 64 } else { usize::MAX };
-            for datagram in process.socket.drain(..process.socket.len().min(most)) {
-                desk.subscriber.handle_datagram(now, datagram.from.address(), &datagram.bytes);
+            for (came_at, datagram) in process.socket.drain(..process.socket.len().min(most)) {
+                // The library's driver knows how long each has waited. Others may not.
+                let waited = if self.seed.is_multiple_of(2) { now - process.clock.at(came_at) } else { Duration::ZERO };
+                desk.subscriber.handle_waiting_datagram(now, waited, datagram.from.address(), &datagram.bytes);
             }
             if process.socket.is_empty() {
                 desk.subscriber.note_drained(now);
