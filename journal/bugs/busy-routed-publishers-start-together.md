@@ -39,3 +39,6 @@ The mend to try is for desks to say when a lane's probes come, and for the lane 
 
 A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `nor_with_that_window_do_those_that_are_too_busy_for_one_lane` is expected to fail.
 Emulated routers cannot carry forty such feeds, so only the model has tried them. Feeds that all outgrow their lanes at once, in those 100 s, open new ones together, and shadows are still probed only 70 ms or less ahead.
+
+**Attacked by someone else:** On real processes, with `ttl` of 4 and no router. **The few first lanes overfill slow ports.** Two desks that wanted about a third of their ports' 3 Mbit/s lost 850 to 1,500 messages when 20 or 40 publishers, six of them busy, started together: 3 runs of 3.
+Before, they were 5 to 10 s late and lost none. By the code, lanes that are earned while thin ones are being merged are not laid out until the strain ends.

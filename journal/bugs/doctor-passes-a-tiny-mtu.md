@@ -19,3 +19,5 @@ For the report: `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_prob
 **Cost.** A bit in the report, and a probe each second from such a desk.
 
 **Attacked by someone else:** only for false alarms: 18 runs on a sound path at up to 20% loss, on real processes, gave none. Not the report.
+
+**Attacked by someone else:** The report, only for false alarms: none in three real runs with 16 to 20 desks behind an MTU of 1,280, two of them on a strained bus.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `nor_those_of_desks_that_want_half_of_it`, in the simulator's `strained.rs`.
 
 **Cost.** None beyond that fix's. They still freeze for 0.6 to 1 s.
+
+**Attacked by someone else:** On real processes. A slow port is still overfilled if its desk misjudges it, or if the load rises while it polls seldom ([more](thin-lanes-fill-a-shared-link.md)).

@@ -17,3 +17,5 @@ Once the multicast was split, healthy desks saw no long packets either, and join
 
 **Left.** Fragments cost 6% more bytes and are lost twice as often, which a link with 1.3 times the room cannot take. Healthy desks there still lose in 5 of 48 simulated racks with such a fault (`nor_do_their_fragments_overfill_a_link_with_little_room`, expected to fail).
 To split at the first sign of strain, with no copies before, left 3 of the 48 but froze desks on a wide and lossy network, and was not kept. Not tried: writing shorter packets instead of splitting them.
+
+**Attacked by someone else:** On real processes and wide links, once each: 16 desks of 36 lost long packets at once, with and without two sick desks, and 2 more of 44 did after 18 others. None of them lost a message, and `doctor` called no MTU tiny. No narrow uplink was tried.

@@ -32,3 +32,6 @@ Several desks on slow ports that want different topics keep lanes apart, even if
 
 **Cost.** A byte in reports and in heartbeats of wire format 5. Under strain, desks of a small bus get more that they do not want. A paused one's socket then holds less that it does, and it lost 59,000 messages where it had lost 36,000 (`harsh` 7312).
 Those desks still freeze for 0.5 to 2 s as the load begins. The hellos and welcomes that follow a move can overflow a link that is nearly full: those forty desks freeze for 1.1 s in the median draw, where it was 0.4.
+
+**Attacked by someone else:** On real processes, with thin desks on slow ports while two others' ports were halved. **It broke.** Behind a token bucket or a policer a desk says that it has room, and merged lanes made it 1 to 3 s late, where it had been under 40 ms.
+One that polls every 100 ms never reports a flood. It lost messages in 4 runs of 4, and stayed flooded after the others' fault had ended. With no bucket it did the same after the load rose, in 2 runs of 2.
