@@ -142,6 +142,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_snapshot_that_is_older_than_the_window_…` | Just after it was written, it came to count lost messages and not notices, and multicast comes back after 1 s of its 4 | A desk that hears no heartbeat for a window rightly has an open notice, and with no `peers` cannot find a publisher without multicast | Sound: its first form demanded what is not promised. With the fix taken out it still fails, with 38 lost in the first draw |
 | The harness of `lineside-state/tests/scenes`; `assert_replay_ends_live` | The first gains `frame_us` and `reads_ahead`. The second looks twice, half a second apart | New scenes need the first. A doubt takes a moment to show | As strict: both settings are off in every older scene. The second is stricter |
 | The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it, and no publisher that the desk hears well outlived it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
+| The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
 | `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Not yet |
 | The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail | Not yet |
 | The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail. On real processes, a bus that gave the notice for any life that had yet to answer broke the rule 15 times in `slow` with a key | Not yet |
@@ -153,3 +154,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The harness of `lineside-proto/tests/scenarios` | It gains `sleep_when_empty`, which only `sleepers.rs` uses | No driver there polled until a batch was empty | Not yet |
 | `and_their_last_ports_too` | It demands every port in two polls, not eight, and no longer drops knocks beyond 256. A new test on real sockets with a stock buffer demands that all 1,137 leave | Its model of the driver is no longer true | Not yet |
 | `whatever_is_owed_is_delivered_or_named_in_good_time` | In worlds with an even seed, desks are told how long each datagram has waited | The library's driver tells them, and no world had that. The judge is unchanged | Not yet |
+| `a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers` | Up to 40 draws, where it had the first 4. It is still expected to fail | Two draws in three now pass, so those 4 could by luck | Not yet |

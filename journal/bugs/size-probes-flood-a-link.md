@@ -8,14 +8,17 @@ Status: partly fixed
 
 **Cause.** A probe with evidence was always answered, and each answer drew up to eight more. The overflow lost fillers of both sizes, which raised the evidence that was needed.
 Once the multicast was split, healthy desks saw no long packets either, and joined in.
+Fragments also cost 6% more bytes and are lost twice as often, which a link with 1.3 times the room cannot take.
 
-**Fix.** On a strained bus, such probes are answered 40 times a second at most, for one desk at a time. While the multicast is split, so is all unicast, and a datagram that came in fragments counts as whole.
+**Fix.** On a strained bus, such probes are answered for one desk at a time, 40 times a second, and down to 10 if there are many publishers. While the multicast is split, so is all unicast, and no other desk's probes are answered.
+The lanes then write short packets, so that only long records need fragments.
 
-**Test.** `nor_do_many_that_search_for_their_mtu`.
+**Tests.** `nor_do_many_that_search_for_their_mtu` and `nor_do_their_fragments_overfill_a_link_with_little_room`.
 
-**Cost.** On a strained bus a small MTU is found later, and only by the first desk. Unicast is in fragments for all while the multicast is.
+**Cost.** On a strained bus a small MTU is found later, and only by the first desk. While the multicast is split, everybody gets a fifth more packets, and unicast in fragments.
 
-**Left.** Fragments cost 6% more bytes and are lost twice as often, which a link with 1.3 times the room cannot take. Healthy desks there still lose in 5 of 48 simulated racks with such a fault (`nor_do_their_fragments_overfill_a_link_with_little_room`, expected to fail).
-To split at the first sign of strain, with no copies before, left 3 of the 48 but froze desks on a wide and lossy network, and was not kept. Not tried: writing shorter packets instead of splitting them.
+**Left.** The search itself still overfills such a link for 2 s. With four publishers and a window of 3 s, the healthy desks lose messages in 1 simulated draw of 36, where it was 17 of 18, and those that search lose in all (`nor_does_their_search_in_any_draw`, expected to fail).
+
+**Tried.** With half as many fillers no healthy desk lost in 48 random racks, but the searching desks lost nearly twice as much, also on wider links. To split at the first sign of strain, with no copies before, froze desks on a wide and lossy network.
 
 **Attacked by someone else:** On real processes and wide links, once each: 16 desks of 36 lost long packets at once, with and without two sick desks, and 2 more of 44 did after 18 others. None of them lost a message, and `doctor` called no MTU tiny. No narrow uplink was tried.

@@ -217,8 +217,36 @@ fn so_they_do_in_every_draw() {
     assert_nothing_savable_is_lost(include_str!("found/uplink_wide_again.toml"), 7..=400);
 }
 
+/// It did in one draw of sixteen.
+#[test]
+fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
+    let draws = draws(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=16, None);
+    let spared = draws.filter(|(_, report)| report.kept_promises() && loses_nothing(report)).count();
+    assert!(spared >= 6, "it lost nothing in only {spared} draws");
+}
+
 #[test]
 #[should_panic(expected = "savable messages were lost")]
 fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
-    assert_nothing_savable_is_lost(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=4);
+    assert_nothing_savable_is_lost(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=40);
+}
+
+/// Each wait for a core passed for a queue, and cut the lease of the whole crowd.
+#[test]
+fn desks_that_keep_waiting_for_a_core_catch_up_on_a_wide_link() {
+    let text = r#"
+        duration_s = 8
+        window_s = 5
+        feed = [{ name = "position", racks = [0, 0], publishers = 1, topics = 24, rate = 7500 }]
+        desks = [{ name = "busy", count = 4, racks = [1, 1], topics = 24 }]
+        fault = [
+            { kind = "link", on = "desks", loss = 0.02 },
+            { kind = "pause", on = "desks", at_s = 1, for_s = 0.02, repeat = 80, every_s = 0.083, stagger_s = 0.08 },
+            { kind = "pause", on = "desks", at_s = 1, for_s = 0.012, repeat = 110, every_s = 0.059, stagger_s = 0.05 },
+            { kind = "link", on = "desks", dir = "both", loss = 1, at_s = 2, for_s = 2 },
+        ]
+    "#;
+    assert_of_draws(text, 1..=4, None, |report| {
+        loses_nothing(report) && report.faults.last().and_then(|it| it.catch_up_s).is_some_and(|time_s| time_s < 2.5)
+    });
 }

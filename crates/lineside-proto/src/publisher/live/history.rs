@@ -17,12 +17,14 @@ const FEW_PACKETS: usize = 64;
 #[derive(Debug)]
 pub(super) struct Buffers {
     pub room: usize,
+    /// How much of that a packet of several records may take.
+    pub fill: usize,
     spare: Vec<Vec<u8>>,
 }
 
 impl Buffers {
     pub fn new(room: usize) -> Self {
-        Self { room, spare: Vec::new() }
+        Self { room, fill: room, spare: Vec::new() }
     }
 
     fn take(&mut self) -> Vec<u8> {
