@@ -13,7 +13,7 @@ On real processes the neighbours waited 0.4 to 0.7 s in four runs, and 8.3 s in 
 2. Those desks then hear only heartbeats, 150 ms apart. The queue that others filled between two of them passed for jitter, or a longer path, so their leases kept it full.
 3. The neighbours' old holes were scattered. Each fetch reset their turns in the sweep, the first streams won every tie, and the last ones' holes expired while new ones were mended.
 
-**Fix.** A desk fetches until it has caught up and is at ease, and only then gets copies. On a strained bus, a change in delay between packets that are over a step apart shows nothing about the path.
+**Fix.** A desk fetches until it has caught up and is at ease, and only then gets copies. On a strained bus, a change in delay between heartbeats that have been thinned so shows nothing about the path.
 Half of a shadow's packets go to its oldest hole. From earlier work, copies stop as soon as a neighbour fetches from behind a queue, and [leases no longer fill such a link](leases-fill-a-link-between-them.md).
 
 **Tests.** `several_desks_that_lose_multicast_cost_a_rack_with_little_room_nothing`, `nor_do_several_that_lose_multicast_freeze_their_rack` and `an_old_hole_in_a_later_stream_does_not_wait_for_ever`.

@@ -127,6 +127,26 @@ fn a_desk_on_a_path_that_jitters_catches_up() {
     }
 }
 
+/// It was sent one heartbeat in three, learnt nothing from those, and took each swing for a queue.
+#[test]
+fn so_does_one_that_has_no_multicast() {
+    let text = r#"
+        duration_s = 15
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 32, rate = 3000 }]
+        desks = [{ name = "dispatch", count = 2, racks = [1, 1], topics = 32 }]
+        fault = [
+          { kind = "link", on = "publishers", dir = "up", delay_us = 15000, at_s = 1, for_s = 0.04, repeat = 200, every_s = 0.11 },
+          { kind = "link", on = "desks", dir = "down", loss = 0.01 },
+          { kind = "link", on = "desks", drops = "multicast", at_s = 2 },
+          { kind = "link", on = "desks", dir = "both", loss = 1, at_s = 3, for_s = 4 },
+        ]
+    "#;
+    for (seed, report) in draws(text, 1..=3, None) {
+        let is_prompt = report.faults.last().and_then(|it| it.catch_up_s).is_some_and(|time_s| time_s < 5.0);
+        assert!(report.kept_promises() && loses_nothing(&report) && is_prompt, "--seed {seed}: {report}");
+    }
+}
+
 /// Twice as much is in flight in a round trip as 64 KiB holds.
 const DISTANT_AND_LOSSY: u64 = 7_413_319_221_367;
 
