@@ -155,3 +155,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `and_their_last_ports_too` | It demands every port in two polls, not eight, and no longer drops knocks beyond 256. A new test on real sockets with a stock buffer demands that all 1,137 leave | Its model of the driver is no longer true | Not yet |
 | `whatever_is_owed_is_delivered_or_named_in_good_time` | In worlds with an even seed, desks are told how long each datagram has waited | The library's driver tells them, and no world had that. The judge is unchanged | Not yet |
 | `a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers` | Up to 40 draws, where it had the first 4. It is still expected to fail | Two draws in three now pass, so those 4 could by luck | Not yet |
+| The literal bytes of SizeProbe, again | One more byte | The new flag `is_queued` | Not yet |

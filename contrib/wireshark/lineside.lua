@@ -59,7 +59,7 @@ local layouts = {
     SnapshotOffer = { "snapshot *Snapshot" },
 
     Knock = { "bus tag", "padding rest" },
-    SizeProbe = { "token tag", "has_evidence flag" },
+    SizeProbe = { "token tag", "has_evidence flag", "is_queued flag" },
     Filler = { "is_full flag", "padding rest" },
     Fragment = { "number number", "whole_bytes number", "index number", "count number", "part rest" },
 

@@ -22,3 +22,6 @@ Half of a shadow's packets go to its oldest hole. From earlier work, copies stop
 On real processes nothing was lost in four runs of `tight-multicast-lost`, and the neighbours waited up to 386, 224, 254 and 462 ms, so the scene still fails. In `over-budget` the longest wait fell from 1.9 s to 142 ms.
 
 **Cost.** A desk without multicast fetches for its first 300 ms or more, and its messages are about 100 ms later meanwhile.
+
+**Attacked by someone else:** In the real scene `late-hellos`, on wide links, seven desks that lost multicast together were stale for up to 2.7 s, where it had been 0.9. They lost nothing. A simulated copy shows 0.95 s against 0.56, and the rest was not traced.
+It also [stopped some desks from learning their jitter](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md).

@@ -33,7 +33,7 @@ In 35 more, a desk with a fault loses what could have been saved. On real proces
 | Case | Test | Tried |
 |---|---|---|
 | Desks that start together on a narrow link freeze the others for up to 0.5 s | `desks_that_start_together_do_not_freeze_their_neighbours` | A smaller first burst, which helped |
-| A desk that was away, whose debt is over half its hold and whose port or link is half full, may never catch up. It stays at the window's edge, losing messages, and does not skip to the present | `racks_with_small_holds_and_full_ports_…` | Traced. Neither exact filtering by unicast nor the skip was built |
+| A desk that was away, whose debt is over half its hold and whose port or link is half full, may never catch up. It stays at the window's edge, losing messages, and does not skip to the present | `racks_with_small_holds_and_full_ports_…` | Traced. Neither exact filtering by unicast nor the skip was built. The real scene `tight-small-holds` shows it too |
 | Two or more desks with bad ports or slow applications keep everybody on long blocks: p99.9 is about 70 ms at 1% loss. One such desk can, if it takes itself for crowded out | `three_desks_with_bad_ports_do_not_slow_the_rest` | No: a desk cannot tell its own port from a link that it shares |
 
 **Attacked by someone else:** 340 simulated racks with 15 kinds of fault, 200 narrow and harsh worlds and 50,000 small seeds. No notice was late and no gap silent. It found that copies gave way to nothing, that sick desks starved backlogs elsewhere, and that two desks were too few for a quorum. [The sum of the leases was bounded later](leases-fill-a-link-between-them.md).

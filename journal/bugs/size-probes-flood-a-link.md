@@ -17,6 +17,8 @@ The lanes then write short packets, so that only long records need fragments.
 
 **Cost.** On a strained bus a small MTU is found later, and only by the first desk. While the multicast is split, everybody gets a fifth more packets, and unicast in fragments.
 
+**Attacked by someone else:** In the real scene `tunnel`, on wide links, four desks then found their MTU in turn, up to 2.9 s late. So only probes that say `is_queued` now take turns, which adds a flag to the wire. The simulator does not show that delay, and the scene was not run again.
+
 **Left.** The search itself still overfills such a link for 2 s. With four publishers and a window of 3 s, the healthy desks lose messages in 1 simulated draw of 36, where it was 17 of 18, and those that search lose in all (`nor_does_their_search_in_any_draw`, expected to fail).
 
 **Tried.** With half as many fillers no healthy desk lost in 48 random racks, but the searching desks lost nearly twice as much, also on wider links. To split at the first sign of strain, with no copies before, froze desks on a wide and lossy network.

@@ -31,7 +31,7 @@ fn layout(kind: u8) -> &'static str {
         22 => "t*(nn)",
         23 => "nnn*(nn)",
         24 => "t.",
-        26 => "tn",
+        26 => "tnn",
         27 => "n.",
         28 => "nnnn.",
         29 => "tnn",

@@ -155,7 +155,7 @@ fn it_reads_the_rarer_packets() {
         (packet(5, &[&[8; 8], &[5, 100], &[0, 0, 1], &[27, 29]]), "Nak group=5 missing=27 (+1)"),
         (packet(0x83, &[&[6, 30, 2, 100]]), "Probe group=6 number=30"),
         (packet(24, &[&[8; 8], &[0; 9]]), "Knock"),
-        (packet(26, &[&[8; 8], &[1]]), "SizeProbe"),
+        (packet(26, &[&[8; 8], &[1, 1]]), "SizeProbe"),
         (packet(27, &[&[1], &[0; 9]]), "Filler"),
         (packet(28, &[&[9, 4, 1, 2], b"hi"]), "Fragment number=9"),
         (packet(23, &[&[10, 20, 2], &[0, 30, 4, 7]]), "Digest"),

@@ -110,6 +110,8 @@ layout! {
         pub token: Tag,
         /// A short filler has come without a long one, so this is more than a guess.
         pub has_evidence: bool,
+        /// Its sender has seen a queue since its backlog began, so fillers may overflow a link.
+        pub is_queued: bool,
     }
 }
 

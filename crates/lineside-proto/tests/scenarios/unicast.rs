@@ -261,7 +261,7 @@ fn forged_requests_draw_no_more_than_they_carry_and_no_copies() {
         siege.encode(Body::Hello(hello), (1..20).map(Group)),
         siege.encode(Body::Knock(Knock::new(bus)), 0..0u64),
         siege.encode(Body::Knock(Knock { bus, padding: Rest(&[]) }), 0..0u64),
-        siege.encode(Body::SizeProbe(SizeProbe { token, has_evidence: true }), 0..0u64),
+        siege.encode(Body::SizeProbe(SizeProbe { token, has_evidence: true, is_queued: false }), 0..0u64),
     ];
     for (request, is_answered) in requests.iter().zip([true, true, false, false]) {
         siege.sent.take();
