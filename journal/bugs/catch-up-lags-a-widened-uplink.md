@@ -1,6 +1,6 @@
 # Desks lose messages after a narrow uplink has become wide again
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** the swarm (`--promises-only`, seed 10000000302833, one of 24,000 fresh ones), in the simulator.
 
@@ -11,6 +11,6 @@ The seed's own draw now loses only 7, which the judge excuses. But 20 other draw
 
 **Fix.** Congestion that finds a lease near its least shows no limit. A packet that comes promptly counts from 100 ms after a cut, whatever the round trip was. One step of a long delay after none may be a straggler, and cuts nothing.
 
-**Test.** `desks_catch_up_in_time_once_an_uplink_is_wide_again`. `so_they_do_in_every_draw` is expected to fail.
+**Test.** `desks_catch_up_in_time_once_an_uplink_is_wide_again` and `so_they_do_in_every_draw`.
 
-**Result.** Simulated, 4 draws of 200 still lose a few messages that were about to expire, where 68 of 100 did. The ramp from the allowance still takes 0.7 s of the 1.0 that is left.
+**Result.** Simulated, 4 draws of 200 still lost a few messages, where 68 of 100 had. With the later mends of the lease, none of 400 loses any that could have been saved.

@@ -232,7 +232,6 @@ fn desks_catch_up_in_time_once_an_uplink_is_wide_again() {
 }
 
 #[test]
-#[should_panic(expected = "savable messages were lost")]
 fn so_they_do_in_every_draw() {
     assert_nothing_savable_is_lost(include_str!("found/uplink_wide_again.toml"), 7..=400);
 }
