@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Fix.** On long blocks, a desk that reports far more loss than the typical one is answered by unicast (`publisher/live/repair.rs`).
 
-**Result.** Simulated. With 1.4 times the room the rack lost in 4 draws of 5, and now in none of 10. With 1.3 times it lost 5,000 to 8,000 in every draw, and now a few hundred at most, in 3 to 5 of 10: a desk is slow to report heavy loss.
+**Result.** Simulated. With 1.4 times the room the rack lost in 4 draws of 5, and now in none of 10. With 1.3 times it lost 5,000 to 8,000 in every draw, and now some 600 in 8 of 10: a desk is slow to report heavy loss, and [keeps its lanes apart](a-shaper-passes-for-a-wide-link.md).
 
 **Test.** `lossy_desks_before_a_narrow_link_cost_those_behind_it_nothing`, in `bystanders.rs`. `nor_do_they_if_it_has_less_room` is expected to fail.
 

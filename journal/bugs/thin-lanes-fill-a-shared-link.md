@@ -35,3 +35,4 @@ Those desks still freeze for 0.5 to 2 s as the load begins. The hellos and welco
 
 **Attacked by someone else:** On real processes, with thin desks on slow ports while two others' ports were halved. **It broke.** Behind a token bucket or a policer a desk says that it has room, and merged lanes made it 1 to 3 s late, where it had been under 40 ms.
 One that polls every 100 ms never reports a flood. It lost messages in 4 runs of 4, and stayed flooded after the others' fault had ended. With no bucket it did the same after the load rose, in 2 runs of 2.
+[That has since been mended in part](a-shaper-passes-for-a-wide-link.md), and those runs were not repeated.

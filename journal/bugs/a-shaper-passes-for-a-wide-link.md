@@ -1,0 +1,19 @@
+# A desk behind a shaper is flooded by merged lanes, and stays so
+
+Status: partly fixed
+
+**Found by:** an attack on [another fix](thin-lanes-fill-a-shared-link.md), which caused it, on real processes.
+
+**How it showed.** Two desks with ports shaped to 1.5 Mbit/s wanted 0.9 of a bus of 12. When other desks strained the bus, they were 3 to 9 s late. If they polled every 100 ms, they lost hundreds of messages, with notices.
+Routed publishers that began with few lanes flooded such desks too, and never went on to more.
+
+**Cause.** A token bucket passes packets back to back until it is empty, so the desks said that the whole bus would fit. Only a desk that said *flooded* could then part the lanes, which one that polls seldom, or has a policer, never said.
+And while lanes were being merged, the routers' leave to use more was ignored.
+
+**Fix.** Lanes part for any strained desk that no longer says it has room. Heavy loss of merged lanes ends that claim for ten minutes, unless pairs agree closely or the desk's own socket overflowed. New lanes are laid out under strain too.
+
+**Left.** Such a desk is still flooded once, until it has noticed. The fix has only these tests: the simulator has no token bucket.
+
+**Test.** `lanes_part_for_a_desk_that_is_strained_and_no_longer_sure_of_its_width`, `lanes_that_routers_have_had_time_for_are_used_under_strain_too` and `heavy_loss_of_merged_lanes_overrules_them_even_if_the_desk_polls_seldom`.
+
+**Cost.** A desk that loses heavily for another reason keeps its lanes apart too. With four [such desks](lossy-desks-fill-anothers-link.md), a rack with 1.3 times the room lost some 600 messages in 8 simulated draws of 10, where it had lost 200 in 3.
