@@ -191,6 +191,28 @@ fn forty_that_began_with_a_lane_each_come_to_have_all_their_lanes_a_few_at_a_tim
     assert!(trees.len() > 40 * 8, "only {} trees", trees.len());
 }
 
+/// It wants a twentieth of six feeds, which is 0.6 Mbit/s, and has a port of 3.
+#[test]
+#[should_panic(expected = "Mbit/s")]
+fn their_few_first_lanes_do_not_overfill_the_port_of_a_desk_that_wants_little() {
+    let mut bus = routed_bus();
+    let (_full, thin) = (bus.start_subscriber(">"), bus.start_subscriber("*.0"));
+    for number in 0..20 {
+        let feed = bus.start_publisher(&format!("feed{number}"));
+        for topic in (0..20).map(|topic| format!("feed{number}.{topic}")) {
+            bus.declare(feed, &topic, &[&topic]);
+            if number < 6 {
+                bus.keep_publishing(feed, &topic, 240, ms(20));
+            }
+        }
+    }
+    bus.run(ms(9000));
+    let arrivals = bus.net.record(move |it| it.to == thin);
+    bus.run(ms(1000));
+    let megabits = arrivals.take().iter().map(|it| it.bytes.len() + 66).sum::<usize>() as f64 * 8e-6;
+    assert!(megabits < 3.0, "a window after the start it is still sent {megabits:.1} Mbit/s");
+}
+
 #[test]
 fn a_desk_on_the_publishers_network_costs_the_far_ones_nothing() {
     forty_start_together(Bus::new(), ms(1300), true);
