@@ -134,7 +134,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `wire.rs`: heartbeats, reports and one bad hello | Each has one more byte | `is_merged` and `width` are new fields | As strict: the bytes are still compared whole, and the bad hello is refused for the same reason |
 | `a_desk_that_polls_once_a_second_catches_up` | Still expected to fail, over seeds 10 to 39 where it had seed 10 alone, and by a lag or a loss | Seed 10 came to pass by luck: 9 draws of 30 fail, before and after. No limit or timing changed | It demands more: seed 10 is among the draws. **Its mark is looser,** since either of two faults satisfies it. The README names both, and `…_loses_nothing` still refuses a loss in four draws |
 | The harness of `lineside-proto/tests/scenarios` | It gains `sleep_when_empty`, which only `sleepers.rs` uses | No driver there polled until a batch was empty | As strict: with no `sleep`, every path is as it was |
-| `lineside-fuzz --test fields`, again | Its table has `is_merged` and `width` | It failed without them, and passes with no other change | Not yet |
+| `lineside-fuzz --test fields`, again | Its table has `is_merged` and `width` | It failed without them, and passes with no other change | As strict: one number for `is_merged`, and one for `width` in each packet that has a report |
 | In the simulator: `several_desks_that_lose_multicast_…`, `sick_desks_elsewhere_…_on_narrow_ports`, `a_short_backlog_does_not_expire_…`, `nor_those_of_desks_that_want_half_of_it`, `many_desks_that_want_thin_streams_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Yes, and not by luck: on d7e313e each scene kept its promises and lost nothing that its test forbids in ten fresh draws, seeds 501 to 510 |
 | `nor_does_any_draw_of_shared_loss_by_chance`, `desks_catch_up_in_time_…`, `and_for_one_that_began_and_left_during_a_cut`, `a_watcher_that_is_slow_over_notices_…`, `one_that_takes_a_batch_a_second_…` | They are no longer expected to fail | Their bugs are mended, or what is left has an expected failure of its own | Yes. Only the marks went. `so_they_do_in_every_draw` keeps the second's other draws in view |
 | `so_it_does_for_one_that_crashed_without_ever_answering` | It is no longer expected to fail, and its scene takes the bus as an argument | It is mended with no key. `and_for_such_a_one_under_a_key` is the same scene with one, and is expected to fail | Yes. The scene and the assertion are the same |
@@ -148,7 +148,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail. On real processes, a bus that gave the notice for any life that had yet to answer broke the rule 15 times in `slow` with a key | Not yet |
 | `a_desk_whose_mtu_is_below_the_base_says_so` | It looks for `has_tiny_mtu`, not `has_small_mtu`, and is no longer expected to fail | The other flag would have packets split in vain. It also demands that none is, and that the report lasts until the path is mended | Not yet |
 | `nor_do_they_with_a_window_that_is_shorter_than_their_turns`, `nor_do_forty_busy_ones` | Unchanged, but the first is no longer expected to fail. Each has a new twin with longer messages | Their feeds now begin with one lane, so only the twins take turns. The twin of the first is expected to fail | Not yet |
-| `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | Not yet |
+| `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | As strict: one number for `is_merged`, and one for `width` in each packet that has a report |
 | `wire.rs`: heartbeats, reports and one bad hello | Each has one more byte | `is_merged` and `width` are new fields | Not yet |
 | `a_desk_that_polls_once_a_second_catches_up` | Still expected to fail, over seeds 10 to 39 where it had seed 10 alone, and by a lag or a loss | Seed 10 came to pass by luck: 9 draws of 30 fail, before and after. No limit or timing changed | Not yet |
 | The harness of `lineside-proto/tests/scenarios` | It gains `sleep_when_empty`, which only `sleepers.rs` uses | No driver there polled until a batch was empty | Not yet |
