@@ -3,6 +3,42 @@
 Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
+## The whole check on 6880574
+
+All 82 scenes ran once on one commit: **58 passed, 23 failed and 1 was starved,** with 189 million deliveries. Of the 24 probes 23 passed, and `dead-epochs` failed as before, with 19% of a core.
+No run had a duplicate, a wrong message or map, a silent gap inside a stream, or a stall past the window. Healthy desks lost only what a publisher could not send. **Desks with a fault lost messages without an excuse in one scene.**
+
+| Scene | Broke | Figures. Pairs are a healthy desk's longest wait and p99.9 in ms, against limits of 250 and 50. *New* ones passed in the whole check before |
+|---|---|---|
+| `tight-small-holds` | P3, P6, P29 | **Four desks that were cut off for 3 s never caught up, and lost 7,377,** with notices. They had lost none before, but the link is sized by what it carries, which was then 58 Mbit/s and now 32. 156 and 72 |
+| `lone-life-in-cut` | P2, P7 | As before, 2,437 messages at 3 desks were never told |
+| `tunnel`, new | P6, P39, P40 | `Unicast` took up to 2.9 s, where it had taken 1.6. One desk was still 3 s behind when its publisher crashed, and so had an open notice for some 2,170 messages. 185 and 115 |
+| `late-hellos`, new | P39 | Desks that fell back on copies together were stale for up to 2.7 s, where it had been 0.9 |
+| `busy-all-pause`, new | P3 | Desks were stale for 6.4 s after a pause of 0.5, where it had been 2.5. Noise was 78 |
+| `first-notices`, new | The rule `order` | A topic that was taken up again had its open notice a second time, [as is now meant](bugs/taken-up-again-with-no-notice.md). The notice was true, and no message was repeated. Three more runs, to trace it, did the same |
+| `long-pause-busy` | P12, P29 | 4,753 and 3,052, after a pause of 8 s. `Closed` was late |
+| `tight-multicast-lost` | P6 | 462 and 371 |
+| `narrow-1.5x-slow-desk`, new | P6, P11 | 417 and 373 |
+| `narrow-1.5x-join` | P6, P12 | 316 and 102 |
+| `narrow-2x-rewind`, new | P6 | 292 and 243, with noise of 81 |
+| `naks-outages` | P9 | 10.8 NAKs for each outage, where 10 are allowed |
+| `over-budget` | P12, P39 | 136 and 119, where it had been 1,981 and 551 |
+| `bad-port`, `crowd-start`, `rack-1.7x-big-crowd` (new), `polls-after-a-cut`, `start-beside-a-tunnel` | P6, P10 to P12 | A p99.9 of 78, 73, 72, 71 and 70. No wait was over 146 |
+| `tight-crash-loop`, `small-holds-full-ports`, `desk-faults-key`, `churn-faults`, `past-the-window` | P6, P11 | A p99.9 of 68, 67, 63, 57 and 55. No wait was over 158 |
+| `deaf-rack` | Nothing shown | **Starved,** with noise of 126: 108 and 88, and two desks were 503 ms late after their excuse |
+
+`pub-faults`, `tight-cut-in-turn`, `rack-1.5x-hopeless`, `rack-1.3x-deep-hopeless`, `restart-in-cut` and `crash-loops` had failed, and passed. The limit `joined` showed in `churn-faults` and `first-notices`, and `life-unseen` in `lone-life-in-cut`.
+**In this check and all before it, the bridge could send every group to every port for its first 10 s,** which may have changed a verdict either way. [That is mended](changed-tests.md).
+
+| Verdict | Promises |
+|---|---|
+| **Broken,** with messages lost or untold | P2, P3, P7 |
+| **Broken,** by delay | P6, P11, P12, P29, P39, P40, and P10 and P50 as far as they include the others. No repair storm showed |
+| **Broken** otherwise | P9, P21 (the limit `joined`) |
+| Held in these runs | P1 and P22 (but see `first-notices`), P4, P5, P8, P13 to P15, P17 to P20, P23 to P26, P28, P30 to P38, P43 to P49, P54, P56 |
+| Held in the part that was tried | P27, P41, P42, P51 to P53, P55, P57, P58 |
+| Not checked | P16 and P59. Nor were the scenes that were written for the check on 346ff44, which broke more |
+
 ## Every promise, on 346ff44
 
 Of the 82 scenes 33 ran, once each: **25 passed and 8 failed.** Of the 24 probes `dead-epochs` failed, as before. Scenes and probes that were written for the occasion, and are not in `outside/`, added the faults of known issues, 17 random draws of faults,
@@ -43,7 +79,7 @@ and 30 of settings, which all passed. Four runs of the random faults and six of 
 
 So of the brief's five, the first held. The second and fifth fail for a life that is unseen or only named, the third where desks poll seldom or wait behind others, and the fourth in that desks trouble their neighbours. No publisher waited.
 
-## The last whole check
+## The whole check on da8d4bf and 9367e4a
 
 All 82 scenes ran, 45 first on da8d4bf (A) and 37 on 9367e4a (B). **No commit has had all 82.** Counting the first run of each, **59 passed, 22 failed and 1 was starved.** With two controls and the repeats, that was 101 runs and 222 million deliveries.
 No run had a duplicate, a wrong message or map, a silent gap inside a stream, or a stall past the window. **No desk got a loss notice without one of the checker's excuses.** Healthy desks lost only what a publisher could not send: one that was away for longer than its window, or that crashed.
