@@ -26,3 +26,6 @@ If that were answered with messages, by unicast or on a group, one forged datagr
 **Attacked by someone else:** real processes, with round trips of 1 to 3 s, 6 and 120 topics, staggered subscriptions and rewinds, and a desk that could not send for its first 3 s. Nothing was lost or missed.
 
 **Attacked by someone else:** On real processes the probe `slow-answers`, in which each request takes 4 s, passed its one run ([runs](../outside-runs.md)).
+
+**Checked by someone else:** with no key the argument holds, given that an unproven address may draw no messages. **Under a key a fix is left to try.** A request names the publisher's random epoch, is bound to its sender's address and opens only once, so it is no forgery and no recording.
+It could be answered with messages at once, except for a desk with `peers`. Nor does the argument cover the losses under "Left" with answers of less than half a window.
