@@ -18,3 +18,5 @@ While most desks are strained it may go below the feed's own rate, for twice the
 **Cost.** A paused publisher is current later: it takes half a second to reach ten times its rate, and after strain it may stay near 1.15 times. Two strained desks can thus keep the rest late for several times the pause.
 
 **Attacked by someone else:** Real processes, twice each. After pauses of 8 and 6 s busy desks lost nothing, but were up to 3.7 and 2.5 s late. After one of 2 s in `pub-faults`, which had passed before, all desks were up to 761 ms late in one run of three; the cause was not traced ([runs](../outside-runs.md)).
+
+**Looked for.** In 42 simulated worlds with wide links, a pause of up to 3.5 s and cuts beside it, every desk was current within 0.7 s of its end. So the lateness in `pub-faults` is still not traced, and the throttle was not changed.

@@ -19,6 +19,7 @@ Half of a shadow's packets go to its oldest hole. From earlier work, copies stop
 **Tests.** `several_desks_that_lose_multicast_cost_a_rack_with_little_room_nothing`, `nor_do_several_that_lose_multicast_freeze_their_rack` and `an_old_hole_in_a_later_stream_does_not_wait_for_ever`.
 
 **Result.** Simulated, the neighbours lose nothing in 18 draws, but still wait up to about 1.7 s on that link.
+Of 36 fresh racks where some desks lose multicast or long packets, healthy desks lose messages in 1, where it was 4, and wait over 250 ms in 5, where it was 30. On 144 other fresh worlds little changed, and no healthy desk lost.
 On real processes nothing was lost in four runs of `tight-multicast-lost`, and the neighbours waited up to 386, 224, 254 and 462 ms, so the scene still fails. In `over-budget` the longest wait fell from 1.9 s to 142 ms.
 
 **Cost.** A desk without multicast fetches for its first 300 ms or more, and its messages are about 100 ms later meanwhile.
