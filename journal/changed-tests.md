@@ -141,10 +141,10 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_snapshot_that_is_older_than_the_window_…` | Just after it was written, it came to count lost messages and not notices, and multicast comes back after 1 s of its 4 | A desk that hears no heartbeat for a window rightly has an open notice, and with no `peers` cannot find a publisher without multicast | Sound: its first form demanded what is not promised. With the fix taken out it still fails, with 38 lost in the first draw |
 | The harness of `lineside-state/tests/scenes`; `assert_replay_ends_live` | The first gains `frame_us` and `reads_ahead`. The second looks twice, half a second apart | New scenes need the first. A doubt takes a moment to show | As strict: both settings are off in every older scene. The second is stricter |
 | The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it, and no publisher that the desk hears well outlived it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Looser, and the old rule was wrong. Its first form also excused a desk that had a living witness, which was put right. It excuses only `Behind` of `>`, and only if the notice follows |
-| `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | As strict: one number for `is_merged`, and one for `width` in each packet that has a report |
 | `and_their_last_ports_too` | It demands every port in two polls, not eight, and no longer drops knocks beyond 256. A new test on real sockets with a stock buffer demands that all 1,137 leave | Its model of the driver is no longer true | Sound as a pair: alone it no longer tests the buffer. With the driver's fix taken out, the test on real sockets fails, with 804 knocks refused |
 | `whatever_is_owed_is_delivered_or_named_in_good_time` | In worlds with an even seed, desks are told how long each datagram has waited | The library's driver tells them, and no world had that. The judge is unchanged | The judge is as strict, and nothing is hidden: all of `chaos.rs` also passes with no world told. **Seven pinned seeds are even, and so changed.** They were not shown to fail still without their fixes |
 | `a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers` | Up to 40 draws, where it had the first 4. It is still expected to fail | Two draws in three now pass, so those 4 could by luck | Stricter: the first 4 draws are among the 40, with the same stated failure |
 | The literal bytes of SizeProbe, again | One more byte | The new flag `is_queued` | As strict: the bytes are still compared whole, and the dissector and the test of hostile fields have the flag |
-| Every scene of `outside/` | The bridge's querier is turned on after its interval is set. No rule, limit, load or seed changes | Set in one command, it could flood every group for 10 s, and not snoop as its README says: 6 of 6 bare bridges did at 2 s, and now none of 6. Links are sized within those 10 s | Not yet |
+| Every scene of `outside/` | The bridge's querier is turned on after its interval is set. No rule, limit, load or seed changes | Set in one command, it could flood every group for 10 s, and not snoop as its README says: 6 of 6 bare bridges did at 2 s, and now none of 6. Links are sized within those 10 s | Sound: the network is now the one that its README states, and no rule or limit changed. Desks get less that they did not join, and links may be sized narrower, so runs before and after do not compare |
 | `so_it_does_if_each_life_has_much_to_say`, `so_they_are_as_multicast_fails`, `and_as_it_fails_for_a_desk_…`, `so_they_do_in_every_draw`, `nor_do_their_fragments_overfill_…` | They are no longer expected to fail. The last one's scene takes a seed | Their bugs are mended, or what is left has an expected failure of its own | Yes. No scene or limit changed, and the seed is 1, which was the default. `nor_does_their_search_in_any_draw` keeps the last one's other draws in view |
+| Literal packets in `wire.rs`, and the corpus of the parser | Their version is 6 | The wire changed | As strict: only that byte changed |
