@@ -9,7 +9,7 @@ The new subscription was owed 15 messages, and was told `Current` and nothing el
 
 **Cause.** An open notice is not repeated while it stands, and it stood across the two subscriptions.
 
-**Fix.** Taking a topic up withdraws the notice that stands on its stream, so it is given again if the life ends or stays unheard for another window.
+**Fix.** Taking a topic up withdraws the notice that stands on its stream, so it is given again if the life ends or is still unheard. That may be at once.
 
 **Test.** `a_topic_that_is_taken_up_again_after_its_open_notice_has_another` in `scenarios/partings.rs`, and `a_topic_taken_up_again_in_a_cut_has_its_own_notice` in the simulator. So do 100 other draws pass.
 
