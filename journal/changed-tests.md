@@ -165,3 +165,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The literal bytes of SizeProbe, again | One more byte | The new flag `is_queued` | Not yet |
 | Every scene of `outside/` | The bridge's querier is turned on after its interval is set. No rule, limit, load or seed changes | Set in one command, it could flood every group for 10 s, and not snoop as its README says: 6 of 6 bare bridges did at 2 s, and now none of 6. Links are sized within those 10 s | Not yet |
 | The rule `order` of `outside/` | A stream's open notice may be repeated, with the same number, once after each new subscription to its topic. `selftest` spoils a record in four more ways: a repeat with no new subscription, with one to another topic, with another number, and twice | [A new subscription is owed its own notice](bugs/taken-up-again-with-no-notice.md), and `first-notices` failed 4 times of 4 by that alone | Not yet |
+| The literal bytes of Heartbeat, the fuzzer's layout of it, and the forged sighting in `forged_sources.rs` | A sighting and a last end may carry a name and a count of topics | [The wire changed](bugs/the-last-witness-dies.md) | Not yet |
+| `a_watch_waits_for_a_life_whose_witness_has_gone` | No longer expected to fail. It also checks whom the watch waits for, that a restart or `forget` ends that, and that a life with no state undoes nothing | [Mended](bugs/the-last-witness-dies.md) | Not yet |

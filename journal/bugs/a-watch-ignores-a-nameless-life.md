@@ -19,8 +19,8 @@ A recording of them gives every process the same bytes at the same times. If the
 **Test.** In `scenes/endings.rs`, from `a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_…` on. `and_for_such_a_one_under_a_key` is expected to fail.
 
 **Cost.** The wire changed: a heartbeat that tells of an end, and each end in an answer, is a byte longer. Such a watch also waits for a publisher whose topics it would not have selected. On a bus with no key, a recording or a forgery has that effect too.
-After a cut the watch may be complete for up to a second, until the other publishers have been asked.
+After a cut the watch may be complete for up to a second, until the other publishers have been asked. It is [not fresh](fresh-just-after-a-cut.md) meanwhile.
 
 **Attacked by someone else:** real processes. A job with no watched topic ran twice during a desk's pause or cut of 13 s, and the second run lingered and was complete. The watch then waited for that job for as long as it was observed, 8 s: 7 of 8 after a pause, and 4 of 4 after a cut. With only the second run it was complete.
 
-**Checked by someone else:** the argument holds for a life that answered nobody. It does not cover one that answered a witness which [then died too](the-last-witness-dies.md). On the fake clock the subscriber had the notice for `>`, and the watch was complete and fresh without that life's keys. **That can be mended.**
+**Checked by someone else:** the argument holds for a life that answered nobody. It does not cover one that answered a witness which [then died too](the-last-witness-dies.md). On the fake clock the subscriber had the notice for `>`, and the watch was complete and fresh without that life's keys. That has since been mended.

@@ -1,6 +1,6 @@
 # A life that a desk has only heard of is never named if its witnesses die too
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** the swarm (`--promises-only`, seed 33077689), in the simulator.
 
@@ -16,6 +16,15 @@ The search lasts at least 2 s, so that a witness that lives can tell first. The 
 
 **Cost.** With a window under 2 s, `Behind` of `>` can last that long after the life was last named.
 
-**Attacked by someone else:** a review found that the notice was not counted, which is mended, and that a watch which expects nobody becomes complete and fresh without such a life. That is open: `a_watch_waits_for_a_life_whose_witness_has_gone` in `lineside-state/tests/scenes/endings.rs` is expected to fail.
+**Attacked by someone else:** a review found that the notice was not counted, which is mended, and that a watch which expects nobody becomes complete and fresh without such a life.
 
-**Tried.** The watch was made to wait for the address. No successor has that name, so it waited for good after a restart, and the random scenes (`chaos`, seed 21) failed. The fix that is left to try is for a sighting to carry the life's name and whether it keeps state.
+**Tried.** The watch was made to wait for the address. No successor has that name, so it waited for good after a restart, and the random scenes (`chaos`, seed 21) failed.
+
+**Then.** A sighting of a life that has topics of state now carries its name and their number, and the watch waits for that name. There was a second way to miss it: after a cut, a heartbeat counted its end, and the witness crashed in the 0.3 to 0.5 s before it was asked.
+Then not even a subscriber was told. The desk now keeps that last end, and tells of it when the witness has been unheard for a window. Of several unread ends it knows only those that were the last in some heartbeat.
+
+**Test.** `a_watch_waits_for_a_life_whose_witness_has_gone` and `so_it_does_if_the_witness_had_counted_its_end_…` in `lineside-state/tests/scenes/endings.rs`.
+
+**Cost.** The wire changed: a heartbeat is longer by up to two names where publishers keep state, and as before where none does. The watch waits for such a life even if none of its topics would have matched.
+
+**Attacked by someone else:** not yet

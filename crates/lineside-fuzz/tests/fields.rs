@@ -22,7 +22,7 @@ fn layout(kind: u8) -> &'static str {
         3 => "nnnn",
         4 => "nnnnnn.",
         5 => "tnnnnn*(n)",
-        16 | 25 => "tbnnn!(n?(n))?(n)nnnnnn!(n)nnnnnnnn?(a)?(tann)?(ntn)n*(nnn?(n)n)",
+        16 | 25 => "tbnnn!(n?(n))?(n)nnnnnn!(n)nnnnnnnn?(a)?(tan!(bn)n)?(nt?(bn))n*(nnn?(n)n)",
         17 => "tttnnnnnnn?(n)nnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",

@@ -86,7 +86,7 @@ impl<'a> Message<'a> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Loss<'a> {
-    /// Who published the messages. For a life that was only heard of, the name may be its address and port.
+    /// Who published the messages. For a life that was only heard of, the name may be its address and port, or its epoch.
     pub source: Source<'a>,
     /// Their stream, or [`Loss::UNNAMED`].
     pub stream: &'a str,

@@ -4,16 +4,18 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::codec::layout;
-use super::{List, Tag};
+use super::{List, Rare, Tag};
 
 layout! {
     /// Another life, which a heartbeat's sender has just heard.
     #[derive(Copy)]
-    pub struct Sighting {
+    pub struct Sighting<'a> {
         /// Its epoch.
         pub epoch: Tag,
         /// Where it takes requests.
         pub address: SocketAddrV4,
+        /// Present if it has answered, and has topics of state.
+        pub state: Rare<KeptState<'a>>,
         /// Whether it has answered the sender's nonce. Otherwise it could be a recording.
         pub has_answered: bool,
     }
@@ -22,13 +24,24 @@ layout! {
 layout! {
     /// The last life that a heartbeat's sender has seen end.
     #[derive(Copy)]
-    pub struct LastEnd {
+    pub struct LastEnd<'a> {
         /// How many ends it has seen, with this one.
         pub count: u64,
         /// That life's epoch.
         pub epoch: Tag,
-        /// How many of its topics kept state.
-        pub state_topics: u32,
+        /// Present if it had topics of state.
+        pub state: Option<KeptState<'a>>,
+    }
+}
+
+layout! {
+    /// What a watcher needs in order to wait for a life that it never hears, should the sender not live to be asked.
+    #[derive(Copy)]
+    pub struct KeptState<'a> {
+        /// That life's name.
+        pub name: &'a str,
+        /// How many of its topics keep state.
+        pub topics: u32,
     }
 }
 

@@ -325,26 +325,71 @@ fn and_for_one_that_crashed_during_a_cut_if_it_had_topics_of_state_that_were_not
     }
 }
 
-/// The desk has only heard of "box", from a publisher that then crashes too.
-#[test]
-#[should_panic(expected = "it is complete without box")]
-fn a_watch_waits_for_a_life_whose_witness_has_gone() {
+/// The watch is not complete until "box" is back or forgotten.
+#[track_caller]
+fn assert_waits_for_box(bus: &mut Bus, desk: usize, watch: WatchId, is_forgotten: bool) {
+    assert!(bus.synced(desk, watch).is_none(), "it is complete without box");
+    assert_eq!(bus.status(desk, watch).waiting_for, ["box"]);
+    if is_forgotten {
+        bus.desk(desk).watches.forget("box");
+    } else {
+        let next = bus.start_feed("box");
+        bus.complete(next);
+    }
+    bus.run(500);
+    assert!(bus.synced(desk, watch).is_some());
+}
+
+/// A desk whose watch is complete, and a publisher that it hears.
+fn witnessed() -> (Bus, usize, usize, WatchId) {
     let mut bus = Bus::new(1);
     let (desk, witness) = (bus.start_desk(Pace::Every), bus.start_feed("witness"));
     bus.complete(witness);
     let watch = bus.watch(desk, "signal.>", &[]);
     bus.run(1000);
-    let feed = bus.start_feed("box");
-    (bus.nodes[desk].is_mute, bus.nodes[feed].is_shut_out) = (true, true);
-    bus.put(feed, "signal.north", "N17", "danger");
-    bus.complete(feed);
-    bus.run(600);
-    bus.kill(feed);
-    bus.kill(witness);
-    bus.heal(desk);
-    bus.run(8000);
-    assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 2, "one for each life");
-    assert!(bus.synced(desk, watch).is_none(), "it is complete without box");
+    (bus, witness, desk, watch)
+}
+
+/// The desk has only heard of "box", from a publisher that then crashes too.
+#[test]
+fn a_watch_waits_for_a_life_whose_witness_has_gone() {
+    for (keeps_state, is_forgotten) in [(true, false), (true, true), (false, false)] {
+        let (mut bus, witness, desk, watch) = witnessed();
+        let feed = bus.start_feed("box");
+        (bus.nodes[desk].is_mute, bus.nodes[feed].is_shut_out) = (true, true);
+        keeps_state.then(|| bus.put(feed, "signal.north", "N17", "danger"));
+        bus.complete(feed);
+        bus.run(600);
+        bus.kill(feed);
+        bus.kill(witness);
+        bus.heal(desk);
+        bus.run(8000);
+        assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 2, "one for each life");
+        if keeps_state {
+            assert_waits_for_box(&mut bus, desk, watch, is_forgotten);
+        }
+        assert!(bus.synced(desk, watch).is_some());
+    }
+}
+
+#[test]
+fn so_it_does_if_the_witness_had_counted_its_end_and_crashed_before_it_was_asked() {
+    for (is_forgotten, heard_ms) in [(false, 60), (true, 250)] {
+        let (mut bus, witness, desk, watch) = witnessed();
+        bus.nodes[desk].is_cut = true;
+        let feed = bus.start_feed("box");
+        bus.put(feed, "signal.north", "N17", "danger");
+        bus.complete(feed);
+        bus.run(200);
+        bus.kill(feed);
+        bus.run(1500);
+        bus.heal(desk);
+        bus.run(heard_ms);
+        bus.kill(witness);
+        bus.run(8000);
+        assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 2, "one for each life");
+        assert_waits_for_box(&mut bus, desk, watch, is_forgotten);
+    }
 }
 
 #[test]

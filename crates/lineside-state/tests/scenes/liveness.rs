@@ -266,6 +266,52 @@ fn a_watch_is_not_complete_and_fresh_without_a_publisher_that_others_hear() {
     panic!("it was never complete");
 }
 
+/// "south" begins while the desk is cut off, and may crash so long before the cut ends.
+#[test]
+fn nor_after_a_cut_without_one_that_began_meanwhile() {
+    let fates = [None, Some(0), Some(200), Some(350), Some(700), Some(1500)];
+    for (cut_ms, dead_ms) in [400, 417, 434, 3000].into_iter().flat_map(|it| fates.map(|fate| (it, fate))) {
+        let mut bus = Bus::new(cut_ms);
+        let (desk, feed) = (bus.start_desk(Pace::Every), bus.start_feed("box"));
+        bus.put(feed, "signal.north", "N1", "danger");
+        bus.complete(feed);
+        let (open, listed) = (bus.watch(desk, "signal.>", &[]), bus.watch(desk, "signal.>", &["box"]));
+        bus.run(500);
+        bus.nodes[desk].is_cut = true;
+        let south = bus.start_feed("south");
+        bus.put(south, "signal.south", "S1", "danger");
+        bus.complete(south);
+        bus.run(cut_ms);
+        dead_ms.inspect(|_| bus.kill(south)).inspect(|&ms| bus.run(ms));
+        bus.heal(desk);
+        for ms in 0..2500 {
+            bus.run(1);
+            let status = bus.status(desk, open);
+            let is_trusted = status.is_complete && status.is_fresh;
+            assert!(!is_trusted || status.publishers == ["box", "south"], "{ms} ms after {cut_ms} {dead_ms:?}");
+            assert!(ms < 2000 || is_trusted || (dead_ms.is_some() && status.waiting_for == ["south"]), "{status:?}");
+            assert!(ms < 600 || dead_ms.is_none_or(|ms| ms == 0) || bus.status(desk, listed).is_fresh);
+        }
+    }
+}
+
+#[test]
+fn nor_during_the_cut_though_no_publisher_that_it_knows_keeps_state() {
+    let mut bus = Bus::new(1);
+    let (desk, _) = (bus.start_desk(Pace::Every), bus.start_feed("plain"));
+    let watch = bus.watch(desk, "signal.>", &[]);
+    bus.run(500);
+    assert!(bus.status(desk, watch).is_fresh);
+    bus.nodes[desk].is_cut = true;
+    bus.run(280);
+    for ms in 0..2000 {
+        assert!(!bus.status(desk, watch).is_fresh, "after {ms} ms");
+        bus.run(1);
+    }
+    bus.run(500);
+    assert!(bus.status(desk, watch).is_fresh, "one dead feed must not grey a screen for ever");
+}
+
 /// Nothing tells an empty port from one whose knock was lost, and a restarted publisher is not at its host's first.
 #[test]
 fn a_watch_is_not_complete_until_every_port_of_its_peers_has_had_several_knocks() {

@@ -16,7 +16,9 @@ use super::Reply;
 use crate::budget::Budget;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
 use crate::time::ms;
-use crate::wire::{Body, End, Ends, Heartbeat, Hello, LastEnd, List, Recall, Sighting, Tag, Welcome, Writer};
+use crate::wire::{
+    Body, End, Ends, Heartbeat, Hello, KeptState, LastEnd, List, Rare, Recall, Sighting, Tag, Welcome, Writer,
+};
 use crate::{Epoch, Instant, Purpose, Transmit, topic};
 
 /// In a full table, a newcomer takes the place of one that has not answered, or else is passed over.
@@ -174,21 +176,28 @@ impl Witness {
         Some(life.address)
     }
 
-    /// The life for our next heartbeat to name.
-    pub fn name_next(&mut self, now: Instant) -> Option<Sighting> {
+    /// Moves on to the life for our next heartbeat to name.
+    pub fn name_next(&mut self, now: Instant) -> Option<Epoch> {
         let is_staying = |life: &Life| life.closing.is_none_or(|(_, at)| at > life.uptime + LEAST_CLOSE_LINGER);
-        let (epoch, life) = in_turn(&self.lives, self.last_named).find(|(_, it)| it.is_fresh(now) && is_staying(it))?;
+        let (epoch, _) = in_turn(&self.lives, self.last_named).find(|(_, it)| it.is_fresh(now) && is_staying(it))?;
         self.last_named = epoch;
-        Some(Sighting { epoch: Tag(epoch.0), address: life.address, has_answered: life.proof.is_some() })
+        Some(epoch)
+    }
+
+    pub fn sighting(&self, epoch: Epoch) -> Option<Sighting<'_>> {
+        let life = self.lives.get(&epoch)?;
+        let state = Rare(life.proof.and(kept_state(&life.name, life.state_topics)));
+        Some(Sighting { epoch: Tag(epoch.0), address: life.address, state, has_answered: life.proof.is_some() })
     }
 
     pub fn has_answered(&self, epoch: Epoch) -> bool {
         self.lives.get(&epoch).is_some_and(|life| life.proof.is_some())
     }
 
-    pub fn last_end(&self) -> Option<LastEnd> {
+    pub fn last_end(&self) -> Option<LastEnd<'_>> {
         let count = self.forgotten_ends + self.ends.len() as u64;
-        self.ends.back().map(|end| LastEnd { count, epoch: Tag(end.epoch.0), state_topics: end.state_topics })
+        let end = self.ends.back()?;
+        Some(LastEnd { count, epoch: Tag(end.epoch.0), state: kept_state(&end.name, end.state_topics) })
     }
 
     /// An answer of at most so many bytes.
@@ -287,6 +296,10 @@ impl Life {
             is_back: false,
         }
     }
+}
+
+fn kept_state(name: &str, topics: u32) -> Option<KeptState<'_>> {
+    (topics > 0).then_some(KeptState { name, topics })
 }
 
 /// All the lives, beginning after this one.

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use compact_str::{CompactString, ToCompactString};
+
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
-use crate::wire::{Ends, LastEnd, Sighting};
-use crate::{Epoch, Instant};
+use crate::wire::{Ends, KeptState, LastEnd, Sighting};
+use crate::{Epoch, Instant, topic};
 
 /// Others are not kept track of. One is enough to put `>` behind.
 const MAX_SOUGHT: usize = 256;
@@ -25,9 +27,32 @@ const LONGEST_DOUBT: Duration = Duration::from_secs(15);
 /// A publisher that is still there has told of a life's end by then.
 const END_TOLD_WITHIN: Duration = ms(2000);
 
+/// By then it has given up on a life that has crashed, and its heartbeats count that end.
+pub const END_COUNTED_WITHIN: Duration = ms(1250);
+
 const ASK_EVERY: Duration = ms(90);
 
-#[derive(Debug, Clone, Copy)]
+/// A life that answered a witness, and so is no recording. This is all that is known of it if no witness can be asked.
+#[derive(Debug, Clone)]
+pub struct Rumour {
+    pub epoch: Epoch,
+    /// Its name if it has topics of state, and otherwise whatever else tells it apart.
+    pub name: CompactString,
+    pub state_topics: u32,
+    pub born_by: Instant,
+    /// A subscription that ended before this is owed nothing of it.
+    pub missed_at: Instant,
+}
+
+impl Rumour {
+    fn new(now: Instant, epoch: Epoch, state: Option<KeptState<'_>>, label: impl ToCompactString) -> Self {
+        let state = state.filter(|it| topic::check_name(it.name).is_ok());
+        let name = state.map_or_else(|| label.to_compact_string(), |it| it.name.into());
+        Self { epoch, name, state_topics: state.map_or(0, |it| it.topics), born_by: now, missed_at: now }
+    }
+}
+
+#[derive(Debug)]
 struct Sought {
     missed_at: Instant,
     knocked_at: Instant,
@@ -37,8 +62,8 @@ struct Sought {
     is_in_doubt: bool,
     /// Until then it may be publishing unheard.
     doubted_until: Instant,
-    /// Present once it is said to have answered, and so is no recording.
-    answered_from: Option<SocketAddrV4>,
+    /// Present once it is said to have answered.
+    rumour: Option<Rumour>,
 }
 
 #[derive(Debug, Default)]
@@ -51,7 +76,7 @@ pub struct Hearsay {
 
 impl Hearsay {
     /// A publisher with this window, among so many, hears a life that we do not.
-    pub fn hear_of(&mut self, now: Instant, (life, is_known): (Sighting, bool), window: Duration, among: usize) {
+    pub fn hear_of(&mut self, now: Instant, (life, is_known): (Sighting<'_>, bool), window: Duration, among: usize) {
         let (epoch, count) = (Epoch(life.epoch.0), self.sought.len());
         if count == MAX_SOUGHT && !self.sought.contains_key(&epoch) {
             return;
@@ -66,10 +91,13 @@ impl Hearsay {
             unknocked: None,
             is_in_doubt: false,
             doubted_until: now,
-            answered_from: None,
+            rumour: None,
         };
         let sought = self.sought.entry(epoch).or_insert(new);
-        sought.answered_from = life.has_answered.then_some(life.address).or(sought.answered_from);
+        let state_topics = life.state.0.map_or(0, |it| it.topics);
+        if life.has_answered && sought.rumour.as_ref().is_none_or(|it| it.state_topics < state_topics) {
+            sought.rumour = Some(Rumour::new(sought.missed_at, epoch, life.state.0, life.address));
+        }
         sought.is_in_doubt |= !is_known || now - sought.missed_at > UNHEARD_AFTER;
         sought.doubted_until = sought.doubted_until.max(now + doubt);
         sought.unknocked = Some(life.address).filter(|it| !it.ip().is_multicast() && !it.ip().is_broadcast());
@@ -81,10 +109,9 @@ impl Hearsay {
         due.filter_map(move |it| it.unknocked.take().inspect(|_| it.knocked_at = now))
     }
 
-    /// The lives that were real, and that nobody names any more or has told the end of: where, and since when, each was missed.
-    pub fn lapsed(&self, now: Instant) -> Vec<(Epoch, SocketAddrV4, Instant)> {
-        let lapsed = self.sought.iter().filter(|(_, it)| now >= it.doubted_until);
-        lapsed.filter_map(|(&epoch, it)| Some((epoch, it.answered_from?, it.missed_at))).collect()
+    /// The lives that were real, and that nobody names any more or has told the end of.
+    pub fn lapsed(&self, now: Instant) -> Vec<Rumour> {
+        self.sought.values().filter(|it| now >= it.doubted_until).filter_map(|it| it.rumour.clone()).collect()
     }
 
     /// Says whether any life is shut out.
@@ -127,17 +154,39 @@ pub struct EndsRead {
     count: u64,
     ask_at: Option<Instant>,
     is_due: bool,
+    /// When a heartbeat last counted none that was unread.
+    pub all_read_at: Option<Instant>,
+    /// The last unknown life among those that are unread, and the `count` that it made.
+    last_unread: Option<(u64, Rumour)>,
 }
 
 impl EndsRead {
     /// Takes in a heartbeat, and says whether its last end is the only one that was unread. If that life `is_known`, as
     /// nearly all are, nothing need be asked. Else the lives that are still there get time to be met first.
-    pub fn hear(&mut self, now: Instant, last: LastEnd, is_known: bool, stagger: Duration) -> bool {
+    pub fn hear(&mut self, now: Instant, last: LastEnd<'_>, is_known: bool, stagger: Duration) -> bool {
         let is_next = is_known && last.count == self.count + 1;
         self.count += u64::from(is_next);
         self.ask_at = (last.count > self.count).then(|| self.ask_at.unwrap_or(now + UNHEARD_AFTER + stagger));
         self.is_due = self.ask_at.is_some_and(|at| now >= at);
         is_next
+    }
+
+    /// Keeps what a heartbeat says of a life that ended after `since`, until it has been asked about.
+    pub fn keep(&mut self, now: Instant, last: LastEnd<'_>, since: Instant) {
+        if last.count > self.last_unread.as_ref().map_or(self.count, |it| it.0) {
+            let epoch = Epoch(last.epoch.0);
+            let rumour = Rumour { missed_at: since, ..Rumour::new(now, epoch, last.state, epoch) };
+            self.last_unread = Some((last.count, rumour));
+        }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.ask_at.is_some()
+    }
+
+    /// For when the publisher can no longer be asked.
+    pub fn take_unread(&mut self) -> Option<Rumour> {
+        self.last_unread.take().filter(|it| it.0 > self.count).map(|it| it.1)
     }
 
     /// The first end to ask for, if a request is due.

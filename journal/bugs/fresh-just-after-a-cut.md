@@ -1,0 +1,19 @@
+# After a cut, a watch is complete and fresh without a publisher that began in it
+
+Status: fixed
+
+**Found by:** a review. It was then shown under a fake clock.
+
+**How it showed.** A publisher of state began while a desk was cut off, and crashed 350 ms before the cut ended. A watch that expects nobody was complete and fresh without it from 44 ms after the cut, until another publisher had told of that end.
+If the desk knew only publishers with no state, such a watch was fresh throughout the cut.
+
+**Cause.** The first heartbeat of the known publishers was taken to show that there were no others. But a living one may be heard a heartbeat later. A witness names a dead one for 300 ms, counts its end only after a second, and is asked half a second after that.
+
+**Fix.** When no heartbeat at all was sent to the desk's knowledge for 200 ms, such a watch lags from the start of that hush. It does so until 1.25 s after its end, and until every end has been read (`subscriber/presence/hush.rs`).
+Heartbeats that waited in the socket make no hush. Nor does one count that no awaited publisher lived through, as when the only one restarts. A hush that lasts counts for a window.
+
+**Test.** `nor_after_a_cut_without_one_that_began_meanwhile` and `nor_during_the_cut_though_no_publisher_that_it_knows_keeps_state` in `scenes/liveness.rs`.
+
+**Cost.** `status` of such a watch is not fresh for 1.3 s longer after a cut, an overflow, or a pause of all publishers, which looks the same. Its streams, its keys and watches that list their publishers are as before.
+
+**Attacked by someone else:** not yet
