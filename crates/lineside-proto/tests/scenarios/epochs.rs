@@ -995,6 +995,29 @@ fn a_life_that_crashes_within_a_cut_is_named() {
     assert_brief_life_is_named(Bus::new(), |bus, desk| bus.net.cut(desk));
 }
 
+/// A command that is stopped goes on until its lag is less than the time since.
+#[test]
+fn lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named() {
+    for dead_ms in [0, 400, 1500] {
+        let (mut bus, _, desk) = Bus::pair();
+        bus.net.cut(desk);
+        let job = bus.start_publisher("job");
+        bus.publish(job, "a", 1);
+        bus.run(ms(1000));
+        bus.crash(job);
+        bus.run(ms(dead_ms));
+        bus.net.heal();
+        for millis in 0..200 {
+            bus.run(ms(10));
+            let is_told = !bus.story_of(desk, job).is_empty();
+            let (subscriber, now) = bus.subscriber(desk);
+            let lag = subscriber.lag(now).unwrap();
+            assert!(is_told || lag > ms(1000), "{lag:?} at {millis}0 ms, and the job is untold");
+            assert!(millis < 190 || (is_told && lag < ms(100)), "{lag:?}");
+        }
+    }
+}
+
 #[test]
 fn a_life_that_is_heard_and_has_yet_to_answer_keeps_its_turn_for_a_moment() {
     for seed in 0..20 {

@@ -1,0 +1,17 @@
+# `sub` and `record` give 0 without a life that crashed within their cut
+
+Status: fixed
+
+**Found by:** a tester of the tools, on real processes.
+
+**How it showed.** A job published and was killed while a desk was cut off. Stopped from 1.5 s before the cut's end to 0.25 s after it, both commands gave 0 and said nothing of the job, though a publisher that they heard had seen it end.
+
+**Cause.** They stop when their lag is less than the time since they were told to. The first heartbeat after the cut brought it to nothing, before any end had been asked for.
+
+**Fix.** `lag` reaches back over [a hush](fresh-just-after-a-cut.md) until the publishers have told of it.
+
+**Test.** `lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named` in `scenarios/epochs.rs`.
+
+**Cost.** A command that is stopped within 1.3 s of a cut's end, or of a pause of all its publishers, waits for the rest of that time. If the cut outlasts the stop by over 0.7 s, it gives 3 though nothing may be missing.
+
+**Attacked by someone else:** not yet
