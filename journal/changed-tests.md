@@ -167,3 +167,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The rule `order` of `outside/` | A stream's open notice may be repeated, with the same number, once after each new subscription to its topic. `selftest` spoils a record in four more ways: a repeat with no new subscription, with one to another topic, with another number, and twice | [A new subscription is owed its own notice](bugs/taken-up-again-with-no-notice.md), and `first-notices` failed 4 times of 4 by that alone | Not yet |
 | The literal bytes of Heartbeat, the fuzzer's layout of it, and the forged sighting in `forged_sources.rs` | A sighting and a last end may carry a name and a count of topics | [The wire changed](bugs/the-last-witness-dies.md) | Not yet |
 | `a_watch_waits_for_a_life_whose_witness_has_gone` | No longer expected to fail. It also checks whom the watch waits for, that a restart or `forget` ends that, and that a life with no state undoes nothing | [Mended](bugs/the-last-witness-dies.md) | Not yet |
+| The checker's rule `EarlyNotice` | A notice with the new cause `TooFarBehind` may name messages that are in the window, but only if its subscriber had a fault and has since had notices from that publisher for a window (less a sixteenth), with no break of over half a window (and a sixteenth). Otherwise it is a breach, at any age. The audit and `outside/` still allow none | [The skip to the present](bugs/a-hopeless-backlog-is-never-given-up.md). `only_a_desk_that_had_a_fault_…` tries it | Not yet |

@@ -33,7 +33,20 @@ In 35 more, a desk with a fault loses what could have been saved. On real proces
 | Case | Test | Tried |
 |---|---|---|
 | Desks that start together on a narrow link freeze the others for up to 0.5 s | `desks_that_start_together_do_not_freeze_their_neighbours` | A smaller first burst, which helped |
-| A desk that was away, whose debt is over half its hold and whose port or link is half full, may never catch up. It stays at the window's edge, losing messages, and does not skip to the present | `racks_with_small_holds_and_full_ports_…` | Traced. Neither exact filtering by unicast nor the skip was built. The real scene `tight-small-holds` shows it too |
+| A desk that was away, whose debt is over half its hold and whose port or link is about half full, may never catch up. It stays at the window's edge, losing messages. It [skips to the present](a-hopeless-backlog-is-never-given-up.md) only if no bus could do better | `racks_with_small_holds_and_full_ports_…`, `those_whose_holds_could_save_them_leave_the_edge` | See below |
 | Two or more desks with bad ports or slow applications keep everybody on long blocks: p99.9 is about 70 ms at 1% loss. One such desk can, if it takes itself for crowded out | `three_desks_with_bad_ports_do_not_slow_the_rest` | No: a desk cannot tell its own port from a link that it shares |
+
+**Tried,** for the desks at the edge. On a port of its own, such a desk needs to leave the lanes, and shadows then bring it three times what it wants. On a shared link, leaving makes no room and wastes its hold. It cannot tell which it has.
+Simulated, with five draws of each test's workload and 60 `held` worlds:
+
+| | Shared link | `full-ports` | `held` |
+|---|---|---|---|
+| Messages lost as it is | 142,000 | 184,000 | 2.34 million |
+| Never leave the lanes for room | 24,000 | Not run | 2.88 |
+| Go back when the hold is half empty, the debt does not shrink, and the hold could turn that | 26,000 | 290,000 | 2.41 |
+| The same, and leave only at 0.93 of the hold | 20,000 | 456,000 | 2.48 |
+| Go back and stay, if the lease is still under a feed | 22,000 | 684,000 | 2.47 |
+
+None was kept. Exact filtering by unicast was not built: on a shared link it would be a copy for each desk.
 
 **Attacked by someone else:** 340 simulated racks with 15 kinds of fault, 200 narrow and harsh worlds and 50,000 small seeds. No notice was late and no gap silent. It found that copies gave way to nothing, that sick desks starved backlogs elsewhere, and that two desks were too few for a quorum. [The sum of the leases was bounded later](leases-fill-a-link-between-them.md).

@@ -65,6 +65,8 @@ pub struct Bus {
     pub clock_error: Nanos,
     /// No message is said to be older than this.
     pub oldest_age: Nanos,
+    /// The notices of this time say that the desk was too far behind.
+    pub skips_at: Nanos,
 }
 
 pub fn epoch_of(publisher: usize, life: u16) -> u64 {
@@ -95,7 +97,8 @@ impl Bus {
                 publishers.push(record);
             }
         }
-        let mut bus = Bus { plan, publishers, events: Vec::new(), clock_error: 0, oldest_age: FOREVER };
+        let mut bus =
+            Bus { plan, publishers, events: Vec::new(), clock_error: 0, oldest_age: FOREVER, skips_at: FOREVER };
         bus.events = bus.faultless(0);
         bus
     }
@@ -223,7 +226,10 @@ impl Bus {
                     checker.message(now, Delivery { publisher, epoch, topic, seq, payload: &payload, age });
                 }
                 Event::Unnamed { epoch } => {
-                    checker.loss(now, Notice { publisher: names(0).0, epoch, stream: ">", first: 1, last: None });
+                    checker.loss(
+                        now,
+                        Notice { publisher: names(0).0, epoch, stream: ">", first: 1, last: None, is_skip: false },
+                    );
                 }
                 Event::Silent => checker.silent(now, names(0).0, epoch_of(0, 0)),
                 Event::Poll => checker.polled(now),
@@ -231,7 +237,7 @@ impl Bus {
                 Event::ToldOfAll { is_behind } => checker.freshness(now, None, is_behind),
                 Event::Loss { stream, epoch, first, last } => {
                     let (publisher, stream) = names(stream);
-                    checker.loss(now, Notice { publisher, epoch, stream, first, last });
+                    checker.loss(now, Notice { publisher, epoch, stream, first, last, is_skip: now == self.skips_at });
                 }
             }
         }
