@@ -4,67 +4,68 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Open
 
-- [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
-- [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)
 - [With a hold that is smaller than a round trip, healthy desks lose messages](a-hold-under-a-round-trip.md)
 - [A life that nobody hears until its successor has begun is only named](a-life-that-is-mute-until-its-successor.md)
 - [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
-- [A site behind a short queue loses messages after its publishers were cut off](a-site-lags-after-its-publishers-are-cut-off.md)
-- [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
-- [On real processes, a desk on a wide link can catch up far too slowly](catch-up-crawls-on-a-busy-machine.md)
-- [Desks lose messages after a narrow uplink has become wide again](catch-up-lags-a-widened-uplink.md)
-- [Desks on slow ports that want half of a small bus lose messages with no fault](each-publisher-fills-a-port.md)
+- [When twenty routed publishers start together, desks on slow ports lose messages](few-first-lanes-overfill-slow-ports.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
-- [Multicast fails during quick restarts, and whole lives are lost though they linger](lives-are-found-out-of-turn-without-multicast.md)
 - [One desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
-- [A slow desk can be given messages from a little before its rewind](slow-desk-starts-a-little-early.md)
-- [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
+- [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
-- [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
+- [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
 
 ## Partly fixed
 
+- [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A full table of senders lets copies through the envelope](a-full-table-lets-copies-through.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
+- [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
-- [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
+- [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
+- [A site behind a short queue loses messages after its publishers were cut off](a-site-lags-after-its-publishers-are-cut-off.md)
+- [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
+- [On a lossy path, a desk that polls six times a second is now and then over a second behind](a-sleeping-desk-waits-for-lanes.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
 - [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
+- [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
-- [A desk on the publishers' network makes far desks lose messages, in sparse mode](desk-on-the-publishers-network.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
-- [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A publisher that runs in fits after a long pause sends its backlog faster than desks can take it](fits-hurry-a-backlog.md)
 - [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
 - [A desk whose machine was frozen skips the start of what began meanwhile](frozen-machine-joins-late.md)
 - [A publisher that is heard but cannot be asked is passed over without a word](heard-and-never-admitted.md)
 - [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
-- [Long blocks overflow a small hold, and a desk with no fault loses messages](long-blocks-overflow-a-small-hold.md)
-- [With many `peers`, a desk that polls seldom finds a publisher too late](many-peers-and-rare-polls.md)
+- [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
 - [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
+- [One name in `peers` that cannot be looked up keeps a desk from the others](one-name-holds-up-all-peers.md)
 - [The notice for a rewind can name messages that were delivered](overtaken-names-too-much.md)
-- [Sick desks in another rack stop a crowd from catching up](sick-desks-starve-a-backlog-elsewhere.md)
+- [Desks whose ports drop long packets flood their rack's link with size probes](size-probes-flood-a-link.md)
+- [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
 - [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
+- [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
+- [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
 - [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)
 - [A tunnel is found seconds late, or never, if the path also loses packets](tunnel-found-late.md)
 - [After quick restarts, a desk that seldom polls falls a window behind](two-polls-for-each-closed-life.md)
 
 ## Fixed
 
+- [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
+- [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
 - [In Python and Java, one publisher's close held up the rest of the program for ten seconds](a-close-holds-up-the-program.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
@@ -74,13 +75,19 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
 - [A forked worker keeps its parent's port, and the publisher cannot restart](a-forked-worker-keeps-the-port.md)
+- [An application that waits before it reads each batch gets one event a round](a-late-start-gets-one-event.md)
+- [With a desk on its own host, a publisher whose interface is down closes well](a-local-desk-hides-a-dead-interface.md)
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
 - [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
+- [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
+- [A watcher is told that it lost changes, when it only lacks part of a snapshot](a-snapshot-is-reported-lost.md)
+- [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
+- [A watch waits for good for a job whose later, complete run it has seen](a-watch-waits-for-a-replaced-life.md)
 - [Another web site could restart the example screen's desk, by framing its page](another-site-can-frame-the-screen.md)
 - [Another web site could press the example screen's buttons](another-site-can-press-the-screens-buttons.md)
 - [What one desk was told of ended lives could hide a missed life from another](anothers-answer-hides-a-missed-life.md)
@@ -96,6 +103,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A life that starts just as a cut ends costs the one before its messages](born-as-a-cut-ends.md)
 - [In Rust, `break` or `?` inside a batch drops the rest, loss notices included](break-drops-batch.md)
 - [A life that was taken for dead, has closed and is heard again is never named to later subscriptions](buried-and-closed-is-never-named.md)
+- [On real processes, a desk on a wide link can catch up far too slowly](catch-up-crawls-on-a-busy-machine.md)
+- [Desks lose messages after a narrow uplink has become wide again](catch-up-lags-a-widened-uplink.md)
 - [A screen that seldom asks for changes stays seconds behind](changes-gives-a-part.md)
 - [The checker panics at a paused desk that holds no topic](checker-overflows.md)
 - [A clean close took the window away after half a second](close-cut-the-window.md)
@@ -115,18 +124,22 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks that can send but not receive slow down a healthy desk's catch-up](deaf-rack.md)
 - [Python's `declare_state` succeeds on a topic that keeps no state](declare-state-on-a-plain-topic.md)
 - [After its address changes, a desk misses every new publisher, and is called current](desk-address-changes.md)
+- [A desk on the publishers' network makes far desks lose messages, in sparse mode](desk-on-the-publishers-network.md)
 - [A desk that polls once for each frame of its screen catches up at a crawl, and loses messages](desk-that-polls-by-frames.md)
 - [A life that dies just as it comes back leaves its last messages unnamed](dies-just-as-it-is-back.md)
+- [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
 - [`doctor` gives 0 at a desk with `peers` whose publishers speak another version](doctor-passes-another-version-at-peers.md)
 - [After a long pause a desk crawls on an idle network, and loses messages](drift-in-a-pause-taken-for-a-queue.md)
 - [A dropped topic is let go without a word for what a paused publisher had yet to send](dropped-topic-of-a-paused-publisher.md)
 - [A dropped topic's last messages vanish with no notice](dropped-topic-vanishes.md)
 - [Dropping many topics stalls those that are kept, until they expire](dropping-topics-stalls-the-rest.md)
+- [Desks on slow ports that want half of a small bus lose messages with no fault](each-publisher-fills-a-port.md)
 - [A life that has closed is announced after its successor](earlier-life-announced-last.md)
 - [A desk that polls until it gets nothing, once a frame, starves after a cut and loses messages](empty-batch-with-full-sockets.md)
 - [A host that has no publisher any more was knocked at eight times a second, for good](endless-knocking.md)
 - [A publisher that comes back to a crowded desk is delivered twice](epoch-told-twice.md)
 - [`pub` and `put` told of an error ten seconds late, and `replay --onto` not at all](errors-told-after-the-close.md)
+- [A watcher gives old changes on a stream that is not called stale](filled-batches-hide-old-changes.md)
 - [Behind a deep queue, a desk's backlog costs its healthy neighbours messages](fillers-fill-a-link.md)
 - [A subscription's first messages are named though they arrived, or come though they are older than it](first-notice-names-what-arrived.md)
 - [A busy publisher that runs in fits after a long pause never gets through its backlog](fits-after-a-long-pause.md)
@@ -140,12 +153,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`get` prints a part of the state, and gives 0, when one publisher's multicast does not reach the host](get-lacks-a-publisher-that-others-hear.md)
 - [`get --peers` prints a part of the state, and gives 0, after an ordinary restart](get-misses-a-peer-on-its-second-port.md)
 - [`get --peers` prints a part of the state, and gives 0, if an ARP request is lost or many peers are down](get-misses-a-peer-whose-knocks-never-left.md)
+- [A topic that is behind when its subscription changes stays grey for good](grey-after-a-change-of-subscription.md)
 - [`put --follow` deletes a key if its feed dies in mid-line](half-a-line-deletes-a-key.md)
 - [Desks that hear multicast again stay within the unicast budget, and lose messages](held-to-the-unicast-budget.md)
 - [A desk keeps messages of a dropped topic for good if their publisher dies](hold-keeps-a-dropped-topic.md)
 - [Java keys with half a surrogate pair overwrite each other](java-keys-with-half-a-pair.md)
 - [On a path that jitters, a desk never catches up](jitter-stops-a-catch-up.md)
 - [Of two jobs of one name that barely overlap, the second is named and not delivered](jobs-that-barely-overlap.md)
+- [A desk whose host booted after a publisher's lives began puts them in random order](just-booted-desk-shuffles-lives.md)
 - [A killed twin keeps its topics behind for hours](killed-twin.md)
 - [The lab excused healthy desks' losses just where the bus failed, and their freezes everywhere](lab-excused-full-links.md)
 - [The lab passed losses and silent gaps at a desk that has a fault](lab-excuses-impaired-desks.md)
@@ -156,8 +171,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks that catch up behind a link with little room fill it between them, and their neighbours lose messages](leases-fill-a-link-between-them.md)
 - [A desk that could have caught up leaves the lanes, and loses messages](leaving-the-lanes-too-soon.md)
 - [A life that is found after its successor is never told, and holds up the next](life-found-after-its-successor.md)
+- [After a cut of over a minute, a rewind says nothing of a closed life that lingers](lingering-life-forgotten-in-a-long-cut.md)
+- [Multicast fails during quick restarts, and whole lives are lost though they linger](lives-are-found-out-of-turn-without-multicast.md)
 - [A running watcher is never given the state of a publisher that loads, completes and closes](load-complete-close.md)
 - [A log that cannot be written kills a publisher's thread, and `publish` goes on saying yes](log-kills-publisher.md)
+- [Long blocks overflow a small hold, and a desk with no fault loses messages](long-blocks-overflow-a-small-hold.md)
 - [A desk that rewinds over a long and lossy path called a healthy publisher silent](long-lossy-path-called-silent.md)
 - [A live desk is handed what is published on `lo`](loopback-reaches-live-desk.md)
 - [`DeskNetworkLoss` stays quiet at 10% loss on a light feed](loss-alarm-misses-a-light-feed.md)
@@ -166,12 +184,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`ls` lists 8,769 of 20,000 topics, and gives 0](ls-lists-a-part-of-the-topics.md)
 - [2 MB of datagrams took 614 MiB at a desk, and it stayed taken](made-up-lanes-fill-a-desk.md)
 - [Made-up topics could take gigabytes from `ls` and `top`](made-up-topics-fill-an-observer.md)
+- [With many `peers`, a desk that polls seldom finds a publisher too late](many-peers-and-rare-polls.md)
+- [With many `peers`, a new desk that rewinds over a restart loses the earlier life](many-peers-hide-an-elder.md)
 - [Messages come again from a publisher that was given up, before its unknown topics are called behind](messages-return-before-the-warning.md)
 - [A desk with `peers` was told that there was no publisher, when that had missed a rotation of the key](missed-rotation-taken-for-no-publisher.md)
 - [A dead publisher that a desk never admitted greyed its screen for longer than the window](named-host-greys-past-the-window.md)
 - [A path that is only a few bytes too narrow freezes a stream for three seconds](nearly-wide-enough-path.md)
 - [A desk whose multicast has failed misses a new publisher, and is called current](new-publisher-without-multicast.md)
 - [After 900 crashes a desk never finds a publisher again](nine-hundred-crashes.md)
+- [A Python loop gets a whole old batch before `Behind`, after waiting for the interpreter's lock](old-batch-after-the-interpreters-lock.md)
 - [After `unwatch` and `watch`, an old change is called live](old-change-after-a-new-watch.md)
 - [A watcher that turns slow is handed old changes before `Stale`](old-changes-before-stale.md)
 - [A desk that is behind its socket neither fetches nor names a new publisher's first messages](old-heartbeats-told-nothing.md)
@@ -193,11 +214,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With a key, unicast that was overtaken was dropped as a replay](overtaken-unicast-taken-for-a-replay.md)
 - [Each try of quicker lanes freezes the desks behind a narrow link](parting-lanes-overflows-a-link.md)
 - [A pattern that is dropped during a pause misses a dead publisher's new topic](pattern-dropped-during-a-pause.md)
+- [A watcher that draws gets one change a frame, if its pattern also matches a busy plain topic](plain-messages-starve-a-watcher.md)
 - [Another user could take a publisher's port while its socket was renewed](port-open-while-renewed.md)
+- [A printed replay can end on a key's old value](printed-replay-steps-back.md)
+- [`pub --rate` bursts after its input was idle](pub-rate-banks-idle-time.md)
 - [`pub` gives 0 when a firewall refuses every datagram](pub-with-every-send-refused.md)
 - [After its address changes, a publisher accepts messages that it never sends](publisher-address-changes.md)
 - [A desk misses a publisher that the network shuts out, and is called current](publisher-shut-out.md)
 - [A publisher on a crowded core serves its desks at a fraction of their leases](publisher-that-runs-in-fits.md)
+- [A restart of `lineside put` is told as a conflict of names, or fails for want of a port](put-closes-late.md)
 - [In Python 3.11, a finalizer that uses a watcher hangs the program](python-finalizer-deadlock.md)
 - [A Python watcher with two readers loses updates when they turn slow](python-second-reader-loses-updates.md)
 - [In Python, an exception from a signal's handler loses messages, with no notice](python-signal-loses-events.md)
@@ -205,6 +230,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that was already fetching got a burst at a twentieth of its speed](ration-slows-a-burst.md)
 - [Threads that read a `LiveMap` without pause keep it from its feed](readers-starve-a-live-map.md)
 - [A desk that reads in bouts never finds out that a publisher has died](reading-in-bouts-hides-a-death.md)
+- [A recording lacks the first changes of each life of a publisher, and ends well](record-drops-a-lifes-first-changes.md)
+- [A recording lacks the changes of an elder twin, and ends well](record-drops-a-twins-changes.md)
 - [`record` gives 0 when it heard nobody, or was full before it had the state](record-ends-well-with-nothing.md)
 - [`record` lacks thousands of changes, and gives 0, once some publisher of state has closed](record-forgets-its-lag-after-a-close.md)
 - [`record` gives 0 without a whole topic, if its publisher closes while the recorder is stopping](record-lacks-a-topic-of-a-closed-life.md)
@@ -214,9 +241,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Without the key, recordings made a publisher seal answers that a desk could not open](recordings-spoil-a-publishers-answers.md)
 - [A replay deletes the keys of a publisher that never finished loading](replay-completes-an-unfinished-load.md)
 - [A replay crashes publishers that never crashed](replay-crashes-a-publisher-that-came-back.md)
+- [A replay from the middle of a life's load stays stale for good](replay-from-a-load-stays-behind.md)
 - [`replay --from` shows a stale topic as live](replay-from-forgets-notices.md)
 - [`replay --onto` turns a gap into none, and a crash into a clean close](replay-hides-gaps.md)
+- [A replay keeps a publisher stale for good, if it came back after a standby had taken its name](replay-keeps-a-twin-stale.md)
 - [A replay turns restarts into twins if the recorder was paused](replay-of-a-paused-recorder-has-twins.md)
+- [A desk with `peers` gets only 15 feeds of a replay](replay-outruns-the-ports.md)
 - [A replay shows late messages as live if they are their topic's first](replay-shows-a-late-first-message-as-live.md)
 - [A replay shows a dead publisher's state as live](replay-shows-dead-state-as-live.md)
 - [A replay shows changes that were recorded as stale as live](replay-shows-late-changes-as-live.md)
@@ -231,12 +261,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A rewind silently skips messages that its stream has passed](rewind-skips-what-was-passed.md)
 - [`keygen --rotate` drops the key file's access list, so running desks are cut off](rotation-drops-the-access-list.md)
 - [Forged heartbeats aim the desks' search for publishers at a bystander](search-aimed-at-a-bystander.md)
+- [A rewind on a stream that is followed already gives old messages with no `Behind`](second-rewind-passes-for-current.md)
 - [A second topic of a stream delivers messages that nobody asked for](second-topic-brings-history.md)
 - [An application that reads less than once a second never finds a publisher](seldom-polled.md)
+- [Sick desks in another rack stop a crowd from catching up](sick-desks-starve-a-backlog-elsewhere.md)
 - [A desk that is finding a tunnel calls a healthy publisher silent](silent-while-a-tunnel-is-found.md)
 - [An application that was slow is told late that a publisher has died](slow-application-delays-an-open-notice.md)
 - [A desk that is behind its socket ignores every heartbeat](slow-desk-ignores-heartbeats.md)
 - [A desk that cannot fetch all its snapshots in one window never gets any](slow-desk-never-in-step.md)
+- [A slow desk can be given messages from a little before its rewind](slow-desk-starts-a-little-early.md)
 - [A key file that is slow to open stops the publisher, and healthy desks lose messages](slow-key-file-stops-the-publisher.md)
 - [A desk without multicast loses messages in a cut well short of the window](slow-return-after-a-cut.md)
 - [A watcher that was slow over one feed never got the state of another](slow-watcher-never-gets-a-new-feed.md)
@@ -249,23 +282,31 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`stat` shows a killed publisher as stalled while a forked worker lives](stat-shows-a-killed-parent.md)
 - [A new watch calls a snapshot live that is older than the watch](state-older-than-its-watch.md)
 - [`record` and `sub` give 0 when they stop with a gap that they know of](stopping-with-a-gap.md)
+- [With `peers`, `sub` and `record` end well without the first messages of a new publisher](stopping-with-peers-misses-a-new-publisher.md)
 - [Late copies from a dead publisher hide its successor](stragglers-hide-a-restart.md)
 - [`sub` stops early, and gives 0, when the reader of its standard error goes](sub-stops-with-its-log.md)
 - [`sub` gives 0 without a message from before Ctrl-C, if that is the first on its topic](sub-stops-without-a-first-message.md)
 - [`sub` gives 0 without the messages of a publisher whose multicast misses the host](sub-stops-without-a-shut-out-publisher.md)
+- [Subscribers that share a thread keep each other waiting for good](subscribers-keep-each-other-waiting.md)
 - [A desk that keeps subscribing is kept from a restarted publisher for seconds](subscribing-holds-up-a-successor.md)
 - [A desk without multicast could still miss the successor of a publisher that closed](successor-missed-as-multicast-fails.md)
 - [A desk whose multicast has failed never finds the successor of a publisher that closed](successor-of-a-closed-publisher-without-multicast.md)
 - [If multicast fails just after a close, a successor on another host is never found](successor-on-another-host-is-never-found.md)
 - [A life that is found late is only named, though nothing had been told of its successor](successor-overtakes-a-waiting-elder.md)
+- [A suspended `sub` that is ended gives 0 without the messages that wait for it](suspended-sub-ends-well.md)
+- [A topic that is taken up again during a long cut loses messages with no notice of its own](taken-up-again-with-no-notice.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
 - [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
+- [Under `timeout`, `pub` dies without closing and `record` loses its tail](timeout-kills-a-command.md)
 - [`top` says "43 detoured" of 100, and `ls` counts a paused desk as none](top-counts-only-the-worst-desks.md)
+- [`top` shows a dead desk as well for good, and a restart as twins](top-keeps-old-answers.md)
+- [`top` shows every desk as well while a hung publisher has them all behind](top-misses-a-hung-publisher.md)
 - [A topic that is declared during a cut passes for current, and can be lost with no notice](topic-declared-unheard.md)
 - [A desk behind a tunnel whose backlog is expiring never finds the tunnel, and loses the rest](tunnel-and-a-short-window.md)
 - [Desks behind a tunnel lose messages while they wait for answers to their probes](tunnel-before-many-desks.md)
 - [A twin, even a dead one, deletes keys and leaves the watch complete](twin-deletes-keys.md)
 - [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)
+- [A loss notice for `>` is not counted, so no alarm fires](unnamed-losses-are-not-counted.md)
 - [A settings file that cannot be reached turned encryption off](unreachable-settings-turn-the-key-off.md)
 - [One desk's tunnel can have everybody's long packets split for good](unsteady-tunnel-splits-for-all.md)
 - [A successor with no wanted topic costs the life before it its messages](untold-successor-takes-the-turn.md)
