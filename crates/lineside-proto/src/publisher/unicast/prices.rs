@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use crate::publisher::audience::MAX_INTEREST_BYTES;
+use crate::publisher::window::Window;
 use crate::rate::Rate;
-use crate::{Group, Purpose};
+use crate::{Group, Purpose, StreamId};
 
 /// Ethernet, IP and UDP.
 const HEADER_BYTES: usize = 66;
@@ -38,35 +40,50 @@ impl Price {
     }
 }
 
-/// Of datagrams, and of their records. Indexed by group. It runs while nobody takes copies too, since a thousand may ask at once.
+/// It runs while nobody takes copies too, since a thousand may ask at once.
 #[derive(Debug, Default)]
-pub struct Prices(Vec<[(u64, Rate); 2]>);
+pub struct Prices {
+    /// Of datagrams, and of their records.
+    groups: Vec<[(u64, Rate); 2]>,
+    /// Of records, for as many streams as a report can name.
+    streams: Vec<Rate>,
+    stream_count: usize,
+}
 
 impl Prices {
     #[inline]
     pub fn count(&mut self, group: Group, len: usize, purpose: Purpose) {
         let index = usize::from(group.0);
-        if index >= self.0.len() {
-            self.0.resize(index + 1, Default::default());
+        if index >= self.groups.len() {
+            self.groups.resize(index + 1, Default::default());
         }
-        let [(cost, _), (records, _)] = &mut self.0[index];
+        let [(cost, _), (records, _)] = &mut self.groups[index];
         *cost += cost_of(len) as u64;
         *records += if purpose == Purpose::Data { len.saturating_sub(DATA_HEADER_BYTES) as u64 } else { 0 };
     }
 
-    pub fn update(&mut self, uptime: Duration) {
-        self.0.iter_mut().flatten().for_each(|(bytes, rate)| rate.observe(uptime, *bytes));
+    pub fn update(&mut self, uptime: Duration, window: &Window) {
+        self.groups.iter_mut().flatten().for_each(|(bytes, rate)| rate.observe(uptime, *bytes));
+        self.stream_count = window.stream_count();
+        self.streams.resize(self.stream_count.min(MAX_INTEREST_BYTES * 8), Rate::default());
+        (0..).map(StreamId).zip(&mut self.streams).for_each(|(id, rate)| rate.observe(uptime, window.live_bytes(id)));
     }
 
-    /// Of these lanes and the control group.
-    pub fn of(&self, lanes: &[Group]) -> Price {
+    /// The records of the streams that a report wants, if it speaks of them all.
+    pub fn of_interests(&self, interests: &[u8]) -> Option<f64> {
+        let wanted = interests.iter().zip(self.streams.chunks(8)).filter(|it| *it.0 != 0).flat_map(|(&bits, eight)| {
+            (0..).zip(eight).filter(move |(bit, _)| bits >> bit & 1 == 1).map(|(_, rate)| rate.per_second())
+        });
+        (interests.len() * 8 >= self.stream_count).then(|| wanted.sum())
+    }
+
+    /// Of these lanes and the control group. Lanes bring other streams too, but only those that are `wanted` are fetched.
+    pub fn of(&self, lanes: &[Group], wanted: Option<f64>) -> Price {
         let rates =
-            |group: &Group| self.0.get(usize::from(group.0)).map_or([0.0; 2], |it| it.map(|it| it.1.per_second()));
+            |group: &Group| self.groups.get(usize::from(group.0)).map_or([0.0; 2], |it| it.map(|it| it.1.per_second()));
         let [control, _] = rates(&Group::CONTROL);
-        let least = Price { copied: control, fetched: control * FETCHED_OVER_CONTROL };
-        lanes.iter().map(rates).fold(least, |sum, [cost, records]| Price {
-            copied: sum.copied + cost,
-            fetched: sum.fetched + records * FETCHED_OVER_RECORDS,
-        })
+        let [cost, records] = lanes.iter().map(rates).fold([0.0; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
+        let records = wanted.map_or(records, |wanted| wanted.min(records));
+        Price { copied: control + cost, fetched: control * FETCHED_OVER_CONTROL + records * FETCHED_OVER_RECORDS }
     }
 }
