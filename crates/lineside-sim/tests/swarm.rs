@@ -118,9 +118,13 @@ fn nothing_savable_is_lost_after_a_long_pause_while_the_delay_changes() {
 }
 
 #[test]
-#[should_panic(expected = "is open-ended, but that life had not ended")]
 fn desks_without_multicast_are_all_served_if_their_messages_fit_the_budget() {
     try_draws(include_str!("found/peers_near_the_budget.toml"), 10);
+}
+
+#[test]
+fn so_they_are_if_the_rest_of_their_lanes_would_not() {
+    try_draws(include_str!("found/peers_want_half_of_their_lanes.toml"), 10);
 }
 
 #[test]

@@ -22,7 +22,8 @@ pub fn cost_of(len: usize) -> usize {
 /// The least that a data packet has before its records.
 const DATA_HEADER_BYTES: usize = 20;
 
-/// Replays have headers too, and a desk that fetches must be able to gain on the feed.
+/// Replays have headers too, and a desk that fetches should be able to gain on the feed.
+pub const SENT_OVER_RECORDS: f64 = 1.1;
 const FETCHED_OVER_RECORDS: f64 = 1.25;
 
 /// Each heartbeat draws a fetch, whose answer ends with a short replay and an empty one.
@@ -32,6 +33,8 @@ const FETCHED_OVER_CONTROL: f64 = 3.0;
 pub struct Price {
     pub copied: f64,
     pub fetched: f64,
+    /// The least that keeps up with the feed, by either way.
+    pub bare: f64,
 }
 
 impl Price {
@@ -84,6 +87,7 @@ impl Prices {
         let [control, _] = rates(&Group::CONTROL);
         let [cost, records] = lanes.iter().map(rates).fold([0.0; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
         let records = wanted.map_or(records, |wanted| wanted.min(records));
-        Price { copied: control + cost, fetched: control * FETCHED_OVER_CONTROL + records * FETCHED_OVER_RECORDS }
+        let (copied, fetched) = (control + cost, |factor| control * FETCHED_OVER_CONTROL + records * factor);
+        Price { copied, fetched: fetched(FETCHED_OVER_RECORDS), bare: copied.min(fetched(SENT_OVER_RECORDS)) }
     }
 }
