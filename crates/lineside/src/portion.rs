@@ -1,7 +1,8 @@
 //! How many events to lend at once. No notice can reach an application in the middle of a batch, so batches must be short.
 //!
 //! The time from one poll to the next is a *round*. Part of it is work on the messages, and part is *overhead*, such as
-//! drawing a frame, which a smaller batch does not shorten. Two rounds of different sizes tell them apart.
+//! drawing a frame, which a smaller batch does not shorten. Two rounds of different sizes tell them apart. If frames are
+//! uneven, or not in every round, it takes two *spans* of rounds.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -30,6 +31,11 @@ pub(crate) const FEW_NOTICES: usize = 16;
 const ALIKE_TIME: Duration = Duration::from_millis(320);
 const ALIKE_ROUNDS: u32 = 8;
 
+const SPAN_ROUNDS: u32 = 8;
+
+/// Its own and the next. More are a habit.
+const ODD_ROUNDS_OF_A_PAUSE: f32 = 2.0;
+
 #[derive(Clone, Copy, Default)]
 struct Round {
     messages: usize,
@@ -48,6 +54,13 @@ impl Round {
         })
     }
 
+    /// Whether no one overhead and one time for each message come near to explaining both.
+    fn is_at_odds_with(self, other: Self) -> bool {
+        let (small, large) = if self.messages < other.messages { (self, other) } else { (other, self) };
+        let (few, many) = (small.messages as u32, large.messages as u32);
+        2 * small.took > 3 * large.took || 2 * large.took * few > 3 * small.took * many
+    }
+
     /// How many messages these two show to take no longer than the overhead, if the times err by up to an eighth.
     fn room(self, other: Self) -> Option<usize> {
         let overhead = self.overhead(other)?.min(self.took).min(other.took);
@@ -55,6 +68,44 @@ impl Round {
         let more = (self.messages.abs_diff(other.messages) as f32 * times) as usize;
         // With shorter rounds, doubling is quick enough, and less of a risk.
         (overhead >= ALIKE_TIME).then_some(self.messages.min(other.messages) + more)
+    }
+}
+
+/// The mean overhead of uneven rounds, which no two of them show.
+#[derive(Default)]
+struct Spans {
+    overhead: Duration,
+    previous: Round,
+    /// How many rounds have lately been at odds with the one before.
+    odd_rounds: f32,
+    /// The sums of this span so far, and of the last if it left events waiting throughout.
+    sum: Round,
+    last: Round,
+    rounds: u32,
+    has_run_out: bool,
+    /// The size of this span's batches, if it is to differ from the last.
+    trial: Option<usize>,
+}
+
+impl Spans {
+    fn add(&mut self, round: Round, left_some: bool) {
+        let is_odd = round.is_at_odds_with(std::mem::replace(&mut self.previous, round));
+        self.odd_rounds = (self.odd_rounds + f32::from(is_odd)).min(3.0 * ODD_ROUNDS_OF_A_PAUSE);
+        self.sum = Round { messages: self.sum.messages + round.messages, took: self.sum.took + round.took };
+        (self.rounds, self.has_run_out) = (self.rounds + 1, self.has_run_out || !left_some);
+        if self.rounds < SPAN_ROUNDS {
+            return;
+        }
+        let Self { overhead, odd_rounds, sum, last, has_run_out, .. } = std::mem::take(self);
+        (self.previous, self.odd_rounds) = (round, odd_rounds * 0.75);
+        self.last = if has_run_out { Round::default() } else { sum };
+        if odd_rounds > ODD_ROUNDS_OF_A_PAUSE {
+            let shown = self.last.overhead(last).map(|it| it / SPAN_ROUNDS);
+            self.overhead = shown.map_or(overhead, |it| (overhead + it) / 2).min(2 * sum.took / SPAN_ROUNDS);
+            let mean = sum.messages as f32 / SPAN_ROUNDS as f32;
+            let other_size = if 1.5 * mean <= 2.0 { 2 } else { (mean as usize / 2).max(1) };
+            self.trial = (shown.is_none() && !has_run_out).then_some(other_size);
+        }
     }
 }
 
@@ -74,6 +125,7 @@ pub(crate) struct Portion {
     tries_two: bool,
     last: Round,
     alike_for: Duration,
+    spans: Spans,
 }
 
 impl Portion {
@@ -91,6 +143,7 @@ impl Portion {
             tries_two: false,
             last,
             alike_for,
+            spans: Spans::default(),
         }
     }
 
@@ -165,16 +218,21 @@ impl Portion {
             if is_alike { self.alike_for + round.took.max(ALIKE_TIME / ALIKE_ROUNDS) } else { Duration::ZERO };
         // One that keeps up is never compared, but a round that is much shorter shows that its overhead has gone.
         let overhead = overhead.or(Some(round.took).filter(|&took| 2 * took < self.overhead));
-        self.overhead = overhead.map_or(self.overhead, |it| (self.overhead + it) / 2);
+        self.spans.add(round, self.left_some);
+        self.overhead = overhead.map_or(self.overhead, |it| (self.overhead + it) / 2).max(self.spans.overhead);
 
         // A quick round is judged by its work, and a slow one as a whole, since its overhead may have been twice the usual.
         let by_work = self.time().div_duration_f32(round.took.saturating_sub(self.overhead));
         let affordable = by_work.max((self.time() + 2 * self.overhead).div_duration_f32(round.took)) * messages as f32;
-        let events = (affordable.round() as usize).min(2 * self.events).max(room.unwrap_or(0));
+        // A frame that follows the last few messages says nothing against many.
+        let is_frame = !self.left_some && round.took < self.spans.overhead * SPAN_ROUNDS;
+        let least = room.unwrap_or(0).max(if is_frame { self.events } else { 0 });
+        let events = (affordable.round() as usize).min(2 * self.events).max(least);
         self.events = events.clamp(1, MOST_EVENTS + self.arrivals());
         if self.alike_for >= ALIKE_TIME {
             self.events = if messages == 1 { 2 } else { self.events.min(messages / 2) };
         }
+        self.events = self.spans.trial.map_or(self.events, |size| size.min(self.events.max(2)));
     }
 }
 
@@ -275,6 +333,23 @@ mod tests {
                 let rate = sizes[60..].iter().sum::<usize>() as f64 / time.as_secs_f64();
                 assert!(rate > 423_000.0, "{rate:.0} a second with frames of {frame:?}, {quick_rounds}, {jitter}");
             }
+        }
+    }
+
+    #[test]
+    fn so_does_one_whose_frames_are_uneven_or_not_in_every_round() {
+        let mut draw = 1u32;
+        let random = Vec::from_iter((0..997).map(|_| {
+            draw = draw.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            (-100.0 * (f64::from(draw) / f64::from(u32::MAX)).ln()) as u32
+        }));
+        for frames in [&[50, 0][..], &[0, 16], &[33, 2], &[50, 15], &[100, 5, 5, 5], &[200, 0, 0, 0, 0, 0, 0], &random]
+        {
+            let took = |round: u32, size| MS * frames[round as usize % frames.len()] + MS / 1000 * size;
+            let sizes = sizes(1000, took);
+            let time: Duration = (100..1000).map(|round| took(round, sizes[round as usize] as u32)).sum();
+            let rate = sizes[100..].iter().sum::<usize>() as f64 / time.as_secs_f64();
+            assert!(rate > 250_000.0, "{rate:.0} a second with frames of {:?}", &frames[..2]);
         }
     }
 
