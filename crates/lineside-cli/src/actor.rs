@@ -18,8 +18,10 @@ pub struct Actor {
     /// A topic of each stream.
     pub streams: HashMap<String, TopicId>,
     pub to_load: HashSet<String>,
-    /// The topics that have had only early changes: the last of those, and what they add up to.
-    early: HashMap<String, (u64, Values)>,
+    /// The topics that have had only early changes, and the last of those.
+    early: HashMap<String, u64>,
+    /// What each topic's changes add up to.
+    values: HashMap<TopicId, Values>,
     doubts: HashSet<Doubt>,
     /// While it has any: when desks will have fallen behind.
     doubt_shows_at: Option<Instant>,
@@ -48,7 +50,7 @@ impl Actor {
         }
         let (to_load, settling_time) = (to_load.unwrap_or_default(), config.close_linger.unwrap_or(SETTLING_TIME));
         let (name, behind_after) = (name.to_owned(), config.behind_after);
-        let (topics, streams, early, doubts, doubt_shows_at, held, busy_at) = Default::default();
+        let (topics, streams, early, values, doubts, doubt_shows_at, held, busy_at) = Default::default();
         Self {
             name,
             publisher,
@@ -56,6 +58,7 @@ impl Actor {
             streams,
             to_load,
             early,
+            values,
             doubts,
             doubt_shows_at,
             held,
@@ -103,14 +106,12 @@ impl Actor {
         value: Option<Vec<u8>>,
         is_behind: bool,
     ) -> Result<()> {
-        if self.loaded(topic).is_some() || seq != self.early.get(topic).map_or(0, |it| it.0) + 1 {
+        if self.loaded(topic).is_some() || seq != self.early.get(topic).unwrap_or(&0) + 1 {
             return Ok(());
         }
         self.set_doubt(Doubt::Behind(topic.to_owned()), is_behind);
         let id = self.declare_state(topic)?;
-        let (last, values) = self.early.entry(topic.to_owned()).or_default();
-        *last = seq;
-        _ = if let Some(value) = &value { values.insert(key.to_owned(), value.clone()) } else { values.remove(key) };
+        self.early.insert(topic.to_owned(), seq);
         self.change(id, key, value)
     }
 
@@ -118,16 +119,18 @@ impl Actor {
     pub fn load(&mut self, topic: &str, values: Values, is_stale: bool) -> Result<()> {
         let id = self.declare_state(topic)?;
         self.set_doubt(Doubt::Stale(topic.to_owned()), is_stale);
-        let (_, early) = self.early.remove(topic).unwrap_or_default();
+        self.early.remove(topic);
+        let former = self.values.remove(&id).unwrap_or_default();
         if self.held.iter().any(|it| it.0 == id) {
             self.release()?;
         }
-        for key in early.keys().filter(|&key| !values.contains_key(key)) {
+        for key in former.keys().filter(|&key| !values.contains_key(key)) {
             self.publisher.delete(id, key)?;
         }
-        for (key, value) in values.iter().filter(|&(key, value)| early.get(key) != Some(value)) {
+        for (key, value) in values.iter().filter(|&(key, value)| former.get(key) != Some(value)) {
             self.publisher.put(id, key, value)?;
         }
+        self.values.insert(id, values);
         self.note_busy(topic);
         if self.to_load.remove(topic) && self.to_load.is_empty() {
             self.publisher.mark_complete();
@@ -169,6 +172,8 @@ impl Actor {
     }
 
     pub fn change(&mut self, topic: TopicId, key: &str, value: Option<Vec<u8>>) -> Result<()> {
+        let values = self.values.entry(topic).or_default();
+        _ = if let Some(value) = &value { values.insert(key.to_owned(), value.clone()) } else { values.remove(key) };
         self.held.push((topic, key.to_owned(), value));
         if self.shows_doubt() { self.release() } else { Ok(()) }
     }

@@ -1,7 +1,9 @@
 //! The flags that every subcommand shares.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 
+use clap::Parser;
 use lineside::Config;
 
 // Flags override the environment, which overrides the file.
@@ -26,7 +28,21 @@ pub struct BusOptions {
     set: Vec<(String, String)>,
 }
 
+/// The flags before the subcommand.
+#[derive(Parser)]
+struct Leading {
+    #[command(flatten)]
+    bus: BusOptions,
+    #[arg(trailing_var_arg = true)]
+    rest: Vec<OsString>,
+}
+
 impl BusOptions {
+    /// The parser lets the `--set` flags after the subcommand replace those before it.
+    pub fn with_leading_settings(self) -> Self {
+        Self { set: [Leading::parse().bus.set, self.set].concat(), ..self }
+    }
+
     /// The settings in force.
     pub fn config(&self) -> lineside::Result<Config> {
         let mut config = Config::load_from(self.config.as_deref())?;

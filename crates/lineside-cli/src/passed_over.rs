@@ -18,8 +18,6 @@ pub struct PassedOver {
 
 #[derive(Default)]
 struct Tally {
-    /// The subscriber had the stream's first change. If not, the recording begins with the watcher's state.
-    is_whole: bool,
     /// The changes that the watcher gave, for each time that it was in step.
     given: Vec<RangeInclusive<u64>>,
     is_in_step: bool,
@@ -31,9 +29,7 @@ impl PassedOver {
     pub fn note_change(&mut self, message: &Message<'_>) {
         let (epoch, seq) = (message.source.epoch, message.seq.0);
         let tally = tally_of(&mut self.streams, epoch, message.topic);
-        tally.is_whole |= seq == 1;
-        let has_begun = tally.is_whole || tally.given.first().is_some_and(|first| seq >= *first.start());
-        if message.kind == TopicKind::State && has_begun && !tally.has_given(seq) {
+        if message.kind == TopicKind::State && !tally.has_given(seq) {
             self.lines.extend(StateLine::early(message).map(|line| (epoch, seq, line)));
         }
     }

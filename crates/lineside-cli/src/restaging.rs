@@ -297,19 +297,14 @@ impl Restaging {
     }
 
     fn play_change(&mut self, cue: Cue, stream: &Stream, line: &StateLine) -> Result<()> {
-        let loaded = self.actors.get_mut(&stream.epoch()?).and_then(|it| Some((it.loaded(&stream.topic)?, it)));
-        let Some((topic, actor)) = loaded else {
-            return if let StateLine::InStep { seq, .. } = line { self.load(cue, stream, *seq) } else { Ok(()) };
-        };
-        match line {
-            StateLine::Put { key, value, .. } => actor.change(topic, key, Some(value.bytes()?)),
-            StateLine::Delete { key, .. } => actor.change(topic, key, None),
-            _ => {
-                actor.release()?;
-                actor.set_doubt(Doubt::OutOfDate(stream.topic.clone()), false);
-                actor.note_busy(&stream.topic);
-                Ok(())
-            }
+        let epoch = stream.epoch()?;
+        if let StateLine::InStep { seq, .. } = line {
+            return self.load(cue, stream, *seq);
+        }
+        match (self.actors.get_mut(&epoch).and_then(|it| Some((it.loaded(&stream.topic)?, it))), line) {
+            (Some((topic, actor)), StateLine::Put { key, value, .. }) => actor.change(topic, key, Some(value.bytes()?)),
+            (Some((topic, actor)), StateLine::Delete { key, .. }) => actor.change(topic, key, None),
+            _ => Ok(()),
         }
     }
 
@@ -359,7 +354,7 @@ impl Restaging {
         actor.change_early(&stream.topic, *seq, key, value.as_ref().map(Value::bytes).transpose()?, is_behind)
     }
 
-    /// Gives an actor a topic's whole state, of which a restart recorded only the differences.
+    /// Gives an actor a topic's whole state. What was recorded is only how that differs from the last life followed.
     fn load(&mut self, cue: Cue, stream: &Stream, seq: u64) -> Result<()> {
         let epoch = stream.epoch()?;
         let beginning = self.beginnings.get_mut(&(epoch, stream.topic.clone())).filter(|it| it.summed_until == seq);
@@ -368,7 +363,14 @@ impl Restaging {
         }
         let values = self.picture.values(stream).map(|(key, value)| Ok((key.clone(), value.bytes()?)));
         let (values, is_stale) = (values.collect::<Result<_>>()?, self.picture.is_stale(stream));
-        self.actor(cue, Source { publisher: &stream.publisher, epoch })?.load(&stream.topic, values, is_stale)
+        let actor = self.actor(cue, Source { publisher: &stream.publisher, epoch })?;
+        let was_loaded = actor.loaded(&stream.topic).is_some();
+        actor.load(&stream.topic, values, is_stale)?;
+        if was_loaded {
+            actor.release()?;
+            actor.set_doubt(Doubt::OutOfDate(stream.topic.clone()), false);
+        }
+        Ok(())
     }
 
     fn actor(&mut self, cue: Cue, source: Source<'_>) -> Result<&mut Actor> {

@@ -685,6 +685,22 @@ fn a_replay_onto_a_bus_lets_a_life_go_on_that_came_back_as_a_twin() {
     }
 }
 
+/// Its keys had become the standby's, so the recorder's watcher gave no differences.
+#[test]
+fn and_gives_it_the_state_that_it_had_by_then() {
+    assert_replay_ends_live(&[
+        json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
+        json!({"event": "put", "key": "N19", "seq": null, "value": "clear"}),
+        json!({"event": "in_step", "seq": 2}),
+        json!({"event": "put", "epoch": "02", "key": "N17", "seq": null, "value": "danger"}),
+        json!({"event": "delete", "epoch": "02", "key": "N19", "seq": null}),
+        json!({"event": "in_step", "epoch": "02", "seq": 1}),
+        json!({"event": "name_conflict"}),
+        json!({"event": "out_of_date", "epoch": "02", "cause": "epoch_ended"}),
+        json!({"event": "in_step", "seq": 4}),
+    ]);
+}
+
 /// The publisher's port is one that is knocked at only once a second.
 #[test]
 fn sub_with_peers_looks_for_new_publishers_before_it_ends_well() {
@@ -741,6 +757,25 @@ fn a_recording_has_the_changes_of_an_elder_twin() {
     await_line("second");
     await_line("name_conflict");
     feed(&mut elder, "N17=third\n");
+    await_line("third");
+}
+
+#[test]
+fn so_it_has_if_both_twins_are_older_than_the_recording() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("incident");
+    let await_line = |text: &str| {
+        eventually(text, || fs::read_to_string(&file).is_ok_and(|it| it.contains(text)).then_some(()));
+    };
+    let mut twins = ["first", "second"].map(|value| {
+        let twin = start(&host, &format!("put a N17={value} --follow --name box --interface lo"));
+        eventually("it has begun", || (counter(&twin, "messages_published") >= 1).then_some(()));
+        twin
+    });
+    let _recorder = start(&host, &format!("record {} a --interface lo", file.display()));
+    await_line("second");
+    await_line("name_conflict");
+    feed(&mut twins[0], "N17=third\n");
     await_line("third");
 }
 
