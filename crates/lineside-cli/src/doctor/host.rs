@@ -30,7 +30,8 @@ pub fn interface(config: &Config) -> (Finding, Option<Interface>) {
     } else if address.is_loopback() && config.interface.is_none() {
         check.warning("there is no network, so the bus stays on this host", "connect it, or set `interface` to `lo`")
     } else if !flags.intersects(InterfaceFlags::IFF_MULTICAST | InterfaceFlags::IFF_LOOPBACK) {
-        check.failure(format!("{name} has multicast turned off"), format!("ip link set {name} multicast on"))
+        let (problem, cure) = (format!("{name} has multicast turned off"), format!("ip link set {name} multicast on"));
+        if config.peers.is_empty() { check.failure(problem, cure) } else { check.warning(problem, cure) }
     } else {
         check.ok(format!("{name} ({address}) is up"))
     };

@@ -46,14 +46,16 @@ pub enum DeskState {
 }
 
 impl Desk {
-    /// Each account is one publisher's, with the loss that is typical of its listeners.
-    pub(super) fn of(address: SocketAddrV4, accounts: &[(&ListenerState, u32)]) -> Self {
-        let states = || accounts.iter().map(|(state, _)| *state);
+    /// Each account is one publisher's, with the loss that is typical of its listeners, and whether it is busy enough to show loss.
+    pub(super) fn of(address: SocketAddrV4, accounts: &[(&ListenerState, u32, bool)]) -> Self {
+        let states = || accounts.iter().map(|(state, ..)| *state);
         let last_heard = states().map(|it| it.quiet_for).min().unwrap_or_default();
         let backlog = states().fold(0, |sum: u64, it| sum.saturating_add(it.report.backlog));
         let behind_by = states().filter_map(|it| it.report.behind_by).max();
-        let loss = f64::from(median(states().map(|it| it.report.loss_ppm))) / 1e6;
-        let typical_loss = f64::from(median(accounts.iter().map(|(_, typical)| *typical))) / 1e6;
+        let has_busy = accounts.iter().any(|&(.., is_busy)| is_busy);
+        let measured = || accounts.iter().filter(move |&&(.., is_busy)| is_busy || !has_busy);
+        let loss = f64::from(median(measured().map(|(state, ..)| state.report.loss_ppm))) / 1e6;
+        let typical_loss = f64::from(median(measured().map(|(_, typical, _)| *typical))) / 1e6;
         let state = if last_heard > SILENT_AFTER {
             DeskState::Silent
         } else if loss >= 0.5 {
@@ -105,6 +107,9 @@ mod tests {
 
     use super::*;
 
+    /// What is reported to a quiet publisher.
+    const GUESS: f64 = 0.01;
+
     /// What three publishers say of one desk: its loss, and by how many milliseconds it is behind.
     fn state(accounts: [(f64, u64); 3], typical_loss: f64) -> DeskState {
         let address = "192.0.2.1:1".parse().unwrap();
@@ -113,7 +118,8 @@ mod tests {
             let report = Report { loss_ppm: (loss * 1e6) as u32, behind_by, ..Report::default() };
             ListenerState { address, quiet_for: Duration::ZERO, report, needs: Default::default(), naks_per_second: 0 }
         });
-        Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32))).state
+        let is_busy = |state: &ListenerState| state.report.loss_ppm != (GUESS * 1e6) as u32;
+        Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32, is_busy(state)))).state
     }
 
     #[test]
@@ -123,5 +129,6 @@ mod tests {
         assert_eq!(state([(0.05, 0); 3], 0.001), DeskState::Lossy);
         assert_eq!(state([(0.05, 0); 3], 0.05), DeskState::Ok, "everyone loses as much");
         assert_eq!(state([(0.0, 0), (0.0, 0), (0.3, 0)], 0.001), DeskState::Ok, "one path is at fault, not the desk");
+        assert_eq!(state([(GUESS, 0), (GUESS, 0), (0.15, 0)], 0.001), DeskState::Lossy, "only one path is measured");
     }
 }

@@ -164,8 +164,10 @@ impl Survey {
             if is_live(now) {
                 survey.topics.extend(Topic::all_of(now, before.first().copied(), addresses));
                 survey.leaves_desks_out |= leaves_desks_out(now);
+                let in_window = now.streams.values().fold(0, |sum: u64, it| sum.saturating_add(it.repairable));
+                let is_busy = in_window >= MESSAGES_TO_SHOW_LOSS;
                 for listener in &now.worst_listeners {
-                    accounts.entry(listener.address).or_default().push((listener, now.typical_loss_ppm));
+                    accounts.entry(listener.address).or_default().push((listener, now.typical_loss_ppm, is_busy));
                 }
             }
         }
@@ -175,6 +177,9 @@ impl Survey {
         survey
     }
 }
+
+/// With fewer in a publisher's window, what its desks report is mostly their first guess.
+const MESSAGES_TO_SHOW_LOSS: u64 = 32;
 
 fn is_live(sighting: &Sighting) -> bool {
     !sighting.is_silent && !sighting.is_closed

@@ -73,6 +73,9 @@ fn an_interface_that_is_misnamed_down_unplugged_or_deaf() {
         host.shell(examine(host, "--interface eth0").expect("interface", "failure", words)).unwrap();
         eventually("it is cured", || (examine(host, "--interface eth0").0[0]["verdict"] == "ok").then_some(()));
     }
+    host.shell("ip link set eth0 multicast off").unwrap();
+    examine(host, "--interface eth0 --peers 127.0.0.1").expect("interface", "warning", "multicast turned off");
+    host.shell("ip link set eth0 multicast on").unwrap();
     network.switches().shell("ip link set host0 down").unwrap();
     eventually("the link goes", || host.shell("ip link show eth0 | grep -E 'state (LOWERLAYER)?DOWN'").ok());
     examine(host, "").expect("interface", "failure", "no link");

@@ -556,6 +556,22 @@ fn record_does_not_end_well_if_it_heard_nobody_or_was_full_before_it_had_the_sta
     assert_eq!(record("full", "--max-size 64KiB --timeout 60s"), 3);
 }
 
+/// The datagrams that have the one value are dropped.
+#[test]
+fn nor_if_plain_messages_filled_it_first() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let state = start(&host, &format!("put a N17={} --interface lo", "x".repeat(1000)));
+    let mut plain = start(&host, "pub b --rate 100 --interface lo");
+    feed(&mut plain, "moved\n".repeat(6000));
+    eventually("it is loaded", || (counter(&state, "messages_published") >= 1).then_some(()));
+    let rule =
+        "add table t; add chain t c { type filter hook input priority 0; }; add rule t c @ih,4000,32 0x78787878 drop";
+    host.shell(&format!("nft '{rule}'")).unwrap();
+    let file = directory.path().join("incident");
+    assert_eq!(run(&host, &format!("record {} a b --interface lo --max-size 10KiB", file.display())).0, 3);
+    assert!(!fs::read_to_string(file).unwrap().contains("N17"));
+}
+
 /// The spell is by then old, and it ends just after them.
 #[test]
 fn a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay() {

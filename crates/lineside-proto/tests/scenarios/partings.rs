@@ -148,6 +148,40 @@ fn a_topic_that_is_taken_up_again_after_its_open_notice_has_another() {
 }
 
 #[test]
+fn so_has_one_that_was_not_known_and_is_first_taken_up_after_the_notice_for_such() {
+    for (is_cut, is_replaced) in [(true, true), (true, false), (false, true)] {
+        let (mut bus, feed, desk, _) = following();
+        bus.subscribe(desk, "weather.>", NOW);
+        bus.start_publisher("other");
+        bus.run(ms(500));
+        bus.net.lose(move |it| it.to == desk && (is_cut || it.from == feed));
+        bus.run(ms(11_000));
+        assert_eq!(bus.account(desk, feed, ">"), [GoneFrom(feed, 1)]);
+        bus.subscribe(desk, "alarm", NOW);
+        bus.publish(feed, "alarm", 3);
+        bus.run(ms(500));
+        bus.crash(feed);
+        is_replaced.then(|| bus.start_publisher("feed"));
+        bus.net.heal();
+        bus.run(ms(if is_replaced { 1000 } else { 10_500 }));
+        assert_eq!(bus.account(desk, feed, ">"), [GoneFrom(feed, 1), GoneFrom(feed, 1)], "{is_cut} {is_replaced}");
+    }
+}
+
+#[test]
+fn but_a_feed_that_died_in_hearing_is_not_named_to_each_new_subscription() {
+    let (mut bus, feed, desk, _) = following();
+    bus.subscribe(desk, "weather.>", NOW);
+    bus.start_publisher("other");
+    bus.crash(feed);
+    for topic in ["b", "c", "d"] {
+        bus.run(ms(11_000));
+        bus.subscribe(desk, topic, NOW);
+    }
+    assert_eq!(bus.account(desk, feed, ">"), [GoneFrom(feed, 1)]);
+}
+
+#[test]
 fn each_topic_of_one_stream_is_owed_up_to_its_own_drop() {
     let (mut bus, feed, _) = Bus::pair();
     let topics = ["route.set", "route.clear", "route.lock"];
