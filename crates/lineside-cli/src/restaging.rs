@@ -72,6 +72,8 @@ impl Restaging {
         // Once every pattern is complete with an epoch, any other topic of it was declared later.
         let mut unsynced = HashSet::<_>::from_iter(recording.header.patterns.clone());
         let (mut epochs, mut whole) = (HashMap::new(), HashSet::<Epoch>::new());
+        // A life may have ended before the recorder had all that it had loaded, or had dropped what it no longer kept.
+        let (mut kept, mut unloaded) = (HashMap::<_, HashSet<_>>::new(), HashMap::<_, HashSet<_>>::new());
         let mut streams: HashMap<_, BTreeMap<_, _>> = HashMap::new();
         let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), HashSet::new());
         let (mut lives, mut met) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
@@ -103,6 +105,13 @@ impl Restaging {
                     first_topics.insert((epoch, stream.topic.clone()), None);
                     epochs.insert(stream.publisher.clone(), epoch);
                     back_at.insert(epoch, cue.line);
+                    let kept = kept.entry(stream.publisher.clone()).or_default();
+                    let unloaded = unloaded.entry(epoch).or_default();
+                    if !to_load.contains_key(&epoch) {
+                        unloaded.extend(kept.iter().cloned());
+                    }
+                    unloaded.remove(&stream.topic);
+                    kept.insert(stream.topic.clone());
                     let to_load = to_load.entry(epoch).or_default();
                     if let Entry::Vacant(first) = beginnings.entry((epoch, stream.topic.clone())) {
                         first.insert(Beginning { line: cue.line, summed_until: *seq, late: Vec::new() });
@@ -115,7 +124,16 @@ impl Restaging {
                         Some(it) => it.late.extend((*seq <= it.summed_until).then(|| line.clone())),
                         None => _ = busy_until.insert(place.0, cue.line),
                     }
+                    if !to_load.contains_key(&place.0) {
+                        unloaded.entry(place.0).or_default().insert(stream.topic.clone());
+                    }
                     first_topics.insert(place, None);
+                }
+                Recorded::State(StateLine::Removed(Stream { publisher, topic, .. })) => {
+                    kept.entry(publisher.clone()).or_default().remove(topic);
+                    if let Some(&epoch) = epochs.get(publisher) {
+                        unloaded.entry(epoch).or_default().remove(topic);
+                    }
                 }
                 Recorded::State(StateLine::Unsynced { pattern }) => _ = unsynced.insert(pattern.clone()),
                 Recorded::State(StateLine::Synced { pattern, .. }) => {
@@ -129,6 +147,9 @@ impl Restaging {
             }
             Ok(true)
         })?;
+        for (epoch, topics) in to_load.iter_mut().filter(|it| !whole.contains(it.0)) {
+            topics.extend(unloaded.remove(epoch).unwrap_or_default());
+        }
         let narrator = Publisher::open(&config, &format!("replay-{}", std::process::id()))?;
         let (behind, silent, picture, actors, ending, awaited, waiting, ended_at, leaving) = Default::default();
         Ok(Self {

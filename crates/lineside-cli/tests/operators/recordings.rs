@@ -445,6 +445,24 @@ fn a_replay_onto_a_bus_does_not_make_a_load_that_never_finished_complete() {
 }
 
 #[test]
+fn nor_one_of_which_the_recorder_had_only_one_topic() {
+    let lines = [
+        json!({"event": "put", "topic": "b", "key": "N19", "seq": null, "value": "danger"}),
+        json!({"event": "in_step", "topic": "b", "seq": 1}),
+        json!({"event": "out_of_date", "topic": "b", "cause": "epoch_ended"}),
+        json!({"event": "early", "epoch": "02", "topic": "b", "key": "N21", "seq": 1, "value": "clear"}),
+        json!({"event": "put", "epoch": "02", "key": "N17", "seq": null, "value": "danger"}),
+        json!({"event": "in_step", "epoch": "02", "seq": 1}),
+        json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 5_000_000}),
+        json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 5_000_000}),
+    ];
+    rehearse("watch b", &lines, |updates| {
+        let told = Vec::from_iter(updates.take_while(|it| it["key"] != "end"));
+        assert!(kinds(&told).contains(&"put") && !kinds(&told).contains(&"delete"), "{told:?}");
+    });
+}
+
+#[test]
 fn a_replay_onto_a_bus_does_not_crash_a_publisher_that_came_back() {
     let lines = [
         json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
