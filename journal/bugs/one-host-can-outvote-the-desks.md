@@ -16,4 +16,4 @@ Only a fixed share for each desk makes their fates independent, and with a thous
 **Test,** expected to fail. `one_desk_that_takes_everything_does_not_keep_a_modest_one_without_copies`, in `scenarios/unicast.rs`.
 
 **Checked by someone else:** the sums are right (1.67 and 1.25 MB a second, the second twice), and the argument holds for desks that together pass the budget. **It does not cover those that fit:** a newcomer is refused from three quarters of the budget, though those already served are kept up to nine tenths.
-To take it on up to that is left to try. It would not pass this test, and would leave a growing feed less room.
+[That is now done](peers-near-the-budget.md), and does not pass this test.

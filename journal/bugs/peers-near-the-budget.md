@@ -1,14 +1,20 @@
 # Desks without multicast lose messages though the bare messages would fit the budget
 
-Status: open
+Status: partly fixed
 
 **Found by:** the swarm (`--promises-only`, seeds 47000006001177, 47000003006277, 47000004013707, 47000006007446, 47000002006410 and 48000004009487), in the simulator.
 
-**How it shows.** In the first, 32 desks have no multicast, and their messages need seven tenths of `unicast_budget`. Two are told `OverBudget`, `Silent` and `Behind`, get open notices, and have nothing more. Every draw does so.
-In the others, desks without multicast lose hundreds of messages or more, with notices, as a load begins or a process restarts.
+**How it showed.** In the first, 32 desks have no multicast, and their messages need seven tenths of `unicast_budget`. Two are told `OverBudget`, and have nothing more. In the third, one of fifteen is, though their messages need under half.
 
-**Cause.** A desk that fetches is priced at 1.25 times its records, and desks are let go beyond nine tenths of the budget. The swarm demands service whenever the bare messages fit. That explains the first. The others were not traced, and may be other bugs.
+**Cause.** A desk that fetches was priced for all that is on its lanes, though it fetches only what it wants. That price had room to gain on the feed, and a tenth of the budget was then kept back for the same. And a desk that had been let go was taken on again only within three quarters.
 
-**Tried.** Nothing yet.
+**Fix.** The price is that of the streams that the desk wants. Desks are served while what keeps up with those fits nine tenths of the budget, and a place is lost or won back after 150 ms. Simulated with 32 desks, for two sizes of message and two windows, none now loses anything with bare messages up to 70% of the budget, where that was 60%. The third seed fails no draw of 30, where it failed 21.
 
-**Test.** `desks_without_multicast_are_all_served_if_their_messages_fit_the_budget` and `and_lose_nothing_when_a_publisher_restarts_several_times_under_load` in `lineside-sim/tests/swarm.rs` are expected to fail.
+**Test.** `desks_without_multicast_are_all_served_if_their_messages_fit_the_budget` and `so_they_are_if_the_rest_of_their_lanes_would_not`, in `lineside-sim/tests/swarm.rs`.
+
+**Cost.** With the budget full, backlogs have less room: desks that are served were up to 150 ms late at the median, where they were 60. The last of them may be told `OverBudget` and `Unicast` by turns.
+
+**Left.** Headers and room to gain still take a quarter of the budget. In the second seed a publisher crashes half a second after it restarts, while its desks, which took 250 ms to find it, are still paying that debt within the budget: `and_lose_nothing_when_a_publisher_restarts_several_times_under_load` is expected to fail.
+In the fourth, desks crash while they are 180 ms late. In the fifth, sockets of 64 KiB overflow at each tick beside slow desks, and the sixth has [a hold that is under a round trip](a-hold-under-a-round-trip.md). Nothing was tried for those.
+
+**Attacked by someone else:** not yet.

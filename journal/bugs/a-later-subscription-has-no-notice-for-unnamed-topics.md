@@ -1,0 +1,17 @@
+# A subscription made in a long cut loses messages of a new topic with no notice of its own
+
+Status: fixed
+
+**Found by:** a tester of the core, on real processes.
+
+**How it showed.** A desk was cut off for over a window, and had a publisher's notice for `>`. It then subscribed to a topic that the publisher declared, used, and crashed with. After the cut it was told `NewEpoch` and `Current`, and nothing else.
+
+**Cause.** The notice for `>` was not repeated while it stood. [The same fault](taken-up-again-with-no-notice.md) had been mended for named streams only.
+
+**Fix.** A subscription that could want an unnamed topic gets that notice again when a successor comes. If no publisher has been heard since before that notice, it gets it without one, and `Behind` meanwhile.
+
+**Test.** `so_has_one_that_was_not_known_and_is_first_taken_up_after_the_notice_for_such`, and `but_a_feed_that_died_in_hearing_is_not_named_to_each_new_subscription`.
+
+**Cost.** A feed that is restarted long after its death may bring one more notice for `>`. On a bus whose last publishers have died, each such subscription brings one.
+
+**Attacked by someone else:** not yet.

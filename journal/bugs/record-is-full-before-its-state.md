@@ -1,0 +1,17 @@
+# `record` ends well with none of the state, if plain messages fill the file first
+
+Status: fixed
+
+**Found by:** a tester of the operator's tools, on real processes.
+
+**How it showed.** With 300,000 keys, a busy plain feed and `--max-size 1MB`, the file had no key, and the exit code was 0.
+
+**Cause.** The watcher's lag counted only once it had given some state.
+
+**Fix.** It always counts.
+
+**Test.** `nor_if_plain_messages_filled_it_first`.
+
+**Cost.** A file that is full before the publishers have all been found gives 3, even on a bus with no state.
+
+**Attacked by someone else:** not yet.

@@ -1,0 +1,17 @@
+# A replay makes a third of a load complete
+
+Status: fixed
+
+**Found by:** a tester of the operator's tools, on real processes.
+
+**How it showed.** A life crashed when the recorder had one small topic in step, and only some changes of a large one. A desk of `replay --onto` got `InStep` and `Synced` of a map that the publisher never had while complete. It was told `Stale`.
+
+**Cause.** An actor was complete once it had the topics that the recorder had in step.
+
+**Fix.** Unless the recording was `synced` with that life, it also waits for the topics that had early changes, or were its predecessor's and never removed.
+
+**Test.** `nor_one_of_which_the_recorder_had_only_one_topic`.
+
+**Cost.** The replay's desks do not get that life's small topic in step either, though the recorder did.
+
+**Attacked by someone else:** not yet.

@@ -1,0 +1,17 @@
+# `top` calls a desk that loses 15% sound, if most publishers are quiet
+
+Status: fixed
+
+**Found by:** a tester of the operator's tools, on real processes.
+
+**How it showed.** Beside one busy feed and two quiet ones, it was `ok`, with a loss of 1.0%.
+
+**Cause.** A desk reports a guess of 1% for a path with no packets, and `top` took the median over all publishers.
+
+**Fix.** Only publishers with 32 messages in their windows count, if there are any.
+
+**Test.** `a_desk_is_judged_over_all_its_publishers_and_against_the_other_desks` has that case.
+
+**Cost.** None. A quiet publisher's own figure is still the guess, as the documents now say.
+
+**Attacked by someone else:** not yet.

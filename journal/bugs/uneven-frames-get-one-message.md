@@ -1,0 +1,17 @@
+# An application whose frames are uneven gets a message or two for each, and loses the rest
+
+Status: fixed
+
+**Found by:** a tester of the clients, on real processes.
+
+**How it showed.** With no fault, at 2,000 messages a second. Python's `async for` beside a task that draws, two polls for each frame, or frames of random length left desks 17 to 39 s behind in 40 s. Up to 20,557 messages of 80,000 were named lost.
+
+**Cause.** [Overhead was told from work](one-message-for-each-frame.md) by two rounds running. After a quick round the batch doubled, the frame fell on that larger batch and was taken for work on it, and so the batch shrank again.
+
+**Fix.** Where rounds keep being at odds with each other, the overhead is also worked out from spans of eight, and a whole span is given another size if the last two were alike. A frame after the last few waiting messages no longer shrinks the batch.
+
+**Test.** `so_does_one_whose_frames_are_uneven_or_not_in_every_round`, in `portion.rs`.
+
+**Cost.** An application that is slow over a few messages at random looks the same for a while. In a model with 100 ms for one message in a hundred, and an endless backlog, its batches took 0.15 s on average and 3.3 s at worst, where they had taken 0.03 and 0.7. With random or uneven frames of 100 to 200 ms, a desk can still be up to 4 s behind now and then, and is told so.
+
+**Attacked by someone else:** not yet.
