@@ -1,6 +1,6 @@
 # An application whose frames are uneven gets a message or two for each, and loses the rest
 
-Status: fixed
+Status: partly fixed
 
 **Found by:** a tester of the clients, on real processes.
 
@@ -12,6 +12,8 @@ Status: fixed
 
 **Test.** `so_does_one_whose_frames_are_uneven_or_not_in_every_round`, in `portion.rs`.
 
-**Cost.** An application that is slow over a few messages at random looks the same for a while. In a model with 100 ms for one message in a hundred, and an endless backlog, its batches took 0.15 s on average and 3.3 s at worst, where they had taken 0.03 and 0.7. With random or uneven frames of 100 to 200 ms, a desk can still be up to 4 s behind now and then, and is told so.
+**Cost.** An application that is slow over a few messages at random looks the same for a while. In a model with 100 ms for one message in a hundred, and an endless backlog, its batches took 0.15 s on average and 3.3 s at worst, where they had taken 0.03 and 0.7.
+
+**Left.** Rerun on real processes, no desk lost anything, and most were under 1 s behind. But random frames take seconds to learn, and that desk was up to 5 s behind, as it was told: `with_random_frames_it_keeps_up_with_a_light_feed_from_the_start` is expected to fail.
 
 **Attacked by someone else:** not yet.

@@ -336,13 +336,16 @@ mod tests {
         }
     }
 
+    /// In milliseconds, and 100 on average.
+    fn random_frames() -> Vec<u32> {
+        let draws =
+            std::iter::successors(Some(1u32), |it| Some(it.wrapping_mul(1_664_525).wrapping_add(1_013_904_223)));
+        draws.skip(1).take(997).map(|it| (-100.0 * (f64::from(it) / f64::from(u32::MAX)).ln()) as u32).collect()
+    }
+
     #[test]
     fn so_does_one_whose_frames_are_uneven_or_not_in_every_round() {
-        let mut draw = 1u32;
-        let random = Vec::from_iter((0..997).map(|_| {
-            draw = draw.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
-            (-100.0 * (f64::from(draw) / f64::from(u32::MAX)).ln()) as u32
-        }));
+        let random = random_frames();
         for frames in [&[50, 0][..], &[0, 16], &[33, 2], &[50, 15], &[100, 5, 5, 5], &[200, 0, 0, 0, 0, 0, 0], &random]
         {
             let took = |round: u32, size| MS * frames[round as usize % frames.len()] + MS / 1000 * size;
@@ -350,6 +353,15 @@ mod tests {
             let time: Duration = (100..1000).map(|round| took(round, sizes[round as usize] as u32)).sum();
             let rate = sizes[100..].iter().sum::<usize>() as f64 / time.as_secs_f64();
             assert!(rate > 250_000.0, "{rate:.0} a second with frames of {:?}", &frames[..2]);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "seconds to learn")]
+    fn with_random_frames_it_keeps_up_with_a_light_feed_from_the_start() {
+        for frames in random_frames().chunks_exact(20) {
+            let (got, ms) = (sizes(20, |round, _| MS * frames[round as usize]), frames.iter().sum::<u32>());
+            assert!(got.iter().sum::<usize>() >= ms as usize, "it takes seconds to learn them: {got:?}");
         }
     }
 
