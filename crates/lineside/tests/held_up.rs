@@ -382,6 +382,48 @@ fn so_does_a_watcher() {
     panic!("the signal has not come: {:?}", watcher.status(watch));
 }
 
+/// Its socket would otherwise overflow, and the next repair let out as much again.
+#[test]
+fn an_application_that_works_through_what_was_held_goes_on_reading() {
+    let network = Network::with_hosts(2).unwrap();
+    let tap = network.tap(1).unwrap();
+    let publisher = network.host(0).run(|| Publisher::open(&closing_at_once(), "feed")).unwrap();
+    let topic = publisher.declare("position").unwrap();
+    let mut subscriber = network.host(1).run(|| Subscriber::open(&Config::default())).unwrap();
+    subscriber.subscribe("position").unwrap();
+    let (started, tick) = (Instant::now(), Duration::from_millis(2));
+    let publish = |count, byte| (0..count).for_each(|_| _ = publisher.publish(topic, &[byte; 100]).unwrap());
+    let next_is = |subscriber: &mut Subscriber, byte| {
+        assert!(started.elapsed() < PATIENCE, "no message of {byte}s came");
+        subscriber.poll_at_most(1, tick).unwrap().any(|it| matches!(it, Event::Message(it) if it.payload[0] == byte))
+    };
+    while !next_is(&mut subscriber, 1) {
+        publish(1, 1);
+    }
+
+    // The second kind is lost, with its repairs, until 10,000 of the third are held behind it.
+    tap.set_filter(|packet| if packet.payload().windows(100).any(|it| it == [2; 100]) { vec![] } else { vec![packet] });
+    publish(1000, 2);
+    for _ in 0..200 {
+        publish(50, 3);
+        subscriber.poll(tick).unwrap().for_each(drop);
+    }
+    tap.set_filter(|packet| vec![packet]);
+    while !next_is(&mut subscriber, 3) {}
+
+    let (mut taken, received) = (0, subscriber.counters().records_received);
+    while taken < 2000 {
+        taken += subscriber.poll_at_most(100, tick).unwrap().count();
+    }
+    publish(200, 4);
+    let published_at = Instant::now();
+    while subscriber.counters().records_received < received + 200 {
+        assert!(published_at.elapsed() < PATIENCE / 6, "it reads nothing while thousands of events wait");
+        _ = subscriber.poll_at_most(0, tick).unwrap();
+        std::thread::sleep(tick);
+    }
+}
+
 fn closing_at_once() -> Config {
     Config { close_linger: Some(Duration::ZERO), ..Config::default() }
 }

@@ -12,6 +12,7 @@ mod forgotten;
 mod hold;
 mod inbox;
 mod locator;
+mod release;
 mod reorder_buffer;
 mod set;
 mod sink;
