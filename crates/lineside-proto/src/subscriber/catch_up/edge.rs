@@ -86,10 +86,10 @@ impl Outlook {
     }
 
     /// Feeds share the link and the hold, so they are judged together. An application that is too slow would gain nothing.
-    pub fn are_hopeless(all: impl Iterator<Item = Self> + Clone, hold_bytes: usize) -> bool {
-        let is_time = all.clone().all(|it| it.has_lasted()) || all.clone().any(|it| it.windows > 2.0);
+    pub fn are_hopeless(all: &[Self], hold_bytes: usize) -> bool {
+        let is_time = all.iter().all(|it| it.has_lasted()) || all.iter().any(|it| it.windows > 2.0);
         is_time
-            && !all.clone().any(|it| it.is_application_slow)
-            && all.filter(Self::has_lasted).map(|it| it.shortfall_bytes).sum::<f64>() > hold_bytes as f64
+            && !all.iter().any(|it| it.is_application_slow)
+            && all.iter().filter(|it| it.has_lasted()).map(|it| it.shortfall_bytes).sum::<f64>() > hold_bytes as f64
     }
 }
