@@ -168,3 +168,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The literal bytes of Heartbeat, the fuzzer's layout of it, and the forged sighting in `forged_sources.rs` | A sighting and a last end may carry a name and a count of topics | [The wire changed](bugs/the-last-witness-dies.md) | Not yet |
 | `a_watch_waits_for_a_life_whose_witness_has_gone` | No longer expected to fail. It also checks whom the watch waits for, that a restart or `forget` ends that, and that a life with no state undoes nothing | [Mended](bugs/the-last-witness-dies.md) | Not yet |
 | The checker's rule `EarlyNotice` | A notice with the new cause `TooFarBehind` may name messages that are in the window, but only if its subscriber had a fault and has since had notices from that publisher for a window (less a sixteenth), with no break of over half a window (and a sixteenth). Otherwise it is a breach, at any age. The audit and `outside/` still allow none | [The skip to the present](bugs/a-hopeless-backlog-is-never-given-up.md). `only_a_desk_that_had_a_fault_…` tries it | Not yet |
+| The simulator's desk | It reads between batches while `must_read_on`, as the library now does. `busy_desks_get_over_a_short_pause` and `nor_do_those_fits_swamp_busy_desks` are no longer expected to fail, and are otherwise unchanged | [The mend](bugs/busy-desks-catch-up-slowly.md) is partly in the driver | Not yet |

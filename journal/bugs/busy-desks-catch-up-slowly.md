@@ -1,13 +1,21 @@
 # Desks whose cores are busy take seconds to get over a short pause
 
-Status: open
+Status: fixed
 
-**How it shows.** On real processes (`busy-all-pause`), 24 desks with 55% of their cores in use were current 3.7 s after a pause of 0.5 s, where 3.0 s is allowed. Wire format 3 passed that scene.
-One run on a starved machine never recovered, and lost 35,048 messages. Simulated, 12 desks that are 71% busy need 1.25 s, and are not current before the feed stops, 6.5 s later.
-A second after that they still lack 25,774 messages, where they once had all.
+**Found by:** the real scene `busy-all-pause`.
 
-**Cause.** Not traced. It came with the [gentler backlogs](a-sick-desk-costs-its-neighbours.md), which are kept because the bug that they mend is worse.
+**How it showed.** On real processes, 24 desks with 55% of their cores in use were current 3.7 s after a pause of 0.5 s, where 3.0 s is allowed. One run on a starved machine never recovered, and lost 35,048 messages.
+Simulated, 12 desks that are 71% busy need 1.25 s, and were not current before the feed stopped, 6.5 s later.
 
-**Tried.** Nothing.
+**Cause.** When a hole was mended, all that was held behind it went to the application at once, and nothing was read until that had been taken. The socket overflowed meanwhile, which made the next hole.
+The application then sat idle while that was fetched, and as much was held again. With a third of its time to spare it never got out of this.
 
-**Test.** `busy_desks_get_over_a_short_pause` is expected to fail.
+**Fix.** While the application works through what was held, the sockets are read between its batches. What is held and what waits stay within what was held at first, so one that is too slow still stops the reading (`subscriber/streams/release.rs`).
+
+**Test.** `busy_desks_get_over_a_short_pause` and `nor_do_those_fits_swamp_busy_desks` in the simulator, and `an_application_that_works_through_what_was_held_goes_on_reading` on real sockets.
+
+**Result.** Simulated, those 12 desks are current in 2.1 s, and watchers in 2.5 to 3.3 s. In 100 fresh worlds of 25 s, with busy desks and a publisher that pauses and mostly then runs in fits, messages expired in 4 before and do in none.
+
+**Cost.** A poll may read its sockets while events wait, once a millisecond at most. For an application that is too slow, such a queue of events can stay as long as it was at first, where it used to be worked off.
+
+**Attacked by someone else:** not yet

@@ -15,12 +15,14 @@ What they drop is nearly a window old, and expires before it is fetched.
 **Fix.** The measure shrinks only until the backlog need not grow, so the throttle is no quicker than it would have become by itself. Of 400 fresh workloads (simulated, one draw each, against no mend at all),
 7 newly lose 105,000 messages in all, and 8 stop losing 271,000. The mend is kept, since the old bug was worse, and needed neither a narrow link nor a busy desk.
 
-**Tests.** `fits_after_a_long_pause_do_not_overflow_a_link`, in the simulator's `strained.rs`. `nor_do_those_fits_swamp_busy_desks` is still expected to fail.
+**Tests.** `fits_after_a_long_pause_do_not_overflow_a_link`, in the simulator's `strained.rs`. `nor_do_those_fits_swamp_busy_desks` has passed since [busy desks go on reading](busy-desks-catch-up-slowly.md).
 
 **Attacked by someone else:** The mended test's workload lost nothing in 18 fresh draws, half with other rates, audiences or buffers (simulated). Of 120 fresh random workloads, one draw each, three lost 8,000 to 13,000 messages where an earlier build lost none, and three stopped losing, by up to 1,600. So the trade remains.
 
 **Later.** On real processes twelve desks behind a link with 1.7 times the room still lost about 200,000 messages (`fits-narrow`). The throttle's measure of the usual rate is now the true mean, which does not grow in fits.
 It lasts through further stops, and spreads exactly the time that each stop lost over the next fit. [Its speed follows the votes more closely](a-pause-swamps-a-minority.md) too. `nor_does_it_overflow_a_narrow_link_in_fits` shows it, and that scene lost nothing in two real runs.
-With a pause of 0.7 windows and desks that can take 1.3 times the feed, there is still loss. The simulated application does not read its socket while it works through a released batch, as the library does, so each mended hole overflows it again.
+Busy desks still lost messages, because each mended hole overflowed their sockets again. That has been [mended](busy-desks-catch-up-slowly.md).
+
+**Left.** With a window of 2 s, the throttle may keep a message for 1.8 s, and one stop then uses up the time to repair it. Two desks at 1% loss lose up to 19 messages, in 17 simulated draws of 20 (`nor_do_fits_on_a_lossy_link`, expected to fail).
 
 **Attacked by someone else:** On real processes, after the later mend, `fits-narrow` and `fits-busy` each passed twice, and lost nothing ([runs](../outside-runs.md)).
