@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_watch_does_not_wait_for_an_unnamed_life_whose_successor_has_listed_its_topics_and_closed`.
 
 **Cost.** None.
+
+**Attacked by someone else:** On real processes it held at three desks that were stopped, and three that were cut off, for 13 s. The wait came back where the first run is known only from [a witness that has died](the-last-witness-dies.md), in 4 runs of 4.

@@ -13,3 +13,5 @@ A desk that hears others and has lost only the earlier life's heartbeats, or is 
 **Tests.** `a_life_that_is_born_as_a_cut_ends_does_not_cost_the_one_before_its_turn` and `nor_does_it_at_a_desk_that_knew_no_publisher`, in `scenarios/epochs.rs`.
 
 **Cost.** A publisher that is found just then is admitted 110 to 135 ms later. So is the successor of a bus's only publisher, if that crashed over 150 ms before. The first publisher that a desk finds is admitted up to 40 ms later.
+
+**Attacked by someone else:** On real processes, desks that knew a steady publisher lost nothing in 120 cuts that ended around a successor's birth. Those that knew none had the earlier job named and not delivered in 12 cuts of 192, all ending about 50 ms after the successor was started. By the code, its second heartbeat can come after 45 ms, and passes for its first.

@@ -12,3 +12,5 @@ still lost in a crash, as the fifth promise allows.
 **Test.** `a_desk_that_is_out_of_the_control_group_is_told_of_a_routed_publisher_that_crashes_in_its_quiet_start`.
 
 **Cost.** Routers build that tree at the start, and not after it. In a model of slow ones, the last of forty publishers is first heard after 1.2 s, and not 0.7 s.
+
+**Attacked by someone else:** On real processes with `ttl` 2, on one bridge with no router or snooping, 25 publishers crashed 20 to 70 ms after their first message. Each of three desks was told of all 25.

@@ -13,3 +13,5 @@ got messages from before its subscription, which had waited in its socket.
 
 **What is left is no bug.** A first notice may still reach back before the subscription. If the publisher has died, or has freed those messages, and none of them reached the desk, then nobody knows
 when they were published. The notice must cover all that may have been owed.
+
+**Attacked by someone else:** On real processes, twelve desks were stopped for over a window as they subscribed, and for six the publisher died meanwhile. None had a message from before its subscription. Whether a message that had arrived was named could not be seen.

@@ -16,4 +16,4 @@ Heartbeats that waited in the socket make no hush. Nor does one count that no aw
 
 **Cost.** `status` of such a watch is not fresh for 1.3 s longer after a cut, an overflow, or a pause of all publishers, which looks the same. Its streams, its keys and watches that list their publishers are as before.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes it held in 4 runs of 4, but not with a publisher on the desk's own host, whose heartbeats hide the cut (3 of 4). Where six short jobs start together every 5 s, one cut of 0.4 s kept a watch from being fresh for 27 s or more (3 of 3), since jobs leave before their ends are read.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A life never goes before one that has been told and was certainly born earlier.
 
 **Test.** `jobs_of_one_name_that_overlap_by_less_than_the_delay_are_both_delivered`.
+
+**Attacked by someone else:** On real processes with no added delay, 15 pairs of jobs overlapped by up to about 40 ms. Three desks, which slept 0, 100 and 400 ms between polls, had every message and no loss notice.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_closed_life_that_lingers_through_a_cut_of_over_a_minute_is_still_reached_by_a_rewind`.
 
 **Cost.** None.
+
+**Attacked by someone else:** On real processes with a window of 300 s, three desks were cut off for 66 s, and rewound near the end of the cut or up to 4 s after it. Each had all 20 messages (one run).

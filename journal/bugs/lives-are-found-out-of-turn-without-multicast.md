@@ -19,3 +19,5 @@ On the fake clock, 960 rows of twelve lives lose nothing: polls every 25 to 1,00
 
 **Cost.** Without multicast, each restart draws up to 60 knocks from each desk and is followed 50 ms later. A crashed life whose successor has another address, and whose copies had not begun, is given up after 450 ms and not 150.
 An elder on a host where its name has never been seen is found only if a publisher names it in time.
+
+**Attacked by someone else:** On real processes, multicast failed at the second of twelve short lives. Desks that slept 20, 250 and 500 ms between polls had every message in order, with no notice (one run).

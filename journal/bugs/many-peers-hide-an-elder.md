@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_new_desk_with_many_peers_that_rewinds_gets_the_earlier_life_first_though_that_has_a_later_port`.
 
 **Cost.** Up to 60 knocks for each life that was born within a subscription's reach.
+
+**Attacked by someone else:** On real processes with 72 peers, three new desks had the publishers' host first, in the middle and last. Each rewound over a restart, and had both lives whole and in order (one run).

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_rewind_into_a_life_that_a_late_desk_passed_over_is_named_exactly_unless_it_cannot_be_asked`.
 
 **Cost.** Those notices, and the turn of a third life, can come up to 250 ms later. One that does not answer in that time still gets open notices.
+
+**Attacked by someone else:** On real processes, three late desks rewound twice into the closed life. Each was told of exactly messages 1 to 40, once (one run).

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_rewind_on_a_stream_that_is_followed_already_is_behind_from_its_call`.
 
 **Cost.** As with any other rewind, a topic may be `Behind` for a round trip though nothing turns out to be owed.
+
+**Attacked by someone else:** On real processes, three desks rewound on a quiet topic of a busy stream. `freshness` was behind from the call, and `Behind` came before the 200 messages and `Current` after them (one run).

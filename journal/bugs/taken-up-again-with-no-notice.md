@@ -14,3 +14,5 @@ The new subscription was owed 15 messages, and was told `Current` and nothing el
 **Test.** `a_topic_that_is_taken_up_again_after_its_open_notice_has_another` in `scenarios/partings.rs`, and `a_topic_taken_up_again_in_a_cut_has_its_own_notice` in the simulator. So do 100 other draws pass.
 
 **Cost.** A stream of several topics may have the same open notice again when another of them is taken up.
+
+**Attacked by someone else:** On real processes, three desks dropped a topic in a cut of several windows, and took it up again 0, 0.25 and 1 s later. Each had the open notice after that (one run).

@@ -27,4 +27,4 @@ Then not even a subscriber was told. The desk now keeps that last end, and tells
 
 **Cost.** The wire changed: a heartbeat is longer by up to two names where publishers keep state, and as before where none does. The watch waits for such a life even if none of its topics would have matched.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes the watch waited for such a life, and the subscriber had its notice, in each of 2 runs with the witness killed just after a cut. But if the witness restarts, the watch is complete and fresh without that life for a window (4 runs of 5), and it goes on waiting for one whose successor began in the cut and has closed (4 of 4). A desk with `peers` also had the notice for a job that had closed before it subscribed (4 of 4).

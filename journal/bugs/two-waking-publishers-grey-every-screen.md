@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `nor_does_one_that_two_paused_publishers_name_in_turn`.
 
 **Cost.** A life that began and ended within the pause can still put a desk that started after it behind, for a round of names: half a second, and 100 ms for each publisher.
+
+**Attacked by someone else:** On real processes, two publishers were paused while a third was replaced on a spare host, and woke 0.3 to 0.7 s apart, 8 times. `Behind` of `>` lasted about as long as the later pause, and never over 2.9 s.
