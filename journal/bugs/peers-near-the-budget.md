@@ -15,6 +15,6 @@ Status: partly fixed
 **Cost.** With the budget full, backlogs have less room: desks that are served were up to 150 ms late at the median, where they were 60. The last of them may be told `OverBudget` and `Unicast` by turns.
 
 **Left.** Headers and room to gain still take a quarter of the budget. In the second seed a publisher crashes half a second after it restarts, while its desks, which took 250 ms to find it, are still paying that debt within the budget: `and_lose_nothing_when_a_publisher_restarts_several_times_under_load` is expected to fail.
-In the fourth, desks crash while they are 180 ms late. In the fifth, sockets of 64 KiB overflow at each tick beside slow desks, and the sixth has [a hold that is under a round trip](a-hold-under-a-round-trip.md). Nothing was tried for those.
+In the fourth, desks crash while they are 180 ms late. In the fifth, sockets of 64 KiB overflow at each tick beside slow desks, and the sixth has [a hold that is under a round trip](a-hold-under-a-round-trip.md). Seed 71000002024843, with bursts and a window of 1 s, is like the first, and still loses. Nothing was tried for those.
 
 **Attacked by someone else:** not yet.
