@@ -3,6 +3,39 @@
 Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
+## The whole check on ec06b6e
+
+All 82 scenes ran once: **53 passed, 24 failed and 5 were starved,** with 189 million deliveries. Of the 24 probes 23 passed, and `dead-epochs` failed as before, with 31% of a core.
+No run had a duplicate, a wrong message or map, a silent gap inside a stream, a stall past the window, or a loss notice without an excuse. Healthy desks lost only what a publisher could not send.
+The other cores were overloaded, and noise was over 50 ms in many of the later scenes.
+
+| Scene | Broke | Figures. Pairs are a healthy desk's longest wait and p99.9 in ms, against limits of 250 and 50. *New* ones passed on 6880574 |
+|---|---|---|
+| `lone-life-in-cut` | P2, P7 | As before, 2,437 messages at 3 desks were never told |
+| `long-pause-busy` | P12, P29 | 4,398 and 2,736, after a pause of 8 s. `Closed` was late |
+| `crowd-start` | P6, P12 | One new desk got nothing from one publisher for 2.3 s, and was told `Behind`. Noise was 58 |
+| `busy-all-pause` | P3 | Desks were stale for 3.3 s after a pause of 0.5 |
+| `tight-short-queue`, `narrow-control`, new | P12 | **With no fault,** 793 and 736 just after the link was narrowed, and 243 and 220 |
+| `churn-faults` | P6, P12 | 506 and 246. After a publisher's pause of 1 s, every desk was late for 2.3 s |
+| `narrow-1.5x-slow-desk`, `tight-multicast-lost` | P6, P11 | 434 and 364, and 302 and 216 |
+| `naks-outages` | P9 | 14.8 NAKs for each outage, where 10 are allowed. Noise was 75 |
+| `over-budget`, `tunnel`, `cuts-on-copies` (new) | P6, P12, P39 | 142 and 124, 68 and 64, and 250 and 66 |
+| `many-restarts`, `naks-shared`, `close-in-cut`, `narrow-1.5x-crowd-cut`, all new | P6, P12 | A p99.9 of 99, 80, 67 and 63. No wait was over 159 |
+| `narrow-1.5x-join`, `desk-faults-key`, `bad-port`, `tight-crash-loop`, `small-holds-full-ports`, `tight-small-holds`, `past-the-window` | P6, P10 to P12 | A p99.9 of 91, 74, 73, 67, 67, 63 and 62. No wait was over 193 |
+| `rack-2x-bad-port`, `narrow-1.3x-one-cut`, `deaf-rack`, `rack-1.7x-big-crowd`, `rack-1.5x-hopeless` | Nothing shown | **Starved,** with noise of 108 to 143. The first had 381 and 247, and the others a p99.9 of 90 or less |
+
+`tight-small-holds` lost nothing, but its link was sized for 58 Mbit/s again, so that does not show a mend. `late-hellos`, `narrow-2x-rewind`, `polls-after-a-cut` and `start-beside-a-tunnel` had failed, and passed.
+`first-notices` passed, twice, under [a changed rule](changed-tests.md). `selftest` passed again when that rule had been tightened. The limits `joined` and `life-unseen` showed where they had before.
+
+| Verdict | Promises |
+|---|---|
+| **Broken,** with messages untold | P2, P7 |
+| **Broken,** by delay | P3, P6, P11, P12, P29, P39, and P10 and P50 as far as they include the others. No repair storm showed |
+| **Broken** otherwise | P9, P21 (the limit `joined`) |
+| Held in these runs | P1, P4, P5, P8, P13 to P15, P17 to P20, P22 to P26, P28, P30 to P38, P40, P43 to P49, P54, P56 |
+| Held in the part that was tried | P27, P41, P42, P51 to P53, P55, P57, P58 |
+| Not checked | P16 and P59 |
+
 ## The whole check on 6880574
 
 All 82 scenes ran once on one commit: **58 passed, 23 failed and 1 was starved,** with 189 million deliveries. Of the 24 probes 23 passed, and `dead-epochs` failed as before, with 19% of a core.
