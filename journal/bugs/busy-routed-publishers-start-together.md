@@ -34,8 +34,15 @@ With one lane each and nothing else, it lost 7,433, and with earlier probes too,
 
 **Its cost.** Forty take up to 100 s to have all their lanes, and meanwhile a desk gets more that it does not want: about 128 kB a second for each lane, or four times that if the feed grows.
 
-**Left.** **Lanes still open by the clock.** On a busier machine the routers were some four times slower, and `sparse-busy` lost 30,149. No test on the fake clock shows that case.
-The mend to try is for desks to say when a lane's probes come, and for the lane to wait for that as long as its window allows.
+**Lanes still opened by the clock.** On a busier machine the routers were some four times slower, and `sparse-busy` lost 30,149. Now a desk lists a new lane in its reports only while that lane's probes come promptly.
+A crowd's lanes stay shut while most desks leave one out, for up to three quarters of the window. Later moves to more lanes wait too. No byte of the format changed.
+
+On the fake clock, a rendezvous point that takes 4.5 to 6 ms for a packet, and not 4, cost messages in 13 draws of 13, and now in none of 19.
+The tests are `nor_do_they_if_the_routers_are_slower_than_their_turns`, `nor_do_busier_ones_as_they_take_more_lanes` and `desks_that_hear_no_probes_do_not_keep_…`.
+The cost is that a crowd waits that long if most of its desks have no multicast. The new wait has not been attacked by someone else.
+
+**Left.** Routers that need longer than that, for which `nor_if_the_routers_take_nearly_twice_as_long` is expected to fail: the slow heartbeats alone keep them busy.
+On FRR with five cores of a machine whose load was 50, `sparse-busy` lost 98,438 of 140,781 before and 70,592 after, in one run each, with late notices in both. `sparse-beside` lost about half too.
 
 A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `nor_with_that_window_do_those_that_are_too_busy_for_one_lane` is expected to fail.
 Emulated routers cannot carry forty such feeds, so only the model has tried them. Feeds that all outgrow their lanes at once, in those 100 s, open new ones together, and shadows are still probed only 70 ms or less ahead.

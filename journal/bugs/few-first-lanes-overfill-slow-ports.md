@@ -1,15 +1,23 @@
 # When twenty routed publishers start together, desks on slow ports lose messages
 
-Status: open
+Status: partly fixed
 
 **Found by:** a tester who attacked [the fix for routers](busy-routed-publishers-start-together.md), on real processes.
 
 **How it showed.** With a `ttl` of 4, two desks that wanted a third of their ports' 3 Mbit/s lost 850 to 1,500 messages, 3 times of 3. Before that fix they were 5 to 10 s late and lost none.
 
-**Cause.** A crowd begins with one or two lanes each, and takes longer than a window to earn the rest. Meanwhile a desk is sent much that it does not want.
+**Cause.** A crowd begins with one or two lanes each, and took longer than a window to earn the rest. Meanwhile a desk is sent much that it does not want.
 
-**Fix.** None yet, but that lanes may now grow under strain. The earlier fix stays, since without it every far desk lost 15 to 40% behind a router in sparse mode. Left to try: to let a publisher have more lanes at once when desks say that their own ports are flooded.
+**Fix.** Once the crowd has had its turns, a publisher doubles its lanes as soon as the last are in use, while each carries over 16 kB a second or a strained desk gets what it does not want (`publisher/mapping/tree_pace.rs`).
+Each such move waits until desks have heard the new lanes, so it goes only as fast as the routers do.
 
-**Test.** `their_few_first_lanes_do_not_overfill_the_port_of_a_desk_that_wants_little` is expected to fail.
+**Tried.** Doubling before the last of the crowd had opened, or on the word of one prompt probe. Forty then moved together to lanes with no trees, and were late or lost messages in 2 draws of 3, on the fake clock.
 
-**Cost.** None.
+**Left.** A routed publisher has at most 13 lanes in its first 210 s, and twenty publishers' heartbeats take a quarter of such a port. A desk that is flooded also joins the standby group, which doubles that.
+So one with little room does not get over the flood: simulated, 2 draws of 6 lose on ports of 3 Mbit/s, and none on 4. With a `ttl` of 1 none does.
+
+**Test.** `their_few_first_lanes_do_not_overfill_the_port_of_a_desk_that_wants_little`. `routed_publishers_that_start_together_cost_a_slow_port_nothing` is expected to fail.
+
+**Cost.** Routers build a busy crowd's trees within seconds of its start, and not over 100 s.
+
+**Attacked by someone else:** not yet

@@ -17,6 +17,8 @@ pub struct Options {
     pub charges: Charges,
     /// Replaces the bus's default for [`Settings::held_bytes`], which small workloads would never reach.
     pub held_bytes: Option<usize>,
+    /// Above 1, publishers behave as if they were routed, though no router is simulated.
+    pub ttl: u8,
     /// Desks share one copy of what their holds and rings keep beyond this. It changes only the memory and time taken.
     pub unshared_bytes: usize,
     /// A sleeping process's timers fire only at multiples of this, as a real one's are late. With 0 they are exact.
@@ -33,6 +35,7 @@ impl Default for Options {
             threads: 1,
             charges: Charges::default(),
             held_bytes: None,
+            ttl: 1,
             unshared_bytes: 2 << 20,
             // Late timers show faults that exact ones hide, such as a pacer whose burst is shorter than a real sleep.
             // That gain was not measured. Off so that figures stay comparable with those recorded. Set it when a real
@@ -55,6 +58,7 @@ pub(crate) fn settings(plan: &Plan, options: &Options) -> Settings {
         groups: plan.network.group_budget(),
         max_datagram: plan.network.max_datagram(),
         held_bytes: options.held_bytes.unwrap_or(defaults.held_bytes),
+        ttl: options.ttl,
         ..defaults
     }
 }

@@ -3,7 +3,8 @@
 //! In sparse mode each new pair of a sender and a group takes a router's processor, and so does each of its packets
 //! until its tree stands. Publishers often start together, and whatever one sends then queues ahead of the first
 //! heartbeats of the rest. So at first a publisher beats slowly and has no lanes, and desks fetch what it publishes.
-//! Those that started together then open their lanes in turn. Each is probed first, so that its messages find a tree.
+//! Those that started together then open their lanes in turn. Each is probed first, so that its messages find a tree,
+//! and stays shut for a while longer if most desks say that the probes do not come.
 //! One that begins with a single lane needs no turn to itself, and probes that lane for as long as heartbeats' trees take.
 
 use std::collections::BTreeSet;
@@ -32,6 +33,9 @@ const LEISURELY: Turns = Turns { alone: TOGETHER, heartbeat_trees: ms(100), lane
 const BRISK: Turns = Turns { alone: PROBES_AHEAD, heartbeat_trees: ms(75), lane_trees: ms(110) };
 const SINGLE_LANE: Turns = Turns { alone: PROBES_AHEAD, heartbeat_trees: ms(85), lane_trees: ms(8) };
 
+/// Routers may be slower still. While desks have not heard its probes it waits on, up to this long for each peer.
+const SLOWEST_TREES: Duration = ms(400);
+
 /// From a lane's probe to its messages: so long, and so much more for each peer, whose probes may be in the way.
 const PROBES_AHEAD: Duration = ms(90);
 const AHEAD_PER_PEER: Duration = ms(10);
@@ -56,6 +60,8 @@ pub(super) struct QuietStart {
     /// The epochs that started with ours. The lower go first.
     peers: BTreeSet<u64>,
     pub is_busy: bool,
+    /// Most listeners have yet to hear its probes.
+    pub awaits_trees: bool,
     lanes: usize,
     probed_at: Option<Instant>,
 }
@@ -69,6 +75,7 @@ impl QuietStart {
             unicast_budget: settings.unicast_budget as u64,
             peers: BTreeSet::new(),
             is_busy: false,
+            awaits_trees: false,
             lanes: usize::MAX,
             probed_at: None,
         })
@@ -120,23 +127,32 @@ impl QuietStart {
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
-        (self.is_busy && now - self.born_at >= self.longest_wait)
-            || self
-                .probed_at
-                .is_some_and(|at| now >= at + self.probes_ahead() && (self.lanes > 1 || now >= self.turn()))
+        let age = now - self.born_at;
+        let is_time = |at| now >= at + self.probes_ahead() && (self.lanes > 1 || now >= self.turn());
+        let may_await = age < self.longest_wait.min(SLOWEST_TREES * self.peers.len() as u32);
+        (self.is_busy && age >= self.longest_wait)
+            || (self.probed_at.is_some_and(is_time) && !(self.awaits_trees && may_await))
     }
 
     fn probes_ahead(&self) -> Duration {
         PROBES_AHEAD + AHEAD_PER_PEER * self.peers.len() as u32
     }
 
+    /// That of the last of the crowd, if it is like this one.
+    pub fn last_turn(&self) -> Instant {
+        self.turn_after(self.peers.len())
+    }
+
     fn turn(&self) -> Instant {
+        self.turn_after(self.peers.range(..self.epoch.0).count())
+    }
+
+    fn turn_after(&self, others: usize) -> Instant {
         let turns = match self.is_busy {
             _ if self.lanes == 1 => SINGLE_LANE,
             true => BRISK,
             false => LEISURELY,
         };
-        let (peers, before_us) = (self.peers.len() as u32, self.peers.range(..self.epoch.0).count() as u32);
-        self.born_at + turns.alone + turns.heartbeat_trees * peers + turns.lane_trees * before_us
+        self.born_at + turns.alone + turns.heartbeat_trees * self.peers.len() as u32 + turns.lane_trees * others as u32
     }
 }

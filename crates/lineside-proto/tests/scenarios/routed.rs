@@ -81,7 +81,8 @@ fn forty_start_together(bus: Bus, every: Duration, has_desk_beside: bool) -> Dur
 /// Returns the bus, and the longest that any message took.
 fn forty_start_with(mut bus: Bus, bytes: usize, every: Duration, has_desk_beside: bool) -> (Bus, Duration) {
     let is_busy = every < ms(100);
-    (bus.settings.ttl, bus.net.has_igmp_v2, bus.net.router) = (3, true, Some(Router::default()));
+    (bus.settings.ttl, bus.net.has_igmp_v2) = (3, true);
+    bus.net.router.get_or_insert_default();
     // No two topics have the same audience, so each gets a lane.
     let wants = |desk: usize, topic: usize| topic >> desk & 1 == 1;
     let desks = [0, 1, 2, 3].map(|index| {
@@ -149,6 +150,42 @@ fn nor_do_forty_that_are_too_busy_for_one_lane() {
     forty_start_with(Bus::new(), 1000, ms(50), false);
 }
 
+/// Lanes opened by the clock, before their trees stood, and their messages then kept the routers from building any.
+#[test]
+fn nor_do_they_if_the_routers_are_slower_than_their_turns() {
+    let mut bus = Bus::new();
+    bus.net.router = Some(Router::slower_by(ms(1)));
+    forty_start_together(bus, ms(50), false);
+}
+
+/// All forty double their lanes at once, and must not move to them before their trees stand.
+#[test]
+fn nor_do_busier_ones_as_they_take_more_lanes() {
+    forty_start_with(Bus::seeded(11), 1000, ms(50), false);
+}
+
+#[test]
+fn desks_that_hear_no_probes_do_not_keep_a_crowds_lanes_shut_unless_they_are_most_of_its_listeners() {
+    let mut bus = routed_bus();
+    let [deaf, paused, _, _] = [(); 4].map(|()| bus.start_subscriber(">"));
+    bus.net.lose(move |it| it.to == deaf && matches!(it.body(), Body::Probe(_)));
+    let feeds = Vec::from_iter((0..10).map(|number| bus.start_publisher(&format!("feed{number}"))));
+    feeds.iter().for_each(|&feed| bus.keep_publishing(feed, "a", 1000, ms(5)));
+    bus.run(ms(500));
+    bus.pause(paused);
+    bus.run(ms(1500));
+    assert!(feeds.iter().all(|&feed| !bus.publisher(feed).0.is_starting_quietly()));
+}
+
+/// Their slow heartbeats alone then keep the routers busy for longer than the window.
+#[test]
+#[should_panic(expected = "Expired")]
+fn nor_if_the_routers_take_nearly_twice_as_long() {
+    let mut bus = Bus::new();
+    bus.net.router = Some(Router::slower_by(ms(3)));
+    forty_start_together(bus, ms(50), false);
+}
+
 fn with_a_short_window() -> Bus {
     let mut bus = Bus::new();
     bus.settings.window = ms(5000);
@@ -193,7 +230,6 @@ fn forty_that_began_with_a_lane_each_come_to_have_all_their_lanes_a_few_at_a_tim
 
 /// It wants a twentieth of six feeds, which is 0.6 Mbit/s, and has a port of 3.
 #[test]
-#[should_panic(expected = "Mbit/s")]
 fn their_few_first_lanes_do_not_overfill_the_port_of_a_desk_that_wants_little() {
     let mut bus = routed_bus();
     let (_full, thin) = (bus.start_subscriber(">"), bus.start_subscriber("*.0"));

@@ -23,9 +23,15 @@ pub struct Router {
     trees: BTreeMap<(u8, Group), (Duration, Option<Duration>)>,
     admitted_at: BTreeMap<Group, Duration>,
     idle_at: Duration,
+    /// What it takes over each of those besides.
+    slowness: Duration,
 }
 
 impl Router {
+    pub fn slower_by(slowness: Duration) -> Self {
+        Self { slowness, ..Self::default() }
+    }
+
     /// How long a multicast packet is held up, or `None` if it is dropped.
     pub(super) fn forward(
         &mut self,
@@ -34,9 +40,10 @@ impl Router {
         group: Group,
         has_members_near: bool,
     ) -> Option<Duration> {
+        let register = REGISTER + self.slowness;
         // The word to stop registering waits behind whatever came while the first packet did.
         for (registered_at, stands_at) in self.trees.values_mut().filter(|tree| tree.1.is_none() && tree.0 <= now) {
-            self.idle_at = self.idle_at.max(*registered_at) + REGISTER;
+            self.idle_at = self.idle_at.max(*registered_at) + register;
             *stands_at = Some(self.idle_at);
         }
         match self.trees.get(&(host, group)) {
@@ -49,8 +56,8 @@ impl Router {
             }
             _ => {}
         }
-        let wait = self.idle_at.saturating_sub(now) + REGISTER;
-        (wait <= REGISTER * MOST_WAITING).then(|| {
+        let wait = self.idle_at.saturating_sub(now) + register;
+        (wait <= register * MOST_WAITING).then(|| {
             self.idle_at = now + wait;
             self.trees.entry((host, group)).or_insert((now + wait, None));
             wait
