@@ -154,24 +154,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_watch_waits_for_a_life_whose_witness_has_gone` | No longer expected to fail. It also checks whom the watch waits for, that a restart or `forget` ends that, and that a life with no state undoes nothing | [Mended](bugs/the-last-witness-dies.md) | Stricter: its first case is the old scene with the old assertions |
 | The checker's rule `EarlyNotice` | A notice with the new cause `TooFarBehind` may name messages that are in the window, but only if its subscriber had a fault and has since had notices from that publisher for a window (less a sixteenth), with no break of over half a window (and a sixteenth). Otherwise it is a breach, at any age. The audit and `outside/` still allow none | [The skip to the present](bugs/a-hopeless-backlog-is-never-given-up.md). `only_a_desk_that_had_a_fault_…` tries it | **Weaker, and the old rule was not wrong:** it was promise 3. It does not ask whether the desk could have caught up. A bus that always skips after a window of losses kept every promise in 20 simulated runs, and lost up to four times as much |
 | The simulator's desk | It reads between batches while `must_read_on`, as the library now does. `busy_desks_get_over_a_short_pause` and `nor_do_those_fits_swamp_busy_desks` are no longer expected to fail, and are otherwise unchanged | [The mend](bugs/busy-desks-catch-up-slowly.md) is partly in the driver | Not yet |
-| The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it, and no publisher that the desk hears well outlived it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
-| The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Not yet |
-| `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Not yet |
-| The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail | Not yet |
-| The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail. On real processes, a bus that gave the notice for any life that had yet to answer broke the rule 15 times in `slow` with a key | Not yet |
-| `a_desk_whose_mtu_is_below_the_base_says_so` | It looks for `has_tiny_mtu`, not `has_small_mtu`, and is no longer expected to fail | The other flag would have packets split in vain. It also demands that none is, and that the report lasts until the path is mended | Not yet |
-| `nor_do_they_with_a_window_that_is_shorter_than_their_turns`, `nor_do_forty_busy_ones` | Unchanged, but the first is no longer expected to fail. Each has a new twin with longer messages | Their feeds now begin with one lane, so only the twins take turns. The twin of the first is expected to fail | Not yet |
-| `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | As strict: one number for `is_merged`, and one for `width` in each packet that has a report |
-| `wire.rs`: heartbeats, reports and one bad hello | Each has one more byte | `is_merged` and `width` are new fields | Not yet |
-| `a_desk_that_polls_once_a_second_catches_up` | Still expected to fail, over seeds 10 to 39 where it had seed 10 alone, and by a lag or a loss | Seed 10 came to pass by luck: 9 draws of 30 fail, before and after. No limit or timing changed | Not yet |
-| The harness of `lineside-proto/tests/scenarios` | It gains `sleep_when_empty`, which only `sleepers.rs` uses | No driver there polled until a batch was empty | Not yet |
-| `and_their_last_ports_too` | It demands every port in two polls, not eight, and no longer drops knocks beyond 256. A new test on real sockets with a stock buffer demands that all 1,137 leave | Its model of the driver is no longer true | Not yet |
-| `whatever_is_owed_is_delivered_or_named_in_good_time` | In worlds with an even seed, desks are told how long each datagram has waited | The library's driver tells them, and no world had that. The judge is unchanged | Not yet |
-| `a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers` | Up to 40 draws, where it had the first 4. It is still expected to fail | Two draws in three now pass, so those 4 could by luck | Not yet |
-| The literal bytes of SizeProbe, again | One more byte | The new flag `is_queued` | Not yet |
-| Every scene of `outside/` | The bridge's querier is turned on after its interval is set. No rule, limit, load or seed changes | Set in one command, it could flood every group for 10 s, and not snoop as its README says: 6 of 6 bare bridges did at 2 s, and now none of 6. Links are sized within those 10 s | Not yet |
-| The rule `order` of `outside/` | A stream's open notice may be repeated, with the same number, once after each new subscription to its topic. `selftest` spoils a record in four more ways: a repeat with no new subscription, with one to another topic, with another number, and twice | [A new subscription is owed its own notice](bugs/taken-up-again-with-no-notice.md), and `first-notices` failed 4 times of 4 by that alone | Not yet |
-| The literal bytes of Heartbeat, the fuzzer's layout of it, and the forged sighting in `forged_sources.rs` | A sighting and a last end may carry a name and a count of topics | [The wire changed](bugs/the-last-witness-dies.md) | Not yet |
-| `a_watch_waits_for_a_life_whose_witness_has_gone` | No longer expected to fail. It also checks whom the watch waits for, that a restart or `forget` ends that, and that a life with no state undoes nothing | [Mended](bugs/the-last-witness-dies.md) | Not yet |
-| The checker's rule `EarlyNotice` | A notice with the new cause `TooFarBehind` may name messages that are in the window, but only if its subscriber had a fault and has since had notices from that publisher for a window (less a sixteenth), with no break of over half a window (and a sixteenth). Otherwise it is a breach, at any age. The audit and `outside/` still allow none | [The skip to the present](bugs/a-hopeless-backlog-is-never-given-up.md). `only_a_desk_that_had_a_fault_…` tries it | Not yet |
 | `their_few_first_lanes_do_not_overfill_…`, and `forty_start_with` | The first is no longer expected to fail. The second keeps a router that the caller has set | [Mended](bugs/few-first-lanes-overfill-slow-ports.md), and a new test needs slower routers | Not yet |
