@@ -11,7 +11,7 @@ That left a life that crashes within a cut, or under a key within a pause, untol
 Each now has the others answer a nonce, and lists those that it has seen end. A desk reads that list, and gives the open notice for `>` for a life that it never met and was owed something of. A recording answers no nonce, so it is in no list.
 
 **What no bus can mend.** Suppose that no process which the desk hears afterwards was alive together with that life. After a cut, the desk then has the same datagrams as if it had never lived.
-So it has if its switch forgets its groups while its application is not polling (the swarm's seed 47000002010153, which the judge still reports).
+So it has if its switch forgets its groups while its application is not polling (the swarm's seed 47000002010153, which the judge still reports), or [between two of its reports](a-life-between-two-reminders.md).
 After a pause it has the life's own datagrams. But none of them can depend on anything that was chosen since the subscription, for neither the desk nor anyone whom it can ask had sent that life a word.
 So a recording from last year, played during the pause, gives the same bytes at the same times in the kernel. Whoever lacks the key must not be able to cause a loss notice, so neither may cause one.
 Only a clock that all hosts trust, or a publisher's disk, could tell them apart, and the bus has neither.

@@ -85,6 +85,22 @@ fn try_draws(text: &str, draws: u64) {
 }
 
 #[test]
+fn a_life_whose_first_heartbeat_alone_comes_has_no_early_notice() {
+    try_draws(include_str!("found/only_the_first_heartbeat_comes.toml"), 41);
+}
+
+#[test]
+fn nor_two_notices_when_its_second_straggles_in() {
+    try_draws(include_str!("found/the_second_heartbeat_straggles.toml"), 41);
+}
+
+#[test]
+fn a_desk_that_knows_nobody_reminds_its_switch_in_time_for_a_short_life() {
+    try_draws(include_str!("found/short_lives_after_a_switch_forgets.toml"), 41);
+    try_draws(include_str!("found/a_switch_forgets_a_new_desk.toml"), 41);
+}
+
+#[test]
 fn a_path_that_grows_longer_twice_is_no_queue() {
     try_draws(include_str!("found/a_path_that_grows_longer_twice.toml"), 3);
 }

@@ -1018,6 +1018,34 @@ fn lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named() 
     }
 }
 
+/// The desk has never heard a publisher when its switch forgets it, and the next that starts soon crashes.
+fn assert_life_is_told_behind_a_forgetful_switch(alone_for: Duration, lasts: Duration) {
+    for offset in (0..500).step_by(13) {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber("a");
+        bus.run(alone_for + ms(offset));
+        bus.net.forget_host(desk);
+        let brief = start_again(&mut bus);
+        bus.run(lasts);
+        bus.crash(brief);
+        bus.run(ms(1000));
+        assert!(!bus.story_of(desk, brief).is_empty(), "nothing is told of the brief life, from {offset} ms");
+    }
+}
+
+#[test]
+fn a_new_desk_that_its_switch_forgets_is_told_of_a_life_of_a_quarter_second() {
+    assert_life_is_told_behind_a_forgetful_switch(ms(1), ms(250));
+    assert_life_is_told_behind_a_forgetful_switch(ms(2500), ms(250));
+}
+
+/// However often a desk reports its group, a life can fit between two reports.
+#[test]
+#[should_panic(expected = "nothing is told of the brief life")]
+fn so_is_one_that_has_long_been_alone() {
+    assert_life_is_told_behind_a_forgetful_switch(ms(60_000), ms(250));
+}
+
 #[test]
 fn a_life_that_is_heard_and_has_yet_to_answer_keeps_its_turn_for_a_moment() {
     for seed in 0..20 {

@@ -33,6 +33,18 @@ fn silence_is_told_within_500_ms_and_so_is_the_return() {
 }
 
 #[test]
+fn one_of_which_only_the_very_first_heartbeat_came_still_has_its_window() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(20_000));
+    bus.net.lose(|it| matches!(it.body(), Body::Heartbeat(beat) | Body::Greeting(beat) if !beat.uptime.is_zero()));
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(5000));
+    assert_eq!(bus.story(desk), [NewEpoch(feed), Silent(feed)]);
+}
+
+#[test]
 fn a_publisher_that_answers_but_whose_heartbeats_never_come_is_silent_within_500_ms() {
     for offset in (0..1200).step_by(7) {
         let (mut bus, feed, desk) = Bus::pair();
