@@ -111,6 +111,21 @@ fn nor_is_a_detour_that_keeps_coming_back() {
 }
 
 #[test]
+fn nor_is_a_path_that_was_shorter_for_one_replay() {
+    try_draws(include_str!("found/a_path_that_is_short_for_a_moment.toml"), 8);
+}
+
+#[test]
+fn nor_is_one_on_which_a_thin_feeds_packets_overtake_each_other() {
+    try_draws(include_str!("found/one_large_message_on_a_reordering_path.toml"), 41);
+}
+
+#[test]
+fn unsteady_heartbeats_of_an_idle_feed_do_not_keep_desks_from_their_copies() {
+    try_draws(include_str!("found/an_idle_feed_starts_on_a_reordering_path.toml"), 41);
+}
+
+#[test]
 fn a_backlog_is_paid_quickly_once_its_path_is_empty() {
     try_draws(include_str!("found/uplinks_wide_again_after_a_long_queue.toml"), 2);
     try_draws(include_str!("found/narrow_ports_wide_again_after_a_cut.toml"), 2);
