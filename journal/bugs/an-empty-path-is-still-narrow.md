@@ -17,6 +17,6 @@ A new desk stops doubting its least delay once it has seen 6 ms more than that, 
 **Test.** `a_backlog_is_paid_quickly_once_its_path_is_empty` and `so_it_is_at_a_desk_that_started_on_a_strained_bus` in `lineside-sim/tests/swarm.rs`.
 
 **Result.** Simulated, the five workloads fail 1, 0, 1, 3 and 3 draws of 40. Before, they failed 10, 8, 10, 4 and 2 of 10. On 26 workloads that were found afterwards, three draws each, failures fell from 40 to 11. Some of those helped to choose the number of steps.
-What is left is mostly large messages through loss: `and_in_every_draw_of_large_messages_through_loss` is expected to fail. Seed 33157175 (90% loss at the publishers for a window) fails 2 draws of 60, and was not traced.
+What is left is mostly large messages through loss: `and_in_every_draw_of_large_messages_through_loss` is expected to fail. Seed 33157175 (90% loss at the publishers for a window) has [a file of its own](a-lease-climbs-too-slowly-for-a-short-window.md).
 
 **Cost.** A quiet feed's narrow path also looks empty, so a backlog there overshoots by half and not a fifth before it is cut. A path with over 0.4 ms of jitter never looks empty, and gains nothing. None of this was measured on real links.

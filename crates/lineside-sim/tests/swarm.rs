@@ -144,6 +144,24 @@ fn and_in_every_draw_of_large_messages_through_loss() {
 
 #[test]
 #[should_panic(expected = "could have been saved")]
+fn a_lease_leaves_its_allowance_in_time_for_a_short_window() {
+    try_draws(include_str!("found/a_publisher_is_met_after_heavy_loss.toml"), 400);
+}
+
+#[test]
+#[should_panic(expected = "healthy desks lost")]
+fn so_does_that_of_a_new_desk_without_multicast_while_the_delay_changes() {
+    try_draws(include_str!("found/new_desks_with_peers_and_a_changing_delay.toml"), 10);
+}
+
+#[test]
+#[should_panic(expected = "healthy desks lost")]
+fn and_that_of_one_whose_path_reorders() {
+    try_draws(include_str!("found/peers_on_a_reordering_path.toml"), 10);
+}
+
+#[test]
+#[should_panic(expected = "could have been saved")]
 fn nothing_savable_is_lost_after_a_long_pause_while_the_delay_changes() {
     try_draws(include_str!("found/a_long_pause_and_a_changing_delay.toml"), 40);
 }
