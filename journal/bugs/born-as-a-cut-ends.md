@@ -15,3 +15,5 @@ A desk that hears others and has lost only the earlier life's heartbeats, or is 
 **Cost.** A publisher that is found just then is admitted 110 to 135 ms later. So is the successor of a bus's only publisher, if that crashed over 150 ms before. The first publisher that a desk finds is admitted up to 40 ms later.
 
 **Attacked by someone else:** On real processes, desks that knew a steady publisher lost nothing in 120 cuts that ended around a successor's birth. Those that knew none had the earlier job named and not delivered in 12 cuts of 192, all ending about 50 ms after the successor was started. By the code, its second heartbeat can come after 45 ms, and passes for its first.
+
+**Mended again.** The earlier life beats at once only for a successor that is under 20 ms old, and the desk relied on that up to 50 ms. A desk that was alone now waits for all heartbeats from 20 ms on. The test is `nor_does_one_that_is_born_just_before`.

@@ -1237,6 +1237,26 @@ fn nor_does_it_at_a_desk_that_knew_no_publisher() {
     assert_lives_keep_their_turns_as_a_cut_ends(&[]);
 }
 
+/// News has it beat again before a whole interval has passed.
+#[test]
+fn nor_does_one_that_is_born_just_before() {
+    for (news_ms, healed_ms) in (0..50).step_by(5).flat_map(|news| (0..30).step_by(3).map(move |it| (news, it))) {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(250));
+        bus.net.cut(desk);
+        let old = lingering(&mut bus);
+        bus.run(ms(1000));
+        let new = start_again(&mut bus);
+        bus.run(ms(news_ms));
+        bus.close(new);
+        bus.run(ms(healed_ms));
+        bus.net.heal();
+        bus.run(ms(500));
+        assert_eq!(bus.story(desk)[..2], [NewEpoch(old), Got(old, 1..=2)], "{news_ms} {healed_ms}");
+    }
+}
+
 #[test]
 fn jobs_of_one_name_that_overlap_by_less_than_the_delay_are_both_delivered() {
     for (born_ms, overlap_ms) in (0..50).step_by(7).flat_map(|born| [1, 20, 40, 60, 90].map(|overlap| (born, overlap)))

@@ -50,12 +50,14 @@ impl Elders {
         Self { reviewed_at: now, ..Self::default() }
     }
 
-    /// The epoch has first answered. A desk that was alone until it was found could not have noticed a cut.
-    pub fn begin(&mut self, round_trip: Duration, found_at: Instant, alone_until: Instant) {
+    /// The epoch has first answered. Says whether the desk was alone until it was found, and could not have noticed a cut.
+    pub fn begin(&mut self, round_trip: Duration, found_at: Instant, alone_until: Instant) -> bool {
         (self.patience, self.greeting) = (ANSWERS_WITHIN, round_trip.min(LONGEST_GREETING));
-        if found_at - alone_until < BEATS_WITHIN {
+        let was_alone = found_at - alone_until < BEATS_WITHIN;
+        if was_alone {
             self.admit_at = alone_until + BEATS_WITHIN + self.greeting;
         }
+        was_alone
     }
 
     pub fn await_heartbeats(&mut self, now: Instant, found_at: Instant) {
