@@ -14,3 +14,5 @@ Simulated, two desks that were cut off for 2 s beside eight that were for 11 s l
 **Test.** `a_short_backlog_does_not_expire_behind_a_hopeless_one`.
 
 **Cost.** The desks that are losing messages anyway lose more: about a quarter more in that test.
+
+**Attacked by someone else:** Real processes on busy cores. With 1.6 times the room, a cut and a rewind of 2 s beside eight hopeless desks lost nothing, but were 9.4 s late (one run). With 1.4 times and 2.5 s, beside four, each lost 2,600 to 6,600 messages in three runs of three, and none without those four in two: the last third of the window is too little.

@@ -18,4 +18,4 @@ A desk whose application is too slow does not.
 **Cost.** These notices come before their messages have expired, so a window's worth goes at once. If the link would have been widened a moment later, that could have been saved. A desk whose own port is too slow for its feed may skip too, if it was also away.
 Desks with a little more room [still stay at the edge](a-sick-desk-costs-its-neighbours.md).
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Real processes, with small holds, in some 15 runs. The skip kept order and named every message, also with changing subscriptions and large messages. Slow applications did not skip, nor did mute desks, nor those behind 1.5 to 2.3 times the room. But desks that were never away, behind a port too slow for their feed with a queue of 300 ms, skipped in three runs of three, and were soon a window behind again.

@@ -17,3 +17,5 @@ And while lanes were being merged, the routers' leave to use more was ignored.
 **Test.** `lanes_part_for_a_desk_that_is_strained_and_no_longer_sure_of_its_width`, `lanes_that_routers_have_had_time_for_are_used_under_strain_too` and `heavy_loss_of_merged_lanes_overrules_them_even_if_the_desk_polls_seldom`.
 
 **Cost.** A desk that loses heavily for another reason keeps its lanes apart too. With four [such desks](lossy-desks-fill-anothers-link.md), a rack with 1.3 times the room lost some 600 messages in 8 simulated draws of 10, where it had lost 200 in 3.
+
+**Attacked by someone else:** Real processes on busy cores, some 50 runs with buckets of 6 kB to 1 MB. No desk that polls all the time lost anything, though some were 5 s late. One that sleeps for 0.1 or 0.25 s was flooded for up to 18 s, and lost 4 to 2,589 messages in four runs, three of them with the largest bucket, whose queue is 4 s long. By reading, such a desk seldom says that it is strained.

@@ -30,3 +30,5 @@ That breaks P54, and `a_poll_of_theirs_returns_by_its_timeout` is expected to fa
 A watcher that is sent only what gives no update may wait several times in one poll, for a stay in all.
 An application that polls until a batch is empty may spend as long on that as it sleeps. Each such desk draws nearly a whole copy of the feed by unicast, since nobody else lacks the same at the same time:
 the publisher sent 122 to 183 Mbit/s, much as before, against 31 with a large buffer.
+
+**Attacked by someone else:** Real processes at 5,000 messages a second, with a stock buffer and sleeps of 0.5 s after each empty poll. Cuts of 7 s lost nothing, and cuts of 11 s about 2.3 s of the feed, with the default hold and with 1 MiB (four runs). An application that also sleeps after a batch of nothing but notices did not recover from 11 s with that hold (one run).

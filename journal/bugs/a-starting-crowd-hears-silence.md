@@ -15,3 +15,5 @@ Status: fixed
 **Test.** `a_crowd_that_starts_together_calls_no_publisher_silent`, in the simulator's `strained.rs`.
 
 **Cost.** While a crowd asks, an answer can be 10 ms later, and every desk hears up to 60 more packets a second from that publisher.
+
+**Attacked by someone else:** Real processes on full cores: 30 desks started together beside 1,500 topics, behind 20 Mbit/s with a queue of 5 ms. Of two runs, one had no false `Silent` and one had four, which the cores may explain.

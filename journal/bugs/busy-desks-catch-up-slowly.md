@@ -18,4 +18,4 @@ The application then sat idle while that was fetched, and as much was held again
 
 **Cost.** A poll may read its sockets while events wait, once a millisecond at most. For an application that is too slow, such a queue of events can stay as long as it was at first, where it used to be worked off.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Real processes on busy cores, four runs with applications from a little quicker than their feed to six times too slow, after a cut or with their requests dropped. Order and `Behind` held. In the two with a cut, an application that was too slow lost somewhat more than in two runs of the build before, which the cores may explain.

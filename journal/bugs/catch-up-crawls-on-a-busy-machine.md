@@ -19,3 +19,5 @@ The library discounts a wait that began with empty sockets, and the simulator no
 **Test.** `desks_that_keep_waiting_for_a_core_catch_up_on_a_wide_link`. None of the 60 worlds now loses.
 
 **Cost.** Such a desk tolerates a queue as long as its own stops, until that overflows.
+
+**Attacked by someone else:** Real processes on busy cores. Desks that were stopped for 5 to 50 ms a few times a second got over a cut of 7 s or a rewind of 5 s within a second (one run). But desks without multicast that must fetch their whole feed still [crawl there, and lose messages](peers-near-the-budget.md).

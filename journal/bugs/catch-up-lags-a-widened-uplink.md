@@ -14,3 +14,5 @@ The seed's own draw now loses only 7, which the judge excuses. But 20 other draw
 **Test.** `desks_catch_up_in_time_once_an_uplink_is_wide_again` and `so_they_do_in_every_draw`.
 
 **Result.** Simulated, 4 draws of 200 still lost a few messages, where 68 of 100 had. With the later mends of the lease, none of 400 loses any that could have been saved.
+
+**Attacked by someone else:** Real processes, one run: two uplinks carried 436 kbit/s for 7 s. Eight desks were current a second after that, and lost nothing.

@@ -11,3 +11,5 @@ With no loss it does in 1 of 3. With no jitter it is current in under a second.
 **Fix.** Delay that comes at once and goes again, three times in two seconds, is not a queue that leases have filled. That much is tolerated, until it fades or there is heavy loss.
 
 **Test.** `a_desk_on_a_path_that_jitters_catches_up`.
+
+**Attacked by someone else:** Real processes behind a delay line, at 3% loss, in two runs: 15 ms more for 40 in every 110, and 30 ms more for 100 in every 300, with reordering. After a cut of 7 s the desk was current within 2 s, and lost nothing.

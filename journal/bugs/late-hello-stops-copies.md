@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** The roster passes over a hello whose stamp is older than the last, unless it is a farewell or is so much older that it must be from a new process.
 
 **Test.** `a_hello_that_comes_late_does_not_stop_a_desks_copies`, in `scenarios/unicast.rs`.
+
+**Attacked by someone else:** Real processes, one run of `late-hellos` on busy cores. No late hello stopped any copies, and nothing was lost.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_rewind_through_a_long_and_lossy_tunnel_is_not_called_silent`, in `scenarios/unicast.rs`.
 
 **Cost.** On a long path, one lost request may be answered several times.
+
+**Attacked by someone else:** Real processes on busy cores, with that tunnel and a delay line. One desk, or three that started together, lost nothing. Six that started 0.6 s apart, each with a rewind of 2 s, stayed a window behind for 6 s or more and lost up to 1,100 messages each in four runs of four, some with a false `Silent`. Without the tunnel they lost none.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `one_slow_member_does_not_slow_its_shadow`, in `publisher/catch_up/members.rs`.
 
 **Cost.** That desk gets a copy of its own, over a link that it may share.
+
+**Attacked by someone else:** Real processes, one run. After a cut of 6 s, four desks with seven times the room were current in 2 s, and the fifth, with twice the room, in 8 s. Nothing was lost.

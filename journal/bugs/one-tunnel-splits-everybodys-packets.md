@@ -15,3 +15,5 @@ The multicast is still split for one desk if its traffic fills a link that healt
 Such a desk's holes now count as a backlog, which has no right of way: `one_desk_behind_a_tunnel_that_reorders_does_not_have_the_multicast_split`.
 
 **Cost.** That desk's messages wait for a heartbeat, up to 50 ms.
+
+**Attacked by someone else:** Real processes, one run with a budget too small for the desk's copies and a cut of 3 s. Nothing was lost, and the desk was not told that the multicast had been split.

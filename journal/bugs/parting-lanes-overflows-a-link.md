@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_try_of_quicker_lanes_does_not_overflow_a_narrow_link`, in the simulator's `strained.rs`. After the first 2 s, p99.9 is now 42 to 52 ms in those six draws.
 
 **Cost.** After strain, the desks of a small bus get what they do not want for 2 s longer.
+
+**Attacked by someone else:** Real processes, one run of 24 s with 12 desks behind 1.5 times the room. The link dropped nothing, and no message took over 118 ms.

@@ -17,4 +17,4 @@ Status: partly fixed
 **Left.** Headers and room to gain still take a quarter of the budget. In the second seed a publisher crashes half a second after it restarts, while its desks, which took 250 ms to find it, are still paying that debt within the budget: `and_lose_nothing_when_a_publisher_restarts_several_times_under_load` is expected to fail.
 In the fourth, desks crash while they are 180 ms late. In the fifth, sockets of 64 KiB overflow at each tick beside slow desks, and the sixth has [a hold that is under a round trip](a-hold-under-a-round-trip.md). Seed 71000002024843, with bursts and a window of 1 s, is like the first, and still loses. Nothing was tried for those.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** Real processes, on cores that other work filled: eight desks, 1,000 messages a second, 1% loss. At 70% of the budget they lost 4,800 to 53,000 messages in four runs of four, in three of them all falling behind together, with the budget often half unused; so did the build before the fix. At 60% two runs of five lost, and at 30% or less, on copies, none of four. Idle cores were not tried.

@@ -12,3 +12,5 @@ A large snapshot, or a day's timetable, makes a window grow so.
 **Test.** `a_desk_that_began_to_fetch_before_a_burst_may_have_it_at_full_speed`.
 
 **Cost.** On a feed that comes in bursts, a greedy address may draw up to four times its mean rate.
+
+**Attacked by someone else:** Real processes on busy cores, at 3% loss with a stock buffer. A desk that had had 3 s of a thin feed got a burst of 60 MB in 1.4 and 2.7 s (two runs).

@@ -10,3 +10,5 @@ and the multicast is split instead. The mark is cleared only while a desk is on 
 **Fix.** The simulator showed it too, and [the mend is there](one-tunnel-splits-everybodys-packets.md). Sparing the copies for 2 s after a tunnel is met also cured it, but `nor_does_one_whose_port_drops_long_packets` then failed.
 
 **Test.** `nor_does_a_tunnel_whose_delay_swings`, of whose eight draws two failed before. The routed case has not been run again.
+
+**Attacked by someone else:** Real processes, one run with a tunnel that was 20 ms longer for 40 in every 110, and reordered. The desk stayed on copies, and nothing was lost.
