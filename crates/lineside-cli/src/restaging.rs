@@ -73,7 +73,7 @@ impl Restaging {
         let mut unsynced = HashSet::<_>::from_iter(recording.header.patterns.clone());
         let (mut epochs, mut whole) = (HashMap::new(), HashSet::<Epoch>::new());
         // A life may have ended before the recorder had all that it had loaded, or had dropped what it no longer kept.
-        let (mut kept, mut unloaded) = (HashMap::<_, HashSet<_>>::new(), HashMap::<_, HashSet<_>>::new());
+        let (mut kept, mut named) = (HashMap::<_, HashSet<_>>::new(), HashMap::<_, HashSet<_>>::new());
         let mut streams: HashMap<_, BTreeMap<_, _>> = HashMap::new();
         let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), HashSet::new());
         let (mut lives, mut met) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
@@ -84,6 +84,14 @@ impl Restaging {
             {
                 lives.entry(publisher.to_owned()).or_default().push(epoch);
                 busy_until.insert(epoch, cue.line);
+            }
+            let stream = match recorded {
+                Recorded::State(line) => line.stream().map(|it| it.topic.as_str()),
+                Recorded::Event(Event::Loss(loss)) => Some(loss.stream).filter(|&it| it != Loss::UNNAMED),
+                Recorded::Event(_) => None,
+            };
+            if let Some((source, stream)) = recorded.source().zip(stream) {
+                named.entry(source.epoch).or_default().insert(stream.to_owned());
             }
             match recorded {
                 Recorded::Event(Event::Message(message)) => {
@@ -106,11 +114,9 @@ impl Restaging {
                     epochs.insert(stream.publisher.clone(), epoch);
                     back_at.insert(epoch, cue.line);
                     let kept = kept.entry(stream.publisher.clone()).or_default();
-                    let unloaded = unloaded.entry(epoch).or_default();
                     if !to_load.contains_key(&epoch) {
-                        unloaded.extend(kept.iter().cloned());
+                        named.entry(epoch).or_default().extend(kept.iter().cloned());
                     }
-                    unloaded.remove(&stream.topic);
                     kept.insert(stream.topic.clone());
                     let to_load = to_load.entry(epoch).or_default();
                     if let Entry::Vacant(first) = beginnings.entry((epoch, stream.topic.clone())) {
@@ -124,15 +130,12 @@ impl Restaging {
                         Some(it) => it.late.extend((*seq <= it.summed_until).then(|| line.clone())),
                         None => _ = busy_until.insert(place.0, cue.line),
                     }
-                    if !to_load.contains_key(&place.0) {
-                        unloaded.entry(place.0).or_default().insert(stream.topic.clone());
-                    }
                     first_topics.insert(place, None);
                 }
                 Recorded::State(StateLine::Removed(Stream { publisher, topic, .. })) => {
                     kept.entry(publisher.clone()).or_default().remove(topic);
                     if let Some(&epoch) = epochs.get(publisher) {
-                        unloaded.entry(epoch).or_default().remove(topic);
+                        named.entry(epoch).or_default().remove(topic);
                     }
                 }
                 Recorded::State(StateLine::Unsynced { pattern }) => _ = unsynced.insert(pattern.clone()),
@@ -148,7 +151,10 @@ impl Restaging {
             Ok(true)
         })?;
         for (epoch, topics) in to_load.iter_mut().filter(|it| !whole.contains(it.0)) {
-            topics.extend(unloaded.remove(epoch).unwrap_or_default());
+            topics.extend(named.remove(epoch).into_iter().flatten().filter(|topic| {
+                let place = (*epoch, topic.clone());
+                !beginnings.contains_key(&place) && !matches!(first_topics.get(&place), Some(Some(_)))
+            }));
         }
         let narrator = Publisher::open(&config, &format!("replay-{}", std::process::id()))?;
         let (behind, silent, picture, actors, ending, awaited, waiting, ended_at, leaving) = Default::default();

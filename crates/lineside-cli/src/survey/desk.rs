@@ -45,6 +45,9 @@ pub enum DeskState {
     Ok,
 }
 
+/// What a desk reports of a path on which it has had only a few packets.
+const GUESSES_PPM: std::ops::RangeInclusive<u32> = 500..=10_000;
+
 impl Desk {
     /// Each account is one publisher's, with the loss that is typical of its listeners, and whether it is busy enough to show loss.
     pub(super) fn of(address: SocketAddrV4, accounts: &[(&ListenerState, u32, bool)]) -> Self {
@@ -52,10 +55,12 @@ impl Desk {
         let last_heard = states().map(|it| it.quiet_for).min().unwrap_or_default();
         let backlog = states().fold(0, |sum: u64, it| sum.saturating_add(it.report.backlog));
         let behind_by = states().filter_map(|it| it.report.behind_by).max();
-        let has_busy = accounts.iter().any(|&(.., is_busy)| is_busy);
-        let measured = || accounts.iter().filter(move |&&(.., is_busy)| is_busy || !has_busy);
-        let loss = f64::from(median(measured().map(|(state, ..)| state.report.loss_ppm))) / 1e6;
-        let typical_loss = f64::from(median(measured().map(|(_, typical, _)| *typical))) / 1e6;
+        let all = accounts.iter().map(|&(state, typical, _)| (state.report.loss_ppm, typical));
+        let measured = all.clone().zip(accounts).filter(|((loss, _), it)| it.2 && !GUESSES_PPM.contains(loss));
+        let medians =
+            |paths: Vec<(u32, u32)>| (median(paths.iter().map(|it| it.0)), median(paths.iter().map(|it| it.1)));
+        let (loss, typical_loss) = medians(measured.map(|it| it.0).collect()).max(medians(all.collect()));
+        let (loss, typical_loss) = (f64::from(loss) / 1e6, f64::from(typical_loss) / 1e6);
         let state = if last_heard > SILENT_AFTER {
             DeskState::Silent
         } else if loss >= 0.5 {
@@ -118,8 +123,7 @@ mod tests {
             let report = Report { loss_ppm: (loss * 1e6) as u32, behind_by, ..Report::default() };
             ListenerState { address, quiet_for: Duration::ZERO, report, needs: Default::default(), naks_per_second: 0 }
         });
-        let is_busy = |state: &ListenerState| state.report.loss_ppm != (GUESS * 1e6) as u32;
-        Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32, is_busy(state)))).state
+        Desk::of(address, &states.each_ref().map(|state| (state, (typical_loss * 1e6) as u32, true))).state
     }
 
     #[test]

@@ -445,6 +445,27 @@ fn a_replay_onto_a_bus_does_not_make_a_load_that_never_finished_complete() {
 }
 
 #[test]
+fn nor_a_first_life_of_whose_topics_one_never_came() {
+    let stale = json!({"event": "stale", "topic": "b"});
+    for of_the_other in
+        [stale, json!({"event": "loss", "stream": "b", "first": 9, "last": null, "cause": "publisher_gone"})]
+    {
+        let lines = [
+            json!({"event": "put", "key": "N17", "seq": null, "value": "danger"}),
+            json!({"event": "in_step", "seq": 1}),
+            json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 3_000_000}),
+            json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 3_000_000}),
+        ];
+        let mut last = of_the_other;
+        last["at_us"] = json!(3_000_000);
+        rehearse("watch", &[&lines[..], &[last]].concat(), |updates| {
+            let told = Vec::from_iter(updates.take_while(|it| it["key"] != "end"));
+            assert!(!kinds(&told).contains(&"in_step"), "{told:?}");
+        });
+    }
+}
+
+#[test]
 fn nor_one_of_which_the_recorder_had_only_one_topic() {
     let lines = [
         json!({"event": "put", "topic": "b", "key": "N19", "seq": null, "value": "danger"}),
