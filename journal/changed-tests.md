@@ -149,7 +149,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `so_it_does_if_each_life_has_much_to_say`, `so_they_are_as_multicast_fails`, `and_as_it_fails_for_a_desk_…`, `so_they_do_in_every_draw`, `nor_do_their_fragments_overfill_…` | They are no longer expected to fail. The last one's scene takes a seed | Their bugs are mended, or what is left has an expected failure of its own | Yes. No scene or limit changed, and the seed is 1, which was the default. `nor_does_their_search_in_any_draw` keeps the last one's other draws in view |
 | Literal packets in `wire.rs`, and the corpus of the parser | Their version is 6 | The wire changed | As strict: only that byte changed |
 | The rule `order` of `outside/` | A stream's open notice may be repeated, with the same number, once after each new subscription to its topic. `selftest` spoils a record in four more ways: a repeat with no new subscription, with one to another topic, with another number, and twice | [A new subscription is owed its own notice](bugs/taken-up-again-with-no-notice.md), and `first-notices` failed 4 times of 4 by that alone | **Not as strict,** though the old rule was wrong. It also passed a repeat after a subscription that only overlapped, against P18: see the next row. It does not demand the second notice, which only that bug's two tests do |
-| The rule `order` of `outside/`, again | The repeat is allowed only if the topic was not held when the new subscription began. `selftest` spoils a record with an overlapping one too | The row above. A real record of `first-notices` still passes | Not yet |
+| The rule `order` of `outside/`, again | The repeat is allowed only if the topic was not held when the new subscription began. `selftest` spoils a record with an overlapping one too | The row above. A real record of `first-notices` still passes | Stricter, by reading: it only adds a condition to an excuse |
 | The literal bytes of Heartbeat, the fuzzer's layout of it, and the forged sighting in `forged_sources.rs` | A sighting and a last end may carry a name and a count of topics | [The wire changed](bugs/the-last-witness-dies.md) | As strict: the bytes are still compared whole, with both new parts present, and the forged sighting and its limit are the same |
 | `a_watch_waits_for_a_life_whose_witness_has_gone` | No longer expected to fail. It also checks whom the watch waits for, that a restart or `forget` ends that, and that a life with no state undoes nothing | [Mended](bugs/the-last-witness-dies.md) | Stricter: its first case is the old scene with the old assertions |
 | The checker's rule `EarlyNotice` | A notice with the new cause `TooFarBehind` may name messages that are in the window, but only if its subscriber had a fault and has since had notices from that publisher for a window (less a sixteenth), with no break of over half a window (and a sixteenth). Otherwise it is a breach, at any age. The audit and `outside/` still allow none | [The skip to the present](bugs/a-hopeless-backlog-is-never-given-up.md). `only_a_desk_that_had_a_fault_…` tries it | **Weaker, and the old rule was not wrong:** it was promise 3. It does not ask whether the desk could have caught up. A bus that always skips after a window of losses kept every promise in 20 simulated runs, and lost up to four times as much |

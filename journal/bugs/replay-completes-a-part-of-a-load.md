@@ -15,3 +15,6 @@ Status: fixed
 **Cost.** The replay's desks do not get that life's small topic in step either, though the recorder did.
 
 **Attacked by someone else:** not yet.
+
+**Mended again.** The actor waits for every stream of that life that any line of state or any loss names, unless it is known to be plain. The test is `nor_a_first_life_of_whose_topics_one_never_came`.
+So a life that crashed, and was never `synced`, is not complete in a replay if it had a plain stream with no message.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** None. A quiet publisher's own figure is still the guess, as the documents now say.
 
 **Attacked by someone else:** not yet.
+
+**Mended again.** A figure that could be such a guess, from 0.05 to 1%, no longer lowers the median, whoever it is reported to. The test now has that case.

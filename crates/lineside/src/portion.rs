@@ -423,6 +423,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "taken for frames")]
+    fn nor_are_a_few_slow_messages() {
+        let (frames, mut longest) = (random_frames(), Duration::ZERO);
+        let mut is_slow = frames.iter().cycle().map(|&ms| ms >= 300);
+        sizes(2000, |_, size| {
+            let took = MS * 30 * is_slow.by_ref().take(size as usize).filter(|&it| it).count() as u32 + MS / 100;
+            longest = longest.max(took);
+            took
+        });
+        assert!(longest < MS * 250, "they are taken for frames, and a batch took {longest:?}");
+    }
+
+    #[test]
     fn a_pause_is_not_taken_for_overhead() {
         for paused in 20..40 {
             let sizes = sizes(80, |round, size| if round == paused { MS * 5000 } else { MS * 20 * size });
