@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A feed that is restarted long after its death may bring one more notice for `>`. On a bus whose last publishers have died, each such subscription brings one.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes the first case is named, and so is one with no successor. But if a publisher also runs on the desk's own host and no successor comes, the subscription gets neither a notice nor `Behind`: 3 runs of 3.

@@ -16,4 +16,4 @@ Status: fixed
 
 The same tester found that the steps for an upgrade took `ls` showing no desks for proof that all had moved. It does not count a desk that waits for an undeclared topic, and that step is rewritten.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes `doctor` agreed with `sub` in six cases: `peers` given in three ways, none, a wrong host and a wrong bus.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_stream_is_stale_while_old_changes_wait_that_the_subscriber_has_handed_over`.
 
 **Cost.** None.
+
+**Attacked by someone else:** On real processes, five watchers with slow or uneven frames, on 20 topics and on 2,000, got no change over 0.32 s old on a stream that was not stale (one run of 40 s each).

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes, nine orders and spellings of `--set` around `pub` all kept the key, and the later of two values won.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_printed_replay_does_not_end_on_one_that_was_recorded_late`.
 
 **Cost.** None.
+
+**Attacked by someone else:** On real processes, four recordings of a cut over a close or a crash, with 50 to 79 `early` lines, never stepped back and ended on the last value.

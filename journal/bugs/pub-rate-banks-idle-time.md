@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `time_without_input_earns_pub_no_burst`.
 
 **Cost.** None.
+
+**Attacked by someone else:** On real processes, at 10, 100 and 1,000 a second with idle spells of 0.25 to 3 s, no half second had over 2% more than its share, or one message.

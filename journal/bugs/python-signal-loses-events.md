@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** `take_first` and `take_all` make no call. `LiveMap.changes` uses them too.
 
 **Test.** `test_an_interrupted_poll_loses_nothing`.
+
+**Attacked by someone else:** On real processes, with 23,753 exceptions raised inside the package, `poll` and a loop each got 75,847 messages with no gap (one run).

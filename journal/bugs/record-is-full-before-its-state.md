@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A file that is full before the publishers have all been found gives 3, even on a bus with no state.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes the first case gives 3. With no fault, 48 recordings that filled up all gave 0: of plain messages, beside state, beside short jobs and with `peers`.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_replay_from_the_middle_of_a_load_does_not_stay_behind`.
 
 **Cost.** None.
+
+**Attacked by someone else:** On real processes, ten random recordings with restarts and cuts were each replayed between five random pairs of moments, and none stayed stale. The moments were not aimed at a load.

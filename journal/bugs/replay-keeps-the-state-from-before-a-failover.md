@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** `replay --onto` keeps another copy of the state.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes the first case passes. In 26 random runs of twins with cuts, pauses, closes and crashes, each replayed six ways, `get` never gave a wrong state. In the last 12, whose judge allowed for the time that twins are unsynced, it also never failed where the recording was live.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_desk_with_peers_has_all_of_a_replay_that_has_more_feeds_than_ports`.
 
 **Cost.** Such a desk now also follows a publisher there that was given other `unicast_ports`.
+
+**Attacked by someone else:** On real processes a desk with only `peers` got all 900 messages of 30 feeds, at each of three speeds.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `subscribers_that_share_a_thread_wait_only_while_it_really_sleeps`, of the sum alone. The whole was rerun on real processes.
 
 **Cost.** None.
+
+**Attacked by someone else:** On real processes, six subscribers on one thread with stock buffers came back to full speed and lost nothing after two or four pauses of 0.6 s (one run each). They were up to 4.3 s behind meanwhile, and a single subscriber 5.1 s. Runs on starved cores fell behind with no pause too, and prove nothing.
