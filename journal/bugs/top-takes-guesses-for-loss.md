@@ -14,6 +14,6 @@ Status: fixed
 
 **Cost.** None. A quiet publisher's own figure is still the guess, as the documents now say.
 
-**Attacked by someone else:** On real processes the first case is `lossy`. But if the desk takes only a quiet topic from each of two publishers that are busy on others, it is still `ok` at 15% loss: 3 runs of 3.
+**Attacked by someone else:** On real processes the first case is `lossy`. But if the desk takes only a quiet topic from each of two publishers that are busy on others, it is still `ok` at 15% loss: 3 runs of 3. After 91fafd5 it is `lossy` there too, in one run.
 
 **Mended again.** A figure that could be such a guess, from 0.05 to 1%, no longer lowers the median, whoever it is reported to. The test now has that case.
