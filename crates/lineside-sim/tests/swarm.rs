@@ -101,6 +101,11 @@ fn a_desk_that_knows_nobody_reminds_its_switch_in_time_for_a_short_life() {
 }
 
 #[test]
+fn a_life_whose_name_and_address_never_came_is_named_by_its_epoch() {
+    try_draws(include_str!("found/a_life_known_only_by_its_epoch.toml"), 41);
+}
+
+#[test]
 fn a_path_that_grows_longer_twice_is_no_queue() {
     try_draws(include_str!("found/a_path_that_grows_longer_twice.toml"), 3);
 }

@@ -81,7 +81,11 @@ impl Checker {
 
     /// The application has a loss notice.
     pub fn loss(&mut self, now: Nanos, notice: Notice) {
-        if notice.stream == UNNAMED && notice.publisher.parse::<std::net::SocketAddrV4>().is_ok() {
+        let is_nameless = || {
+            notice.publisher.parse::<std::net::SocketAddrV4>().is_ok()
+                || notice.publisher == format!("{:016x}", notice.epoch)
+        };
+        if notice.stream == UNNAMED && is_nameless() {
             self.ledger.note_nameless(now, notice.epoch);
         } else if notice.stream == UNNAMED {
             self.ledger.note(now, notice.publisher, notice.epoch, |record| &mut record.unnamed);

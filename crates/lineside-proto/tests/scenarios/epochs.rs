@@ -499,7 +499,7 @@ fn an_epoch_is_not_delivered_twice_when_the_table_of_epochs_is_crowded() {
     assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=3)]);
 }
 
-/// Timed by the real clock, so it takes the quickest of twelve reviews.
+/// Timed by the real clock, so it takes the quickest of twelve reviews, in three copies of each scene.
 #[test]
 fn epochs_that_are_over_cost_a_desk_little_time() {
     let review_after = |lives: usize| {
@@ -523,7 +523,7 @@ fn epochs_that_are_over_cost_a_desk_little_time() {
         };
         (1..=12).map(review).min().unwrap()
     };
-    let (fresh, aged) = (review_after(40), review_after(880));
+    let [fresh, aged] = [40, 880].map(|lives| (0..3).map(|_| review_after(lives)).min().unwrap());
     assert!(aged < fresh * 10, "a review, which comes every 25 ms, takes {fresh:?} at first and then {aged:?}");
 }
 
