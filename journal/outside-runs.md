@@ -36,6 +36,16 @@ The other cores were overloaded, and noise was over 50 ms in many of the later s
 | Held in the part that was tried | P27, P41, P42, P51 to P53, P55, P57, P58 |
 | Not checked | P16 and P59 |
 
+**Afterwards,** on 5acc2d5, where busy desks go on reading, `busy-all-pause`, `fits-busy` and `more-pauses` passed. `long-pause-busy` failed, with 3,496 and 2,084.
+
+**`lineside-lab soak --minutes 13` failed,** on ec06b6e. It kept all seven of its promises through 6.2 million deliveries, and lost nothing where there was no fault. But it counted 11 single messages as savable and lost.
+The one that it names was scheduled at the planned instant of its publisher's crash, where the judge's excuse ends, though a real kill comes a little later. The others were not traced.
+It also called one publisher growing, from 824 to 1,055 KiB at its least. Hot topics move between publishers, which [may do that](real-runs.md#the-soak) in so short a run.
+
+**`lineside-lab networks` failed 6 cases of 15,** on ec06b6e, with a load of 35 to 48 on the machine, which [can starve its routers](routers.md#on-a-starved-machine). In five, desks beyond the routers lost messages, with notices.
+`sparse-busy` lost 57,798 of 140,781, and `sparse-beside` 487 of 174,718. **These three had passed on an idle machine:** `sparse-staggered` lost 47,126 of 227,038, `ssm-staggered` 21,073 of as many, and `sparse-together` 3,682 of 140,781.
+In `pim-down`, `top` called the far desk behind and not detoured. None was traced or run again.
+
 ## The whole check on 6880574
 
 All 82 scenes ran once on one commit: **58 passed, 23 failed and 1 was starved,** with 189 million deliveries. Of the 24 probes 23 passed, and `dead-epochs` failed as before, with 19% of a core.
