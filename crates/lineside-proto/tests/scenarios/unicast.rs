@@ -377,6 +377,33 @@ fn a_tunnel_before_most_desks_or_too_many_splits_the_multicast_while_it_lasts() 
     }
 }
 
+/// With no tunnel the oldest message of their rewinds takes 2.8 s.
+#[test]
+#[should_panic(expected = "the tunnel cost them")]
+fn a_long_lossy_tunnel_costs_desks_that_start_behind_it_half_a_second() {
+    let worst = Vec::from_iter((0..4).map(|seed| {
+        let mut bus = Bus::seeded(seed);
+        let (feed, near) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+        bus.net.filter(move |it, rng| match it {
+            _ if it.to == near || it.from == near => Fate::Arrives,
+            _ if it.bytes.len() > 1280 - 28 || rng.random_bool(0.1) => Fate::Lost,
+            _ => Fate::Late(ms(40)),
+        });
+        bus.keep_publishing(feed, "a", 200, ms(2));
+        bus.keep_publishing(feed, "b", 30_000, ms(600));
+        bus.run(ms(4000));
+        let desks = [(); 6].map(|()| {
+            let desk = bus.start_subscriber("nothing");
+            bus.subscribe(desk, ">", ms(2000));
+            bus.run(ms(600));
+            desk
+        });
+        bus.run(ms(6000));
+        desks.map(|it| bus.worst_latency(it)).into_iter().max().unwrap()
+    }));
+    assert!(worst.iter().all(|&it| it < ms(3300)), "the tunnel cost them more: {worst:?}");
+}
+
 #[test]
 fn the_names_and_heartbeats_of_thousands_of_topics_reach_a_peer_through_the_smallest_tunnel() {
     let mut bus = Bus::new();
