@@ -14,6 +14,6 @@ Status: partly fixed
 
 **Cost.** An application that is slow over a few messages at random looks the same for a while. In a model with 100 ms for one message in a hundred, and an endless backlog, its batches took 0.15 s on average and 3.3 s at worst, where they had taken 0.03 and 0.7.
 
-**Left.** Rerun on real processes, no desk lost anything, and most were under 1 s behind. But random frames take seconds to learn, and that desk was up to 5 s behind, as it was told: `with_random_frames_it_keeps_up_with_a_light_feed_from_the_start` is expected to fail.
+**Left.** Rerun on real processes, no desk lost anything, and most were under 1 s behind. But random frames take seconds to learn, and that desk was up to 5 s behind, as it was told: `with_random_frames_it_keeps_up_with_a_light_feed_from_the_start` is expected to fail. With two polls for each frame of a whole second it takes so long that one real run lost 506 messages.
 
 **Attacked by someone else:** On real processes the first case lost nothing, and nor did ten watchers with uneven frames, nor C desks with two to ten polls for each frame of up to 0.5 s; with two polls for each frame of 1 s, one was 18.6 s behind and lost 506 messages (one run each). A C desk with no frames, that takes 30 ms over one message in twenty, now handles about twice as many over 0.3 s old before `Behind`: 2,568 of 84,000 against 1,308, up to 0.8 s old, and once 1.9 s. Rust's iterator stayed under 0.4 s, and Python's loop under 0.5 s.

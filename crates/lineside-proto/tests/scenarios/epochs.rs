@@ -1237,6 +1237,24 @@ fn nor_does_it_at_a_desk_that_knew_no_publisher() {
     assert_lives_keep_their_turns_as_a_cut_ends(&[]);
 }
 
+#[test]
+fn nor_at_one_that_heard_a_publisher_beside_it_throughout() {
+    for offset in (0..50).step_by(7) {
+        let mut bus = Bus::new();
+        let (desk, beside) = (bus.start_subscriber("a"), bus.start_publisher("beside"));
+        bus.run(ms(250));
+        bus.net.lose(move |it| {
+            [it.from, it.to].map(|node| node == desk || node == beside).iter().filter(|&&it| it).count() == 1
+        });
+        let old = lingering(&mut bus);
+        bus.run(ms(1000 + offset));
+        bus.net.heal();
+        start_again(&mut bus);
+        bus.run(ms(500));
+        assert_eq!(bus.story(desk)[..2], [NewEpoch(old), Got(old, 1..=2)], "{offset}");
+    }
+}
+
 /// News has it beat again before a whole interval has passed.
 #[test]
 fn nor_does_one_that_is_born_just_before() {

@@ -50,14 +50,10 @@ impl Elders {
         Self { reviewed_at: now, ..Self::default() }
     }
 
-    /// The epoch has first answered. Says whether the desk was alone until it was found, and could not have noticed a cut.
-    pub fn begin(&mut self, round_trip: Duration, found_at: Instant, alone_until: Instant) -> bool {
+    /// The epoch has first answered. Publishers on the desk's side of a cut hide that, so any epoch may follow one.
+    pub fn begin(&mut self, round_trip: Duration, found_at: Instant) {
         (self.patience, self.greeting) = (ANSWERS_WITHIN, round_trip.min(LONGEST_GREETING));
-        let was_alone = found_at - alone_until < BEATS_WITHIN;
-        if was_alone {
-            self.admit_at = alone_until + BEATS_WITHIN + self.greeting;
-        }
-        was_alone
+        self.admit_at = found_at + BEATS_WITHIN + self.greeting;
     }
 
     pub fn await_heartbeats(&mut self, now: Instant, found_at: Instant) {
