@@ -1181,11 +1181,16 @@ fn so_it_does_if_each_life_has_much_to_say() {
     follow_quick_restarts(3000);
 }
 
-/// Thirty of these are more than its hold takes.
+#[test]
+fn or_more_than_a_first_lease_brings_in_a_window() {
+    assert!(follow_quick_restarts(8000) < ms(5000));
+}
+
+/// Thirty of these are three times what it holds ahead of their turns.
 #[test]
 #[should_panic(expected = "the desk fell too far behind")]
 fn and_if_they_say_more_than_it_can_hold() {
-    follow_quick_restarts(8000);
+    follow_quick_restarts(30_000);
 }
 
 #[test]
