@@ -12,7 +12,7 @@ The time still grows faster than the number of topics, since each step and each 
 **Test.** `a_heartbeat_of_many_pages_is_followed_up_only_twice` counts the passes over the streams. `topics_that_are_quiet_cost_a_desk_no_time` is expected to fail: it counts how many streams a desk at rest looks at.
 
 **Still open.** On a very busy machine 2,000 topics took 0.3 s, 8,000 took 6 s, and 32,000 were not complete in 60 s (real, one run each). No function had a tenth of the profile:
-a dozen regular passes, at both ends, fill a core between them. Only keeping lists of the streams that have changed would mend that, and it was not tried. The map says all the while that it is not complete.
+a dozen regular passes, at both ends, fill a core between them. Only keeping lists of the streams that have changed would mend that, and it was not tried. The map says all the while that it is not complete. One that expects nobody [did not always](complete-while-names-come.md).
 
 **It also loses messages.** A tester of the core found that, on real processes with a stock socket buffer. A publisher started with 65,000 topics and sent one message on each, and a desk lost three quarters of them, with notices. With 40,000 it lost some in 6 runs of 9, and with 30,000 none.
 Nor did it with a buffer of 16 MiB, or with those topics on one stream. The heartbeats overflow the socket of a desk whose core is full, and each fetch then brings only 25 messages, probably because the lease has been cut for that.

@@ -266,6 +266,25 @@ fn a_watch_is_not_complete_and_fresh_without_a_publisher_that_others_hear() {
     panic!("it was never complete");
 }
 
+/// Its names take longer than the patience for a stranger, which may be a recording.
+#[test]
+fn a_new_watch_is_not_complete_while_a_publisher_that_has_answered_is_naming_its_topics() {
+    let mut bus = Bus::with_defaults(1);
+    let feed = bus.start_feed("box");
+    (0..2000).for_each(|n| bus.put(feed, &format!("signal.{n:0>100}"), "N1", "danger"));
+    bus.complete(feed);
+    bus.run(500);
+    let (desk, topic) = (bus.start_desk(Pace::Every), format!("signal.{:0>100}", 1999));
+    let watch = bus.watch(desk, &topic, &[]);
+    bus.nodes[desk].bytes_per_ms = Some(600);
+    bus.jitter_ms = 60;
+    while bus.synced(desk, watch).is_none() {
+        assert!(bus.ms < 60_000, "it is never complete");
+        bus.run(1);
+    }
+    assert!(bus.get(desk, &topic, "N1").is_some(), "it is complete and empty at {} ms", bus.ms);
+}
+
 /// "south" begins while the desk is cut off, and may crash so long before the cut ends.
 #[test]
 fn nor_after_a_cut_without_one_that_began_meanwhile() {
