@@ -98,6 +98,27 @@ fn nor_does_one_that_takes_six() {
     assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
 }
 
+/// They all go when the address is resolved, and the next hello or lookup is lost.
+#[test]
+fn hellos_that_waited_in_the_kernel_do_not_make_live_messages_old() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(1000));
+    let desk = bus.start_subscriber("a");
+    let queued = bus.net.record(move |it| it.from == desk);
+    bus.net.lose(move |it| it.from == desk);
+    bus.run(ms(1500));
+    let (publisher, now) = bus.publisher(feed);
+    queued.take().iter().for_each(|it| publisher.handle_datagram(now, desk.address(), &it.bytes));
+    bus.run(ms(60));
+    bus.net.heal();
+    bus.run(ms(440));
+    let (subscriber, now) = bus.subscriber(desk);
+    let lag = subscriber.freshness(now, "a").unwrap().lag;
+    assert!(lag < ms(60), "half a second later it lags by {lag:?}");
+}
+
 #[test]
 fn discovery_does_not_fade_in_an_outage_of_an_hour() {
     let (mut bus, known, desk) = Bus::pair();

@@ -1047,6 +1047,46 @@ fn so_is_one_that_has_long_been_alone() {
 }
 
 #[test]
+fn so_it_does_if_a_publisher_on_the_desks_own_host_was_heard_throughout() {
+    for (seed, has_crashed) in (0..12).zip([false, false, true].into_iter().cycle()) {
+        let (mut bus, _, desk) = Bus::seeded(seed).with_pair();
+        bus.net.host = 2;
+        let local = bus.start_publisher("local");
+        bus.run(ms(500));
+        bus.net.lose(move |it| [desk, local].contains(&it.from) != [desk, local].contains(&it.to));
+        bus.run(ms(4 * seed));
+        bus.net.host = 3;
+        let job = bus.start_publisher("job");
+        bus.publish(job, "b", 1);
+        bus.run(ms(1000));
+        has_crashed.then(|| bus.crash(job));
+        bus.net.heal();
+        for _ in 0..2000 {
+            bus.run(ms(1));
+            let is_told = !bus.story_of(desk, job).is_empty();
+            let (subscriber, now) = bus.subscriber(desk);
+            assert!(is_told || subscriber.lag(now) > Some(ms(900)), "the job is untold, with seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn but_not_over_the_pause_of_a_publisher_while_two_other_hosts_were_heard() {
+    let (mut bus, feed, desk) = Bus::pair();
+    for (host, name) in [(2, "second"), (3, "third")] {
+        bus.net.host = host;
+        bus.start_publisher(name);
+    }
+    bus.run(ms(500));
+    bus.pause(feed);
+    bus.run(ms(1000));
+    bus.resume(feed);
+    bus.run(ms(100));
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.lag(now) < Some(ms(100)));
+}
+
+#[test]
 fn a_life_that_is_heard_and_has_yet_to_answer_keeps_its_turn_for_a_moment() {
     for seed in 0..20 {
         let mut bus = Bus::seeded(seed);

@@ -1,5 +1,8 @@
-//! Times when no publisher at all was heard. The desk may have been cut off, and lives may have begun and ended unheard.
+//! Times when the desk may have been cut off, so that lives may have begun and ended unheard.
+//!
+//! A *hush* is one in which some publisher's host was unheard, and at most one other was heard. That may be the desk's own.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::END_COUNTED_WITHIN;
@@ -12,35 +15,55 @@ const SHORTEST: Duration = ms(200);
 /// A new desk may take so much longer to hear its first publisher.
 const SETTING_OUT: Duration = ms(300);
 
+/// A publisher, as far as it matters here.
+#[derive(Debug, Clone, Copy)]
+pub struct Voice {
+    pub host: Ipv4Addr,
+    pub has_answered: bool,
+    pub found_at: Instant,
+    /// When its latest heartbeat was sent, or else when it was born.
+    pub heard_until: Instant,
+}
+
 #[derive(Debug)]
 pub struct Hush {
-    /// When the latest heartbeat of any publisher was sent.
-    heard_until: Instant,
+    /// The host that was heard last, and when that was sent.
+    latest: (Ipv4Addr, Instant),
+    /// The same time for any other host.
+    others_until: Instant,
     /// When the last hush began and ended, until the publishers have told of all that it hid.
     unaccounted: Option<(Instant, Instant)>,
 }
 
 impl Hush {
     pub fn new(now: Instant) -> Self {
-        Self { heard_until: now + SETTING_OUT, unaccounted: None }
+        let start = now + SETTING_OUT;
+        Self { latest: (Ipv4Addr::UNSPECIFIED, start), others_until: start, unaccounted: None }
     }
 
     /// It goes by when a heartbeat was sent, since one that has waited in the socket was not missed.
-    pub fn hear(&mut self, sent_at: Instant) {
-        if sent_at - self.heard_until > SHORTEST {
-            self.unaccounted = Some((self.unaccounted.map_or(self.heard_until, |it| it.0), sent_at));
+    pub fn hear(&mut self, voice: Voice, sent_at: Instant) {
+        if let Some(from) = self.lasts_since(voice, sent_at) {
+            let (first, last) = self.unaccounted.unwrap_or((from, sent_at));
+            self.unaccounted = Some((first.min(from), last.max(sent_at)));
         }
-        self.heard_until = self.heard_until.max(sent_at);
+        // One that is only just found must not hide the hush from those that lived through it.
+        if sent_at - voice.found_at > SHORTEST && sent_at > self.latest.1 {
+            let (host, at) = std::mem::replace(&mut self.latest, (voice.host, sent_at));
+            self.others_until = if host == voice.host { self.others_until } else { at };
+        }
     }
 
-    /// When the present one began, if there is one.
-    pub fn lasts_since(&self, read_until: Instant) -> Option<Instant> {
-        (read_until - self.heard_until > SHORTEST).then_some(self.heard_until)
+    /// When a hush began, if this publisher has been in one until then. One that may be a recording shows less.
+    pub fn lasts_since(&self, voice: Voice, until: Instant) -> Option<Instant> {
+        let is_apart = voice.has_answered && voice.host != self.latest.0;
+        let since = voice.heard_until.max(if is_apart { self.others_until } else { self.latest.1 });
+        (until - since > SHORTEST).then_some(since)
     }
 
-    /// When the last one began, if a publisher that was born by this time may have more to tell of it.
-    pub fn witnessed_since(&self, born_by: Instant) -> Option<Instant> {
-        self.unaccounted.filter(|&(_, until)| until - born_by > SHORTEST).map(|it| it.0)
+    /// When the last one began, if the publishers may have more to tell of it.
+    pub fn unaccounted_since(&self) -> Option<Instant> {
+        self.unaccounted.map(|it| it.0)
     }
 
     pub fn review(&mut self, read_until: Instant, has_unread_ends: impl FnOnce() -> bool) {

@@ -38,6 +38,11 @@ impl NameLookup {
         self.request.request_by(at);
     }
 
+    /// The wait for an answer was reckoned by a round trip that has proved too long.
+    pub fn ask_again(&mut self, now: Instant) {
+        self.request.repeat_now(now);
+    }
+
     /// The page had names that were new. If it says that more follow, they are waited for as if asked for.
     pub fn note_page(&mut self, now: Instant, page: &Catalog<'_>, answer_time: Duration) {
         self.request = Retry::IDLE;

@@ -43,6 +43,13 @@ impl Retry {
         }
     }
 
+    /// Brings it forward if it is.
+    pub fn repeat_now(&mut self, now: Instant) {
+        if self.is_waiting() {
+            self.due_at = self.due_at.min(now);
+        }
+    }
+
     /// The request has gone, and its answer should take about so long.
     pub fn sent(&mut self, now: Instant, expected: Duration) {
         let wait = (SHORTEST_WAIT * (1 << self.attempts.saturating_sub(1).min(5))).min(LONGEST_WAIT);
