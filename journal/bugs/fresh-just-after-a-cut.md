@@ -9,13 +9,18 @@ If the desk knew only publishers with no state, such a watch was fresh throughou
 
 **Cause.** The first heartbeat of the known publishers was taken to show that there were no others. But a living one may be heard a heartbeat later. A witness names a dead one for 300 ms, counts its end only after a second, and is asked half a second after that.
 
-**Fix.** When a publisher's host is unheard for 200 ms, and at most one other is heard, which may be the desk's own, such a watch lags from the start of that hush. It does so until 1.25 s after its end, and until every end has been read (`subscriber/presence/hush.rs`).
+**Fix.** When a publisher's host is unheard for 400 ms, or for 200 ms while at most one other is heard, such a watch lags from the start of that hush. It does so until 1.25 s after its end, and until the ends have been read (`subscriber/presence/hush.rs`).
 Heartbeats that waited in the socket make no hush. Nor does the time before a life began, as when the only publisher restarts. A hush that lasts counts for a window.
 
 **Test.** `nor_after_a_cut_without_one_that_began_meanwhile` and `nor_during_the_cut_though_no_publisher_that_it_knows_keeps_state` in `scenes/liveness.rs`.
 
-**Cost.** `status` of such a watch is not fresh for 1.3 s longer after a cut, an overflow, or a pause of the publishers of all hosts but one, which looks the same. Its streams, its keys and watches that list their publishers are as before.
-
-**Left.** A desk that is cut off together with publishers on two hosts cannot tell that from the pause of the others. Its watch may then be fresh for a second without a life that began beyond the cut.
+**Cost.** `status` of such a watch is not fresh for 1.3 s longer after a cut, an overflow, or a pause of any publisher, which looks the same. It is not fresh for a window after the crash of one with no state either, unless that is replaced or its host is heard. Its streams, its keys and watches that list their publishers are as before.
 
 **Attacked by someone else:** On real processes it held in 4 runs of 4, but not with a publisher on the desk's own host, whose heartbeats hide the cut (3 of 4). Where six short jobs start together every 5 s, one cut of 0.4 s kept a watch from being fresh for 27 s or more (3 of 3), since jobs leave before their ends are read.
+
+**Then.** Three finds of that attack were mended.
+- A publisher on the desk's side of the cut hid it. The first fix asked that nobody was heard.
+- **The fix caused this one.** Jobs that left before they could be asked about ends kept a watch not fresh, and `sub` giving 3, for as long as they came and went. Now only ends count that a witness of the hush had within 1.25 s of it: `nor_for_as_long_as_short_jobs_come_and_go`.
+- If a witness was replaced before it was asked, the watch was complete and fresh for a window. What such a one had counted is now told 1.25 s after it was last heard: `so_it_does_if_the_witness_had_counted_its_end_…`.
+
+Those mends have not been attacked.

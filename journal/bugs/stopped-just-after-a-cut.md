@@ -10,10 +10,10 @@ Status: fixed
 
 **Fix.** `lag` reaches back over [a hush](fresh-just-after-a-cut.md) until the publishers have told of it.
 
-**Then.** The same tester missed a *living* publisher that began in the cut, in 12 tries of 110 with another publisher on the desk's own host. That one was heard throughout, so there was no hush. Now one host does not count.
+**Then.** The same tester missed a *living* publisher that began in the cut, in 12 tries of 110 with another publisher on the desk's own host. That one was heard throughout, so there was no hush. Now each host's silence counts.
 
-**Test.** `lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named`, `so_it_does_if_a_publisher_on_the_desks_own_host_was_heard_throughout` and `but_not_over_the_pause_…` in `scenarios/epochs.rs`.
+**Test.** `lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named`, `so_it_does_if_publishers_on_the_desks_side_of_the_cut_were_heard_throughout` and `but_not_over_a_short_pause_…` in `scenarios/epochs.rs`.
 
-**Cost.** A command that is stopped within 1.3 s of a cut's end, or of a pause of the publishers of all hosts but one, waits for the rest of that time. If the cut outlasts the stop by over 0.7 s, it gives 3 though nothing may be missing.
+**Cost.** A command that is stopped within 1.3 s of a cut's end, or of a publisher's pause, waits for the rest of that time. If the cut outlasts the stop by over 0.7 s, it gives 3 though nothing may be missing.
 
 **Attacked by someone else:** On real processes both commands gave the notice and 3 in 5 runs of 5, but still 0 and nothing with a publisher on the desk's own host (4 of 4). Where six short jobs start together every 5 s, `sub` gave 3 with no loss notice 10 to 34 s after a cut of 0.4 s, 8 times of 9.

@@ -21,10 +21,10 @@ The search lasts at least 2 s, so that a witness that lives can tell first. The 
 **Tried.** The watch was made to wait for the address. No successor has that name, so it waited for good after a restart, and the random scenes (`chaos`, seed 21) failed.
 
 **Then.** A sighting of a life that has topics of state now carries its name and their number, and the watch waits for that name. There was a second way to miss it: after a cut, a heartbeat counted its end, and the witness crashed in the 0.3 to 0.5 s before it was asked.
-Then not even a subscriber was told. The desk now keeps that last end, and tells of it when the witness has been unheard for a window. Of several unread ends it knows only those that were the last in some heartbeat.
+Then not even a subscriber was told. The desk now keeps that last end, and tells of it when the witness has been unheard for a window, or for 1.25 s if it has left or been replaced. Of several unread ends it knows only those that were the last in some heartbeat.
 
 **Test.** `a_watch_waits_for_a_life_whose_witness_has_gone` and `so_it_does_if_the_witness_had_counted_its_end_…` in `lineside-state/tests/scenes/endings.rs`.
 
 **Cost.** The wire changed: a heartbeat is longer by up to two names where publishers keep state, and as before where none does. The watch waits for such a life even if none of its topics would have matched.
 
-**Attacked by someone else:** On real processes the watch waited for such a life, and the subscriber had its notice, in each of 2 runs with the witness killed just after a cut. But if the witness restarts, the watch is complete and fresh without that life for a window (4 runs of 5), and it goes on waiting for one whose successor began in the cut and has closed (4 of 4). A desk with `peers` also had the notice for a job that had closed before it subscribed (4 of 4).
+**Attacked by someone else:** On real processes the watch waited for such a life, and the subscriber had its notice, in each of 2 runs with the witness killed just after a cut. But if the witness restarts, the watch is complete and fresh without that life for a window (4 runs of 5), and it goes on waiting for one whose successor began in the cut and has closed (4 of 4). A desk with `peers` also had the notice for a job that had closed before it subscribed (4 of 4). That has [since been mended](fresh-just-after-a-cut.md).

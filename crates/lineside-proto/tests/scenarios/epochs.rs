@@ -1047,15 +1047,18 @@ fn so_is_one_that_has_long_been_alone() {
 }
 
 #[test]
-fn so_it_does_if_a_publisher_on_the_desks_own_host_was_heard_throughout() {
-    for (seed, has_crashed) in (0..12).zip([false, false, true].into_iter().cycle()) {
+fn so_it_does_if_publishers_on_the_desks_side_of_the_cut_were_heard_throughout() {
+    for (seed, has_crashed) in (0..24).zip([false, false, true].into_iter().cycle()) {
         let (mut bus, _, desk) = Bus::seeded(seed).with_pair();
-        bus.net.host = 2;
-        let local = bus.start_publisher("local");
+        let mut near = vec![desk];
+        for host in 2..3 + seed as u8 % 2 {
+            bus.net.host = host;
+            near.push(bus.start_publisher(&format!("near-{host}")));
+        }
         bus.run(ms(500));
-        bus.net.lose(move |it| [desk, local].contains(&it.from) != [desk, local].contains(&it.to));
+        bus.net.lose(move |it| near.contains(&it.from) != near.contains(&it.to));
         bus.run(ms(4 * seed));
-        bus.net.host = 3;
+        bus.net.host = 9;
         let job = bus.start_publisher("job");
         bus.publish(job, "b", 1);
         bus.run(ms(1000));
@@ -1071,7 +1074,7 @@ fn so_it_does_if_a_publisher_on_the_desks_own_host_was_heard_throughout() {
 }
 
 #[test]
-fn but_not_over_the_pause_of_a_publisher_while_two_other_hosts_were_heard() {
+fn but_not_over_a_short_pause_of_a_publisher_while_two_other_hosts_were_heard() {
     let (mut bus, feed, desk) = Bus::pair();
     for (host, name) in [(2, "second"), (3, "third")] {
         bus.net.host = host;
@@ -1079,11 +1082,34 @@ fn but_not_over_the_pause_of_a_publisher_while_two_other_hosts_were_heard() {
     }
     bus.run(ms(500));
     bus.pause(feed);
-    bus.run(ms(1000));
+    bus.run(ms(300));
     bus.resume(feed);
     bus.run(ms(100));
     let (subscriber, now) = bus.subscriber(desk);
     assert!(subscriber.lag(now) < Some(ms(100)));
+}
+
+/// Some of them count two ends at once, and leave before they are asked.
+#[test]
+fn nor_for_as_long_as_short_jobs_come_and_go() {
+    let mut bus = Bus::closing_briefly();
+    bus.start_publisher("feed");
+    let desk = bus.start_subscriber(">");
+    for round in 0..8 {
+        for (job, gap) in [0, 0, 150, 150, 150, 1550].into_iter().enumerate() {
+            let job = bus.start_publisher(&format!("job-{round}-{job}"));
+            bus.publish(job, "a", 1);
+            bus.close(job);
+            bus.run(ms(gap));
+        }
+        let (subscriber, now) = bus.subscriber(desk);
+        assert!(round < 3 || subscriber.lag(now) < Some(ms(100)), "it still lags in round {round}");
+        if round == 1 {
+            bus.net.cut(desk);
+            bus.run(ms(400));
+            bus.net.heal();
+        }
+    }
 }
 
 #[test]

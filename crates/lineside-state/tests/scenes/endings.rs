@@ -374,7 +374,7 @@ fn a_watch_waits_for_a_life_whose_witness_has_gone() {
 
 #[test]
 fn so_it_does_if_the_witness_had_counted_its_end_and_crashed_before_it_was_asked() {
-    for (is_forgotten, heard_ms) in [(false, 60), (true, 250)] {
+    for (is_forgotten, heard_ms, restarts) in [(false, 60, false), (true, 250, false), (true, 150, true)] {
         let (mut bus, witness, desk, watch) = witnessed();
         bus.nodes[desk].is_cut = true;
         let feed = bus.start_feed("box");
@@ -386,7 +386,13 @@ fn so_it_does_if_the_witness_had_counted_its_end_and_crashed_before_it_was_asked
         bus.heal(desk);
         bus.run(heard_ms);
         bus.kill(witness);
-        bus.run(8000);
+        restarts.then(|| bus.start_feed("witness")).into_iter().for_each(|next| bus.complete(next));
+        for ms in 0..8000 {
+            bus.run(1);
+            let status = bus.status(desk, watch);
+            assert!(!(status.is_complete && status.is_fresh), "it is complete and fresh after {ms} ms");
+            assert!(!restarts || ms < 1600 || !status.is_complete, "one that is replaced can never be asked");
+        }
         assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 2, "one for each life");
         assert_waits_for_box(&mut bus, desk, watch, is_forgotten);
     }

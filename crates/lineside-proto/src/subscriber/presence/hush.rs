@@ -1,11 +1,13 @@
 //! Times when the desk may have been cut off, so that lives may have begun and ended unheard.
 //!
-//! A *hush* is one in which some publisher's host was unheard, and at most one other was heard. That may be the desk's own.
+//! A *hush* is one in which some publisher's host was unheard, since the others may be on our side of a cut. A short one may
+//! be chance, and counts only if at most one other host was heard, which may be the desk's own.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::END_COUNTED_WITHIN;
+use super::liveness::SILENT_AFTER;
 use crate::Instant;
 use crate::time::ms;
 
@@ -57,8 +59,16 @@ impl Hush {
     /// When a hush began, if this publisher has been in one until then. One that may be a recording shows less.
     pub fn lasts_since(&self, voice: Voice, until: Instant) -> Option<Instant> {
         let is_apart = voice.has_answered && voice.host != self.latest.0;
+        if is_apart && until - voice.heard_until > SILENT_AFTER {
+            return Some(voice.heard_until);
+        }
         let since = voice.heard_until.max(if is_apart { self.others_until } else { self.latest.1 });
         (until - since > SHORTEST).then_some(since)
+    }
+
+    /// When the present one began, if nobody at all is heard.
+    pub fn lasts_for_all_since(&self, read_until: Instant) -> Option<Instant> {
+        (read_until - self.latest.1 > SHORTEST).then_some(self.latest.1)
     }
 
     /// When the last one began, if the publishers may have more to tell of it.
@@ -66,7 +76,11 @@ impl Hush {
         self.unaccounted.map(|it| it.0)
     }
 
-    pub fn review(&mut self, read_until: Instant, has_unread_ends: impl FnOnce() -> bool) {
-        self.unaccounted.take_if(|it| read_until - it.1 > END_COUNTED_WITHIN && !has_unread_ends());
+    /// Each witness has a time after which it was born, and one since which it has had ends that are unread.
+    pub fn review(&mut self, read_until: Instant, mut unread: impl Iterator<Item = (Instant, Instant)>) {
+        self.unaccounted.take_if(|&mut (_, until)| {
+            let counted_by = until + END_COUNTED_WITHIN;
+            read_until > counted_by && !unread.any(|(born_after, since)| born_after < until && since < counted_by)
+        });
     }
 }
