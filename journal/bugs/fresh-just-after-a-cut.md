@@ -14,7 +14,7 @@ Heartbeats that waited in the socket make no hush. Nor does the time before a li
 
 **Test.** `nor_after_a_cut_without_one_that_began_meanwhile` and `nor_during_the_cut_though_no_publisher_that_it_knows_keeps_state` in `scenes/liveness.rs`.
 
-**Cost.** `status` of such a watch is not fresh for 1.3 s longer after a cut, an overflow, or a pause of any publisher, which looks the same. It is not fresh for a window after the crash of one with no state either, unless that is replaced or its host is heard. Its streams, its keys and watches that list their publishers are as before.
+**Cost.** `status` of such a watch is not fresh for 1.3 s longer after a cut, an overflow, or a pause of any publisher, which looks the same. It is not fresh for a window after the crash of one with no state either, unless that is replaced or its host is heard. A desk with `peers` that seldom polls finds each restart late, which also counts: with one every 3.5 s it was never fresh. Its streams, its keys and watches that list their publishers are as before.
 
 **Attacked by someone else:** On real processes it held in 4 runs of 4, but not with a publisher on the desk's own host, whose heartbeats hide the cut (3 of 4). Where six short jobs start together every 5 s, one cut of 0.4 s kept a watch from being fresh for 27 s or more (3 of 3), since jobs leave before their ends are read.
 

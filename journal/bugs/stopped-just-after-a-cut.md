@@ -17,3 +17,4 @@ Status: fixed
 **Cost.** A command that is stopped within 1.3 s of a cut's end, or of a publisher's pause, waits for the rest of that time. If the cut outlasts the stop by over 0.7 s, it gives 3 though nothing may be missing.
 
 **Attacked by someone else:** On real processes both commands gave the notice and 3 in 5 runs of 5, but still 0 and nothing with a publisher on the desk's own host (4 of 4). Where six short jobs start together every 5 s, `sub` gave 3 with no loss notice 10 to 34 s after a cut of 0.4 s, 8 times of 9.
+Both have [since been mended](fresh-just-after-a-cut.md).

@@ -27,4 +27,8 @@ Then not even a subscriber was told. The desk now keeps that last end, and tells
 
 **Cost.** The wire changed: a heartbeat is longer by up to two names where publishers keep state, and as before where none does. The watch waits for such a life even if none of its topics would have matched.
 
-**Attacked by someone else:** On real processes the watch waited for such a life, and the subscriber had its notice, in each of 2 runs with the witness killed just after a cut. But if the witness restarts, the watch is complete and fresh without that life for a window (4 runs of 5), and it goes on waiting for one whose successor began in the cut and has closed (4 of 4). A desk with `peers` also had the notice for a job that had closed before it subscribed (4 of 4). That has [since been mended](fresh-just-after-a-cut.md).
+**Attacked by someone else:** On real processes the watch waited for such a life, and the subscriber had its notice, in each of 2 runs with the witness killed just after a cut. But if the witness restarts, the watch is complete and fresh without that life for a window (4 runs of 5), and it goes on waiting for one whose successor began in the cut and has closed (4 of 4). A desk with `peers` also had the notice for a job that had closed before it subscribed (4 of 4).
+
+**Then.** The first of those [is mended](fresh-just-after-a-cut.md). So is the second, which the fix had caused: a life that is only heard of has no known birth, so any of its name that was open after that now counts as later
+(`but_not_if_a_successor_that_began_in_the_cut_has_listed_its_topics_since`). One that had closed before may be the earlier, and the watch waits.
+The third stays, as a cost. The heartbeat does not say when that life closed, so the open notice is true: the desk cannot know that it was owed nothing. Those mends have not been attacked.

@@ -399,6 +399,27 @@ fn so_it_does_if_the_witness_had_counted_its_end_and_crashed_before_it_was_asked
 }
 
 #[test]
+fn but_not_if_a_successor_that_began_in_the_cut_has_listed_its_topics_since() {
+    let (mut bus, witness, desk, watch) = witnessed();
+    bus.nodes[desk].is_cut = true;
+    let [_, next] = [200, 1500].map(|lives_ms| {
+        let job = bus.start_feed("job");
+        bus.put(job, "other", "key", "value");
+        bus.complete(job);
+        bus.run(lives_ms);
+        (lives_ms == 200).then(|| bus.kill(job));
+        job
+    });
+    bus.heal(desk);
+    bus.run(150);
+    bus.kill(witness);
+    bus.run(500);
+    bus.close(next);
+    bus.run(5000);
+    assert!(bus.synced(desk, watch).is_some(), "{:?}", bus.status(desk, watch));
+}
+
+#[test]
 fn a_watch_does_not_wait_for_an_unnamed_life_whose_successor_has_listed_its_topics_and_closed() {
     for (lingered_ms, is_cut) in (100..1000).step_by(150).flat_map(|it| [(it, false), (it, true)]) {
         let mut bus = Bus::new(1);

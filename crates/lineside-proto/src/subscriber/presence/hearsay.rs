@@ -39,7 +39,7 @@ pub struct Rumour {
     /// Its name if it has topics of state, and otherwise whatever else tells it apart.
     pub name: CompactString,
     pub state_topics: u32,
-    pub born_by: Instant,
+    pub heard_of_at: Instant,
     /// A subscription that ended before this is owed nothing of it.
     pub missed_at: Instant,
 }
@@ -48,7 +48,7 @@ impl Rumour {
     fn new(now: Instant, epoch: Epoch, state: Option<KeptState<'_>>, label: impl ToCompactString) -> Self {
         let state = state.filter(|it| topic::check_name(it.name).is_ok());
         let name = state.map_or_else(|| label.to_compact_string(), |it| it.name.into());
-        Self { epoch, name, state_topics: state.map_or(0, |it| it.topics), born_by: now, missed_at: now }
+        Self { epoch, name, state_topics: state.map_or(0, |it| it.topics), heard_of_at: now, missed_at: now }
     }
 }
 

@@ -9,10 +9,17 @@ use crate::{Epoch, Instant, Source};
 /// Beyond this many the oldest are forgotten.
 const MAX_LIVES: usize = 1024;
 
+/// What is known of when a life lived.
+#[derive(Debug, Clone, Copy)]
+pub enum Lived {
+    BornBy(Instant),
+    /// Only a rumour told of it, and perhaps long after its birth.
+    HeardOfAt(Instant),
+}
+
 #[derive(Debug, Default)]
 pub struct UnnamedState {
-    /// Each with a time by which it was born.
-    lives: VecDeque<(Epoch, CompactString, Instant)>,
+    lives: VecDeque<(Epoch, CompactString, Lived)>,
     /// How many of the last have not been taken.
     news: usize,
 }
@@ -22,16 +29,16 @@ impl UnnamedState {
         self.lives.iter().any(|it| it.0 == epoch)
     }
 
-    pub fn add(&mut self, Source { publisher, epoch }: Source<'_>, born_by: Instant) {
+    pub fn add(&mut self, Source { publisher, epoch }: Source<'_>, lived: Lived) {
         if self.lives.len() == MAX_LIVES {
             self.lives.pop_front();
         }
-        self.lives.push_back((epoch, publisher.into(), born_by));
+        self.lives.push_back((epoch, publisher.into(), lived));
         self.news = self.lives.len().min(self.news + 1);
     }
 
-    pub fn take_news(&mut self) -> impl Iterator<Item = (Source<'_>, Instant)> {
+    pub fn take_news(&mut self) -> impl Iterator<Item = (Source<'_>, Lived)> {
         let news = self.lives.range(self.lives.len() - std::mem::take(&mut self.news)..);
-        news.map(|(epoch, publisher, born_by)| (Source { publisher, epoch: *epoch }, *born_by))
+        news.map(|(epoch, publisher, lived)| (Source { publisher, epoch: *epoch }, *lived))
     }
 }
