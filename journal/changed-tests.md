@@ -162,3 +162,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `their_few_first_lanes_do_not_overfill_…`, and `forty_start_with` | The first is no longer expected to fail. The second keeps a router that the caller has set | [Mended](bugs/few-first-lanes-overfill-slow-ports.md), and a new test needs slower routers | Not yet |
 | `and_if_they_say_more_than_it_can_hold` | Its 8,000 messages a life are now the passing test `or_more_than_a_first_lease_brings_in_a_window`, with a limit on delay added. It has 30,000, and is still expected to fail | [8,000 is mended](bugs/two-polls-for-each-closed-life.md), and never filled the hold | Not yet |
 | `so_it_does_if_the_witness_had_counted_its_end_…` | A third case, in which the witness restarts. The watch may at no moment be complete and fresh | [An attack](bugs/fresh-just-after-a-cut.md) | Not yet |
+| `nor_do_those_of_a_dead_publisher_whose_name_is_never_taken` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | Not yet |

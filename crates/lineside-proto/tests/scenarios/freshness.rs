@@ -529,3 +529,34 @@ fn a_rewind_on_a_stream_that_is_followed_already_is_behind_from_its_call() {
     assert_eq!(bus.screen(desk).signs, [behind("a.x"), current("a.x")]);
     assert!(bus.screen(desk).oldest_unwarned < LIMIT);
 }
+
+/// Surveys leave such a one out, until something happens that concerns it.
+#[test]
+fn the_topics_of_a_publisher_that_is_long_dead_are_behind_exactly_until_it_is_replaced_or_back() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    let [dead, cut] = [("dead", ["a", "b"]), ("cut", ["a", "c"])].map(|(name, topics)| {
+        let feed = bus.start_publisher(name);
+        topics.iter().for_each(|topic| bus.declare(feed, topic, &[topic]));
+        feed
+    });
+    bus.run(ms(500));
+    bus.crash(dead);
+    bus.net.cut(cut);
+    let behind_after = |bus: &mut Bus, millis| {
+        bus.run(ms(millis));
+        ["a", "b", "c"].map(|topic| bus.screen(desk).is_behind(topic))
+    };
+    assert_eq!(behind_after(&mut bus, 15_000), [true, false, false]);
+    assert!(bus.subscriber(desk).0.counters().lag_ms > 14_900);
+    let [_, of_c] = ["b", "c"].map(|topic| bus.subscribe(desk, topic, NOW));
+    assert_eq!(behind_after(&mut bus, 300), [true; 3]);
+    assert_eq!(behind_after(&mut bus, 15_000), [true; 3]);
+    bus.unsubscribe(desk, of_c);
+    bus.run(ms(100));
+    assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 2);
+    bus.start_publisher("dead");
+    assert_eq!(behind_after(&mut bus, 1000)[..2], [true, false]);
+    bus.net.heal();
+    assert_eq!(behind_after(&mut bus, 500)[..2], [false, false]);
+}
