@@ -158,8 +158,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker's notices for `>` | One whose `publisher` is its own epoch, in 16 hex digits, counts as nameless, like one that has an address. It is held to the same rules | [promises.md](../docs/promises.md#2-no-silent-gap) allows it, and the checker called it news of a publisher that does not exist (seeds 73000000003566 and 73000000010023) | Looser by that form alone, which promises.md allowed only with the change that brought it. The digits must be the notice's own epoch, and the life must have existed |
 | `epochs_that_are_over_cost_a_desk_little_time` | Both times are the quickest in three copies of the same scene, and not in one. The limit is the same | It failed once on busy cores, with a ratio of 15.6 where 3 to 5 is usual. Its twelve reviews take a few milliseconds in all, so one disturbance spoils them all: the time with no dead epochs was also seen to grow ninefold | As strict: the scene and the limit are the same, and both sides get the same three tries. A cost that is really there is in every copy |
 | The helper `state` in the tests of `survey/desk.rs` | It tells `Desk::of` that every publisher is busy | That function now asks, and passes over a desk's guesses at its loss by itself | As strict: the older cases and their answers are the same. No case there has a publisher that is not busy |
-| The simulator's desk | It reads between batches while `must_read_on`, as the library now does. `busy_desks_get_over_a_short_pause` and `nor_do_those_fits_swamp_busy_desks` are no longer expected to fail, and are otherwise unchanged | [The mend](bugs/busy-desks-catch-up-slowly.md) is partly in the driver | Not yet |
-| `their_few_first_lanes_do_not_overfill_…`, and `forty_start_with` | The first is no longer expected to fail. The second keeps a router that the caller has set | [Mended](bugs/few-first-lanes-overfill-slow-ports.md), and a new test needs slower routers | Not yet |
 | `and_if_they_say_more_than_it_can_hold` | Its 8,000 messages a life are now the passing test `or_more_than_a_first_lease_brings_in_a_window`, with a limit on delay added. It has 30,000, and is still expected to fail | [8,000 is mended](bugs/two-polls-for-each-closed-life.md), and never filled the hold | Not yet |
 | `so_it_does_if_the_witness_had_counted_its_end_…` | A third case, in which the witness restarts. The watch may at no moment be complete and fresh | [An attack](bugs/fresh-just-after-a-cut.md) | Not yet |
 | `nor_do_those_of_a_dead_publisher_whose_name_is_never_taken` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | Not yet |

@@ -168,6 +168,38 @@ fn so_has_one_that_was_not_known_and_is_first_taken_up_after_the_notice_for_such
     }
 }
 
+/// Publishers on so many hosts are on the desk's side of the cut.
+fn subscribe_in_a_long_cut_beside(hosts: u8) {
+    let (mut bus, feed, desk, _) = following();
+    bus.subscribe(desk, "weather.>", NOW);
+    for host in 2..2 + hosts {
+        bus.net.host = host;
+        bus.start_publisher(&format!("near-{host}"));
+    }
+    bus.run(ms(500));
+    bus.net.cut(feed);
+    bus.run(ms(11_000));
+    bus.subscribe(desk, "alarm", NOW);
+    bus.publish(feed, "alarm", 3);
+    bus.run(ms(500));
+    bus.crash(feed);
+    bus.net.heal();
+    bus.run(ms(10_500));
+    assert_eq!(bus.account(desk, feed, ">"), [GoneFrom(feed, 1), GoneFrom(feed, 1)], "it has no notice of its own");
+}
+
+#[test]
+fn so_it_has_if_a_publisher_on_its_own_host_is_heard_throughout() {
+    subscribe_in_a_long_cut_beside(1);
+}
+
+/// The desk reads the same bytes as if the feed had died before the first notice.
+#[test]
+#[should_panic(expected = "it has no notice of its own")]
+fn and_if_publishers_on_two_hosts_are() {
+    subscribe_in_a_long_cut_beside(2);
+}
+
 #[test]
 fn but_a_feed_that_died_in_hearing_is_not_named_to_each_new_subscription() {
     let (mut bus, feed, desk, _) = following();

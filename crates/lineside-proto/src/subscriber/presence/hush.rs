@@ -56,19 +56,21 @@ impl Hush {
         }
     }
 
-    /// When a hush began, if this publisher has been in one until then. One that may be a recording shows less.
+    /// When a hush began, if this publisher has been in one until then.
     pub fn lasts_since(&self, voice: Voice, until: Instant) -> Option<Instant> {
-        let is_apart = voice.has_answered && voice.host != self.latest.0;
-        if is_apart && until - voice.heard_until > SILENT_AFTER {
-            return Some(voice.heard_until);
-        }
-        let since = voice.heard_until.max(if is_apart { self.others_until } else { self.latest.1 });
+        let is_long = self.is_apart(voice) && until - voice.heard_until > SILENT_AFTER;
+        is_long.then_some(voice.heard_until).or_else(|| self.lasts_for_most_since(voice, until))
+    }
+
+    /// The same, for as long as at most one other host was heard.
+    pub fn lasts_for_most_since(&self, voice: Voice, until: Instant) -> Option<Instant> {
+        let since = voice.heard_until.max(if self.is_apart(voice) { self.others_until } else { self.latest.1 });
         (until - since > SHORTEST).then_some(since)
     }
 
-    /// When the present one began, if nobody at all is heard.
-    pub fn lasts_for_all_since(&self, read_until: Instant) -> Option<Instant> {
-        (read_until - self.latest.1 > SHORTEST).then_some(self.latest.1)
+    /// One that may be a recording shows nothing of its host.
+    fn is_apart(&self, voice: Voice) -> bool {
+        voice.has_answered && voice.host != self.latest.0
     }
 
     /// When the last one began, if the publishers may have more to tell of it.
