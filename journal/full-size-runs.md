@@ -50,3 +50,15 @@ These ran on two cores. Builds E to H are stages of [that work](bugs/thin-stream
 
 **Not tried.** At the longest blocks a thin lane still sends one parity for every five packets or so, which is more than all the room that is left in worlds 503 and 515. Only parity over a longer time would free it.
 No arithmetic shows that any of these worlds is beyond every bus.
+
+## At ec06b6e
+
+Simulated, one draw each. The worlds are at full size. The workloads have the full rate and a twentieth of the desks (`--desk-div 20`), which hides most NAKs and repairs.
+
+| Workload | Seconds | Result |
+|---|---|---|
+| World 503 | 7, stopped | No queue overflowed until the first fault. **Then failing** as before: holds overflowed from 4.3 s, and the backlog grew to 483 million. Parity and repairs took 0.2 of the uplink |
+| World 6025838000007 | 1, stopped | **Failing** with no fault. The busiest port is offered 1.5, and the median one 1.1 |
+| `cheap-network`, `gigabit`, `five-percent`, `hiccups`, `all-pause` | All | Passed, with no notice |
+
+**Not run:** `shared-outages` and `double`. `core-blink` was stopped before its verdict.

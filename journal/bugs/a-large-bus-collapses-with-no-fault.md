@@ -19,6 +19,7 @@ Status: partly fixed
 
 **Result.** Simulated at full size, one run each. In 2 s of `cheap-network` no backlog grew, and the longest freeze was 49 ms, but its fullest uplink had just begun to overflow as blocks shortened. In the first 2 s of large world 503, the backlog of the start
 fell from 5.7 to 0.4 million messages, and healthy desks froze for up to 1.7 s. Both runs are shorter than the window, so neither shows that nothing is lost. No fault has been run to its end at full size. [Later runs](../full-size-runs.md) are listed apart: worlds 503, 515 and 6025838000007 still fail or are late.
+World 503 holds until its first fault. Then the holds of its paused desks overflow, and the uplink has no room to send them the feed again.
 
 **Cost.** Without trunks a desk gets more and smaller packets. `peak`, simulated at full size for 2.4 s, begins with blocks of 16 ms, and has 1.4 ms from 1.9 s. Over its last 1.2 s p99.9 is 4.5 ms, where the steady figure was 1.17.
 A desk takes 0.40 of a core, and a publisher sends 1.56 bytes for each byte. A quorum of strained desks can put a whole bus on blocks of 16 to 64 ms for seconds: when one rack's link stalls, desks on other links

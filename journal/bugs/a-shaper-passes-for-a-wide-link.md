@@ -12,9 +12,13 @@ And while lanes were being merged, the routers' leave to use more was ignored.
 
 **Fix.** Lanes part for any strained desk that no longer says it has room. Heavy loss of merged lanes ends that claim for ten minutes, unless pairs agree closely or the desk's own socket overflowed. New lanes are laid out under strain too.
 
-**Left.** Such a desk is still flooded once, until it has noticed. The fix has only these tests: the simulator has no token bucket.
+**That did not do for a desk that polls seldom,** as an attack on real processes showed: it stayed flooded for up to 18 s, and lost up to 2,589 messages. It sees no queue, and never says that it is strained.
+Now heartbeats that reach its socket over 100 ms late while lanes are merged end its claim to room, and lanes part for a desk without that claim that is `Behind`.
+Simulated, with a token bucket that the simulator now has, it lost in 5 draws of 5, and now in none. The second fix has not been attacked by someone else.
 
-**Test.** `lanes_part_for_a_desk_that_is_strained_and_no_longer_sure_of_its_width`, `lanes_that_routers_have_had_time_for_are_used_under_strain_too` and `heavy_loss_of_merged_lanes_overrules_them_even_if_the_desk_polls_seldom`.
+**Left.** Such a desk is still flooded once, until it has noticed. In the simulator it freezes for 0.4 to 0.8 s, where one on a plain port waits 45 ms, so `nor_do_they_freeze_those_desks` is expected to fail. One that polls seldom behind a deep queue is seconds late.
+
+**Test.** `merged_lanes_cost_desks_behind_shapers_no_message`, `merged_lanes_part_for_a_shaped_desk_that_polls_seldom`, `lanes_part_for_a_desk_that_is_strained_and_no_longer_sure_of_its_width`, `lanes_that_routers_have_had_time_for_are_used_under_strain_too` and `heavy_loss_of_merged_lanes_overrules_them_even_if_the_desk_polls_seldom`.
 
 **Cost.** A desk that loses heavily for another reason keeps its lanes apart too. With four [such desks](lossy-desks-fill-anothers-link.md), a rack with 1.3 times the room lost some 600 messages in 8 simulated draws of 10, where it had lost 200 in 3.
 

@@ -12,6 +12,9 @@ Status: partly fixed
 
 **Result.** Simulated. With 1.4 times the room the rack lost in 4 draws of 5, and now in none of 10. With 1.3 times it lost 5,000 to 8,000 in every draw, and now some 600 in 8 of 10: a desk is slow to report heavy loss, and [keeps its lanes apart](a-shaper-passes-for-a-wide-link.md).
 
+**Tried.** Simulated, with 1.3 times the room, where 7 draws of 10 lost. A desk that reports heavy loss as soon as it has found no queue: still 7. Lanes that also stay merged for it: 5, and a third as much.
+Blocks of 256 ms with a linger of 48: 1 of 5, where it was 5 ([not kept](thin-streams-overflow-half-full-ports.md)). The cheapest lanes fill the link to 0.92, so the debt of the first half second takes longer than the window to pay.
+
 **Test.** `lossy_desks_before_a_narrow_link_cost_those_behind_it_nothing`, in `bystanders.rs`. `nor_do_they_if_it_has_less_room` is expected to fail.
 
 **Cost.** None was seen. Those repairs still count against the lane's allowance.

@@ -22,6 +22,7 @@ Forty desks that want little and two that want all, with 1.5 times the room, los
 Of 100 fresh narrow worlds none lost at such a desk, before or after, and 31 lost at a desk with a fault where 32 had. On real processes four `tight-*` scenes lost nothing, in five runs, before the rule for shared queues.
 
 **Tried.** Merging always, or on trial with a way back: either flooded slow ports, or merged too late for racks with little room.
+[Blocks of 256 ms](thin-streams-overflow-half-full-ports.md) did nothing for seed 70037, though the forty lost in 1 draw of 5 and not 3.
 
 **Left.** Behind a queue of three packets at over 2% loss, desks still lose: 2,000 to 11,000 messages in seed 70037, where it was 32,000 to 47,000, and hundreds in `site` 7340.
 Repairs and answers overflow that queue in steady running. Merging from the very first message, beginning at 64 ms, and spacing all of a publisher's packets each helped, and even together left a loss in most draws.

@@ -14,11 +14,13 @@ Status: partly fixed
 | A publisher used 184 groups at most, though it had 294, so ports carried much that was unwanted | It uses up to 368, which is as many as a report can list |
 | When blocks fell below 16 ms, every thin lane got its parity at once: a port went from 0.97 to 1.22 in one step | Parity that is seldom needed comes back by degrees (`publisher/live/protection.rs`) |
 | Each desk's repairs were multicast, and took a quarter of every other port | They go by unicast where desks fill links of their own, and few lose from a block (`publisher/live/repair.rs`). The small copy lost in 3 simulated draws of 3, and now in none of 20 |
+| Desks whose ports overflowed became a crowd, and its shadows brought each the holes of all, until every port overflowed | A desk that fills a port of its own, and has no backlog, is in no crowd (`publisher/audience.rs`). A small copy of 6025838000007 lost 484,803 messages in 8 simulated draws of 15, and now 11,706 in 3. The publisher sends more by unicast. Not yet attacked by someone else |
 
-**Tests.** `a_topics_next_message_is_not_named`, `a_publisher_with_many_topics_uses_the_groups_that_it_has`, `parity_that_is_seldom_needed_comes_back_by_degrees`, `many_desks_that_want_thin_streams_keep_up_on_half_full_ports`.
+**Tests.** `desks_on_full_ports_are_not_sent_each_others_holes`, `a_topics_next_message_is_not_named`, `a_publisher_with_many_topics_uses_the_groups_that_it_has`, `parity_that_is_seldom_needed_comes_back_by_degrees`, `many_desks_that_want_thin_streams_keep_up_on_half_full_ports`.
 
 **Still open.** `so_do_twice_as_many` is expected to fail, and world 6025838000007 failed at full size ([runs](../full-size-runs.md)). Some eighty desks hear each of its lanes, so each block needs parity, and unicast cannot help.
 There the first map, made before any rate is known, overflows most ports for 0.3 s. The desks that overflow then ask for repairs, which are multicast, and keep the others overflowing.
+Its ports are also too quick for a desk to measure, so none counts as filling its own. In the small copy, a desk whose lanes' data alone fills 0.9 of its port still loses, as with seed 3.
 
 **Tried.**
 
@@ -29,5 +31,7 @@ There the first map, made before any rate is known, overflows most ports for 0.3
 | No parity unasked on the longest blocks | The same bytes in a copy of 515, with seven times the NAKs. World 6025838000007 still collapsed |
 | Blocks of up to 32 packets under strain | No gain in a copy of 515, and longer freezes behind a narrow uplink |
 | With no parity unasked, a desk of a crowd sends no NAK while it sees a queue | In 6025838000007 the median port fell from 1.1 to 0.8 and the backlog shrank, until catching up overflowed the ports again at 0.8 s |
+| Unicast repairs for blocks from which up to two or three losses are expected | With three, `so_do_twice_as_many` lost next to nothing, but in a copy of 6025838000007 the publisher's own link overflowed, and 2.4 million were lost in a mean draw |
+| Blocks of 128 to 256 ms and up to 32 packets under strain, for which desks wait | The best so far: 0 to 195 messages in five draws of `so_do_twice_as_many`, where it was 1.6 million. Copies of 503 and 6025838000007 still collapsed. Not kept, since any desk that loses a packet would freeze for a block. It needs a rule for who waits |
 
 **Cost.** A change to wire format 5. While blocks are between 1 and 16 ms, more losses on lanes with few listeners wait for a NAK.

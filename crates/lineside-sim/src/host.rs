@@ -57,7 +57,7 @@ impl Host {
         Self {
             number,
             place,
-            down: Link::new(plan, target, Direction::Down),
+            down: Link::new(plan, target, Direction::Down).with_bucket(options.bucket_bytes),
             up: Link::new(plan, target, Direction::Up),
             processes: processes.map(|(slot, &who)| Process::new(plan, options, spill, who, number, slot)).collect(),
             outbox: Outbox::default(),

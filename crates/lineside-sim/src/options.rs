@@ -25,6 +25,8 @@ pub struct Options {
     pub timer_tick: Nanos,
     /// A packet takes as much of a socket's buffer as Linux would allocate for it, and not just its own length.
     pub kernel_sockets: bool,
+    /// A host's port passes so much of its queue at once, as a token-bucket shaper does.
+    pub bucket_bytes: u32,
     /// When to give up.
     pub limits: Limits,
 }
@@ -45,6 +47,7 @@ impl Default for Options {
             // that figures stay comparable with those recorded. Turn it on to study paused or busy desks. See
             // journal/simulator.md.
             kernel_sockets: false,
+            bucket_bytes: 0,
             limits: Limits::default(),
         }
     }

@@ -54,6 +54,8 @@ pub struct Traffic {
     /// Those on the desk's lanes, if some are merged and its path is full.
     pub offered: Option<f64>,
     pub is_queued: bool,
+    /// Some lanes are merged, and heartbeats reach the socket late. Even a desk that polls seldom can tell that.
+    pub is_late: bool,
     /// Some lanes are merged, and much of them is lost. A policer does that with no queue.
     pub is_losing: bool,
     /// Otherwise any delay or loss may be the desk's own.
@@ -120,12 +122,12 @@ impl WidthMeter {
 
     /// Ends a step.
     pub fn review(&mut self, now: Instant, elapsed: Duration, traffic: Traffic) {
-        let Traffic { bus, offered, is_queued, is_losing, is_all_read } = traffic;
+        let Traffic { bus, offered, is_queued, is_late, is_losing, is_all_read } = traffic;
         let windows = [self.quickest, self.earlier];
         let speed = self.quickest[0].max(self.earlier[0]);
         let arrived = std::mem::take(&mut self.step_bytes) as f64 / elapsed.as_secs_f64();
         self.arriving += (arrived - self.arriving) / 3.0;
-        self.queued_steps = self.queued_steps.saturating_add(1) * u8::from(is_queued && is_all_read);
+        self.queued_steps = self.queued_steps.saturating_add(1) * u8::from((is_queued && is_all_read) || is_late);
         if self.queued_steps >= STEPS_OF_QUEUE {
             self.wary_until = self.wary_until.max(now + REMEMBERED_FOR);
             // Once lanes have merged, it gets all that the others do.
@@ -172,7 +174,8 @@ mod tests {
     use super::*;
     use crate::tuning::STEP;
 
-    const CALM: Traffic = Traffic { bus: 1e6, offered: None, is_queued: false, is_losing: false, is_all_read: true };
+    const CALM: Traffic =
+        Traffic { bus: 1e6, offered: None, is_queued: false, is_late: false, is_losing: false, is_all_read: true };
 
     /// For a second, each step brings twelve packets of 1,000 bytes this far apart.
     fn width_after(meter: &mut WidthMeter, gap: Duration, traffic: Traffic) -> Width {
