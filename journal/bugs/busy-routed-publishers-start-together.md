@@ -39,7 +39,8 @@ A crowd's lanes stay shut while most desks leave one out, for up to three quarte
 
 On the fake clock, a rendezvous point that takes 4.5 to 6 ms for a packet, and not 4, cost messages in 13 draws of 13, and now in none of 19.
 The tests are `nor_do_they_if_the_routers_are_slower_than_their_turns`, `nor_do_busier_ones_as_they_take_more_lanes` and `desks_that_hear_no_probes_do_not_keep_…`.
-The cost is that a crowd waits that long if most of its desks have no multicast. The new wait has not been attacked by someone else.
+An attack on real processes **broke it:** desks with only `peers` could never hear a probe, so a crowd waited 7.3 s, and a third desk that was then cut off for 3.5 s lost 2,000 to 9,400 messages.
+Desks without multicast now have no say (`nor_do_desks_without_multicast_even_if_they_are`). What is held back still has that much less of its window left.
 
 **Left.** Routers that need longer than that, for which `nor_if_the_routers_take_nearly_twice_as_long` is expected to fail: the slow heartbeats alone keep them busy.
 On FRR with five cores of a machine whose load was 50, `sparse-busy` lost 98,438 of 140,781 before and 70,592 after, in one run each, with late notices in both. `sparse-beside` lost about half too.

@@ -177,6 +177,21 @@ fn desks_that_hear_no_probes_do_not_keep_a_crowds_lanes_shut_unless_they_are_mos
     assert!(feeds.iter().all(|&feed| !bus.publisher(feed).0.is_starting_quietly()));
 }
 
+/// They can never hear a probe, and kept everything back from the third for three quarters of the window.
+#[test]
+fn nor_do_desks_without_multicast_even_if_they_are() {
+    let mut bus = routed_bus();
+    let feeds = Vec::from_iter((0..10).map(|number| bus.start_publisher(&format!("feed{number}"))));
+    let [first, second, _] = [(); 3].map(|()| bus.start_subscriber(">"));
+    bus.net.lose(move |it| it.is_multicast && [first, second].contains(&it.to));
+    for desk in [first, second] {
+        bus.subscriber(desk).0.set_peers(&Vec::from_iter(feeds.iter().map(|feed| feed.address())));
+    }
+    feeds.iter().for_each(|&feed| bus.keep_publishing(feed, "a", 1000, ms(5)));
+    bus.run(ms(2500));
+    assert!(feeds.iter().all(|&feed| !bus.publisher(feed).0.is_starting_quietly()));
+}
+
 /// Their slow heartbeats alone then keep the routers busy for longer than the window.
 #[test]
 #[should_panic(expected = "Expired")]
