@@ -13,12 +13,14 @@ Status: open
 | 1071000003037888 | The same steps, at a new desk that its switch has forgotten | 11 of 20 |
 | 33157175 | A desk first meets a publisher after a window of 90% loss | 7 of 400 |
 
+The first two rows were counted before the third sign came back.
+
 **Cause.** A false sign of congestion, or another desk's vote, makes the path count as narrow. The lease then begins at an allowance, which for a dozen desks is a few hundred bytes a second each.
 A step in delay costs five cuts before it is put down to the path, and the lease then takes about a second to reach the feed's rate. The desk has no lanes meanwhile, or a backlog that is already old.
 
 In 1071000003009223 the judge also reports a notice that reaches before its subscription. That desk took a topic up again while it was still owed messages, which [joins the two subscriptions](../../docs/promises.md#2-no-silent-gap).
 
-**Tried.** [Three of the false signs](few-packets-make-a-false-queue.md) were removed, which mended two thirds of such worlds. Giving copies after 300 ms to a desk that is not easy brought 1071000003009223 to 4 draws of 20, and helped no other of these.
+**Tried.** [Two of the false signs](few-packets-make-a-false-queue.md) were removed, and a third came back. Giving copies after 300 ms to a desk that is not easy brought 1071000003009223 to 4 draws of 20, and helped no other of these.
 It was not kept, since that wait is what [spares the neighbours](a-rack-with-little-room-loses-messages.md) on a link that is really full. A quicker climb was not tried, for the same reason.
 
 **Test.** `a_lease_leaves_its_allowance_in_time_for_a_short_window` and the two after it, in `lineside-sim/tests/swarm.rs`, are expected to fail.

@@ -12,14 +12,18 @@ Status: partly fixed
 2. A desk that started while its path was long had one Replay in a moment when it was short. The lanes had seen no jump, so the difference was a queue for as long as it lasted.
 3. Unsteady heartbeats of an idle feed made a desk vote that it was strained. It was then never given copies, and the load began on a bus that called itself full.
 
-**Fix.** A packet that is overtaken by over 6 ms counts as a jump and a fall. So does the lanes' delay count as a jump when another channel uncovers it. The delay of a feed that sends nothing is no vote.
+**Fix.** The lanes' delay counts as a jump when another channel uncovers it, and the delay of a feed that sends nothing is no vote. The first cause is open.
 
-**Test.** In `lineside-sim/tests/swarm.rs`, in that order: `nor_is_one_on_which_a_thin_feeds_packets_overtake_each_other`, `nor_is_a_path_that_was_shorter_for_one_replay` and `unsteady_heartbeats_of_an_idle_feed_do_not_keep_desks_from_their_copies`.
-Each workload fails with only its own part of the fix taken out, in 1, 32 and 22 draws of 41, and in none with it.
+**Tried.** A packet that was overtaken by over 6 ms counted as a jump and a fall. That mended 33021058, in 400 draws of 400, and was undone:
+on real processes, behind a narrow link that also reorders, a real queue went unseen. Healthy desks were three times as late, and desks that had been cut off lost more.
 
-**Result.** Simulated, on 25,232 fresh small worlds with reordering or a changing delay, each with one host that has no multicast: 18 failed before and 6 after. 33021058 fails no draw of 400, and failed 2.
+**Test.** In `lineside-sim/tests/swarm.rs`, `nor_is_a_path_that_was_shorter_for_one_replay` and `unsteady_heartbeats_of_an_idle_feed_do_not_keep_desks_from_their_copies`.
+Without its own part of the fix, each workload fails over half of 41 draws, and with it none. `nor_is_one_on_which_a_thin_feeds_packets_overtake_each_other` is expected to fail: 33021058 fails 2 draws of 400.
+
+**Result.** Simulated, on 25,232 fresh small worlds with reordering or a changing delay, each with one host that has no multicast: 18 failed before, and 6 with all three parts.
 [What is left](a-lease-climbs-too-slowly-for-a-short-window.md) includes 1071000003016030 with its own window of 0.5 s. The test gives it 3 s.
 
-**Cost.** On a path that reorders, a real queue of up to 125 ms may show only by its losses for some seconds. None of this was measured on real links.
+**Cost.** Without the idle feed's vote, seed 73000000041581 loses what could have been saved in 13 draws of 30, where it did in 2. Its switch forgets just as the feeds begin, its delay steps, and its window is 0.5 s.
+Of 2,190 fresh worlds with such faults, the same two failed with and without. None of this was measured on real links.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** on real processes, which undid the first part.

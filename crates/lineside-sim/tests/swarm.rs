@@ -106,6 +106,12 @@ fn a_life_whose_name_and_address_never_came_is_named_by_its_epoch() {
 }
 
 #[test]
+#[should_panic(expected = "FalseAlarm")]
+fn a_life_that_died_before_a_desk_began_raises_no_alarm_though_its_witness_crashes() {
+    try_draws(include_str!("found/a_witness_crashes_before_it_says_when.toml"), 12);
+}
+
+#[test]
 fn a_path_that_grows_longer_twice_is_no_queue() {
     try_draws(include_str!("found/a_path_that_grows_longer_twice.toml"), 3);
 }
@@ -121,6 +127,7 @@ fn nor_is_a_path_that_was_shorter_for_one_replay() {
 }
 
 #[test]
+#[should_panic(expected = "healthy desks lost")]
 fn nor_is_one_on_which_a_thin_feeds_packets_overtake_each_other() {
     try_draws(include_str!("found/one_large_message_on_a_reordering_path.toml"), 41);
 }
