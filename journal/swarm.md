@@ -96,3 +96,28 @@ At cd31037 we ran 1,000 draws of each (`sim FILE --seed N`). In both the bus is 
 |---|---|---|---|
 | 844895 | 25 | A desk with a 64 KiB hold is over 250 ms behind when its application drops the topic | None fails if the topic is kept, or with 128 KiB |
 | 976105 | 55 | A few messages are still missing when their publisher dies, 250 ms or more after sending them. The desk is told | Nothing is lost if the publishers live |
+
+## Fresh seeds on wire format 6
+
+All with `--promises-only`.
+
+| Commit | Seeds | From | Failed |
+|---|---|---|---|
+| ec06b6e | 51,493 | 71000002000000 | 6: 71000002017164, 71000002024843, 71000002027265, 71000002027825, 71000002033115 and 71000002044473 |
+| ec06b6e | 38,034 with state | 1071000003000000 | 7, by their last five digits: 03794, 09223, 14717, 16030, 29812, 31989 and 37888 |
+| 7af0d12 | 65,000 | 73000000000000 | 7: 02457, 03566, 10023, 12563, 41539, 41581 and 45503 |
+| 7af0d12 | 40,000 with state | 1073000001000000 | 6: 01259, 03365, 04838, 19792, 25411 and 33128 |
+
+| Seeds | Were | Now |
+|---|---|---|
+| 49000001007720, 1049000003017627, 1071000003003794, 1071000003029812 | [Silent gaps](bugs/a-life-between-two-reminders.md) | Pass 41 draws each |
+| 49000001008612, 49000000001128, 71000002017164 | [Early or repeated notices](bugs/first-heartbeat-has-no-time.md) | Pass 41 draws each |
+| 71000002027825 | [Loss with no fault](bugs/few-packets-make-a-false-queue.md) | Passes 41 draws |
+| 73000000003566, 73000000010023 | The checker did not know a notice that bears only an epoch | [It does](changed-tests.md) |
+| 33021058 | [Loss with no fault](bugs/few-packets-make-a-false-queue.md) | Open: its mend was undone |
+| 33157175, and the rest | [Losses](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) with notices, [most not traced](bugs/small-worlds-that-were-not-traced.md), and [false alarms](bugs/a-witness-crashes-before-it-says-when.md) | Open |
+
+Without `--promises-only`, about one seed in 130 fails on ec06b6e (39 of 4,940 from 71000000000000, and 20 of 2,808 with state). Most have a p99.9 a little over 100 ms. None of those was traced.
+
+On 7af0d12 the random model ran 7,000 worlds from 73,000,000, and `storms` 1,200, of which none failed. Three of the model's did: [73004785 and 73005422](bugs/small-worlds-that-were-not-traced.md), and 73006874.
+By its trace, that is a rewind into a life that was [taken for dead](bugs/taken-for-dead-and-lives-on.md), which nothing names.

@@ -8,12 +8,10 @@ Status: open
 
 | Seed | Conditions | Draws that fail |
 |---|---|---|
-| 1071000003016030, 1071000003009223, 1071000003031989 | Desks without multicast start while the delay steps by 10 or 20 ms | 20, 11 and 10 of 20 |
-| 71000002033115 | Desks without multicast, packets that are held up for as long as 118 ms, and publishers that keep crashing | 18 of 20 |
+| 1071000003016030, 1071000003009223, 1071000003031989 | Desks without multicast start while the delay steps by 10 or 20 ms | 20, 11 and 0 of 20. The last failed 10 on ec06b6e |
+| 71000002033115 | Desks without multicast, packets that are held up for as long as 118 ms, and publishers that keep crashing | 20 of 20 |
 | 1071000003037888 | The same steps, at a new desk that its switch has forgotten | 11 of 20 |
 | 33157175 | A desk first meets a publisher after a window of 90% loss | 7 of 400 |
-
-The first two rows were counted before the third sign came back.
 
 **Cause.** A false sign of congestion, or another desk's vote, makes the path count as narrow. The lease then begins at an allowance, which for a dozen desks is a few hundred bytes a second each.
 A step in delay costs five cuts before it is put down to the path, and the lease then takes about a second to reach the feed's rate. The desk has no lanes meanwhile, or a backlog that is already old.

@@ -129,7 +129,7 @@ fn nor_is_a_path_that_was_shorter_for_one_replay() {
 #[test]
 #[should_panic(expected = "healthy desks lost")]
 fn nor_is_one_on_which_a_thin_feeds_packets_overtake_each_other() {
-    try_draws(include_str!("found/one_large_message_on_a_reordering_path.toml"), 41);
+    try_draws(include_str!("found/one_large_message_on_a_reordering_path.toml"), 2000);
 }
 
 #[test]
@@ -170,6 +170,12 @@ fn so_does_that_of_a_new_desk_without_multicast_while_the_delay_changes() {
 #[should_panic(expected = "healthy desks lost")]
 fn and_that_of_one_whose_path_reorders() {
     try_draws(include_str!("found/peers_on_a_reordering_path.toml"), 10);
+}
+
+#[test]
+#[should_panic(expected = "could have been saved")]
+fn nothing_savable_is_lost_when_a_switch_forgets_beside_slow_desks() {
+    try_draws(include_str!("found/slow_desks_behind_a_forgetful_switch.toml"), 10);
 }
 
 #[test]

@@ -184,6 +184,12 @@ fn a_publisher_that_answers_though_it_has_long_been_silent_is_no_sign_of_a_froze
 }
 
 #[test]
+#[should_panic(expected = "message that nobody asked for")]
+fn a_slow_desks_rewind_reaches_no_further_than_it_asked() {
+    assert_eq!(model::trial(73_005_422), BTreeMap::new());
+}
+
+#[test]
 fn behind_comes_before_the_notice_for_a_missed_life() {
     assert_eq!(model::trial(15_000_214), BTreeMap::new());
 }
