@@ -16,4 +16,4 @@ Status: fixed
 
 **Cost.** Up to five more hellos for each publisher that is distant or slow. Messages that are handed over before the second answer still seem too old.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** The case that showed it was run again on real processes at 15% loss. None of 20 desks was late, where 8 of 40 had been. Nothing new was tried.

@@ -17,6 +17,8 @@ Status: partly fixed
 **Attacked by someone else:** On real processes the first case is named, and so is one with no successor. But if a publisher also runs on the desk's own host and no successor comes, the subscription gets neither a notice nor `Behind`: 3 runs of 3.
 
 **Then.** A publisher on the desk's own host is heard through any cut, and so hid it: the subscription had no event at all, 3 times of 3. Now one other host does not count: `so_it_has_if_a_publisher_on_its_own_host_is_heard_throughout`.
-That costs more: where only one other host publishes, a dead feed brings each such subscription `Behind` of `>` for a window, and a notice. This mend has not been attacked.
+That costs more: where only one other host publishes, a dead feed brings each such subscription `Behind` of `>` for a window, and a notice.
 
 **Still open.** With publishers on two hosts on its side of the cut, the desk reads the same bytes as if the feed had died. To warn then would grey every new subscription for every feed that has ever died. `and_if_publishers_on_two_hosts_are` is expected to fail.
+
+**Attacked by someone else:** On real processes, with one publisher on the desk's own host and no successor, the later subscription had `Behind` and its notice (one run).

@@ -18,4 +18,4 @@ since a bus may simply have no publishers, and each report is a leave and a join
 
 **Cost.** A desk that hears no publisher in its first 10 s sends some 42 reports in them, where it sent 20. That was not tried on a real switch.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes and a snooping Linux bridge, new desks whose ports had just gone down and up got a life of 0.22 s in 72 cases of 72, and in 70 before the fix. They missed none of 144 lives of 0.4 s, with IGMPv2 or 3, nor of 144 of 0.15 s on ports with fast leave.

@@ -19,3 +19,5 @@ A desk that hears others and has lost only the earlier life's heartbeats, or is 
 **Mended again.** The earlier life beats at once only for a successor that is under 20 ms old, and the desk relied on that up to 50 ms. A desk that was alone now waits for all heartbeats from 20 ms on. The test is `nor_does_one_that_is_born_just_before`.
 A second tester found that a publisher on the desk's own host hid the cut, and brought the loss back (17 desks of 192). So now every new life waits as at a desk that was alone, and is admitted 12 to 40 ms later.
 The test is `nor_at_one_that_heard_a_publisher_beside_it_throughout`.
+
+**Attacked by someone else:** On real processes, after the second mend, desks that knew no publisher lost nothing in 96 cuts. With a publisher on each desk's own host, the earlier job was named and not delivered in 17 of 192.

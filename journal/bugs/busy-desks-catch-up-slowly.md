@@ -19,3 +19,5 @@ The application then sat idle while that was fetched, and as much was held again
 **Cost.** A poll may read its sockets while events wait, once a millisecond at most. For an application that is too slow, such a queue of events can stay as long as it was at first, where it used to be worked off.
 
 **Attacked by someone else:** Real processes on busy cores, four runs with applications from a little quicker than their feed to six times too slow, after a cut or with their requests dropped. Order and `Behind` held. In the two with a cut, an application that was too slow lost somewhat more than in two runs of the build before, which the cores may explain.
+
+**Attacked by someone else:** On real processes, a desk that was too slow for a feed of empty messages grew by 2.8 MB a second with no bound, after one cut or at 1% loss (3 runs of 3), since the fix counted only payloads. With messages of 80 bytes it stayed at 8 MiB. Four slow desks with a cut, changing subscriptions and a crash broke no promise (one run).

@@ -51,3 +51,5 @@ Emulated routers cannot carry forty such feeds, so only the model has tried them
 **Attacked by someone else:** On real processes, with `ttl` of 4 and no router. **The few first lanes overfill slow ports.** Two desks that wanted about a third of their ports' 3 Mbit/s lost 850 to 1,500 messages when 20 or 40 publishers, six of them busy, started together: 3 runs of 3.
 Before, they were 5 to 10 s late and lost none. By the code, lanes that are earned while thin ones are being merged are not laid out until the strain ends.
 The wait for probes, on real processes with no router: seven publishers with a `ttl` of 2 started together, in five runs. With four desks of five on copies, cut off or sleeping, nothing was lost and the fifth was at most 0.2 s late. Behind 20% loss each way and a delay that swung by 150 ms those four lost messages; that run had no control.
+
+**Attacked by someone else:** With twenty publishers and no router, two real desks of three on `peers` kept all three waiting for 7.3 s, and a cut of 3.5 s then cost the third 2,000 to 9,400 messages (3 runs of 3). Once such desks had no say, it waited 3.7 s and lost nothing (one run).

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A publisher that answers once, goes deaf before its names are fetched and is still heard holds up such a watch until it hears again, or `forget`. So does one whose wanted names do not fit the table.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** The case that showed it was run again on real processes, with 2,000 to 20,000 topics, and no watch was complete too early. Nothing new was tried.

@@ -20,4 +20,4 @@ A review of those 400 takes 0.7 ms, where it took 6.0 (real clock, test profile,
 
 **Cost.** A desk that changes its subscriptions at least once a window gains nothing, since each new one is owed its own open notices.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes, publishers were dead, paused or cut off for over a window, and then came back or were replaced, while subscriptions changed and desks were paused or cut off. In seven runs, one with state, no `Behind` or `Current` that the checker demands was missing. The time saved was not measured.

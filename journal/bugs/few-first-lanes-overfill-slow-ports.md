@@ -20,4 +20,4 @@ So one with little room does not get over the flood: simulated, 2 draws of 6 los
 
 **Cost.** Routers build a busy crowd's trees within seconds of its start, and not over 100 s.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Seven real publishers with a `ttl` of 4 started together while most desks were cut off, paused, polled seldom or lost 15%, one run of each, and no message expired. Those runs had no router and no slow port.

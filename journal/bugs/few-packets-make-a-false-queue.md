@@ -26,4 +26,4 @@ Without its own part of the fix, each workload fails over half of 41 draws, and 
 **Cost.** Without the idle feed's vote, seed 73000000041581 loses what could have been saved in 13 draws of 30, where it did in 2. Its switch forgets just as the feeds begin, its delay steps, and its window is 0.5 s.
 Of 2,190 fresh worlds with such faults, the same two failed with and without. None of this was measured on real links.
 
-**Attacked by someone else:** on real processes, which undid the first part.
+**Attacked by someone else:** on real processes, which undid the first part. Behind a narrow link that held a tenth of its packets up by 80 ms, the first part made healthy neighbours of a backlog 0.7 to 1.1 s late at p99.9, where they had been 0.3 to 0.4 s (3 real pairs of runs). An idle feed that began on a full link, beside desks with `peers`, cost no message (one run).

@@ -15,4 +15,4 @@ In one world the second heartbeat then straggled in, and the notice came twice.
 
 **Cost.** None.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes, a desk that was let hear only a life's first heartbeat gave no early notice in 6 runs, and in the one that was long enough gave its notices after 10.3 s. The build before the fix did the same, so this did not reach the bug.

@@ -18,3 +18,5 @@ Status: fixed
 
 **Attacked by someone else:** On real processes both commands gave the notice and 3 in 5 runs of 5, but still 0 and nothing with a publisher on the desk's own host (4 of 4). Where six short jobs start together every 5 s, `sub` gave 3 with no loss notice 10 to 34 s after a cut of 0.4 s, 8 times of 9.
 Both have [since been mended](fresh-just-after-a-cut.md).
+
+**Attacked by someone else:** After those mends, on real processes with a publisher on the desk's own host, `sub` and `record` told of the crashed life and gave 3 (2 runs). The case of a living publisher that began in the cut passed 30 times of 30.

@@ -31,4 +31,6 @@ Then not even a subscriber was told. The desk now keeps that last end, and tells
 
 **Then.** The first of those [is mended](fresh-just-after-a-cut.md). So is the second, which the fix had caused: a life that is only heard of has no known birth, so any of its name that was open after that now counts as later
 (`but_not_if_a_successor_that_began_in_the_cut_has_listed_its_topics_since`). One that had closed before may be the earlier, and the watch waits.
-The third stays, as a cost. The heartbeat does not say when that life closed, so the open notice is true: the desk cannot know that it was owed nothing. Those mends have not been attacked.
+The third stays, as a cost. The heartbeat does not say when that life closed, so the open notice is true: the desk cannot know that it was owed nothing.
+
+**Attacked by someone else:** The cases of the restarted witness and of the replaced life passed on real processes, twice each. Nothing new was tried.
