@@ -115,6 +115,19 @@ The `together` cases end while most publishers have two or four lanes, so only t
 | Held from the start, and the lighter feeds too | Passed | **A false `Behind` of `>`,** at a desk that had lost the standby group |
 | The lighter feeds are not held, and the last to start is greeted | | Passed, **5.37 s late,** passed |
 
+## With lanes that wait for their probes
+
+Real processes and emulated routers, on five cores or (\*) eight, of a virtual machine whose load was 30 to 65. **Every run failed,** before and after, by messages lost at far desks. All on five cores also broke promises: where that was looked at, notices were late.
+They cannot tell starved routers from a fault of the bus, and no run was made on an idle machine. *Before* is ec06b6e.
+
+| Case | Lost before | Lost after | Of |
+|---|---|---|---|
+| `sparse-busy` | 98,438; 40,618\* | 70,592; 30,197\*; 85,246 | 140,781 |
+| `sparse-staggered` | 81,385; 47,126\* | 55,863 | 227,038 |
+| `sparse-together` | 3,682\* | 35,367 | 140,781 |
+| `sparse-beside` | 487\* | About half | 174,718 |
+| `ssm-staggered` | 21,073\* | Not run | 227,038 |
+
 ## Every run on the present recovery
 
 These came before.

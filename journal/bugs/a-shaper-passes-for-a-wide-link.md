@@ -14,7 +14,7 @@ And while lanes were being merged, the routers' leave to use more was ignored.
 
 **That did not do for a desk that polls seldom,** as an attack on real processes showed: it stayed flooded for up to 18 s, and lost up to 2,589 messages. It sees no queue, and never says that it is strained.
 Now heartbeats that reach its socket over 100 ms late while lanes are merged end its claim to room, and lanes part for a desk without that claim that is `Behind`.
-Simulated, with a token bucket that the simulator now has, it lost in 5 draws of 5, and now in none. The second fix has not been attacked by someone else.
+Simulated, with a token bucket that the simulator now has, it lost in 5 draws of 5, and now in none. In one real run of that attack it was 2.4 s late and lost nothing, but called a publisher silent for a second. The second fix has not been attacked by someone else.
 
 **Left.** Such a desk is still flooded once, until it has noticed. In the simulator it freezes for 0.4 to 0.8 s, where one on a plain port waits 45 ms, so `nor_do_they_freeze_those_desks` is expected to fail. One that polls seldom behind a deep queue is seconds late.
 

@@ -37,13 +37,14 @@ With one lane each and nothing else, it lost 7,433, and with earlier probes too,
 **Lanes still opened by the clock.** On a busier machine the routers were some four times slower, and `sparse-busy` lost 30,149. Now a desk lists a new lane in its reports only while that lane's probes come promptly.
 A crowd's lanes stay shut while most desks leave one out, for up to three quarters of the window. Later moves to more lanes wait too. No byte of the format changed.
 
-On the fake clock, a rendezvous point that takes 4.5 to 6 ms for a packet, and not 4, cost messages in 13 draws of 13, and now in none of 19.
+On the fake clock, a rendezvous point that takes 4.5 to 6 ms for a packet, and not 4, left messages lost or undelivered in 13 draws of 13, and with a draft of this fix in none of 19.
 The tests are `nor_do_they_if_the_routers_are_slower_than_their_turns`, `nor_do_busier_ones_as_they_take_more_lanes` and `desks_that_hear_no_probes_do_not_keep_…`.
 An attack on real processes **broke it:** desks with only `peers` could never hear a probe, so a crowd waited 7.3 s, and a third desk that was then cut off for 3.5 s lost 2,000 to 9,400 messages.
-Desks without multicast now have no say (`nor_do_desks_without_multicast_even_if_they_are`). What is held back still has that much less of its window left.
+Desks without multicast now have no say (`nor_do_desks_without_multicast_even_if_they_are`), and one real run of that scene lost nothing. What is held back still has that much less of its window left.
 
 **Left.** Routers that need longer than that, for which `nor_if_the_routers_take_nearly_twice_as_long` is expected to fail: the slow heartbeats alone keep them busy.
 On FRR with five cores of a machine whose load was 50, `sparse-busy` lost 98,438 of 140,781 before and 70,592 after, in one run each, with late notices in both. `sparse-beside` lost about half too.
+[Later runs](../routers.md#with-lanes-that-wait-for-their-probes) were no clearer, so **FRR has not shown that this fix helps.** It does nothing for publishers that start half a second apart, which lose messages on a busy machine too.
 
 A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `nor_with_that_window_do_those_that_are_too_busy_for_one_lane` is expected to fail.
 Emulated routers cannot carry forty such feeds, so only the model has tried them. Feeds that all outgrow their lanes at once, in those 100 s, open new ones together, and shadows are still probed only 70 ms or less ahead.

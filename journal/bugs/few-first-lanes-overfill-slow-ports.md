@@ -15,6 +15,7 @@ Each such move waits until desks have heard the new lanes, so it goes only as fa
 
 **Left.** A routed publisher has at most 13 lanes in its first 210 s, and twenty publishers' heartbeats take a quarter of such a port. A desk that is flooded also joins the standby group, which doubles that.
 So one with little room does not get over the flood: simulated, 2 draws of 6 lose on ports of 3 Mbit/s, and none on 4. With a `ttl` of 1 none does.
+On real processes, on a busy machine, two such draws lost 5,246 and 1,620 before, and 2,682 and 9 after.
 
 **Test.** `their_few_first_lanes_do_not_overfill_the_port_of_a_desk_that_wants_little`. `routed_publishers_that_start_together_cost_a_slow_port_nothing` is expected to fail.
 
