@@ -179,7 +179,6 @@ fn nothing_savable_is_lost_when_a_switch_forgets_beside_slow_desks() {
 }
 
 #[test]
-#[should_panic(expected = "could have been saved")]
 fn nothing_savable_is_lost_after_a_long_pause_while_the_delay_changes() {
     try_draws(include_str!("found/a_long_pause_and_a_changing_delay.toml"), 40);
 }

@@ -27,14 +27,19 @@ const LEAST_RATE_IF_HELD: f64 = 100.0;
 /// What strain leaves of the speed: the first time, when it was rising quickly, and later.
 const CUTS: [f64; 2] = [0.5, 0.8];
 
-/// Whatever the votes, no message waits for more than this part of the window.
+/// Unless most desks are swamped, no message waits for more than this part of the window.
 const LONGEST_WAIT: f64 = 0.9;
+
+/// Nor is room made at the cost of a message's last moments. Its repair may have to wait out a stop, and be lost too.
+const TIME_TO_REPAIR: Duration = Duration::from_millis(400);
 
 /// What the listeners say.
 #[derive(Debug, Clone, Copy)]
 pub struct Pressures {
     pub median: Pressure,
     pub quorum: Pressure,
+    /// Most are strained and lack messages too, so theirs is no false alarm.
+    pub are_most_swamped: bool,
 }
 
 #[derive(Debug)]
@@ -47,10 +52,13 @@ pub(super) struct Throttle {
     former_rate: f64,
     quiet_rate: f64,
     sent: usize,
+    /// The most messages that have waited at once, and when, until they must have gone.
+    most_waiting: (usize, Instant),
     speed: f64,
     /// As far as the last strain showed.
     safe_speed: Option<f64>,
     is_strained: bool,
+    has_swamped_most: bool,
     /// A minority that was strained before the stop has trouble of its own.
     heeds_quorum: Option<bool>,
     /// Time that was lost between fits, and the share of each wait that is kept until that is made up.
@@ -67,9 +75,11 @@ impl Throttle {
             former_rate: usual_per_second.max(QUIET_RATE / 200.0),
             quiet_rate: QUIET_RATE,
             sent: 0,
+            most_waiting: (0, now),
             speed: FIRST_SPEED,
             safe_speed: None,
             is_strained: false,
+            has_swamped_most: false,
             heeds_quorum: None,
             arrears: (Duration::ZERO, 1.0),
             fits_until: now,
@@ -96,8 +106,16 @@ impl Throttle {
     #[inline]
     pub fn next_at(&mut self, now: Instant, due_at: Instant, waiting: usize, window: Duration) -> Instant {
         self.sent += 1;
-        let needed = waiting as f64 / (window.as_secs_f64() * LONGEST_WAIT);
-        let wait = Duration::from_secs_f64(1.0 / (self.usual(now, waiting).max(needed) * self.speed));
+        let longest_wait = window.mul_f64(LONGEST_WAIT);
+        if waiting >= self.most_waiting.0 || now - self.most_waiting.1 > longest_wait {
+            self.most_waiting = (waiting, now);
+        }
+        // Fewer wait as it goes on, but they have less time left. To hurry them would cost swamped desks even more.
+        let [needed, least] = [waiting, self.most_waiting.0].map(|count| count as f64 / longest_wait.as_secs_f64());
+        let usual = self.usual(now, waiting);
+        let rate =
+            (usual.max(needed) * self.speed).max(if least > usual && !self.has_swamped_most { least } else { 0.0 });
+        let wait = Duration::from_secs_f64(1.0 / rate);
         let saved = wait.mul_f64(1.0 - self.arrears.1).min(self.arrears.0);
         self.arrears.0 -= saved;
         due_at.max(now - LATE_WAKE_UP) + (wait - saved)
@@ -111,6 +129,7 @@ impl Throttle {
         (waiting, age): (usize, Duration),
         window: Duration,
     ) -> bool {
+        self.has_swamped_most |= votes.are_most_swamped;
         let heeds_quorum = *self.heeds_quorum.get_or_insert(votes.quorum != Pressure::Strained);
         let pressure = if heeds_quorum { votes.quorum } else { votes.median };
         let was_strained = std::mem::replace(&mut self.is_strained, pressure == Pressure::Strained);
@@ -129,7 +148,8 @@ impl Throttle {
         // What was published for the stop itself came all at once, so the last of that waits the longest.
         let longest_wait =
             age.as_secs_f64() + (stop.as_secs_f64() - self.sent as f64 / usual).max(0.0) / SPEEDS.start();
-        let has_time = now - ended_at < stop * 2 && longest_wait < window.as_secs_f64() * LONGEST_WAIT;
+        let allowed = window.mul_f64(LONGEST_WAIT).min(window.saturating_sub(TIME_TO_REPAIR));
+        let has_time = now - ended_at < stop * 2 && longest_wait < allowed.as_secs_f64();
         let least = if votes.median == Pressure::Strained && has_time { MAKING_ROOM } else { *SPEEDS.start() };
         let mut speeds = (least, SPEEDS.end().max(self.quiet_rate / usual));
         if now < self.fits_until {
