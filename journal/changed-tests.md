@@ -152,7 +152,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The rule `order` of `outside/`, again | The repeat is allowed only if the topic was not held when the new subscription began. `selftest` spoils a record with an overlapping one too | The row above. A real record of `first-notices` still passes | Stricter, by reading: it only adds a condition to an excuse |
 | The literal bytes of Heartbeat, the fuzzer's layout of it, and the forged sighting in `forged_sources.rs` | A sighting and a last end may carry a name and a count of topics | [The wire changed](bugs/the-last-witness-dies.md) | As strict: the bytes are still compared whole, with both new parts present, and the forged sighting and its limit are the same |
 | `a_watch_waits_for_a_life_whose_witness_has_gone` | No longer expected to fail. It also checks whom the watch waits for, that a restart or `forget` ends that, and that a life with no state undoes nothing | [Mended](bugs/the-last-witness-dies.md) | Stricter: its first case is the old scene with the old assertions |
-| The checker's rule `EarlyNotice` | A notice with the new cause `TooFarBehind` may name messages that are in the window, but only if its subscriber had a fault and has since had notices from that publisher for a window (less a sixteenth), with no break of over half a window (and a sixteenth). Otherwise it is a breach, at any age. The audit and `outside/` still allow none | [The skip to the present](bugs/a-hopeless-backlog-is-never-given-up.md). `only_a_desk_that_had_a_fault_…` tries it | **Weaker, and the old rule was not wrong:** it was promise 3. It does not ask whether the desk could have caught up. A bus that always skips after a window of losses kept every promise in 20 simulated runs, and lost up to four times as much |
 | The simulator's desk | It reads between batches while `must_read_on`, as the library now does. `busy_desks_get_over_a_short_pause` and `nor_do_those_fits_swamp_busy_desks` are no longer expected to fail, and are otherwise unchanged | [The mend](bugs/busy-desks-catch-up-slowly.md) is partly in the driver | As strict: no limit or scene changed, and the library reads on by the same test, though at most once a millisecond. On real processes `busy-all-pause` had failed, and then passed |
 | `their_few_first_lanes_do_not_overfill_…`, and `forty_start_with` | The first is no longer expected to fail. The second keeps a router that the caller has set | [Mended](bugs/few-first-lanes-overfill-slow-ports.md), and a new test needs slower routers | As strict: only the mark went, and no older caller sets a router |
 | The checker's notices for `>` | One whose `publisher` is its own epoch, in 16 hex digits, counts as nameless, like one that has an address. It is held to the same rules | [promises.md](../docs/promises.md#2-no-silent-gap) allows it, and the checker called it news of a publisher that does not exist (seeds 73000000003566 and 73000000010023) | Looser by that form alone, which promises.md allowed only with the change that brought it. The digits must be the notice's own epoch, and the life must have existed |

@@ -85,7 +85,6 @@ impl EventMaker {
             Cause::Expired => "expired",
             Cause::PublisherGone => "publisher_gone",
             Cause::Overtaken => "overtaken",
-            Cause::TooFarBehind => "too_far_behind",
             _ => "unknown",
         };
         let notice = self.about(py, "Loss", loss.source).with("stream", loss.stream).with("cause", cause);

@@ -365,11 +365,6 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_CAUSE_OVERTAKEN 5
 
 /**
- * The subscriber could never have caught up, and has skipped to the present. The messages had not yet expired.
- */
-#define LINESIDE_CAUSE_TOO_FAR_BEHIND 6
-
-/**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
  */
 #define LINESIDE_PUT 1

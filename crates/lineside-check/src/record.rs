@@ -152,7 +152,6 @@ pub(crate) struct Hole {
     pub(crate) last: Option<u64>,
     pub(crate) at: Nanos,
     pub(crate) noticed: bool,
-    pub(crate) is_skip: bool,
 }
 
 /// News of a whole epoch.

@@ -194,7 +194,6 @@ impl Line<'_> {
             ("loss", Some("expired")) => loss(Cause::Expired),
             ("loss", Some("publisher_gone")) => loss(Cause::PublisherGone),
             ("loss", Some("overtaken")) => loss(Cause::Overtaken),
-            ("loss", Some("too_far_behind")) => loss(Cause::TooFarBehind),
             ("new_epoch", _) => Event::NewEpoch(source),
             ("silent", _) => Event::Silent(source),
             ("back", _) => Event::Back(source),

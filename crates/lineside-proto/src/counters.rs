@@ -120,7 +120,6 @@ counters! {
             fetches_sent: "Requests for missing messages.",
             dropped_stale: "Datagrams that came after a long silence, and could have been a recording.",
             fell_behind: "Times it left a publisher's live lanes to catch up.",
-            backlogs_given_up: "Times it skipped to the present, because it could never have caught up with a publisher.",
             times_forgotten: "Times that a publisher's messages stopped coming, though its heartbeats came, and its groups were joined again.",
             behind_notices: "Times the application was told that a topic is behind.",
         }

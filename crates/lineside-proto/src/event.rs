@@ -126,9 +126,6 @@ pub enum Cause {
     /// A stream of several topics may have many. Beyond some 4,000 at once, its first also spans messages that were delivered.
     /// It also names the first messages of a subscription that began late because a clock had stood still.
     Overtaken,
-    /// The subscriber was away, has since been losing messages for a whole window, and could never have caught up with
-    /// its `held_bytes` and the room on its link. So it has skipped to the present. These had not yet expired.
-    TooFarBehind,
 }
 
 /// A topic whose picture may be out of date.

@@ -108,7 +108,6 @@ impl BatchWriter {
             Cause::Expired => b"EXPIRED",
             Cause::PublisherGone => b"PUBLISHER_GONE",
             Cause::Overtaken => b"OVERTAKEN",
-            Cause::TooFarBehind => b"TOO_FAR_BEHIND",
             _ => b"UNKNOWN",
         });
     }

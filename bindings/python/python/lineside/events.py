@@ -40,8 +40,7 @@ class Loss(PublisherNotice):
     """None if the publisher died or was unheard for a window, so that anything from `first` on may be lost."""
     cause: str
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
-    rewind asked for them, or before a frozen clock was found to have hidden them. "too_far_behind" says that the
-    subscriber could never have caught up, and has skipped to the present. Later versions add causes."""
+    rewind asked for them, or before a frozen clock was found to have hidden them. Later versions add causes."""
 
 
 @dataclass(frozen=True, slots=True)

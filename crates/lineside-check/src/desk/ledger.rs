@@ -237,7 +237,6 @@ impl Ledger {
         } else {
             self.provisional.remove(&(stream, epoch));
             self.add_notice(now, holding, (stream, epoch), first, last);
-            self.record.holes.last_mut().expect("it has just been added").is_skip = notice.is_skip;
         }
         Ok(stream)
     }
@@ -262,7 +261,7 @@ impl Ledger {
         let index = self.continue_visit(now, holding, stream, epoch, first);
         let visit = &mut self.record.visits[index];
         (visit.next, visit.closed) = (last.map_or(first, |last| last + 1), last.is_none());
-        self.record.holes.push(Hole { visit: index, first, last, at: now, noticed: true, is_skip: false });
+        self.record.holes.push(Hole { visit: index, first, last, at: now, noticed: true });
     }
 
     fn holding_for(&self, stream: usize) -> Result<usize, Refusal> {
@@ -294,14 +293,7 @@ impl Ledger {
         if seq > visit.next {
             let (first, last, name) = (visit.next, seq - 1, stream_name(&self.plan, stream));
             self.flag(Breach::SilentGap, now, format_args!("{first}..{last} on {name} were passed over"));
-            self.record.holes.push(Hole {
-                visit: index,
-                first,
-                last: Some(last),
-                at: now,
-                noticed: false,
-                is_skip: false,
-            });
+            self.record.holes.push(Hole { visit: index, first, last: Some(last), at: now, noticed: false });
         }
         index
     }

@@ -33,8 +33,6 @@ pub struct Notice<'a> {
     pub first: u64,
     /// The last, or None for all the rest of the epoch.
     pub last: Option<u64>,
-    /// Its cause is that the subscriber was too far behind ever to catch up.
-    pub is_skip: bool,
 }
 
 /// Running totals, for a live display.

@@ -214,19 +214,6 @@ impl<'a> Audit<'a> {
             && impairment.is_some_and(|span| span.until <= debt.life.span.until.min(FOREVER - 1))
     }
 
-    /// Whether the subscriber had a fault, and has since kept losing this publisher's messages for the window before this time.
-    fn has_been_at_the_edge(&self, publisher: usize, at: Nanos) -> bool {
-        // An application gets each notice a little after it was given.
-        let (window, slack) = (self.plan().window, self.plan().window / 16);
-        let is_of_it = |hole: &&Hole| self.plan().streams[self.record.visits[hole.visit].stream].publisher == publisher;
-        let earlier = self.record.holes.iter().rev().filter(is_of_it).filter(|hole| hole.at <= at);
-        let expiries = earlier.filter(|hole| hole.noticed && !hole.is_skip && hole.last.is_some());
-        let since =
-            expiries.fold(at, |since, hole| if since - hole.at <= window / 2 + slack { hole.at } else { since });
-        let before = Span { from: 0, until: since };
-        at - since >= window - slack && self.impaired[publisher].gaps_in(before) != [before]
-    }
-
     /// `owed` is when the owed messages among those that it names were scheduled.
     fn check_notice(&mut self, debt: &Debt, notice: &Hole, owed: Option<Span>) {
         let (error, impaired) = (self.record.clock_error, &self.impaired[debt.publisher]);
@@ -244,10 +231,8 @@ impl<'a> Audit<'a> {
             (Breach::WrongRange, "names messages that had not been published".to_owned())
         } else if publisher_lives && newest.is_none() && !self.was_unheard(debt.publisher, notice.at) {
             (Breach::EarlyNotice, "is open-ended, but that life had not ended".to_owned())
-        } else if notice.is_skip && !self.has_been_at_the_edge(debt.publisher, notice.at) {
-            (Breach::EarlyNotice, "skips ahead, though the subscriber has not been losing for a window".to_owned())
-        } else if let Some(newest) = newest
-            .filter(|newest| publisher_lives && !notice.is_skip && notice.at + error < newest + self.plan().window)
+        } else if let Some(newest) =
+            newest.filter(|newest| publisher_lives && notice.at + error < newest + self.plan().window)
         {
             (Breach::EarlyNotice, format!("came {:.6} s after the last was scheduled", seconds(notice.at - newest)))
         } else if oldest < subscribing.from - error && impaired.gaps_in(subscribing) == [subscribing] && !was_held() {

@@ -65,8 +65,6 @@ pub struct Bus {
     pub clock_error: Nanos,
     /// No message is said to be older than this.
     pub oldest_age: Nanos,
-    /// The notices of this time say that the desk was too far behind.
-    pub skips_at: Nanos,
 }
 
 pub fn epoch_of(publisher: usize, life: u16) -> u64 {
@@ -97,8 +95,7 @@ impl Bus {
                 publishers.push(record);
             }
         }
-        let mut bus =
-            Bus { plan, publishers, events: Vec::new(), clock_error: 0, oldest_age: FOREVER, skips_at: FOREVER };
+        let mut bus = Bus { plan, publishers, events: Vec::new(), clock_error: 0, oldest_age: FOREVER };
         bus.events = bus.faultless(0);
         bus
     }
@@ -226,10 +223,7 @@ impl Bus {
                     checker.message(now, Delivery { publisher, epoch, topic, seq, payload: &payload, age });
                 }
                 Event::Unnamed { epoch } => {
-                    checker.loss(
-                        now,
-                        Notice { publisher: names(0).0, epoch, stream: ">", first: 1, last: None, is_skip: false },
-                    );
+                    checker.loss(now, Notice { publisher: names(0).0, epoch, stream: ">", first: 1, last: None });
                 }
                 Event::Silent => checker.silent(now, names(0).0, epoch_of(0, 0)),
                 Event::Poll => checker.polled(now),
@@ -237,7 +231,7 @@ impl Bus {
                 Event::ToldOfAll { is_behind } => checker.freshness(now, None, is_behind),
                 Event::Loss { stream, epoch, first, last } => {
                     let (publisher, stream) = names(stream);
-                    checker.loss(now, Notice { publisher, epoch, stream, first, last, is_skip: now == self.skips_at });
+                    checker.loss(now, Notice { publisher, epoch, stream, first, last });
                 }
             }
         }

@@ -147,30 +147,6 @@ fn a_notice_comes_after_the_window_and_within_a_second_of_it() {
 }
 
 #[test]
-fn only_a_desk_that_had_a_fault_and_has_kept_losing_for_a_window_may_skip_ahead() {
-    let breaches_early = |faults: &[&str], expiries_s: &[f64], says_so: bool| {
-        let mut bus = Bus::with(faults);
-        let lost = bus.withhold(0, 6.0, 10.4);
-        let mut first = lost[0].seq;
-        for (at_s, age_s) in expiries_s.iter().map(|&at_s| (at_s, 2.0)).chain([(10.5, 0.0)]) {
-            let last = lost.iter().rfind(|it| it.sent.at < nanos(at_s - age_s)).unwrap().seq;
-            bus.add(
-                at_s - 0.1 + age_s / 20.0,
-                Event::Loss { stream: 0, epoch: lost[0].epoch, first, last: Some(last) },
-            );
-            first = last + 1;
-        }
-        bus.skips_at = if says_so { nanos(10.5 - 0.1) } else { lineside_workload::FOREVER };
-        bus.report().violations_by_kind.contains_key(&EarlyNotice)
-    };
-    assert!(!breaches_early(&[DESK_CUT], &[8.3, 9.0, 9.7, 10.3], true));
-    assert!(breaches_early(&[DESK_CUT], &[8.3, 9.0, 9.7, 10.3], false), "with another cause");
-    assert!(breaches_early(&[], &[8.3, 9.0, 9.7, 10.3], true), "with no fault");
-    assert!(breaches_early(&[DESK_CUT], &[9.0, 9.7, 10.3], true), "too soon");
-    assert!(breaches_early(&[DESK_CUT], &[8.3, 9.7, 10.3], true), "after a break");
-}
-
-#[test]
 fn a_late_notice_is_late_by_itself() {
     let mut bus = Bus::with(&[]);
     bus.lose(11.5, 12.0, 15.0);

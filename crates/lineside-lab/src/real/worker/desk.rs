@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use lineside::{Cause, Event, Loss, Subscriber, SubscriptionId};
+use lineside::{Event, Loss, Subscriber, SubscriptionId};
 use lineside_check::{Checker, Delivery, Notice};
 use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Target};
 
@@ -123,8 +123,7 @@ impl Desk<'_> {
                 Event::Loss(loss) => {
                     let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);
                     let (stream, first, last) = (loss.stream, loss.first.0, loss.last.map(|seq| seq.0));
-                    let is_skip = loss.cause == Cause::TooFarBehind;
-                    self.checker.loss(now, Notice { publisher, epoch, stream, first, last, is_skip });
+                    self.checker.loss(now, Notice { publisher, epoch, stream, first, last });
                 }
                 Event::NewEpoch(source) => {
                     self.checker.new_epoch(now, source.publisher, source.epoch.0);

@@ -11,7 +11,6 @@ use crate::tuning::{ABSENCE, BACKLOG, STEP};
 #[derive(Debug, Default)]
 pub struct Backlog {
     is_on: bool,
-    is_of_absence: bool,
     is_lagging: bool,
     is_rate_known: bool,
     /// The bytes of the debt that loss on the path could explain.
@@ -21,10 +20,6 @@ pub struct Backlog {
 impl Backlog {
     pub fn is_on(&self) -> bool {
         self.is_on
-    }
-
-    pub fn is_of_absence(&self) -> bool {
-        self.is_of_absence
     }
 
     /// Whether the debt is more than a passing overflow leaves, however it came about.
@@ -40,7 +35,6 @@ impl Backlog {
         }
         let most = (self.explained + bytes_in(ABSENCE)).min(bytes_in(debt.window / 2));
         self.is_on = debt.bytes > if self.is_on { bytes_in(STEP * 2) } else { most.max(BACKLOG / 2.0) };
-        self.is_of_absence = self.is_on && (self.is_of_absence || debt.bytes > self.explained + bytes_in(ABSENCE));
         self.is_lagging =
             debt.bytes > if self.is_lagging { bytes_in(STEP * 2) } else { bytes_in(ABSENCE).max(BACKLOG / 3.0) };
     }

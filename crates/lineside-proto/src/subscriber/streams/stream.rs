@@ -377,13 +377,6 @@ impl Stream {
         }
     }
 
-    /// A snapshot is no part of that.
-    pub fn give_up_backlog(&mut self, outlet: &mut Outlet<'_>) {
-        if self.stop == u64::MAX {
-            self.settle_before(self.known.seq, Cause::TooFarBehind, outlet);
-        }
-    }
-
     /// Settles everything, because the epoch is over. Unless its end is known exactly, the last notice is open.
     pub fn end(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
         let interest = self.interest;

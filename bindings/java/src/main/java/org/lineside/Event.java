@@ -46,8 +46,6 @@ public interface Event {
         public static final Cause PUBLISHER_GONE = new Cause("PUBLISHER_GONE");
         /** Later ones were delivered before a rewind asked for them, or a frozen clock was found to have hidden them. */
         public static final Cause OVERTAKEN = new Cause("OVERTAKEN");
-        /** The subscriber could never have caught up, and has skipped to the present. The messages had not yet expired. */
-        public static final Cause TOO_FAR_BEHIND = new Cause("TOO_FAR_BEHIND");
         /** Nothing is heard, or no publisher that answers. */
         public static final Cause NO_PUBLISHER = new Cause("NO_PUBLISHER");
         /** Only traffic under another key is heard. To have no key is to have another. */
@@ -55,7 +53,7 @@ public interface Event {
 
         /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
         static Cause named(String name) {
-            Stream<Cause> known = Stream.of(EXPIRED, PUBLISHER_GONE, OVERTAKEN, TOO_FAR_BEHIND, NO_PUBLISHER, OTHER_KEY);
+            Stream<Cause> known = Stream.of(EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_PUBLISHER, OTHER_KEY);
             return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
         }
 
