@@ -147,6 +147,28 @@ fn so_does_one_that_has_no_multicast() {
     }
 }
 
+/// It once took half a second.
+#[test]
+#[should_panic(expected = "it was slow to catch up")]
+fn and_it_always_does_so_within_two_seconds() {
+    let text = r#"
+        duration_s = 15
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 32, rate = 3000 }]
+        desks = [{ name = "dispatch", count = 2, racks = [1, 1], topics = 32 }]
+        fault = [
+          { kind = "link", on = "publishers", dir = "up", delay_us = 15000, at_s = 1, for_s = 0.04, repeat = 200, every_s = 0.11 },
+          { kind = "link", on = "desks", dir = "down", loss = 0.01 },
+          { kind = "link", on = "desks", drops = "multicast", at_s = 2 },
+          { kind = "link", on = "desks", dir = "both", loss = 1, at_s = 3, for_s = 4 },
+        ]
+    "#;
+    for (seed, report) in draws(text, 1..=40, None) {
+        assert!(report.kept_promises(), "--seed {seed}: a promise was broken");
+        let is_prompt = report.faults.last().and_then(|it| it.catch_up_s).is_some_and(|time_s| time_s < 2.0);
+        assert!(is_prompt, "--seed {seed}: it was slow to catch up");
+    }
+}
+
 /// Twice as much is in flight in a round trip as 64 KiB holds.
 const DISTANT_AND_LOSSY: u64 = 7_413_319_221_367;
 
@@ -242,6 +264,15 @@ fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
     let draws = draws(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=16, None);
     let spared = draws.filter(|(_, report)| report.kept_promises() && loses_nothing(report)).count();
     assert!(spared >= 6, "it lost nothing in only {spared} draws");
+}
+
+/// One feed's backlog went at twice the speed that it needed, while the others expired. They lost 148,000.
+#[test]
+fn no_feed_of_that_site_takes_the_room_that_the_others_need() {
+    let text = include_str!("found/publishers_cut_behind_a_short_queue.toml");
+    let lost_in = |seed| draws(text, seed..=seed, None).map(|(_, report)| report.owed_lost).sum::<u64>();
+    let lost: u64 = (1..=60).into_par_iter().map(lost_in).sum();
+    assert!(lost < 80_000, "it lost {lost} messages");
 }
 
 #[test]
