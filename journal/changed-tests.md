@@ -160,3 +160,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `and_if_they_say_more_than_it_can_hold` | Its 8,000 messages a life are now the passing test `or_more_than_a_first_lease_brings_in_a_window`, with a limit on delay added. It has 30,000, and is still expected to fail | [8,000 is mended](bugs/two-polls-for-each-closed-life.md), and never filled the hold | Not yet |
 | `so_it_does_if_the_witness_had_counted_its_end_…` | A third case, in which the witness restarts. The watch may at no moment be complete and fresh | [An attack](bugs/fresh-just-after-a-cut.md) | Not yet |
 | `nor_do_those_of_a_dead_publisher_whose_name_is_never_taken` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | Not yet |
+| `nothing_savable_is_lost_after_a_long_pause_…`, `nor_do_fits_on_a_lossy_link` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/a-backlog-expires-unsent.md) | Not yet |
+| `desks_that_could_never_catch_up_…`, `no_others_do`, and the checker's test of skips | The first is expected to fail, on one draw. The others are gone, and the rule `EarlyNotice` is as it was | [The skip was undone](bugs/a-hopeless-backlog-is-never-given-up.md) | Not yet |

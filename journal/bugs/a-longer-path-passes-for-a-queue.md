@@ -14,6 +14,7 @@ And what had been put down to the path was forgotten as soon as it went. Each re
 **Test.** `a_path_that_grows_longer_twice_is_no_queue` and `nor_is_a_detour_that_keeps_coming_back` in `lineside-sim/tests/swarm.rs`.
 
 **Result.** Simulated, the three workloads fail 2, 0 and 0 draws of 40. Before, they failed 26, 12 and 0 of 30. The two draws that are left were not traced.
-Seed 47000001003996, in which a publisher also wakes from a long pause, still loses what could have been saved. It was not traced either: `nothing_savable_is_lost_after_a_long_pause_while_the_delay_changes` is expected to fail.
+The first now fails 6 draws of 80, and `nor_is_it_in_any_draw` is expected to fail.
+Seed 47000001003996, in which a publisher also wakes from a long pause, had [a cause of its own](a-backlog-expires-unsent.md).
 
 **Cost.** For some seconds after a detour has gone, a real queue of that length shows only by its losses.

@@ -23,6 +23,10 @@ What they drop is nearly a window old, and expires before it is fetched.
 It lasts through further stops, and spreads exactly the time that each stop lost over the next fit. [Its speed follows the votes more closely](a-pause-swamps-a-minority.md) too. `nor_does_it_overflow_a_narrow_link_in_fits` shows it, and that scene lost nothing in two real runs.
 Busy desks still lost messages, because each mended hole overflowed their sockets again. That has been [mended](busy-desks-catch-up-slowly.md).
 
-**Left.** With a window of 2 s, the throttle may keep a message for 1.8 s, and one stop then uses up the time to repair it. Two desks at 1% loss lose up to 19 messages, in 17 simulated draws of 20 (`nor_do_fits_on_a_lossy_link`, expected to fail).
+With a window of 2 s the throttle could also keep a message for 1.8 s, and one stop then used up the time to repair it. Two desks at 1% loss lost up to 19 messages, in 17 simulated draws of 20.
+It now makes room for others only while 400 ms are left, and none of 40 draws loses (`nor_do_fits_on_a_lossy_link`). In 280 worlds with a pause of up to 0.72 windows, most with fits, no desk without a fault loses.
+
+**Left.** After a pause of 0.9 to 2.5 windows, desks that can take 1.25 to 2 times the feed lose messages in 54 simulated worlds of 60. What was owed is published at once, so in many no bus could pass; those were not told apart.
+`nor_does_a_pause_of_a_whole_window` has one that could, and is expected to fail. Busy desks are also seconds late after a shorter pause, which is [the throttle's cost](a-pause-swamps-a-minority.md).
 
 **Attacked by someone else:** On real processes, after the later mend, `fits-narrow` and `fits-busy` each passed twice, and lost nothing ([runs](../outside-runs.md)).

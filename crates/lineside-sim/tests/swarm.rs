@@ -117,6 +117,12 @@ fn a_path_that_grows_longer_twice_is_no_queue() {
 }
 
 #[test]
+#[should_panic(expected = "healthy desks lost")]
+fn nor_is_it_in_any_draw() {
+    try_draws(include_str!("found/a_path_that_grows_longer_twice.toml"), 300);
+}
+
+#[test]
 fn nor_is_a_detour_that_keeps_coming_back() {
     try_draws(include_str!("found/a_detour_that_keeps_coming_back.toml"), 8);
 }

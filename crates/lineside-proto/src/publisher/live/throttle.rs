@@ -27,7 +27,7 @@ const LEAST_RATE_IF_HELD: f64 = 100.0;
 /// What strain leaves of the speed: the first time, when it was rising quickly, and later.
 const CUTS: [f64; 2] = [0.5, 0.8];
 
-/// Unless most desks are swamped, no message waits for more than this part of the window.
+/// Unless desks are swamped, no message waits for more than this part of the window.
 const LONGEST_WAIT: f64 = 0.9;
 
 /// Nor is room made at the cost of a message's last moments. Its repair may have to wait out a stop, and be lost too.
@@ -38,8 +38,8 @@ const TIME_TO_REPAIR: Duration = Duration::from_millis(400);
 pub struct Pressures {
     pub median: Pressure,
     pub quorum: Pressure,
-    /// Most are strained and lack messages too, so theirs is no false alarm.
-    pub are_most_swamped: bool,
+    /// A quorum is strained, and some of them lack messages too, so theirs is no false alarm.
+    pub are_some_swamped: bool,
 }
 
 #[derive(Debug)]
@@ -58,7 +58,7 @@ pub(super) struct Throttle {
     /// As far as the last strain showed.
     safe_speed: Option<f64>,
     is_strained: bool,
-    has_swamped_most: bool,
+    has_swamped_some: bool,
     /// A minority that was strained before the stop has trouble of its own.
     heeds_quorum: Option<bool>,
     /// Time that was lost between fits, and the share of each wait that is kept until that is made up.
@@ -79,7 +79,7 @@ impl Throttle {
             speed: FIRST_SPEED,
             safe_speed: None,
             is_strained: false,
-            has_swamped_most: false,
+            has_swamped_some: false,
             heeds_quorum: None,
             arrears: (Duration::ZERO, 1.0),
             fits_until: now,
@@ -114,7 +114,7 @@ impl Throttle {
         let [needed, least] = [waiting, self.most_waiting.0].map(|count| count as f64 / longest_wait.as_secs_f64());
         let usual = self.usual(now, waiting);
         let rate =
-            (usual.max(needed) * self.speed).max(if least > usual && !self.has_swamped_most { least } else { 0.0 });
+            (usual.max(needed) * self.speed).max(if least > usual && !self.has_swamped_some { least } else { 0.0 });
         let wait = Duration::from_secs_f64(1.0 / rate);
         let saved = wait.mul_f64(1.0 - self.arrears.1).min(self.arrears.0);
         self.arrears.0 -= saved;
@@ -129,7 +129,7 @@ impl Throttle {
         (waiting, age): (usize, Duration),
         window: Duration,
     ) -> bool {
-        self.has_swamped_most |= votes.are_most_swamped;
+        self.has_swamped_some |= votes.are_some_swamped;
         let heeds_quorum = *self.heeds_quorum.get_or_insert(votes.quorum != Pressure::Strained);
         let pressure = if heeds_quorum { votes.quorum } else { votes.median };
         let was_strained = std::mem::replace(&mut self.is_strained, pressure == Pressure::Strained);
