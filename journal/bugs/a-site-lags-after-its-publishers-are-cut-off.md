@@ -13,11 +13,12 @@ They take over 3 s to catch up, where 1.1 s is possible, and lose from 1,300 to 
 
 **Tests.** `a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers`. Simulated, 26 draws of 72 lose messages, where 34 of 36 did. So `a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers` is still expected to fail.
 
-**Later.** Cuts alone did not make the feeds equal: one was paid at 1.4 times its rate while the others expired. Now, while a desk's congested backlogs together go slower than 0.9 of their feeds, none beside the lanes goes faster than its own.
-In 100 fresh draws 19 lose 58,000 messages, where 41 lost 222,000 (`no_feed_of_that_site_takes_the_room_that_the_others_need`). A feed on another congested link may be held to its own rate needlessly. Not yet attacked by someone else.
-
 **Cost.** A crowd with several slow members is current about 0.2 s later.
 
 **Left.** The link has room for about one more feed, 0.7 is needed, and the first 0.35 s go to finding the speed. A member that is set apart for a moment comes back with an older hole, and the sweep goes back for it while the others wait.
 
-**Tried.** Floors of 0.3, 0.5, 0.85 and 1.1 in place of 0.7 did no better. Nor did limits of 0.8 or 1.1 on the quickest feed, or one in proportion to its debt.
+**Tried.** Floors of 0.3, 0.5, 0.85 and 1.1 in place of 0.7 did no better.
+
+Cuts alone do not make the feeds equal: in one draw, one was paid at 1.4 times its rate while the others expired. So each congested backlog was held to its feed's rate, while all of a desk's together went slower than 0.9 of theirs.
+In 100 fresh draws 19 then lost 58,000 messages, where 41 lose 222,000. Limits of 0.8 or 1.1, or in proportion to the debt, did no better. It was taken out, since it also slowed snapshots, which have no rate, and two tests of those failed.
+Next: hold back only a feed that has a rate, and that was ahead of the rest when the step began.

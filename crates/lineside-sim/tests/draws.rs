@@ -266,15 +266,6 @@ fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
     assert!(spared >= 6, "it lost nothing in only {spared} draws");
 }
 
-/// One feed's backlog went at twice the speed that it needed, while the others expired. They lost 148,000.
-#[test]
-fn no_feed_of_that_site_takes_the_room_that_the_others_need() {
-    let text = include_str!("found/publishers_cut_behind_a_short_queue.toml");
-    let lost_in = |seed| draws(text, seed..=seed, None).map(|(_, report)| report.owed_lost).sum::<u64>();
-    let lost: u64 = (1..=60).into_par_iter().map(lost_in).sum();
-    assert!(lost < 80_000, "it lost {lost} messages");
-}
-
 #[test]
 #[should_panic(expected = "savable messages were lost")]
 fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
