@@ -23,4 +23,4 @@ Heartbeats that waited in the socket make no hush. Nor does the time before a li
 - **The fix caused this one.** Jobs that left before they could be asked about ends kept a watch not fresh, and `sub` giving 3, for as long as they came and went. Now only ends count that a witness of the hush had within 1.25 s of it: `nor_for_as_long_as_short_jobs_come_and_go`.
 - If a witness was replaced before it was asked, the watch was complete and fresh for a window. What such a one had counted is now told 1.25 s after it was last heard: `so_it_does_if_the_witness_had_counted_its_end_…`.
 
-**Attacked by someone else:** On real processes the three cases passed, twice each. But a publisher of other topics, on another host, that paused for 0.5 s in each 1.5 s kept an open watch from ever being fresh (2 runs of 2). One that was killed every 8 s did nearly the same, which it had not before.
+**Attacked by someone else:** On real processes the three cases passed, twice each. But a publisher of other topics, on another host, that paused for 0.5 s in each 1.5 s kept an open watch from ever being fresh (2 runs of 2). One that was killed every 8 s did nearly the same, which it had not before. [That is open](a-sick-feed-greys-open-watches.md).

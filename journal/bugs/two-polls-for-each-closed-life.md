@@ -23,7 +23,9 @@ And a step ended after the first 64 datagrams of a poll. A life with no packet a
 | 30 lives of 8,000, two polls a second, no loss and 2% | 1,489 and 9,102 | 0 |
 | The same, one poll a second | 88,912 | 0 |
 | 10 lives of 40,000 | 940,912 | 0 |
-| 30 lives of 20,000 | 1,913,392 | 217,576 |
+| 30 lives of 20,000 | 1,913,392 | 114,429 |
+
+The last column is from just before the final form of the rule for overflows.
 
 **Tried.** To end every such step late. A desk that polls once a second then lost 12,308 messages after a cut, and not 267, since its lease grew more slowly. To end it late after an overflow too: a desk then drew 0.64 times the feed into a full socket. To fetch ahead until the hold is half full mended the last row, but only moves the limit, and leaves less for other publishers.
 

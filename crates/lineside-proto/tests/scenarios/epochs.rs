@@ -1089,6 +1089,26 @@ fn but_not_over_a_short_pause_of_a_publisher_while_two_other_hosts_were_heard() 
     assert!(subscriber.lag(now) < Some(ms(100)));
 }
 
+/// Each pause looks like a cut with the other two on the desk's side. An open watch is not fresh for as long as this lag lasts.
+#[test]
+#[should_panic(expected = "one sick publisher keeps it in doubt")]
+fn nor_between_the_pauses_of_one_that_keeps_pausing() {
+    let (mut bus, feed, desk) = Bus::pair();
+    for (host, name) in [(2, "second"), (3, "third")] {
+        bus.net.host = host;
+        bus.start_publisher(name);
+    }
+    bus.run(ms(500));
+    for _ in 0..4 {
+        bus.pause(feed);
+        bus.run(ms(500));
+        bus.resume(feed);
+        bus.run(ms(1000));
+    }
+    let (subscriber, now) = bus.subscriber(desk);
+    assert_eq!(subscriber.cut_off_since(now), None, "one sick publisher keeps it in doubt");
+}
+
 /// Some of them count two ends at once, and leave before they are asked.
 #[test]
 fn nor_for_as_long_as_short_jobs_come_and_go() {
