@@ -21,4 +21,7 @@ The application then sat idle while that was fetched, and as much was held again
 **Attacked by someone else:** Real processes on busy cores, four runs with applications from a little quicker than their feed to six times too slow, after a cut or with their requests dropped. Order and `Behind` held. In the two with a cut, an application that was too slow lost somewhat more than in two runs of the build before, which the cores may explain.
 
 **Attacked by someone else:** On real processes, a desk that was too slow for a feed of empty messages grew by 2.8 MB a second with no bound, after one cut or at 1% loss (3 runs of 3), since the fix counted only payloads. With messages of 80 bytes it stayed at 8 MiB. Four slow desks with a cut, changing subscriptions and a crash broke no promise (one run).
-**Later.** Another attack found that a slow desk's queue grew without end if its messages were empty, since only payloads were counted. Each waiting event now counts a header too (`empty_messages_fill_the_room_of_a_release_too`).
+
+**Later.** That is mended: each waiting event now counts a header too (`empty_messages_fill_the_room_of_a_release_too`).
+
+On real processes, one run each, `busy-all-pause` now passes. In `long-pause-busy` nothing is lost, but desks are still 3.5 s late.
