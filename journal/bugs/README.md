@@ -5,25 +5,34 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ## Open
 
 - [With a hold that is smaller than a round trip, healthy desks lose messages](a-hold-under-a-round-trip.md)
+- [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
+- [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [A life that nobody hears until its successor has begun is only named](a-life-that-is-mute-until-its-successor.md)
 - [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
+- [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
+- [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
-- [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
-- [When twenty routed publishers start together, desks on slow ports lose messages](few-first-lanes-overfill-slow-ports.md)
+- [Desks without multicast that must fetch lose most of their messages on a busy host](fetching-desks-starve-on-busy-cores.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [One desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
-- [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
+- [After a publisher's long cut, `Overtaken` names messages that no rewind reached](overtaken-after-a-long-cut.md)
+- [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
+- [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
+- [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
 - [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
 
 ## Partly fixed
 
+- [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A full table of senders lets copies through the envelope](a-full-table-lets-copies-through.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
+- [A subscription made in a long cut loses messages of a new topic with no notice of its own](a-later-subscription-has-no-notice-for-unnamed-topics.md)
+- [A short life fits between two reminders of a desk that knows no publisher](a-life-between-two-reminders.md)
 - [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
@@ -37,8 +46,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
-- [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
+- [When twenty routed publishers start together, desks on slow ports lose messages](few-first-lanes-overfill-slow-ports.md)
+- [Where packets are few, a path's own delay passes for a queue](few-packets-make-a-false-queue.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A publisher that runs in fits after a long pause sends its backlog faster than desks can take it](fits-hurry-a-backlog.md)
 - [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
@@ -50,21 +60,22 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
 - [One name in `peers` that cannot be looked up keeps a desk from the others](one-name-holds-up-all-peers.md)
 - [The notice for a rewind can name messages that were delivered](overtaken-names-too-much.md)
+- [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
 - [Desks whose ports drop long packets flood their rack's link with size probes](size-probes-flood-a-link.md)
 - [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
 - [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
-- [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
 - [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
 - [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)
 - [A tunnel is found seconds late, or never, if the path also loses packets](tunnel-found-late.md)
 - [After quick restarts, a desk that seldom polls falls a window behind](two-polls-for-each-closed-life.md)
+- [An application whose frames are uneven gets a message or two for each, and loses the rest](uneven-frames-get-one-message.md)
 
 ## Fixed
 
-- [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
+- [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
 - [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
 - [In Python and Java, one publisher's close held up the rest of the program for ten seconds](a-close-holds-up-the-program.md)
@@ -75,6 +86,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
 - [A forked worker keeps its parent's port, and the publisher cannot restart](a-forked-worker-keeps-the-port.md)
+- [After a first hello that waited for ARP, live messages seem 2 s old](a-hello-that-waited-for-arp.md)
 - [An application that waits before it reads each batch gets one event a round](a-late-start-gets-one-event.md)
 - [With a desk on its own host, a publisher whose interface is down closes well](a-local-desk-hides-a-dead-interface.md)
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
@@ -103,6 +115,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A life that starts just as a cut ends costs the one before its messages](born-as-a-cut-ends.md)
 - [In Rust, `break` or `?` inside a batch drops the rest, loss notices included](break-drops-batch.md)
 - [A life that was taken for dead, has closed and is heard again is never named to later subscriptions](buried-and-closed-is-never-named.md)
+- [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
 - [On real processes, a desk on a wide link can catch up far too slowly](catch-up-crawls-on-a-busy-machine.md)
 - [Desks lose messages after a narrow uplink has become wide again](catch-up-lags-a-widened-uplink.md)
 - [A screen that seldom asks for changes stays seconds behind](changes-gives-a-part.md)
@@ -116,8 +129,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A snapshot of a life that has closed holds up the next life](closed-snapshot-holds-up-successor.md)
 - [A publisher that is replaced in a short cut, and closes before it ends, is ignored though it lingers](closed-within-a-cut-stays-buried.md)
 - [Closing publishers took every port, and their successors could not be found](closing-publishers-take-every-port.md)
+- [A new watch is complete, and empty, while a healthy publisher is still naming its topics](complete-while-names-come.md)
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
+- [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
 - [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
 - [A dead publisher's last messages are never named, unless it is restarted](dead-tail-never-named.md)
@@ -127,6 +142,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk on the publishers' network makes far desks lose messages, in sparse mode](desk-on-the-publishers-network.md)
 - [A desk that polls once for each frame of its screen catches up at a crawl, and loses messages](desk-that-polls-by-frames.md)
 - [A life that dies just as it comes back leaves its last messages unnamed](dies-just-as-it-is-back.md)
+- [`doctor` fails a working desk with `peers`, on an interface with no multicast](doctor-fails-a-desk-with-peers.md)
 - [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
 - [`doctor` gives 0 at a desk with `peers` whose publishers speak another version](doctor-passes-another-version-at-peers.md)
 - [After a long pause a desk crawls on an idle network, and loses messages](drift-in-a-pause-taken-for-a-queue.md)
@@ -141,6 +157,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`pub` and `put` told of an error ten seconds late, and `replay --onto` not at all](errors-told-after-the-close.md)
 - [A watcher gives old changes on a stream that is not called stale](filled-batches-hide-old-changes.md)
 - [Behind a deep queue, a desk's backlog costs its healthy neighbours messages](fillers-fill-a-link.md)
+- [A life whose first heartbeat alone has come is given up at once](first-heartbeat-has-no-time.md)
 - [A subscription's first messages are named though they arrived, or come though they are older than it](first-notice-names-what-arrived.md)
 - [A busy publisher that runs in fits after a long pause never gets through its backlog](fits-after-a-long-pause.md)
 - [A publisher that runs in fits overflows a link that could have carried it](fits-overflow-a-narrow-link.md)
@@ -148,6 +165,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`forget` does nothing for a publisher that has only just closed](forget-just-after-a-close.md)
 - [A switch that forgot only the control group still made a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
 - [A switch that forgets only the control group makes a healthy publisher silent](forgotten-control-group-called-silent.md)
+- [After a cut, a watch is complete and fresh without a publisher that began in it](fresh-just-after-a-cut.md)
 - [A watch is complete and fresh without a live publisher that does not answer](fresh-without-a-publisher.md)
 - [A subscription just after its publisher's machine was frozen skips its first messages](frozen-publisher-joined-late.md)
 - [`get` prints a part of the state, and gives 0, when one publisher's multicast does not reach the host](get-lacks-a-publisher-that-others-hear.md)
@@ -168,6 +186,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The lab passed a run in which nothing arrived](lab-passed-empty-runs.md)
 - [A hello that comes late stops a desk's copies](late-hello-stops-copies.md)
 - [A dropped topic whose name comes late is never named](late-name-of-a-dropped-topic.md)
+- [A `--set` before the subcommand is dropped if another follows it, and the key with it](leading-settings-are-dropped.md)
 - [Desks that catch up behind a link with little room fill it between them, and their neighbours lose messages](leases-fill-a-link-between-them.md)
 - [A desk that could have caught up leaves the lanes, and loses messages](leaving-the-lanes-too-soon.md)
 - [A life that is found after its successor is never told, and holds up the next](life-found-after-its-successor.md)
@@ -232,19 +251,23 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that reads in bouts never finds out that a publisher has died](reading-in-bouts-hides-a-death.md)
 - [A recording lacks the first changes of each life of a publisher, and ends well](record-drops-a-lifes-first-changes.md)
 - [A recording lacks the changes of an elder twin, and ends well](record-drops-a-twins-changes.md)
+- [A recording lacks the changes that were made while it fetched the state](record-drops-an-older-lifes-changes.md)
 - [`record` gives 0 when it heard nobody, or was full before it had the state](record-ends-well-with-nothing.md)
 - [`record` lacks thousands of changes, and gives 0, once some publisher of state has closed](record-forgets-its-lag-after-a-close.md)
+- [`record` ends well with none of the state, if plain messages fill the file first](record-is-full-before-its-state.md)
 - [`record` gives 0 without a whole topic, if its publisher closes while the recorder is stopping](record-lacks-a-topic-of-a-closed-life.md)
 - [`record` gave 0, and called its file whole, without the state that it was still fetching](record-stops-without-its-state.md)
 - [Without the key, a few recorded heartbeats a second kept new watches from ever being complete](recorded-heartbeats-hold-up-watches.md)
 - [With a key, a recording greyed every screen for a window after it had stopped](recorded-host-greys-screens.md)
 - [Without the key, recordings made a publisher seal answers that a desk could not open](recordings-spoil-a-publishers-answers.md)
+- [A replay makes a third of a load complete](replay-completes-a-part-of-a-load.md)
 - [A replay deletes the keys of a publisher that never finished loading](replay-completes-an-unfinished-load.md)
 - [A replay crashes publishers that never crashed](replay-crashes-a-publisher-that-came-back.md)
 - [A replay from the middle of a life's load stays stale for good](replay-from-a-load-stays-behind.md)
 - [`replay --from` shows a stale topic as live](replay-from-forgets-notices.md)
 - [`replay --onto` turns a gap into none, and a crash into a clean close](replay-hides-gaps.md)
 - [A replay keeps a publisher stale for good, if it came back after a standby had taken its name](replay-keeps-a-twin-stale.md)
+- [After a failover and back, a replay serves the old state as live](replay-keeps-the-state-from-before-a-failover.md)
 - [A replay turns restarts into twins if the recorder was paused](replay-of-a-paused-recorder-has-twins.md)
 - [A desk with `peers` gets only 15 feeds of a replay](replay-outruns-the-ports.md)
 - [A replay shows late messages as live if they are their topic's first](replay-shows-a-late-first-message-as-live.md)
@@ -281,6 +304,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`Stale` overtakes `Removed` and `Synced`, so an old value is drawn as live](stale-overtakes-removed.md)
 - [`stat` shows a killed publisher as stalled while a forked worker lives](stat-shows-a-killed-parent.md)
 - [A new watch calls a snapshot live that is older than the watch](state-older-than-its-watch.md)
+- [`sub` and `record` give 0 without a life that crashed within their cut](stopped-just-after-a-cut.md)
 - [`record` and `sub` give 0 when they stop with a gap that they know of](stopping-with-a-gap.md)
 - [With `peers`, `sub` and `record` end well without the first messages of a new publisher](stopping-with-peers-misses-a-new-publisher.md)
 - [Late copies from a dead publisher hide its successor](stragglers-hide-a-restart.md)
@@ -296,11 +320,13 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A suspended `sub` that is ended gives 0 without the messages that wait for it](suspended-sub-ends-well.md)
 - [A topic that is taken up again during a long cut loses messages with no notice of its own](taken-up-again-with-no-notice.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
+- [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
 - [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
 - [Under `timeout`, `pub` dies without closing and `record` loses its tail](timeout-kills-a-command.md)
 - [`top` says "43 detoured" of 100, and `ls` counts a paused desk as none](top-counts-only-the-worst-desks.md)
 - [`top` shows a dead desk as well for good, and a restart as twins](top-keeps-old-answers.md)
 - [`top` shows every desk as well while a hung publisher has them all behind](top-misses-a-hung-publisher.md)
+- [`top` calls a desk that loses 15% sound, if most publishers are quiet](top-takes-guesses-for-loss.md)
 - [A topic that is declared during a cut passes for current, and can be lost with no notice](topic-declared-unheard.md)
 - [A desk behind a tunnel whose backlog is expiring never finds the tunnel, and loses the rest](tunnel-and-a-short-window.md)
 - [Desks behind a tunnel lose messages while they wait for answers to their probes](tunnel-before-many-desks.md)
