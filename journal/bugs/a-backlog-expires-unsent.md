@@ -16,4 +16,4 @@ Status: fixed
 
 **Cost.** None was seen. A minority that is truly swamped can still slow the backlog until some expires for all. To overrule it cost it 1,100 messages in one world, where all desks together had lost 26.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes and busy cores, 20 runs with pauses of 1.3 to 3 windows showed no clear harm from the fix, and two with a stepping delay had nothing expire after the pause, as in the build before. With a window of 3 s, a pause of 5 s and two desks of six on narrow ports, one of those lost 29 to 1,806 messages in seven runs, against 36 to 622 in five before. The cost above is real: a desk on a wide port lost 22 to 32 in four of the seven, and about 90 after a pause of 9 s.

@@ -23,3 +23,5 @@ Simulated, with a token bucket that the simulator now has, it lost in 5 draws of
 **Cost.** A desk that loses heavily for another reason keeps its lanes apart too. With four [such desks](lossy-desks-fill-anothers-link.md), a rack with 1.3 times the room lost some 600 messages in 8 simulated draws of 10, where it had lost 200 in 3.
 
 **Attacked by someone else:** Real processes on busy cores, some 50 runs with buckets of 6 kB to 1 MB. No desk that polls all the time lost anything, though some were 5 s late. One that sleeps for 0.1 or 0.25 s was flooded for up to 18 s, and lost 4 to 2,589 messages in four runs, three of them with the largest bucket, whose queue is 4 s long. By reading, such a desk seldom says that it is strained.
+
+**Attacked by someone else:** On real processes, after the mend for desks that poll seldom, one that sleeps for 0.25 s lost nothing and was at most 1.7 s late with buckets of 1 MB and 64 kB, where the build before lost 2,712 and 3,916 messages (one run each). In five runs, a sleeping or slow desk among twenty behind a link with 1.4 times the room cost its healthy neighbours no message. They were up to 0.4 s late, as in one run of three without it.

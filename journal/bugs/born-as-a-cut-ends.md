@@ -21,3 +21,5 @@ A second tester found that a publisher on the desk's own host hid the cut, and b
 The test is `nor_at_one_that_heard_a_publisher_beside_it_throughout`.
 
 **Attacked by someone else:** On real processes, after the second mend, desks that knew no publisher lost nothing in 96 cuts. With a publisher on each desk's own host, the earlier job was named and not delivered in 17 of 192.
+
+**Attacked by someone else:** On real processes, after the third mend, desks with a publisher on their own host lost nothing in 256 cuts, against 11 of 96 in the build before. Of 192 lives that crashed 2 to 150 ms after opening, each was told, and those that lived for 60 ms were delivered, as before. Jobs of one name that closed every 80 ms or so were all delivered at 5% loss in three runs; in a fourth, on overloaded cores and with name conflicts, two desks each had a notice in place of one job, which was not traced.

@@ -25,3 +25,5 @@ The application then sat idle while that was fetched, and as much was held again
 **Later.** That is mended: each waiting event now counts a header too (`empty_messages_fill_the_room_of_a_release_too`).
 
 On real processes, one run each, `busy-all-pause` now passes. In `long-pause-busy` nothing is lost, but desks are still 3.5 s late.
+
+**Attacked by someone else:** On real processes, after that mend, the slow desk stayed at 11 MiB or less for 40 s: with empty messages after a cut and at 1% loss, and with messages of one byte after a cut (one run each). The build before reached 116 MiB.

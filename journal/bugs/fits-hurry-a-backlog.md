@@ -30,3 +30,5 @@ It now makes room for others only while 400 ms are left, and none of 40 draws lo
 `nor_does_a_pause_of_a_whole_window` has one that could, and is expected to fail. Busy desks are also seconds late after a shorter pause, which is [the throttle's cost](a-pause-swamps-a-minority.md).
 
 **Attacked by someone else:** On real processes, after the later mend, `fits-narrow` and `fits-busy` each passed twice, and lost nothing ([runs](../outside-runs.md)).
+
+**Attacked by someone else:** With processes not pinned to cores, and those shared, every healthy desk lost messages in `fits-narrow` in five runs of five: 86,000 to 140,000 in all. Two were after [the last change to the throttle](a-backlog-expires-unsent.md), and three on two builds before it. The cause was not traced.

@@ -35,3 +35,5 @@ Its ports are also too quick for a desk to measure, so none counts as filling it
 | Blocks of 128 to 256 ms and up to 32 packets under strain, for which desks wait | The best so far: 0 to 195 messages in five draws of `so_do_twice_as_many`, where it was 1.6 million. Copies of 503 and 6025838000007 still collapsed. Not kept, since any desk that loses a packet would freeze for a block. It needs a rule for who waits |
 
 **Cost.** A change to wire format 5. While blocks are between 1 and 16 ms, more losses on lanes with few listeners wait for a NAK.
+
+**Attacked by someone else:** On real processes, eight desks that each wanted an eighth of the topics, on narrow ports of their own at 3% loss and with cuts, fared the same with and without the rule that keeps full ports out of crowds (one run each). Only the one that wanted most, and fell behind from the start, lost messages. That is too small to test the rule at scale.
