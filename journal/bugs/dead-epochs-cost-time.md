@@ -1,6 +1,6 @@
 # Dead epochs take a quarter of a desk's core
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** With forty feeds of 50 topics, the review that comes every 25 ms took 0.08 ms at first, and 6 ms after 840 crashes (test profile, busy machine).
 
