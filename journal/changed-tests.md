@@ -157,8 +157,8 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker's notices for `>` | One whose `publisher` is its own epoch, in 16 hex digits, counts as nameless, like one that has an address. It is held to the same rules | [promises.md](../docs/promises.md#2-no-silent-gap) allows it, and the checker called it news of a publisher that does not exist (seeds 73000000003566 and 73000000010023) | Looser by that form alone, which promises.md allowed only with the change that brought it. The digits must be the notice's own epoch, and the life must have existed |
 | `epochs_that_are_over_cost_a_desk_little_time` | Both times are the quickest in three copies of the same scene, and not in one. The limit is the same | It failed once on busy cores, with a ratio of 15.6 where 3 to 5 is usual. Its twelve reviews take a few milliseconds in all, so one disturbance spoils them all: the time with no dead epochs was also seen to grow ninefold | As strict: the scene and the limit are the same, and both sides get the same three tries. A cost that is really there is in every copy |
 | The helper `state` in the tests of `survey/desk.rs` | It tells `Desk::of` that every publisher is busy | That function now asks, and passes over a desk's guesses at its loss by itself | As strict: the older cases and their answers are the same. No case there has a publisher that is not busy |
-| `and_if_they_say_more_than_it_can_hold` | Its 8,000 messages a life are now the passing test `or_more_than_a_first_lease_brings_in_a_window`, with a limit on delay added. It has 30,000, and is still expected to fail | [8,000 is mended](bugs/two-polls-for-each-closed-life.md), and never filled the hold | Not yet |
-| `so_it_does_if_the_witness_had_counted_its_end_…` | A third case, in which the witness restarts. The watch may at no moment be complete and fresh | [An attack](bugs/fresh-just-after-a-cut.md) | Not yet |
-| `nor_do_those_of_a_dead_publisher_whose_name_is_never_taken` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | Not yet |
-| `nothing_savable_is_lost_after_a_long_pause_…`, `nor_do_fits_on_a_lossy_link` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/a-backlog-expires-unsent.md) | Not yet |
-| `desks_that_could_never_catch_up_…`, `no_others_do`, and the checker's test of skips | The first is expected to fail, on one draw. The others are gone, and the rule `EarlyNotice` is as it was | [The skip was undone](bugs/a-hopeless-backlog-is-never-given-up.md) | Not yet |
+| `and_if_they_say_more_than_it_can_hold` | Its 8,000 messages a life are now the passing test `or_more_than_a_first_lease_brings_in_a_window`, with a limit on delay added. It has 30,000, and is still expected to fail | [8,000 is mended](bugs/two-polls-for-each-closed-life.md), and never filled the hold | Stricter: the old scene must now pass, with the same seeds and story, and a limit on delay |
+| `so_it_does_if_the_witness_had_counted_its_end_…` | A third case, in which the witness restarts. The watch may at no moment be complete and fresh | [An attack](bugs/fresh-just-after-a-cut.md) | Stricter: both old cases are there, for the same 8 s and with the same assertions |
+| `nor_do_those_of_a_dead_publisher_whose_name_is_never_taken` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | As strict: only the mark went |
+| `nothing_savable_is_lost_after_a_long_pause_…`, `nor_do_fits_on_a_lossy_link` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/a-backlog-expires-unsent.md) | As strict: only the marks went |
+| `desks_that_could_never_catch_up_…`, `no_others_do`, and the checker's test of skips | The first is expected to fail, on one draw. The others are gone, and the rule `EarlyNotice` is as it was | [The skip was undone](bugs/a-hopeless-backlog-is-never-given-up.md) | Right: the checker is as it was before the skip. The rule that allowed skips had been judged weaker, since it passed a bus that always skipped and lost up to four times as much |
