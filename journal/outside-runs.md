@@ -3,6 +3,38 @@
 Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
+## Most of the check, on c8d2af5 and a47d0b2
+
+Time ran out after 63 of the 82 scenes. On c8d2af5 (B) 48 ran: **34 passed, 12 failed and 2 were starved.** On a47d0b2 (A), just before the skip to the present was undone, 26 ran, and 15 of those only there: 8 passed, 6 failed and 1 was starved.
+Of the 24 probes 23 passed on B, and `dead-epochs` failed, with 17% of a core. The runs had 140 million deliveries, with no duplicate, wrong message or map, silent gap inside a stream, or stall past the window.
+**Healthy desks lost messages without an excuse in one run.** The other cores were very busy. Every run that was not a pass is below, and a repeat that passed does not undo a failure.
+
+| Scene | Broke | Each run. Pairs are a healthy desk's longest wait and p99.9 in ms. *New* ones passed on ec06b6e |
+|---|---|---|
+| `fits-narrow`, new | P3, P12 | **All 12 healthy desks lost messages, 122,580 in all,** with notices (B). The link dropped three times as much as usual, and the backlog went out more slowly. To place it, it ran twice more on B and twice on A, and passed each time, so no change is shown to be the cause |
+| `lone-life-in-cut` | P2, P7 | As before, 2,437 messages at 3 desks were never told (A, B) |
+| `long-pause-busy` | P12 | 3,674 and 2,327 (B) |
+| `multicast-fails`, new | P6, P39 | 530 and 510, and desks that had lost multicast were up to 1.3 s late (B) |
+| `tunnel` | P6, P39 | A pass (A); 287 and 233, and desks behind it were 747 ms late (B) |
+| `churn-faults` | P6, P12 | After a publisher's pause: 583 and 385 (A); 431 and 260 (B) |
+| `tight-multicast-lost` | P6 | 308 and 213 (B) |
+| `lives-in-cut`, `restart-in-cut`, both new | P6 | 206 and 181, and 138 and 68 (A). On B the first passed, and the second was starved |
+| `narrow-2x-rewind` (new), `past-the-window`, `cuts-on-copies`, `desk-faults-key`, `tight-small-holds` | P6, P11 | A p99.9 of 90, 66, 65, 60 and 59 (B). The last had 60 on A. No wait was over 149 |
+| `over-budget`, `small-holds-full-ports`, `tight-crash-loop`, `tight-short-queue`, `rack-1.7x-big-crowd`, `start-beside-a-tunnel` (new) | P6, P12, P39 | A p99.9 of 121, 70, 70, 69, 61 and 52 (A). No wait was over 184 |
+| `crowd-start` (B), `deaf-rack` (A) | Nothing shown | **Starved,** with noise of 104 and 294 |
+
+`twins` passed, but healthy desks had 3 messages expire, which the checker excuses and which was not traced. `busy-all-pause` and `close-in-cut` had failed, and passed.
+**Not run:** `selftest-state`, `selftest-ends`, `shared-hosts`, `all-pubs-away`, `twin-killed`, `many-restarts`, `heartbeats-lost`, `naks-*`, `busy-control`, `narrow-control`, `rack-control`, `bad-port`, `*-1.3x-one-cut`, `narrow-1.5x-join`, `narrow-1.5x-slow-desk`, `narrow-3x-hopeless` and `rack-1.5x-hopeless`. Nor was any later commit.
+
+| Verdict | Promises |
+|---|---|
+| **Broken,** with messages lost or untold | P2, P3, P7, P12 |
+| **Broken,** by delay | P6, P11, P39, and P50 as far as it includes the others |
+| **Broken** otherwise | P21 (the limit `joined`) |
+| Held in these runs | P1, P4, P5, P8, P13, P15, P17 to P20, P22 to P26, P28 to P38, P40, P43 to P49, P54, P56 |
+| Held in the part that was tried | P10 (`rack-2x-bad-port`), P27, P41, P42, P51 to P53, P55, P57, P58 |
+| Not checked | P9, which was broken on ec06b6e, and P14, P16 and P59 |
+
 ## The whole check on ec06b6e
 
 All 82 scenes ran once: **53 passed, 24 failed and 5 were starved,** with 189 million deliveries. Of the 24 probes 23 passed, and `dead-epochs` failed as before, with 31% of a core.
