@@ -46,6 +46,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
+- [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
 - [When twenty routed publishers start together, desks on slow ports lose messages](few-first-lanes-overfill-slow-ports.md)
 - [Where packets are few, a path's own delay passes for a queue](few-packets-make-a-false-queue.md)
@@ -132,7 +133,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A new watch is complete, and empty, while a healthy publisher is still naming its topics](complete-while-names-come.md)
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
-- [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
 - [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
 - [A dead publisher's last messages are never named, unless it is restarted](dead-tail-never-named.md)
