@@ -3,6 +3,35 @@
 Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
+## The rest of the check, on cfd3108
+
+The 19 scenes that the check on c8d2af5 had not reached ran once, and five others: **14 passed, 9 failed and 1 was starved.** The runs had 77 million deliveries, with no duplicate, wrong message or map, silent gap inside a stream, or stall past the window.
+**Healthy desks lost messages without an excuse in one run.** The other cores were very busy, and the host took up to a tenth of these when that was measured.
+
+| Scene | Broke | Figures. Pairs are a healthy desk's longest wait and p99.9 in ms. *New* ones passed when they last ran |
+|---|---|---|
+| `twins`, new | P3, P12 | **All 23 healthy desks lost messages, 11,804 in all,** with notices. See below. 151 and 93 |
+| `churn-faults` | P6, P12 | 498 and 312. A publisher took 2.7 s to make up for a pause of 1 s. The limit `joined` showed |
+| `naks-outages` | P9 | 14.8 NAKs for each outage, where 10 are allowed. Noise was 65 |
+| `shared-hosts`, new | P6, P14 | 168 and 108, with noise of 61 |
+| `narrow-1.5x-join`, `naks-shared`, `bad-port`, `narrow-1.5x-slow-desk` | P6, P10 to P12 | A p99.9 of 101, 99 (with noise of 83), 76 and 71. No wait was over 148 |
+| `many-restarts` | Nine rules on time | 737 and 437, and a false `Silent` and `Deaf`. Nothing was lost. Another program held the kernel's lock on network changes, for which joins wait, and the crashes took until 25 s where 10 are allowed. For that reason it ran once more, and passed |
+| `crowd-start` | Nothing shown | **Starved,** with noise of 165: 131 and 76 |
+
+These passed: `selftest-state`, `selftest-ends`, `all-pubs-away`, `twin-killed`, `heartbeats-lost`, `busy-control`, `narrow-control`, `rack-control`, `*-1.3x-one-cut`, `narrow-3x-hopeless`, `rack-1.5x-hopeless`, and `multicast-fails` and `tunnel`, which had failed.
+In a trial of three scenes side by side, so did `born-as-cut-ends`, `successor-elsewhere` and `selftest-state`, and the probes `python-state-loses-nothing`, `python-closes` and `java-closes`.
+
+**`twins`, traced in its records.** The elder is stopped for 2.5 s, and crashes 2.5 s after that. [Its backlog](bugs/a-pause-swamps-a-minority.md) went out at a steady 1.7 times the feed, so desks were still 0.7 s behind at the crash, and lost that much. Why the speed did not rise was not shown.
+Of those messages 161 were called expired. Those that were looked at were small holes from just before the crash, which reach the window's end a second before a twin's open notice comes. The 3 on c8d2af5 were probably the same, but their records are gone.
+The rule `current-untold` broke too, wrongly: it leaves out a twin that has come back, and that one was behind.
+
+| P16 and P59 | Result |
+|---|---|
+| `sim workloads/peak.toml --duration 4` | Simulated at full size, for less than a window: 1,827 million deliveries, none lost. **Each of the eight figures in performance.md came again exactly** |
+| `run workloads/one-full-desk.toml --net multicast --pin-desks` | Real, once: 423,000 messages a second, none lost, on 0.45 of a core and 11.6 MiB, where the old figures are 0.39 and 11 |
+
+The real runs of `peak` and the shootout need over 20 cores, and were not tried.
+
 ## Most of the check, on c8d2af5 and a47d0b2
 
 Time ran out after 63 of the 82 scenes. On c8d2af5 (B) 48 ran: **34 passed, 12 failed and 2 were starved.** On a47d0b2 (A), just before the skip to the present was undone, 26 ran, and 15 of those only there: 8 passed, 6 failed and 1 was starved.
