@@ -1,14 +1,18 @@
 # After a publisher's long cut, `Overtaken` names messages that no rewind reached
 
-Status: open
+Status: fixed
 
 **Found by:** a tester of the latest fixes, on real processes.
 
-**How it shows.** A publisher was cut off from 2 to 18 s. A desk first took a topic at 7.5 s with a rewind of 3 s, dropped it and took it again. It had the open notice from message 7, and after the cut `Overtaken` for 1 to 6, which were from before 1.7 s.
+**How it showed.** A publisher was cut off from 2 to 18 s. A desk first took a topic at 7.5 s with a rewind of 3 s, dropped it and took it again. It had the open notice from message 7, and after the cut `Overtaken` for 1 to 6, which were from before 1.7 s.
 That came in 3 runs of 4, at 2 desks of 8. Nothing was lost.
 
-**Cause.** Not traced. A start that has left the window errs early (`Window::start_for`), and may fall before where the open notice began.
+**Cause.** A publisher frees its window by chunks, and remembers only where each ended. So a start that has left the window errs early by up to a chunk, which on a thin feed is many seconds.
 
-**Tried.** Three scenes of that kind on the fake clock did not show it.
+**Fix.** A rewind keeps what the last heartbeat before its call had listed. If that heartbeat is older than its reach, so are those messages, whatever the publisher answers.
 
-**Test.** None.
+**Test.** `a_rewind_in_a_long_cut_names_nothing_that_was_listed_before_its_reach`.
+
+**Cost.** 16 bytes for each stream. A start that has left the window still errs early among the messages of the cut itself, as docs/protocol.md allows.
+
+**Attacked by someone else:** not yet

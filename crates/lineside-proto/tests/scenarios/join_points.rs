@@ -564,6 +564,25 @@ fn a_rewind_is_named_though_its_publisher_dies_before_saying_how_far_it_reaches(
     assert_eq!(bus.account(desk, feed, "a"), [Gone(feed, 1..=3), GoneFrom(feed, 4)]);
 }
 
+/// The publisher has freed the first six together with later ones, and no longer knows which came before the rewind.
+#[test]
+fn a_rewind_in_a_long_cut_names_nothing_that_was_listed_before_its_reach() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("nothing");
+    bus.publish(feed, "a", 6);
+    bus.run(ms(2000));
+    bus.net.cut(feed);
+    bus.run(ms(3000));
+    bus.publish(feed, "a", 2);
+    bus.run(ms(2500));
+    bus.subscribe(desk, "a", ms(3000));
+    bus.run(ms(10_500));
+    bus.publish(feed, "a", 1);
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [GoneFrom(feed, 7), Expired(feed, 7..=8), Got(feed, 9..=9)]);
+}
+
 #[test]
 fn a_second_topic_of_a_stream_that_is_behind_begins_at_its_own_call() {
     let (mut bus, feed, _) = Bus::pair();

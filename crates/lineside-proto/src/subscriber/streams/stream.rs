@@ -40,6 +40,8 @@ struct Rewind {
     start: Stamp,
     /// The most that it can be owed of what the stream has passed.
     within: Range<u64>,
+    /// The stream's `listed` at the call.
+    listed: (Stamp, u64),
 }
 
 /// What every record needs comes first, to share a cache line.
@@ -62,6 +64,8 @@ pub struct Stream {
     rewind: Option<Box<Rewind>>,
     /// The first message that was in the window at the latest heartbeat.
     oldest: u64,
+    /// That heartbeat's time, and the last message that it listed.
+    listed: (Stamp, u64),
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     owed_from: u64,
     /// Where its open notice began, unless its epoch has been back or has listed it since.
@@ -91,6 +95,7 @@ impl Stream {
             skips: Skips::default(),
             rewind: None,
             oldest: 1,
+            listed: (Stamp(0), 0),
             next: start,
             known: start,
             owed_from: 1,
@@ -230,8 +235,9 @@ impl Stream {
                 join: earlier.join.earliest(join),
                 start: earlier.start.min(start),
                 within: earlier.within.start..within.end.max(earlier.within.end),
+                listed: earlier.listed,
             },
-            None => Rewind { join, start, within },
+            None => Rewind { join, start, within, listed: self.listed },
         }));
     }
 
@@ -275,9 +281,10 @@ impl Stream {
         self.owed_from = self.owed_from.max(newest + 1);
     }
 
-    /// The message after the last that it holds from before this stamp, or 0. A start that errs early need go no further back.
+    /// The message after the last that is known to be from before this stamp. A start that errs early need go no further back.
     pub fn first_since(&self, start: Stamp) -> u64 {
-        self.held.last_before(start).map_or(0, |seq| seq + 1)
+        let listed = self.rewind.as_ref().and_then(|it| (it.listed.0 < start).then_some(it.listed.1));
+        self.held.last_before(start).max(listed).map_or(0, |seq| seq + 1)
     }
 
     /// For a stream that must start without the publisher's word. What it holds may have waited in a socket for any
@@ -314,6 +321,10 @@ impl Stream {
     pub fn learn_of(&mut self, newest: u64) {
         self.left_open_at = None;
         self.known = self.known.max(Position::start_of(newest + 1));
+    }
+
+    pub fn note_listing(&mut self, uptime: Duration, newest: u64) {
+        self.listed = (Stamp::at(uptime), newest);
     }
 
     /// By a heartbeat, the window begins with message `oldest`, and none that follows is older than this uptime.
