@@ -16,4 +16,7 @@ Status: partly fixed
 
 **Left.** Rerun on real processes, no desk lost anything, and most were under 1 s behind. But random frames take seconds to learn, and that desk was up to 5 s behind, as it was told: `with_random_frames_it_keeps_up_with_a_light_feed_from_the_start` is expected to fail. With two polls for each frame of a whole second it takes so long that one real run lost 506 messages.
 
+**Then.** Two or four rounds make a span if they have taken 450 ms. In a model with 50,000 messages a second (100 fresh draws), two polls for each frame of a second left a desk at worst 13 s behind, where it had been 20 s, and 6 s where it had been 10 with frames of half a second.
+The first is still over the window. Random frames gained a tenth. `one_that_polls_twice_for_each_frame_of_a_second_has_got_going_within_the_window` shows it.
+
 **Attacked by someone else:** On real processes the first case lost nothing, and nor did ten watchers with uneven frames, nor C desks with two to ten polls for each frame of up to 0.5 s; with two polls for each frame of 1 s, one was 18.6 s behind and lost 506 messages (one run each). A C desk with no frames, that takes 30 ms over one message in twenty, now handles about twice as many over 0.3 s old before `Behind`: 2,568 of 84,000 against 1,308, up to 0.8 s old, and once 1.9 s. Rust's iterator stayed under 0.4 s, and Python's loop under 0.5 s.
