@@ -10,9 +10,13 @@ Status: partly fixed
 
 **Fix.** Addresses are used at once, and up to 16 names are looked up side by side. A host with one network asks for no name to choose its interface. Another takes the first peer that has an address. (Taking whichever came soonest made a desk with two networks deaf, and was undone.)
 
-**Left.** A host with several networks, a name first in `peers` and no `interface` still waits for the name service as it opens. If no peer has an address it takes the route for multicast, and keeps that. It is then told `Deaf`.
+A host with several networks, a name first in `peers` and no `interface` still waits for the name service as it opens. If no peer has an address it takes the route for multicast.
 
-**Test.** `a_name_that_hangs_holds_up_no_other_peer`, `the_first_peer_that_has_an_address_chooses_the_interface`. What is left has none.
+**Then.** It used to keep that for good. Now a desk that has had to guess chooses again every 2 s, on a thread, and moves when a peer has an address: `a_desk_that_had_to_guess_its_network_moves_when_a_peer_is_found`. That has not been attacked yet.
+
+**Left.** A publisher that shares such a setting keeps its guess, since its epoch is bound to its address. So does a desk that found only a later peer, on another network. Both need `interface`.
+
+**Test.** `a_name_that_hangs_holds_up_no_other_peer`, `the_first_peer_that_has_an_address_chooses_the_interface`.
 
 **Cost.** Up to 16 threads, where there was one.
 

@@ -14,7 +14,7 @@ use crate::error::Doing;
 use crate::{Config, Ports, Result, sys};
 
 /// A publisher that restarts in a new pod has a new address.
-const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
+pub(crate) const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
 
 /// Names beyond so many share a thread.
 const MOST_THREADS: usize = 16;
@@ -134,7 +134,7 @@ pub(crate) fn first_address(peers: &[Peer], look_up: LookUp) -> Option<Ipv4Addr>
     answers.iter().flat_map(mpsc::Receiver::recv).flatten().flatten().find(is_far).or_else(|| peers[numeric?].address())
 }
 
-type LookUp = fn(&Peer) -> std::io::Result<Vec<Ipv4Addr>>;
+pub(crate) type LookUp = fn(&Peer) -> std::io::Result<Vec<Ipv4Addr>>;
 
 #[derive(Clone)]
 struct Entry {

@@ -1,12 +1,15 @@
 //! Choosing the network interface that carries the bus.
 
 use std::net::{IpAddr, Ipv4Addr, UdpSocket};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 
 use lineside_proto::Group;
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
 
 use crate::error::Doing;
-use crate::{Config, Error, Peer, Result, peers};
+use crate::peers::{self, LOOK_UP_EVERY, LookUp};
+use crate::{Config, Error, Peer, Result, sys};
 
 /// A network interface with an IPv4 address.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,11 +26,20 @@ impl Interface {
     /// The interface that `config` names. If it names none: the one that the routing table gives for the first
     /// of its peers that has an address or for the bus, or else the only one there is, or else the loopback interface.
     pub fn find(config: &Config) -> Result<Self> {
-        let candidates = candidates()?;
+        Ok(Self::choose(config, Peer::look_up)?.0)
+    }
+
+    /// Also says whether that is a guess among several networks, because no peer could be found.
+    pub(super) fn choose(config: &Config, look_up: LookUp) -> Result<(Self, bool)> {
+        let (candidates, mut is_guess) = (candidates()?, false);
         let chosen = match &config.interface {
             Some(wanted) => named(&candidates, wanted),
-            None => routed_source(config, &candidates)
-                .map_or_else(|| sole(&candidates), |it| named(&candidates, &it.to_string())),
+            None => {
+                let to_peers = source_for_peers(config, &candidates, look_up);
+                is_guess = to_peers.is_none() && !config.peers.is_empty() && networks(&candidates).count() > 1;
+                let source = to_peers.or_else(|| source_for(config.addresses().address(Group::CONTROL), config));
+                source.map_or_else(|| sole(&candidates), |it| named(&candidates, &it.to_string()))
+            }
         };
         let chosen = chosen.map_err(|problem| Error::NoInterface {
             problem,
@@ -39,7 +51,7 @@ impl Interface {
             );
         }
         let index = if_nametoindex(chosen.name.as_str()).doing("look up the interface")?;
-        Ok(Self { name: chosen.name.clone(), index, address: chosen.address })
+        Ok((Self { name: chosen.name.clone(), index, address: chosen.address }, is_guess))
     }
 
     /// Another address of this interface, if the host no longer has ours.
@@ -50,6 +62,34 @@ impl Interface {
         }
         let all = candidates().ok().filter(|all| all.iter().all(|it| it.address != self.address))?;
         all.iter().find(|it| it.name == self.name).map(|it| it.address)
+    }
+}
+
+/// Chooses again until that is no guess, on a thread of its own, since a name service can take seconds to fail.
+pub(super) struct SecondChoice {
+    chosen: Arc<OnceLock<Interface>>,
+    /// Dropping it ends the thread.
+    _running: mpsc::Sender<()>,
+}
+
+impl SecondChoice {
+    pub(super) fn start(config: &Config, look_up: LookUp) -> Result<Self> {
+        let (config, chosen, (running, stopped)) = (config.clone(), Arc::new(OnceLock::new()), mpsc::channel());
+        let result = Arc::clone(&chosen);
+        let choose = move || {
+            while stopped.recv_timeout(LOOK_UP_EVERY) == Err(RecvTimeoutError::Timeout) {
+                if let Ok((interface, false)) = Interface::choose(&config, look_up) {
+                    _ = result.set(interface);
+                    break;
+                }
+            }
+        };
+        sys::spawn_without_signals("lineside-peers", choose).doing("start a thread")?;
+        Ok(Self { chosen, _running: running })
+    }
+
+    pub(super) fn get(&self) -> Option<&Interface> {
+        self.chosen.get()
     }
 }
 
@@ -67,17 +107,22 @@ fn candidates() -> Result<Vec<Candidate>> {
     Ok(with_ipv4.collect())
 }
 
-/// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
-fn routed_source(config: &Config, candidates: &[Candidate]) -> Option<IpAddr> {
-    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
-    let group = config.addresses().socket_address(Group::CONTROL);
-    let mut networks = candidates.iter().map(|it| it.address).filter(|it| !it.is_loopback());
-    if let (Some(only), None, false) = (networks.next(), networks.next(), config.peers.is_empty()) {
+fn networks(candidates: &[Candidate]) -> impl Iterator<Item = Ipv4Addr> {
+    candidates.iter().map(|it| it.address).filter(|it| !it.is_loopback())
+}
+
+fn source_for_peers(config: &Config, candidates: &[Candidate], look_up: LookUp) -> Option<IpAddr> {
+    if networks(candidates).count() == 1 && !config.peers.is_empty() {
         // That spares a wait for the name service.
-        return Some(only.into());
+        return networks(candidates).next().map(IpAddr::from);
     }
-    let peer = peers::first_address(&config.peers, Peer::look_up);
-    peer.and_then(|peer| probe.connect((peer, group.port())).ok()).or_else(|| probe.connect(group).ok())?;
+    source_for(peers::first_address(&config.peers, look_up)?, config)
+}
+
+/// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
+fn source_for(host: Ipv4Addr, config: &Config) -> Option<IpAddr> {
+    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
+    probe.connect((host, config.addresses().port)).ok()?;
     Some(probe.local_addr().ok()?.ip()).filter(|source| !source.is_unspecified())
 }
 
