@@ -19,6 +19,10 @@ Status: partly fixed
 **Then.** A publisher on the desk's own host is heard through any cut, and so hid it: the subscription had no event at all, 3 times of 3. Now one other host does not count: `so_it_has_if_a_publisher_on_its_own_host_is_heard_throughout`.
 That costs more: where only one other host publishes, a dead feed brings each such subscription `Behind` of `>` for a window, and a notice.
 
-**Still open.** With publishers on two hosts on its side of the cut, the desk reads the same bytes as if the feed had died. To warn then would grey every new subscription for every feed that has ever died. `and_if_publishers_on_two_hosts_are` is expected to fail.
+**Then.** With publishers on two hosts on the desk's side, there was no notice even if another publisher had been with the feed and saw it end. Now the desk asks that witness when it ended, and gives the notice if the subscription had begun by then:
+`so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_…`. It costs one request to each witness. That has not been attacked yet.
+
+**What no bus can mend.** If no publisher that heard the feed's last moments is ever heard again, everything that is left reads the same bytes as if the feed had died at the cut. Only a notice to every new subscription, for every feed that has ever died, would name it.
+The open notice for `>` that the desk had before still stands. `and_if_publishers_on_two_hosts_are` is expected to fail.
 
 **Attacked by someone else:** On real processes, with one publisher on the desk's own host and no successor, the later subscription had `Behind` and its notice (one run).

@@ -193,6 +193,30 @@ fn so_it_has_if_a_publisher_on_its_own_host_is_heard_throughout() {
     subscribe_in_a_long_cut_beside(1);
 }
 
+#[test]
+fn so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_and_not_if_that_saw_it_die_before() {
+    for lives_on in [true, false] {
+        let (mut bus, feed, desk, _) = following();
+        bus.subscribe(desk, "weather.>", NOW);
+        let [_, _, far] = [2, 3, 4].map(|host| {
+            bus.net.host = host;
+            bus.start_publisher(&format!("other-{host}"))
+        });
+        bus.run(ms(500));
+        bus.net.lose(move |it| [feed, far].contains(&it.from) != [feed, far].contains(&it.to));
+        bus.run(ms(5000));
+        (!lives_on).then(|| bus.crash(feed));
+        bus.run(ms(6000));
+        bus.subscribe(desk, "alarm", NOW);
+        lives_on.then(|| bus.publish(feed, "alarm", 3));
+        bus.run(ms(500));
+        bus.crash(feed);
+        bus.net.heal();
+        bus.run(ms(10_500));
+        assert_eq!(bus.account(desk, feed, ">"), vec![GoneFrom(feed, 1); 1 + usize::from(lives_on)]);
+    }
+}
+
 /// The desk reads the same bytes as if the feed had died before the first notice.
 #[test]
 #[should_panic(expected = "it has no notice of its own")]
