@@ -17,8 +17,12 @@ Now one that is unanswered for 12 heartbeats sends a Locate for every stream wit
 
 **Cost.** The protocol changed, but no format. An address that is unproven can draw a Located, no longer than its request, and up to 128 names on the control group once a second.
 
-**Left.** On the fake clock, 100 messages a second lose nothing at 4.5 s an answer. At 1,000 a second nothing is lost at 3 s, and 0.7 s of messages at 4 s, since a lease has no round trips to grow in.
-A publisher of over 128 topics, and a subscription made later than the desk's first, still take four round trips. 
+**Then.** A busy feed still lost messages, since a lease began at half its rate and had no round trips to grow in. At 20,000 a second that was 0.7 s of them at 3 s an answer, and 3.3 s at 4.5 (fake clock).
+Now, while the only welcome took over a second and the path is calm, a fetch asks for the feed's whole rate, with credit for that long. Nothing is lost up to 4.5 s: `nor_if_its_feed_is_busy`. The credit alone saved a fifth at most.
+It costs such a desk's link half a feed more, for up to one answer's time if that overfills it. That has not been attacked yet.
+
+**Left.** A publisher of over 128 topics, and a subscription made later than the desk's first, still take four round trips. With 200 topics, 2 s of messages are lost at 3 s an answer.
+
 **What no bus can mend.** A new desk lacks what was published before it joined the lanes, and any packet that it loses. Only the publisher has those, and it must be asked. The first request cannot show that its sender receives at its address, or is not a recording.
 If that were answered with messages, by unicast or on a group, one forged datagram could aim a window of them at a bystander or at every desk. So messages answer only a request that depends on an earlier answer. At over half a window each, that one comes too late.
 `nor_does_one_that_takes_six` is expected to fail.

@@ -28,3 +28,5 @@ One that named a topic could be, and would change the interface in four language
 **Attacked by someone else:** again on real processes, while 20,000 messages of another stream waited. With 30 skips on each of 1 or 100 streams, every notice was exact. With 9,000 skips, two of 4,112 were wide, as said above.
 
 **Checked by someone else:** the count is right: *n* skips take *n* notices that name only a range. But it proves nothing beyond the present interface, and a notice that names a topic is left to try. The wide notice errs on the safe side: it hides no loss.
+
+**Not tried.** A notice that names a topic is a new field in four languages and in recordings, and the desk would have to keep the topic of each skip. To give exact notices by degrees needs more of them than `a_rewind_brings_too_few_notices_…` allows.

@@ -92,6 +92,21 @@ fn nor_does_one_that_takes_four_cost_a_new_desk_its_first_messages() {
 }
 
 #[test]
+fn nor_if_its_feed_is_busy() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(2000));
+    bus.net.filter(move |datagram, _| if datagram.to == feed { Fate::Late(ms(4000)) } else { Fate::Arrives });
+    let desk = bus.start_subscriber("a");
+    bus.keep_publishing(feed, "a", 500, ms(1));
+    bus.run(ms(15_000));
+    bus.stop_publishing();
+    bus.run(ms(250));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
 #[should_panic(expected = "its first messages expired")]
 fn nor_does_one_that_takes_six() {
     let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
