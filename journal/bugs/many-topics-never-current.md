@@ -17,4 +17,8 @@ a dozen regular passes, at both ends, fill a core between them. Only keeping lis
 **It also loses messages.** A tester of the core found that, on real processes with a stock socket buffer. A publisher started with 65,000 topics and sent one message on each, and a desk lost three quarters of them, with notices. With 40,000 it lost some in 6 runs of 9, and with 30,000 none.
 Nor did it with a buffer of 16 MiB, or with those topics on one stream. The heartbeats overflow the socket of a desk whose core is full, and each fetch then brings only 25 messages, probably because the lease has been cut for that.
 
-**Tried.** Reviews were spaced by the number of streams, and catalog pages followed up together. The desk's core fell to 63 to 91%, and it lost as much in three runs of four. A lease that is not cut for what heartbeats overflow is left to try.
+**Tried.** Reviews were spaced by the number of streams, and catalog pages followed up together. The desk's core fell to 63 to 91%, and it lost as much in three runs of four.
+
+**Tried.** A lease that is never cut at all, fixed at 20 MB/s, which is the most that sparing it could give (real, test build, two idle cores, stock buffer). With 40,000 topics it lost nothing in two runs, where the bus lost 8,717 in one of two. With 65,000 it lost 28,491, against 39,400 (one run each).
+A fetch names some 160 holes, and a desk whose core is full sends 15 to 30 a second, so no lease can bring over 30,000 to 45,000 streams within a window. It was not kept: a desk cannot tell whose packets overflowed its socket, and a lease that ignores that floods busy desks.
+A floor of 16 kB on each fetch's credit lost in all three runs.
