@@ -10,4 +10,4 @@ Status: partly fixed
 
 **Fix.** [Fillers and false swings no longer fill that queue](fillers-fill-a-link.md). A queue of over a second that other traffic fills would still delay a notice by its length: a desk cannot date messages of which it has not heard.
 
-**Test.** `a_loss_notice_is_on_time_behind_a_very_deep_queue`.
+**Test.** `a_loss_notice_is_on_time_behind_a_very_deep_queue`. `a_loss_notice_is_on_time_though_heartbeats_take_over_a_second` shows what is left, and is expected to fail.

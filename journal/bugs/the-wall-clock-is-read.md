@@ -10,4 +10,4 @@ Status: open
 
 **Why it stays.** Without those stamps, desks and publishers that run in fits lose messages, which is worse. A wait that would begin before the socket was last empty is not believed, so a step of the clock errs by no more than the time between two polls.
 
-**Test.** None. docs/promises.md now says what is read, and P57 stands as broken.
+**Test,** expected to fail. `nor_any_shorter`, in `sys/batch.rs`, shows what still depends on that clock: if it is set back, a datagram that is waiting seems just to have come. docs/promises.md now says what is read, and P57 stands as broken.

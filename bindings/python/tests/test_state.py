@@ -48,6 +48,18 @@ def test_a_slow_reader_gets_only_the_latest_value(publisher: Publisher) -> None:
         assert [it.value for it in asyncio.run(live.changes_async()) if isinstance(it, Put)] == [b"99"]
 
 
+def test_changes_that_were_interrupted_are_not_the_last_word(publisher: Publisher) -> None:
+    publisher.put("signal.north", "N17", b"clear")
+    publisher.mark_complete()
+    with LiveMap("signal.>", expect=["north"]) as live:
+        live.wait_until_complete()
+        assert live._gather()  # As far as a call comes before a signal's handler raises.
+        publisher.put("signal.north", "N17", b"danger")
+        while live["signal.north", "N17"].value != b"danger":
+            pass
+        assert [it.value for it in live.changes(0) if isinstance(it, Put)][-1] == b"danger"
+
+
 @pytest.mark.parametrize("changes_watches", [False, True])
 def test_a_watcher_that_turns_slow_is_told_before_its_next_update(publisher: Publisher, changes_watches: bool) -> None:
     publisher.declare_state("train.north")

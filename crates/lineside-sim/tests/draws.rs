@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use lineside_check::Report;
+use lineside_check::{Breach, Report};
 use lineside_sim::swarm::{scenario, trial};
 use lineside_sim::{Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
@@ -216,6 +216,25 @@ fn a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one
 #[test]
 fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
     try_draws(include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml"));
+}
+
+/// As behind a queue that other traffic fills.
+#[test]
+#[should_panic(expected = "a notice was late")]
+fn a_loss_notice_is_on_time_though_heartbeats_take_over_a_second() {
+    let text = r#"
+        duration_s = 10
+        window_s = 2
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 200 }]
+        desks = [{ name = "far", count = 1, racks = [1, 1], topics = 8 }]
+        fault = [
+            { kind = "link", on = "far", delay_us = 1500000, at_s = 3 },
+            { kind = "link", on = "racks", pick = [0, 0], dir = "both", loss = 0.05 },
+        ]
+    "#;
+    for (seed, report) in draws(text, 1..=5, None) {
+        assert!(report.examples.iter().all(|it| it.breach != Breach::Late), "--seed {seed}: a notice was late");
+    }
 }
 
 /// One draw in some hundreds loses, which is the tail of a delay that many show.

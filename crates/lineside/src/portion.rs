@@ -304,6 +304,7 @@ impl Portion {
 pub(crate) struct Taken {
     count: AtomicUsize,
     begun_at: AtomicU64,
+    is_ended: bool,
 }
 
 impl Taken {
@@ -318,7 +319,7 @@ impl Taken {
 
     /// The rest is not read after all.
     pub(crate) fn end_at(&mut self, count: usize) {
-        *self.count.get_mut() = count;
+        (*self.count.get_mut(), self.is_ended) = (count, true);
     }
 
     fn begun_at(&self) -> Instant {
@@ -345,7 +346,7 @@ impl Taken {
     /// How many to discard, now that the application is back. One that reads none polls only to keep the bus going.
     pub(crate) fn of(&self, lent: usize) -> usize {
         match self.count() {
-            0 => lent,
+            0 if !self.is_ended => lent,
             read => read,
         }
     }

@@ -325,6 +325,23 @@ fn a_binding_does_not_end_the_batch_of_an_application_whose_frames_are_longer() 
     });
 }
 
+/// As when a signal's handler raises in Python, just after the poll.
+#[test]
+fn it_can_give_back_the_whole_of_one_that_has_grown_old() {
+    let next_seq = |subscriber: &mut Subscriber| loop {
+        let mut events = subscriber.poll(Duration::from_secs(1)).unwrap().all_at_once();
+        if let Some(Event::Message(message)) = events.find(|it| matches!(it, Event::Message(_))) {
+            break message.seq;
+        }
+    };
+    with_a_backlog(|mut subscriber| {
+        let seq = next_seq(&mut subscriber);
+        thread::sleep(Duration::from_millis(600));
+        assert!(subscriber.end_batch_after(0));
+        assert_eq!(next_seq(&mut subscriber), seq);
+    });
+}
+
 /// As `break` and `?` do.
 #[test]
 fn leaving_a_batch_early_loses_nothing() {

@@ -382,6 +382,53 @@ fn so_does_a_watcher() {
     panic!("the signal has not come: {:?}", watcher.status(watch));
 }
 
+/// A change is published for each that it takes, so it stays 1,000 behind on any machine.
+fn assert_watcher_with_a_backlog_finds_a_new_feed(is_behind_a_hole: bool, each: Duration, frame: Duration) {
+    let network = Network::with_hosts(2).unwrap();
+    let tap = network.tap(1).unwrap();
+    let open = |name| network.host(0).run(|| Publisher::open(&closing_at_once(), name)).unwrap();
+    let busy = open("positions");
+    let positions = busy.declare_state("position").unwrap();
+    busy.mark_complete();
+    let mut watcher = network.host(1).run(|| Watcher::open(&Config::default())).unwrap();
+    watcher.watch("*").unwrap();
+    while !watcher.poll(PATIENCE).unwrap().any(|it| matches!(it, Update::InStep { .. })) {}
+    let put = |count, byte| (0..count).for_each(|n| _ = busy.put(positions, &format!("{n}"), &[byte; 100]).unwrap());
+    if is_behind_a_hole {
+        tap.set_filter(|it| if it.payload().windows(100).any(|it| it == [2; 100]) { vec![] } else { vec![it] });
+        put(100, 2);
+    }
+    for _ in 0..20 {
+        put(50, 3);
+        std::thread::sleep(Duration::from_millis(2));
+        _ = is_behind_a_hole && watcher.poll(Duration::from_millis(2)).unwrap().count() > 0;
+    }
+    tap.set_filter(|packet| vec![packet]);
+    let (started, mut taken, mut signals) = (Instant::now(), 0, None);
+    while watcher.get("signal", "N1").is_none() {
+        assert!(taken < 15_000 && started.elapsed() < PATIENCE, "no signal after {taken} changes");
+        let count = watcher.poll(each).unwrap().filter(|it| matches!(it, Update::Put { .. })).count();
+        put(count, 3);
+        std::thread::sleep(each * count as u32 + frame);
+        taken += count;
+        if signals.is_none() && taken > 500 {
+            let publisher = signals.insert(open("signals"));
+            publisher.put(publisher.declare_state("signal").unwrap(), "N1", b"danger").unwrap();
+            publisher.mark_complete();
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_works_through_what_was_held() {
+    assert_watcher_with_a_backlog_finds_a_new_feed(true, Duration::from_millis(1), Duration::ZERO);
+}
+
+#[test]
+fn so_does_one_that_draws_frames_and_has_a_backlog() {
+    assert_watcher_with_a_backlog_finds_a_new_feed(false, Duration::from_micros(500), Duration::from_millis(33));
+}
+
 /// Its socket would otherwise overflow, and the next repair let out as much again.
 #[test]
 fn an_application_that_works_through_what_was_held_goes_on_reading() {

@@ -73,6 +73,25 @@ fn a_crash_excuses_only_what_was_not_yet_due() {
 }
 
 #[test]
+fn a_kill_that_comes_late_excuses_what_went_before_it_and_nothing_of_the_next_life() {
+    let crashing_at = |at_s: f64| {
+        let for_s = 5.0 - at_s;
+        light(&[&format!("kind = 'crash', on = 'feed', pick = [0, 0], at_s = {at_s}, for_s = {for_s}")])
+    };
+    let is_savable = |bus: &Bus| {
+        let mut run = bus.run();
+        run.publishers[0].ended = None;
+        let report = judge_stability(&crashing_at(4.5).plan, &run, Hold::Default);
+        report.instabilities().iter().any(|failure| failure.rule == NothingSavableLost)
+    };
+    let mut bus = crashing_at(4.75);
+    *bus.notice().0 = bus.withhold(0, 4.5, 4.75)[0].seq;
+    assert!(!is_savable(&bus));
+    bus.lose(5.1, 5.3, 8.1);
+    assert!(is_savable(&bus));
+}
+
+#[test]
 fn a_topic_dropped_in_a_fault_need_not_be_saved() {
     let mut bus = bus("rate = 400", 4, &[CUT, "kind = 'resubscribe', on = 'desk', topics = 4, at_s = 3.9"]);
     bus.withhold(bus.plan.interest(0).first[0], 3.0, 4.0);

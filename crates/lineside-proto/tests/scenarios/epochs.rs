@@ -549,6 +549,51 @@ fn an_epoch_that_was_forgotten_goes_on_where_it_was() {
     assert_eq!(bus.story_of(desk, feed), story);
 }
 
+/// So many other lives have published, and ended so, before a rewind into one that has just closed.
+fn rewind_in_a_crowded_table(lives: usize, end: fn(&mut Bus, Node), before_its_close: bool) -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("other");
+    let crowd = |bus: &mut Bus| {
+        for life in 0..lives {
+            let job = bus.start_publisher(&format!("job{life}"));
+            bus.publish(job, "other", 1);
+            bus.run(ms(5));
+            end(bus, job);
+        }
+    };
+    if before_its_close {
+        crowd(&mut bus);
+        bus.run(ms(1000));
+    }
+    let feed = lingering(&mut bus);
+    if !before_its_close {
+        crowd(&mut bus);
+    }
+    bus.start_publisher("newcomer");
+    bus.run(ms(500));
+    bus.subscribe(desk, "a", ms(10_000));
+    bus.run(ms(1000));
+    (bus, desk, feed)
+}
+
+#[test]
+fn hundreds_of_dead_lives_do_not_hide_one_that_lingers_from_a_rewind() {
+    let (bus, desk, feed) = rewind_in_a_crowded_table(540, Bus::crash, true);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2)]);
+}
+
+#[test]
+fn and_if_too_many_linger_to_be_remembered_the_rewind_is_told_so() {
+    // Killed as they linger, so that they need not all hear each other.
+    let end = |bus: &mut Bus, job| {
+        bus.close(job);
+        bus.run(ms(5));
+        bus.crash(job);
+    };
+    let (bus, desk, feed) = rewind_in_a_crowded_table(950, end, false);
+    assert_eq!(bus.account(desk, feed, ">"), [unnamed(feed)]);
+}
+
 /// A life that has published two messages and closed, and will linger for half a minute.
 fn lingering(bus: &mut Bus) -> Node {
     bus.settings.close_linger = Some(ms(30_000));
@@ -1705,6 +1750,42 @@ fn a_life_that_overlaps_its_successor_and_closes_within_a_cut_is_a_twin_and_is_d
         assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=251), GoneFrom(old, 252), Got(old, 252..=502)]);
         assert_eq!(bus.account(desk, old, "b"), [Got(old, 361..=500)]);
         assert_eq!(bus.story_of(desk, old).last(), Some(&Closed(old)));
+    }
+}
+
+/// The old life's last message is lost, and it closes. Then the desk's requests to some of the two lives are lost for so long.
+fn fail_over_unheard(is_lost_to: fn(usize) -> bool, lasts: Duration) -> (Bus, Node, [Node; 2]) {
+    let mut bus = Bus::new();
+    let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+    bus.run(ms(500));
+    bus.net.cut(old);
+    bus.publish(old, "a", 1);
+    bus.run(ms(40));
+    bus.net.heal();
+    bus.net.lose(move |it| it.to == old || (it.from == old && it.purpose != Purpose::Control));
+    bus.close(old);
+    let new = start_again(&mut bus);
+    bus.run(ms(200));
+    bus.net.heal();
+    bus.net.lose(move |it| it.from == desk && is_lost_to(usize::from(it.to == new)));
+    bus.run(lasts);
+    (bus, desk, [old, new])
+}
+
+#[test]
+fn a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successor_for_a_window() {
+    let (bus, desk, [old, new]) = fail_over_unheard(|life| life == 0, ms(2000));
+    assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2), Gone(old, 3..=3)]);
+    assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)]);
+}
+
+#[test]
+fn but_it_is_waited_for_if_the_successor_answers_nothing_either() {
+    for millis in (1000..4000).step_by(130) {
+        let (mut bus, desk, [old, new]) = fail_over_unheard(|_| true, ms(millis));
+        bus.net.heal();
+        bus.run(ms(1000));
+        assert_eq!([old, new].map(|life| bus.account(desk, life, "a")), [[Got(old, 1..=3)], [Got(new, 1..=2)]]);
     }
 }
 

@@ -36,6 +36,84 @@ fn names_that_nobody_wants_do_not_shut_out_a_topic_that_is_wanted() {
 }
 
 #[test]
+fn nor_the_other_topics_of_its_stream() {
+    for is_wanted_first in [true, false] {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber(if is_wanted_first { "a" } else { "other" });
+        fill_the_table(&mut bus, "unwanted");
+        let feed = bus.start_publisher("feed");
+        bus.declare(feed, "both", &["a", "b"]);
+        bus.run(ms(250));
+        bus.subscribe(desk, "a", NOW);
+        ["a", "b", "a"].into_iter().for_each(|topic| bus.publish(feed, topic, 1));
+        bus.run(ms(250));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=1), Got(feed, 3..=3)]);
+    }
+}
+
+#[test]
+fn nor_do_they_hide_a_closed_life_from_a_rewind() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("other");
+    fill_the_table(&mut bus, "unwanted");
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 2);
+    bus.run(ms(250));
+    bus.close(feed);
+    bus.run(ms(2000));
+    bus.subscribe(desk, "a", ms(5000));
+    bus.run(ms(1000));
+    assert!(bus.story(desk).contains(&Got(feed, 1..=2)) || !bus.account(desk, feed, ">").is_empty());
+}
+
+#[test]
+fn nor_a_new_one_from_a_subscription_that_ends_after_a_pause() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("other");
+    fill_the_table(&mut bus, "unwanted");
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(1000));
+    bus.pause(desk);
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 2);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, id);
+    bus.resume(desk);
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2)]);
+}
+
+#[test]
+fn a_feed_that_hangs_stays_behind_until_it_is_back_though_the_desk_is_short_of_room() {
+    let is_behind = |is_of_names| {
+        let mut bus = Bus::new();
+        let (desk, feed) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
+        bus.publish(feed, "a", 1);
+        bus.run(ms(250));
+        bus.pause(feed);
+        if is_of_names {
+            fill_the_table(&mut bus, "unwanted");
+        } else {
+            bus.subscribe(desk, "b", NOW);
+            for life in 0..520 {
+                let job = bus.start_publisher(&format!("job{life}"));
+                bus.publish(job, "b", 1);
+                bus.run(ms(5));
+                bus.crash(job);
+            }
+        }
+        bus.run(ms(10_000));
+        let (subscriber, now) = bus.subscriber(desk);
+        let while_hung =
+            [subscriber.freshness(now, "a").is_some_and(|it| it.is_behind), bus.screen(desk).is_behind("a")];
+        bus.resume(feed);
+        bus.run(ms(1000));
+        (while_hung, bus.screen(desk).is_behind("a"))
+    };
+    assert_eq!([true, false].map(is_behind), [([true; 2], false); 2]);
+}
+
+#[test]
 fn a_wanted_topic_that_cannot_fit_is_silence_until_there_is_room() {
     let mut bus = Bus::closing_briefly();
     let desk = bus.start_subscriber("a");

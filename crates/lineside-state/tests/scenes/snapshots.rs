@@ -223,6 +223,33 @@ fn a_snapshot_of_a_life_that_has_closed_does_not_hold_up_the_next() {
     bus.assert_shows(desk, watch, new, "track");
 }
 
+#[test]
+fn nor_does_one_that_was_given_up_for_a_loss() {
+    let mut bus = Bus::with_defaults(1);
+    let old = bus.start_feed("box");
+    (0..25_000).for_each(|n| bus.put(old, "track", &n.to_string(), &"x".repeat(200)));
+    bus.complete(old);
+    bus.run(1000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(1250);
+    let watch = bus.watch(desk, "track", &["box"]);
+    bus.run(500);
+    bus.nodes[desk].is_cut = true;
+    for round in 0..105 {
+        bus.put(old, "track", "0", &round.to_string());
+        bus.run(100);
+    }
+    bus.close(old);
+    bus.run(300);
+    let new = bus.start_feed("box");
+    bus.put(new, "track", "0", "occupied");
+    bus.complete(new);
+    bus.run(500);
+    bus.heal(desk);
+    bus.run(2000);
+    bus.assert_shows(desk, watch, new, "track");
+}
+
 /// Each desk has a link of its own. Three start together every 400 ms, and so each three are a crowd with its own snapshot.
 fn waits_of_crowds_ms() -> [u64; 24] {
     let mut bus = Bus::with_defaults(1);

@@ -16,8 +16,8 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 pub(crate) use self::batch::{Inbox, Outbox};
 pub(crate) use self::forks::Uninherited;
 pub(crate) use self::options::{
-    exclude_sources, interface_index, interface_mtu, is_send_buffer_half_full, namespace_of, never_fragment,
-    receive_buffer, send_multicast_through,
+    exclude_sources, interface_index, interface_mtu, is_interface_running, is_send_buffer_half_full, namespace_of,
+    never_fragment, receive_buffer, send_multicast_through,
 };
 pub(crate) use self::shared_words::SharedWords;
 pub(crate) use self::threads::spawn_without_signals;

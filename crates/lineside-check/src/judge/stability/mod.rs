@@ -44,7 +44,7 @@ pub(super) fn judge(
     }
 
     let mut unjudged = beyond_judging(&terms, report);
-    let recoveries = Recoveries::new(&terms, audits);
+    let recoveries = Recoveries::new(&terms, world, audits);
     let slowest = |bound_ms, figure| slowest_healthy(&terms, report, FEASIBLE_FULLNESS, bound_ms, figure);
     let findings = [
         (Rule::NothingSavableLost, recoveries.needless_loss(&terms)),
@@ -74,9 +74,10 @@ fn is_within_par(terms: &Terms, recoveries: &Recoveries, fault: &FaultReport) ->
 }
 
 /// The worst loss of what there was the time and the room to fetch, if there was any. Every run is held to this.
-pub(super) fn needless_loss(plan: &Plan, physics: &Physics, audits: &[Audit]) -> Option<String> {
-    let terms = audits.iter().any(|audit| !audit.losses.is_empty()).then(|| Terms::new(plan, physics, Hold::Small))?;
-    Recoveries::new(&terms, audits).needless_loss(&terms)
+pub(super) fn needless_loss(world: &World, physics: &Physics, audits: &[Audit]) -> Option<String> {
+    let terms =
+        audits.iter().any(|audit| !audit.losses.is_empty()).then(|| Terms::new(world.plan, physics, Hold::Small))?;
+    Recoveries::new(&terms, world, audits).needless_loss(&terms)
 }
 
 /// The healthy desk that froze for longest, if any did whose path could carry its load. Every run is held to this.

@@ -10,9 +10,10 @@ use rayon::prelude::*;
 
 use super::terms::Terms;
 use crate::judge::audit::{Audit, Lost};
+use crate::judge::lives::{Life, next_crash};
 use crate::judge::recovery::{behind, catch_up};
 use crate::judge::score::OVERFULL;
-use crate::judge::world::BATCH;
+use crate::judge::world::{BATCH, World};
 
 /// A message must be saved if it has this long left in the window when the trouble ends.
 const TIME_TO_SAVE: Nanos = SECOND;
@@ -49,10 +50,10 @@ struct Lateness {
 }
 
 impl Recoveries {
-    pub(super) fn new(terms: &Terms, audits: &[Audit]) -> Recoveries {
+    pub(super) fn new(terms: &Terms, world: &World, audits: &[Audit]) -> Recoveries {
         let publishers = 0..terms.plan.publishers.len();
         let theirs: Vec<_> = publishers.map(|index| terms.strikes_of(Process::Publisher(index))).collect();
-        let each = audits.par_iter().with_min_len(BATCH).map(|audit| Recoveries::of(terms, &theirs, audit));
+        let each = audits.par_iter().with_min_len(BATCH).map(|audit| Recoveries::of(terms, world, &theirs, audit));
         each.reduce(Recoveries::default, |a, b| Recoveries {
             savable_lost: a.savable_lost + b.savable_lost,
             most_lost: a.most_lost.max(b.most_lost),
@@ -62,7 +63,7 @@ impl Recoveries {
         })
     }
 
-    fn of(terms: &Terms, theirs: &[Vec<&Fault>], audit: &Audit) -> Recoveries {
+    fn of(terms: &Terms, world: &World, theirs: &[Vec<&Fault>], audit: &Audit) -> Recoveries {
         let (plan, desk) = (terms.plan, audit.record.subscriber);
         let (own, mut found) = (terms.strikes_of(Process::Subscriber(desk)), Recoveries::default());
         let spells_with = |publisher: usize, deadline: &dyn Fn(&Fault) -> Nanos| {
@@ -97,7 +98,7 @@ impl Recoveries {
                 }
                 false => continue,
             };
-            let excused: Spans = spells.iter().map(|spell| spell.excuses(lost, plan.window)).collect();
+            let excused: Spans = spells.iter().map(|spell| spell.excuses(lost, world)).collect();
             for span in excused.gaps_in(lost.scheduled) {
                 let count = lost.count_in(span);
                 found.savable_lost += count;
@@ -173,9 +174,15 @@ fn spells(mut strikes: Vec<&Fault>, deadline: &dyn Fn(&Fault) -> Nanos) -> Vec<S
 impl Spell {
     /// When the pairs were scheduled that it may have cost: those too old, and those that a crash or a dropped topic
     /// took away before they were due.
-    fn excuses(&self, lost: &Lost, window: Nanos) -> Span {
+    fn excuses(&self, lost: &Lost, world: &World) -> Span {
+        let (plan, window) = (world.plan, world.plan.window);
         let too_old = if self.deadline < FOREVER { self.span.until + TIME_TO_SAVE - window } else { FOREVER };
         let dropped = lost.abandoned.filter(|&at| at <= self.deadline);
-        Span { from: self.span.from, until: self.last_crash.into_iter().chain(dropped).fold(too_old, Nanos::max) }
+        // A real publisher is killed a little after its time in the plan.
+        let died = self.last_crash.map(|at| {
+            let is_killed = |life: &&Life| next_crash(plan, Process::Publisher(lost.publisher), life.span.from) == at;
+            world.lives[lost.publisher].iter().find(is_killed).map_or(at, |life| life.span.until)
+        });
+        Span { from: self.span.from, until: died.into_iter().chain(dropped).fold(too_old, Nanos::max) }
     }
 }

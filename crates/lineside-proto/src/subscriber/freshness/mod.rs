@@ -9,10 +9,12 @@ mod clock;
 mod hearing;
 mod monitor;
 mod notices;
+mod orphans;
 mod progress;
 
 pub(super) use self::clock::PublisherClock;
 pub(super) use self::hearing::{DEAF_AFTER, Hearing};
 pub(super) use self::monitor::Monitor;
 pub(super) use self::notices::{Notice, Notices};
+pub(super) use self::orphans::Orphans;
 pub(super) use self::progress::Progress;

@@ -1,10 +1,10 @@
 //! Reads the names that there is no room to keep, to see whether any is wanted.
 //!
 //! Publishers that nobody here follows must not fill the table of names, and so shut out one that is. They leave a
-//! reserve, which an epoch may use as far as its last name that is wanted.
+//! reserve, which an epoch may use as far as its last name that is wanted, or is of a stream that is.
 
 use crate::MAX_TOPICS;
-use crate::wire::Catalog;
+use crate::wire::{Catalog, CatalogEntry};
 
 /// Enough for any one epoch.
 pub const RESERVED_NAMES: usize = MAX_TOPICS;
@@ -34,7 +34,7 @@ impl NameScan {
 
     /// Whether one of the `declared` names that are not kept could be wanted.
     pub fn may_lack_wanted(&self, kept: u32, declared: u32) -> bool {
-        kept < self.needed || self.read.max(kept) < declared
+        kept < self.needed || (kept < declared && (self.is_stale || self.read < declared))
     }
 
     /// The first of the `declared` names that is worth asking for, if any is.
@@ -50,19 +50,19 @@ impl NameScan {
     }
 
     /// Reads what was not kept of a page, and says whether any of that was new.
-    pub fn read(&mut self, page: &Catalog<'_>, kept: u32, is_wanted: impl Fn(&str) -> bool) -> bool {
+    pub fn read(&mut self, page: &Catalog<'_>, kept: u32, is_wanted: impl Fn(&CatalogEntry<'_>) -> bool) -> bool {
         let from = self.read.max(kept);
         let Some(seen) = from.checked_sub(page.first_topic) else { return false };
         for (count, entry) in (from + 1..=MAX_TOPICS as u32).zip(page.entries.clone().skip(seen as usize)) {
             self.read = count;
-            if is_wanted(entry.topic) {
+            if is_wanted(&entry) {
                 (self.found, self.needed) = (count, self.needed.max(count));
             }
         }
         self.read > from
     }
 
-    /// A subscription has begun or ended.
+    /// A subscription has begun or ended, or has found another topic.
     pub fn reconsider(&mut self) {
         self.is_stale |= self.read > 0;
     }

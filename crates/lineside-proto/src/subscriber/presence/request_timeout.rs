@@ -14,11 +14,27 @@ const TIMEOUT: Duration = ms(350);
 #[derive(Debug, Default)]
 pub struct RequestTimeout {
     unanswered_for: Duration,
+    /// What that was when its successor was first found to answer.
+    outdone_at: Option<Duration>,
 }
 
 impl RequestTimeout {
     pub fn has_expired(&self) -> bool {
         self.unanswered_for >= TIMEOUT
+    }
+
+    pub fn expired_for(&self) -> Option<Duration> {
+        self.unanswered_for.checked_sub(TIMEOUT)
+    }
+
+    /// Its successor has answered something that was sent since the timeout, so our requests do get out.
+    pub fn note_successors_answer(&mut self) {
+        self.outdone_at.get_or_insert(self.unanswered_for);
+    }
+
+    /// Whether a second timeout has passed since then.
+    pub fn is_hopeless(&self) -> bool {
+        self.outdone_at.is_some_and(|at| self.unanswered_for >= at + TIMEOUT)
     }
 
     /// Something that was asked for has come. Says whether that ends a timeout.

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use compact_str::CompactString;
+
 use super::EpochNotices;
-use crate::Epoch;
+use crate::{Epoch, Instant};
 
 /// Some 16,000 epochs of 50 streams. Beyond it, those that were forgotten first are forgotten altogether.
 const MAX_BYTES: usize = 8 << 20;
@@ -14,6 +16,8 @@ const ENTRY_BYTES: usize = 128;
 #[derive(Debug)]
 pub struct Remains {
     pub is_closed: bool,
+    /// Its name, and until when it lingers, while no rewind has been told that it is out of reach.
+    pub lingering: Option<(CompactString, Instant)>,
     pub notices: EpochNotices,
     /// The next message of each stream.
     pub cursors: Box<[u64]>,
@@ -44,6 +48,15 @@ impl Forgotten {
         {
             self.remove(oldest);
         }
+    }
+
+    /// Those that have closed, and could still have served a rewind. Each is given once.
+    pub fn take_lingering(&mut self, now: Instant) -> Vec<(Epoch, CompactString)> {
+        let take = |epoch: &Epoch| {
+            let (name, until) = self.epochs.get_mut(epoch)?.1.lingering.take()?;
+            (now <= until).then_some((*epoch, name))
+        };
+        self.order.values().filter_map(take).collect()
     }
 
     fn remove(&mut self, epoch: Epoch) {

@@ -84,6 +84,9 @@ public final class LiveMap extends Watching {
      * @throws InterruptedException if the thread is interrupted, in which case no update is lost
      */
     public List<Update> changes(Duration timeout) throws IOException, InterruptedException {
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
         long began = System.nanoTime();
         List<Update> changes = takeUpdates(0);
         while (changes.isEmpty() && pause(began, timeout)) {

@@ -42,6 +42,19 @@ class StateTest extends OnPrivateBus {
     }
 
     @Test
+    void anInterruptEndsALoopOverAMapThatAlwaysHasChanges() throws Exception {
+        publisher.declareState("signal.north").put("N17", CLEAR);
+        publisher.markComplete();
+        try (LiveMap live = LiveMap.open(CONFIG)) {
+            live.awaitComplete(live.watch("signal.>", "north"), LONG);
+            Thread.currentThread().interrupt();
+            assertThrows(InterruptedException.class, () -> live.changes(LONG));
+        } finally {
+            Thread.interrupted();
+        }
+    }
+
+    @Test
     void aSlowReaderGetsOnlyTheLatestValue() throws Exception {
         StateTopic trains = publisher.declareState("train.north");
         publisher.markComplete();

@@ -1,0 +1,17 @@
+# A closed publisher that can send and not receive freezes its successor's topics for 10 s
+
+Status: fixed
+
+**Found by:** a tester of the core, on real processes.
+
+**How it showed.** A publisher stopped receiving, was closed, and a healthy successor started. A desk that lacked something of the first had nothing of the second for 10 s, in 10 runs of 10. With a blip of 0.3 s it lost up to 100 of the second's messages. After `kill -9` it waited 0.1 s.
+
+**Cause.** A closed life gave up its turn only by falling silent.
+
+**Fix.** It also does once it has answered nothing, not even a hello, for 350 ms after its successor answered something that was sent while it too was asked in vain. A desk whose own requests are lost still waits for it.
+
+**Test.** `a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successor_for_a_window`, and the one after it, in `scenarios/epochs.rs`.
+
+**Cost.** The successor still waits for up to 2 s, with `Behind`. What the old life holds is then named, though it might have been had if its fault had ended within the window, as when it is cut off both ways.
+
+**Attacked by someone else:** not yet.

@@ -1,0 +1,17 @@
+# With its cable pulled, a publisher closes well
+
+Status: fixed
+
+**Found by:** a tester of the clients, on real processes.
+
+**How it showed.** With no carrier, `close` succeeded and `lineside pub` gave 0, though no packet had left the host, in 4 runs of 4.
+
+**Cause.** The kernel takes such datagrams, and drops them. Only a refusal counted as a failure.
+
+**Fix.** The transport looks for the carrier each time that it is tended. Without one, what it sends counts as failed.
+
+**Test.** `so_it_does_if_its_cable_is_out`, in `operators/pub_sub.rs`.
+
+**Cost.** A close that begins within about a second of the pull can still succeed. On an interface with no carrier it now fails even if all its desks are on the same host.
+
+**Attacked by someone else:** not yet.
