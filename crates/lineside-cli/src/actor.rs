@@ -17,7 +17,9 @@ pub struct Actor {
     pub topics: HashMap<String, TopicId>,
     /// A topic of each stream.
     pub streams: HashMap<String, TopicId>,
-    pub to_load: HashSet<String>,
+    /// The topics without which it is not complete, or `None` if nothing shows that its original was.
+    pub to_load: Option<HashSet<String>>,
+    is_complete: bool,
     /// The topics that have had only early changes, and the last of those.
     early: HashMap<String, u64>,
     /// What each topic's changes add up to.
@@ -43,12 +45,8 @@ pub enum Doubt {
 }
 
 impl Actor {
-    /// With nothing `to_load`, not even an empty list, the recording has no whole state of this epoch.
     pub fn new(config: &Config, name: &str, publisher: Publisher, to_load: Option<HashSet<String>>) -> Self {
-        if to_load.as_ref().is_some_and(HashSet::is_empty) {
-            publisher.mark_complete();
-        }
-        let (to_load, settling_time) = (to_load.unwrap_or_default(), config.close_linger.unwrap_or(SETTLING_TIME));
+        let settling_time = config.close_linger.unwrap_or(SETTLING_TIME);
         let (name, behind_after) = (name.to_owned(), config.behind_after);
         let (topics, streams, early, values, doubts, doubt_shows_at, held, busy_at) = Default::default();
         Self {
@@ -57,6 +55,7 @@ impl Actor {
             topics,
             streams,
             to_load,
+            is_complete: false,
             early,
             values,
             doubts,
@@ -97,6 +96,11 @@ impl Actor {
         self.topics.get(topic).copied().filter(|_| !self.early.contains_key(topic))
     }
 
+    /// Whether the recording says when its state is stale. `Behind` may be for another publisher of the topic.
+    pub fn keeps(&self, topic: &str) -> bool {
+        self.loaded(topic).is_some_and(|id| self.values.contains_key(&id))
+    }
+
     /// Plays a change that comes before its topic's whole state, if it has played all before that one.
     pub fn change_early(
         &mut self,
@@ -124,16 +128,23 @@ impl Actor {
         if self.held.iter().any(|it| it.0 == id) {
             self.release()?;
         }
-        for key in former.keys().filter(|&key| !values.contains_key(key)) {
-            self.publisher.delete(id, key)?;
-        }
-        for (key, value) in values.iter().filter(|&(key, value)| former.get(key) != Some(value)) {
-            self.publisher.put(id, key, value)?;
-        }
+        self.set_doubt(Doubt::Behind(topic.to_owned()), false);
+        let deletes = former.keys().filter(|&key| !values.contains_key(key)).map(|key| (id, key.clone(), None));
+        let puts = values.iter().filter(|&(key, value)| former.get(key) != Some(value));
+        self.held.extend(deletes.chain(puts.map(|(key, value)| (id, key.clone(), Some(value.clone())))));
         self.values.insert(id, values);
         self.note_busy(topic);
-        if self.to_load.remove(topic) && self.to_load.is_empty() {
+        self.to_load.iter_mut().for_each(|topics| _ = topics.remove(topic));
+        if self.shows_doubt() { self.release() } else { Ok(()) }
+    }
+
+    /// Desks take its state from then on, so they must be able to see all of that, and any doubt of it.
+    pub fn complete_if_loaded(&mut self) -> Result<()> {
+        if !self.is_complete && self.to_load.as_ref().is_some_and(HashSet::is_empty) {
+            self.release()?;
+            self.let_doubt_show();
             self.publisher.mark_complete();
+            self.is_complete = true;
         }
         Ok(())
     }

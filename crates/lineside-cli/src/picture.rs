@@ -57,6 +57,10 @@ impl Picture {
         self.streams.get(&place_of(stream)).into_iter().flat_map(|held| &held.values)
     }
 
+    pub fn has_streams_of(&self, publisher: &str) -> bool {
+        self.streams.range((publisher.to_owned(), String::new())..).next().is_some_and(|(it, _)| it.0 == publisher)
+    }
+
     pub fn is_stale(&self, stream: &Stream) -> bool {
         self.streams.get(&place_of(stream)).is_some_and(|held| held.stale.is_some())
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use lineside::transport::Multicast;
 use lineside::{Behind, Config, Current, Epoch, Event, Loss, Publisher, Source};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::actor::{Actor, Doubt};
 use crate::picture::Picture;
@@ -20,6 +21,10 @@ const NOTICE_TOPIC: &str = "replay.notice";
 /// A desk orders the lives of one name by its own clock, which errs by a round trip.
 const BETWEEN_LIVES: Duration = Duration::from_millis(25);
 
+/// A publisher has about nine descriptors.
+const FILES_PER_PUBLISHER: u64 = 16;
+const FILES_WANTED: u64 = 1 << 15;
+
 pub struct Restaging {
     config: Config,
     /// The line of each epoch's last message or change, or else of its beginning.
@@ -28,6 +33,10 @@ pub struct Restaging {
     back_at: HashMap<Epoch, u64>,
     /// The topics on which each epoch had state from the first. It is not complete without them.
     to_load: HashMap<Epoch, HashSet<String>>,
+    /// The epochs that had state, none of which was ever in step.
+    never_loaded: HashSet<Epoch>,
+    /// The line that those of the first state stand for, and how many of them are still to be performed.
+    first_state: (u64, usize),
     beginnings: HashMap<(Epoch, String), Beginning>,
     /// Each stream's first topic to have a message, or `None` if it keeps state.
     first_topics: HashMap<(Epoch, String), Option<String>>,
@@ -53,6 +62,8 @@ pub struct Restaging {
     narrator: Publisher,
     /// Closing a publisher takes a while, which the others must not wait for.
     leaving: Vec<JoinHandle<()>>,
+    /// For want of descriptors.
+    most_publishers: usize,
 }
 
 /// A stream's first `in_step`.
@@ -150,11 +161,16 @@ impl Restaging {
             }
             Ok(true)
         })?;
-        for (epoch, topics) in to_load.iter_mut().filter(|it| !whole.contains(it.0)) {
-            topics.extend(named.remove(epoch).into_iter().flatten().filter(|topic| {
-                let place = (*epoch, topic.clone());
+        let mut never_loaded = HashSet::new();
+        for (epoch, topics) in named.into_iter().filter(|it| !whole.contains(&it.0)) {
+            let mut missing = topics.into_iter().filter(|topic| {
+                let place = (epoch, topic.clone());
                 !beginnings.contains_key(&place) && !matches!(first_topics.get(&place), Some(Some(_)))
-            }));
+            });
+            match to_load.get_mut(&epoch) {
+                Some(topics) => topics.extend(missing),
+                None => never_loaded.extend(missing.next().map(|_| epoch)),
+            }
         }
         let narrator = Publisher::open(&config, &format!("replay-{}", std::process::id()))?;
         let (behind, silent, picture, actors, ending, awaited, waiting, ended_at, leaving) = Default::default();
@@ -163,6 +179,8 @@ impl Restaging {
             busy_until,
             back_at,
             to_load,
+            never_loaded,
+            first_state: (0, 0),
             beginnings,
             first_topics,
             streams,
@@ -179,7 +197,13 @@ impl Restaging {
             ended_at,
             narrator,
             leaving,
+            most_publishers: (raise_file_limit()? / FILES_PER_PUBLISHER).try_into()?,
         })
+    }
+
+    /// The next so many lines are the state at one moment. No actor is complete, or ends, with only some of them.
+    pub fn expect_first_state(&mut self, cue: Cue, lines: usize) {
+        self.first_state = (cue.line, lines);
     }
 
     pub fn play(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
@@ -237,7 +261,15 @@ impl Restaging {
             Recorded::Event(event) => self.play_event(cue, event)?,
             Recorded::State(line) => self.play_state(cue, line)?,
         };
-        let is_done = |epoch: &mut Epoch| self.busy_until.get(epoch).is_none_or(|until| *until <= cue.line);
+        let (first_line, lines_left) = &mut self.first_state;
+        if cue.line == *first_line && matches!(recorded, Recorded::State(_)) {
+            *lines_left = lines_left.saturating_sub(1);
+        }
+        // The later lines of a life that is awaited overtake those of the others.
+        let is_set = |epoch: Epoch| *lines_left == 0 || (cue.line > *first_line && self.awaited == Some(epoch));
+        self.actors.iter_mut().filter(|it| is_set(*it.0)).try_for_each(|it| it.1.complete_if_loaded())?;
+        let is_done =
+            |epoch: &mut Epoch| is_set(*epoch) && self.busy_until.get(epoch).is_none_or(|until| *until <= cue.line);
         Vec::from_iter(self.ending.extract_if(.., is_done)).into_iter().try_for_each(|epoch| self.dismiss(epoch))?;
         if is_notice {
             let mut line = Vec::new();
@@ -280,7 +312,7 @@ impl Restaging {
             Event::Behind(Behind { topic, .. }) | Event::Current(Current { topic, .. }) => {
                 let is_behind = matches!(event, Event::Behind(_));
                 _ = if is_behind { self.behind.insert(topic.to_owned()) } else { self.behind.remove(topic) };
-                for actor in self.actors.values_mut().filter(|it| it.topics.contains_key(topic)) {
+                for actor in self.actors.values_mut().filter(|it| it.topics.contains_key(topic) && !it.keeps(topic)) {
                     actor.set_doubt(Doubt::Behind(topic.to_owned()), is_behind);
                 }
             }
@@ -310,12 +342,13 @@ impl Restaging {
             StateLine::Stale(_) => self.set_doubt(epoch, Doubt::Stale(topic()), true),
             _ => {
                 // Keys outlive an epoch, and so does their being stale.
-                let lives = self.actors.values_mut().filter(|it| it.name == stream.publisher);
-                for actor in lives {
+                let is_all_gone =
+                    matches!(line, StateLine::Removed(_)) && !self.picture.has_streams_of(&stream.publisher);
+                for (epoch, actor) in self.actors.iter_mut().filter(|it| it.1.name == stream.publisher) {
                     actor.set_doubt(Doubt::Stale(topic()), false);
                     // Only a life that has finished loading removes a stream, even if it has none of its own.
-                    if matches!(line, StateLine::Removed(_)) && actor.to_load.is_empty() {
-                        actor.publisher.mark_complete();
+                    if is_all_gone && !self.never_loaded.contains(epoch) {
+                        actor.to_load.get_or_insert_default();
                     }
                 }
             }
@@ -420,8 +453,11 @@ impl Restaging {
     }
 
     /// To wait for a closing actor's port would freeze all the others. Desks with `peers` hear of any other from them.
-    fn open(&self, name: &str) -> lineside::Result<Publisher> {
-        let taken = 1 + self.actors.len() + self.leaving.iter().filter(|thread| !thread.is_finished()).count();
+    fn open(&mut self, name: &str) -> lineside::Result<Publisher> {
+        self.leaving.retain(|thread| !thread.is_finished());
+        let excess = (2 + self.actors.len() + self.leaving.len()).saturating_sub(self.most_publishers);
+        self.leaving.drain(..excess.min(self.leaving.len())).for_each(|thread| _ = thread.join());
+        let taken = 1 + self.actors.len() + self.leaving.len();
         if self.config.unicast_ports.is_some() || taken < self.config.publisher_ports().iter().count() {
             return Publisher::open(&self.config, name);
         }
@@ -446,7 +482,6 @@ impl Restaging {
     fn close(&mut self, actor: Actor) {
         actor.publisher.stage_stall(false);
         actor.publisher.stage_close();
-        self.leaving.retain(|thread| !thread.is_finished());
         self.leaving.push(thread::spawn(|| drop(actor)));
     }
 
@@ -460,4 +495,11 @@ impl Restaging {
         self.leaving.into_iter().for_each(|thread| _ = thread.join());
         closed
     }
+}
+
+/// Returns the new limit.
+fn raise_file_limit() -> nix::Result<u64> {
+    let (soft, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    let wanted = FILES_WANTED.clamp(soft, hard);
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, wanted, hard).map_or(soft, |()| wanted))
 }

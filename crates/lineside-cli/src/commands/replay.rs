@@ -74,28 +74,32 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let standing = standing.transpose()?.unwrap_or_default();
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     let (started, mut saw_loss) = (Instant::now(), false);
-    let mut play = |cue, recorded: Recorded<'_>, out: &mut BufWriter<_>| match (&mut restaging, recorded) {
-        (Some(restaging), _) => restaging.play(cue, recorded),
-        (None, Recorded::Event(event)) => Ok(format.write(event, out)?),
-        (None, Recorded::State(line)) => Ok(line.write(arguments.json, out)?),
+    let play =
+        |cue, recorded: Recorded<'_>, onto: &mut Option<Restaging>, out: &mut BufWriter<_>| match (onto, recorded) {
+            (Some(restaging), _) => restaging.play(cue, recorded),
+            (None, Recorded::Event(event)) => Ok(format.write(event, out)?),
+            (None, Recorded::State(line)) => Ok(line.write(arguments.json, out)?),
+        };
+    let play_past = |cue, past: Option<Picture>, onto: &mut Option<Restaging>, out: &mut BufWriter<_>| {
+        let Some(lines) = past.map(Picture::into_lines) else { return Ok(()) };
+        onto.iter_mut().for_each(|it| it.expect_first_state(cue, lines.len()));
+        lines.iter().try_for_each(|line| play(cue, Recorded::State(line), onto, out))
     };
-    let (mut past, mut last_skipped) = (Picture::default(), Cue { at: from, line: 0 });
+    let (mut past, mut last_skipped) = (None::<Picture>, Cue { at: from, line: 0 });
     let outcome = recording.each(|cue, recorded| {
         if cue.at > until {
             return Ok(false);
         }
         let Some(offset) = cue.at.checked_sub(from) else {
             if let Recorded::State(line) = recorded {
-                past.apply(line);
+                past.get_or_insert_default().apply(line);
             } else if standing.contains(&cue.line) {
-                play(Cue { at: from, ..cue }, recorded, &mut out)?;
+                play(Cue { at: from, ..cue }, recorded, &mut restaging, &mut out)?;
             }
             last_skipped.line = cue.line;
             return Ok(true);
         };
-        for line in std::mem::take(&mut past).into_lines() {
-            play(last_skipped, Recorded::State(&line), &mut out)?;
-        }
+        play_past(last_skipped, past.take(), &mut restaging, &mut out)?;
         while let Some(early) = offset.div_f64(arguments.speed).checked_sub(started.elapsed())
             && !interrupt.is_requested()
         {
@@ -109,7 +113,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             recorded,
             Recorded::Event(Event::Loss(_)) | Recorded::State(StateLine::OutOfDate { cause: Cause::Loss, .. })
         );
-        play(cue, recorded, &mut out).map(|()| true)
+        play(cue, recorded, &mut restaging, &mut out).map(|()| true)
     });
     let flaw = match outcome {
         Ok(End::Behind(at)) if at <= until => Some(STOPPED_BEHIND),
@@ -117,9 +121,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         _ => None,
     };
     // If nothing happened between `from` and `until`, the state still stood.
-    let outcome = outcome.and_then(|_| {
-        past.into_lines().iter().try_for_each(|line| play(last_skipped, Recorded::State(line), &mut out))
-    });
+    let outcome = outcome.and_then(|_| play_past(last_skipped, past, &mut restaging, &mut out));
     let outcome = outcome.and_then(|()| restaging.as_mut().map_or(Ok(()), Restaging::run_out));
     let outcome = outcome.and_then(|()| Ok(out.flush()?));
     if let Some(flaw) = flaw {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use lineside_testnet::{Direction, Link, Namespace, Network, Rate};
 use serde_json::{Value, json};
 
-use crate::shell::{counter, eventually, feed, finish, follow, parse_lines, reading, run, start};
+use crate::shell::{LINESIDE, counter, eventually, feed, finish, follow, parse_lines, reading, run, start};
 
 /// A publisher sends text and bytes, falls quiet, is killed, starts again and closes. Returns the recorded events.
 fn record_an_incident(host: &Namespace, file: &Path) -> Vec<Value> {
@@ -367,6 +367,36 @@ fn a_replay_onto_a_bus_does_not_show_a_dead_publishers_state_as_live() {
     });
 }
 
+#[test]
+fn nor_for_a_moment_if_it_begins_after_the_death() {
+    let mut lines = vec![
+        json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
+        json!({"event": "in_step", "seq": 5}),
+    ];
+    lines.extend([json!({"event": "synced", "pattern": "a", "publishers": ["box"]}), json!({"event": "stale"})]);
+    rehearse_with("--from 1s --set behind_after=2s", "watch", &lines, |updates| {
+        let told = updates.filter(|it| it["event"] == "stale" || it["event"] == "put");
+        assert_eq!(kinds(&Vec::from_iter(told.take(1))), ["stale"]);
+    });
+}
+
+/// They were declared after it was complete.
+#[test]
+fn a_replay_from_some_moment_is_complete_only_with_all_the_topics_of_that_moment() {
+    let mut lines =
+        vec![json!({"event": "in_step", "seq": 0}), json!({"event": "synced", "pattern": "a", "publishers": ["box"]})];
+    for topic in (0..20).map(|n| format!("b.{n}")) {
+        lines.push(json!({"event": "in_step", "topic": topic, "seq": 0}));
+        lines.extend(
+            (1..=1000).map(|n| json!({"event": "put", "topic": topic, "key": n.to_string(), "seq": n, "value": ""})),
+        );
+    }
+    rehearse_with("--from 1s", "watch --expect box b.*", &lines, |updates| {
+        let told = updates.take_while(|it| it["pattern"] != "b.*");
+        assert_eq!(told.filter(|it| it["event"] == "put").count(), 20_000);
+    });
+}
+
 /// The recorder was behind, and changes kept coming.
 #[test]
 fn nor_does_it_show_changes_that_were_stale_as_live() {
@@ -484,6 +514,35 @@ fn nor_one_of_which_the_recorder_had_only_one_topic() {
 }
 
 #[test]
+fn nor_one_that_dropped_a_topic_and_of_whose_own_only_a_part_came() {
+    let lines = [
+        json!({"event": "put", "topic": "b", "key": "N19", "seq": null, "value": "danger"}),
+        json!({"event": "in_step", "topic": "b", "seq": 1}),
+        json!({"event": "out_of_date", "topic": "b", "cause": "epoch_ended"}),
+        json!({"event": "early", "epoch": "02", "key": "N21", "seq": 1, "value": "clear"}),
+        json!({"event": "removed", "topic": "b"}),
+        json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 3_000_000}),
+        json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 3_000_000}),
+    ];
+    rehearse("watch", &lines, |updates| {
+        let told = Vec::from_iter(updates.take_while(|it| it["key"] != "end"));
+        assert!(!kinds(&told).contains(&"in_step"), "{told:?}");
+    });
+}
+
+#[test]
+fn but_a_life_with_no_topics_removes_those_of_the_last() {
+    let lines = [
+        json!({"event": "put", "key": "N19", "seq": null, "value": "danger"}),
+        json!({"event": "in_step", "seq": 1}),
+        json!({"event": "out_of_date", "cause": "epoch_ended", "at_us": 1_000_000}),
+        json!({"event": "new_epoch", "epoch": "02", "at_us": 1_000_000}),
+        json!({"event": "removed", "at_us": 1_000_000}),
+    ];
+    rehearse("watch", &lines, |updates| assert!(updates.filter(|it| it["event"] == "removed").take(1).count() == 1));
+}
+
+#[test]
 fn a_replay_onto_a_bus_does_not_crash_a_publisher_that_came_back() {
     let lines = [
         json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
@@ -562,6 +621,21 @@ fn at_any_speed_it_leaves_time_between_the_lives_of_one_name() {
     let started = Instant::now();
     run(&host, &format!("replay {file} --interface lo --onto training --speed max --set close_linger=10ms"));
     assert!(started.elapsed() >= Duration::from_millis(25) * 60, "{:?}", started.elapsed());
+}
+
+#[test]
+fn a_fast_replay_of_many_jobs_does_not_run_out_of_descriptors() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let job = |n: u32| {
+        ["new_epoch", "closed"]
+            .map(|event| json!({"event": event, "publisher": format!("job{n}"), "epoch": format!("{n}")}))
+    };
+    let file = write_recording(directory.path(), &Vec::from_iter((1..=30).flat_map(job)));
+    let mut lines = fs::read_to_string(&file).unwrap();
+    lines += &format!("{}\n", json!({"at_us": 2, "event": "end", "behind": false}));
+    fs::write(&file, lines).unwrap();
+    let replay = format!("{LINESIDE} replay {file} --interface lo --onto training --set close_linger=1s");
+    host.shell(&format!("ulimit -n 200; {replay}")).unwrap();
 }
 
 /// There are 16 ports for them, and the one that closes keeps its own while it lingers.
@@ -796,6 +870,17 @@ fn a_replay_from_the_middle_of_a_load_does_not_stay_behind() {
         json!({"event": "put", "seq": null, "key": "N17", "value": "danger"}),
         json!({"event": "in_step", "seq": 2}),
     ]);
+}
+
+/// The recorder's subscriber stays behind on the topic, for another publisher of it has died.
+#[test]
+fn nor_does_the_state_of_a_standby() {
+    let behind = json!({"event": "behind", "lag_us": 900_000});
+    let early = json!({"event": "early", "seq": 1, "key": "N17", "value": "danger"});
+    let [put, in_step] =
+        [json!({"event": "put", "seq": null, "key": "N17", "value": "danger"}), json!({"event": "in_step", "seq": 1})];
+    assert_replay_ends_live(&[put.clone(), in_step.clone(), behind.clone()]);
+    assert_replay_ends_live(&[behind, early, put, in_step]);
 }
 
 #[test]

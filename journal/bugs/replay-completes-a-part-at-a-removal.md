@@ -1,0 +1,17 @@
+# A replay makes a part of a load complete if that life dropped a topic
+
+Status: fixed
+
+**Found by:** a tester of the operator's tools, on real processes.
+
+**How it showed.** A life dropped its predecessor's topic, loaded 200,000 keys on another, and crashed before the recorder had them in step. A desk of `replay --onto` was in step and `Synced` with 6,178 to 33,147, in 3 runs of 3. It was left over from [an earlier bug](replay-completes-a-part-of-a-load.md).
+
+**Cause.** A `removed` line made an actor complete if it had nothing left to load, and a life that was never in step had nothing.
+
+**Fix.** That line completes only a life of which the recording names no state, and only once none of its predecessor's topics is left. One real run then gave the desk no part of the load.
+
+**Test.** `nor_one_that_dropped_a_topic_and_of_whose_own_only_a_part_came`. `but_a_life_with_no_topics_removes_those_of_the_last` guards what worked before.
+
+**Cost.** The replay's desks keep the dropped topic, as stale, where the recorder removed it.
+
+**Attacked by someone else:** not yet

@@ -1,0 +1,17 @@
+# A replay from after a death shows the dead publisher's state as live at first
+
+Status: fixed
+
+**Found by:** a tester of the operator's tools, on real processes.
+
+**How it showed.** With `replay --from --onto`, a waiting `get` gave 0 and the last value of a publisher that had been killed or paused 4 s before: 10 runs of 10. A watcher was told `Stale` only after the keys. It was left over from [an earlier bug](replay-shows-dead-state-as-live.md).
+
+**Cause.** An actor was complete as soon as it had put its keys. The notices of that moment were played after those, and a doubt takes `behind_after` to show.
+
+**Fix.** One place makes an actor complete. It does so only after all the lines of the first state, and once any doubt shows. A load waits for that as a change does. No real run of 15 then showed it.
+
+**Test.** `nor_for_a_moment_if_it_begins_after_the_death`.
+
+**Cost.** A life that becomes complete while in doubt holds the replay up by `behind_after`. Those of the first state wait together.
+
+**Attacked by someone else:** not yet
