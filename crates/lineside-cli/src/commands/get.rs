@@ -1,11 +1,12 @@
 //! `lineside get`
 
+use std::collections::HashSet;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use lineside::{Config, Entry, Status, Watcher};
+use lineside::{Config, Entry, Status, Update, Watcher};
 use serde::Serialize;
 
 use crate::state_output::{Value, write_entry};
@@ -39,9 +40,20 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let mut watcher = Watcher::open(config)?;
     let expected = Vec::from_iter(arguments.expect.iter().map(String::as_str));
     let (watch, started) = (watcher.watch_expecting(&arguments.pattern, &expected)?, Instant::now());
+    // A topic may have no keys, and a publisher that is expected no such topic.
+    let mut kept = HashSet::new();
     loop {
-        let _ = watcher.poll(Duration::from_millis(10))?;
-        match watcher.status(watch).as_ref().and_then(shortfall) {
+        for update in watcher.poll(Duration::from_millis(10))? {
+            match update {
+                Update::InStep { origin, .. } => {
+                    _ = kept.insert((origin.publisher.to_owned(), origin.topic.to_owned()))
+                }
+                Update::Removed { origin } => _ = kept.remove(&(origin.publisher.to_owned(), origin.topic.to_owned())),
+                _ => {}
+            }
+        }
+        let is_kept = !kept.is_empty() || watcher.entries(&arguments.pattern).next().is_some();
+        match watcher.status(watch).and_then(|status| shortfall(&status, is_kept)) {
             None => break,
             Some(why) if started.elapsed() >= arguments.timeout => bail!("{}: {why}", arguments.pattern),
             Some(_) => {}
@@ -60,10 +72,10 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     }
 }
 
-fn shortfall(status: &Status) -> Option<String> {
+fn shortfall(status: &Status, is_kept: bool) -> Option<String> {
     Some(if !status.waiting_for.is_empty() {
         format!("the state is not complete without {}", status.waiting_for.join(", "))
-    } else if status.publishers.is_empty() {
+    } else if !is_kept {
         "no publisher that keeps such a topic is heard".to_owned()
     } else if !status.is_complete {
         "a publisher is heard that has not yet said what it keeps".to_owned()

@@ -39,6 +39,14 @@ fn get_prints_a_whole_state_or_says_why_not() {
 }
 
 #[test]
+fn get_tells_an_empty_topic_from_one_that_an_expected_publisher_does_not_keep() {
+    let host = Namespace::new().unwrap();
+    let _box = start(&host, "put signal.north --name box --interface lo");
+    assert_eq!(run(&host, &format!("get signal.north --interface lo {PATIENT}")), (0, String::new()));
+    assert_eq!(run(&host, "get signal.nroth --interface lo --expect box --timeout 2s").0, 1);
+}
+
+#[test]
 fn a_line_that_its_feed_did_not_finish_deletes_no_key() {
     let host = Namespace::new().unwrap();
     let mut signal_box = start(&host, "put signal.north N17=danger --name box --follow --interface lo");
