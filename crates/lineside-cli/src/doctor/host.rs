@@ -11,6 +11,9 @@ use nix::net::if_::InterfaceFlags;
 
 use super::{Check, Finding, largest_packet};
 
+/// The kernel's work grows with the square of the groups joined, and all changes to the host's network wait for it.
+const MOST_JOINS: u16 = 2048;
+
 /// The interface to go on with, unless it is of no use.
 pub fn interface(config: &Config) -> (Finding, Option<Interface>) {
     let check = Check("interface");
@@ -109,7 +112,12 @@ pub fn groups(config: &Config) -> Finding {
         return check.skipped("the loopback interface is down", "ip link set lo up");
     };
     let all = config.last_group().0 + 1;
-    let Some((held, error)) = (0..all).find_map(|n| transport.join(Group(n)).err().map(|error| (n, error))) else {
+    let tried = all.min(MOST_JOINS);
+    let Some((held, error)) = (0..tried).find_map(|n| transport.join(Group(n)).err().map(|error| (n, error))) else {
+        if tried < all {
+            let detail = format!("one process can join {tried} of {all}, and to try more would hold up this host");
+            return check.skipped(detail, "see that `ulimit -n` leaves a desk one file for every 20 that it joins");
+        }
         return check.ok(format!("one process can join all {all}, half of them for catching up"));
     };
     let cure = match error.raw_os_error().map(Errno::from_raw) {

@@ -62,7 +62,7 @@ fn unreachable(name: &str, address: SocketAddrV4) -> Finding {
         let detail = format!("{name} is heard, but there is no route back to {host}");
         return check.failure(detail, format!("add one: ip route add {host} via GATEWAY"));
     }
-    let cure = "let unicast UDP between the two hosts' ephemeral ports through every firewall, both ways";
+    let cure = format!("let UDP to port {} there through every firewall, and the answers back", address.port());
     check.failure(format!("{name} at {address} is heard, but does not answer"), cure)
 }
 

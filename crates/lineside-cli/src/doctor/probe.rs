@@ -1,8 +1,8 @@
 //! A test of the path between two hosts, which each run it naming the other.
 //!
 //! They meet by unicast on the port after the bus's, so that "multicast is broken" is never confused with "the other end
-//! has not started". Each then sends 150 datagrams in a second, through the sockets that a publisher would use, and
-//! tells the other what arrived. A host answers no one but the one it was told of.
+//! has not started". Each then sends 150 datagrams in a second, as a publisher would, and tells the other what arrived.
+//! Its unicast comes from one of `unicast_ports`, in answer to what the other sends there as a desk would. A host answers no one but the one it was told of.
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
@@ -26,8 +26,11 @@ const MARK: &[u8] = b"doctor's probe ";
 /// What each end tells the other, every round.
 #[derive(Clone, Serialize, Deserialize)]
 struct Card {
-    /// Where its sockets receive unicast.
-    port: u16,
+    /// Where it is asked, if one of `unicast_ports` is free.
+    port: Option<u16>,
+    /// Another of those is taken.
+    has_publisher: bool,
+    was_asked: bool,
     ttl: u8,
     sources: Vec<Ipv4Addr>,
     rounds_sent: u32,
@@ -51,7 +54,10 @@ pub fn exchange(config: &Config, peer: Ipv4Addr, patience: Duration) -> Result<V
     let meeting = UdpSocket::bind((*here.ip(), meeting_port)).context("cannot open the probe's port")?;
     meeting.set_nonblocking(true)?;
     let sources = config.sources.clone();
-    let mut mine = Card { port: here.port(), ttl: config.ttl, sources, rounds_sent: 0, heard: Heard::default() };
+    let heard = Heard::default();
+    let mut mine =
+        Card { port: None, has_publisher: false, was_asked: false, ttl: config.ttl, sources, rounds_sent: 0, heard };
+    let (mut door, mut asker) = (None, None);
     let (mut theirs, mut heard_at, mut farewells) = (None::<Card>, Instant::now(), 0);
     let mut settled = 0;
     let mut buffer = vec![0; 1 << 16];
@@ -66,10 +72,25 @@ pub fn exchange(config: &Config, peer: Ipv4Addr, patience: Duration) -> Result<V
             }
         }
         while transport.receive(&mut |from, bytes| mine.heard.count(*from.ip() == peer, bytes))? > 0 {}
+        // Not sooner, since a publisher might need the port.
+        if theirs.is_some() && settled == 0 {
+            (door, mine.has_publisher) = take_publishers_port(config, *here.ip())?;
+            mine.port = door.as_ref().map(UdpSocket::local_addr).transpose()?.map(|it| it.port());
+        }
+        while let Some(Ok((len, from))) = door.as_ref().map(|it| it.recv_from(&mut buffer)) {
+            if from.ip() == peer && buffer[..len].starts_with(MARK) {
+                (asker, mine.was_asked) = (Some(from), true);
+            }
+        }
+        if let Some(port) = theirs.as_ref().and_then(|it| it.port) {
+            send(&mut transport, Destination::Peer(SocketAddrV4::new(peer, port)), &marked(b'?', 64));
+        }
         match &theirs {
             Some(_) if settled < SETTLING_ROUNDS => settled += 1,
-            Some(theirs) if mine.rounds_sent < ROUNDS => {
-                send_round(&mut transport, group, SocketAddrV4::new(peer, theirs.port), config.max_datagram);
+            Some(_) if mine.rounds_sent < ROUNDS => {
+                send(&mut transport, Destination::Group(group), &marked(b's', 64));
+                send(&mut transport, Destination::Group(group), &marked(b'f', config.max_datagram));
+                _ = door.as_ref().zip(asker).map(|(door, asker)| door.send_to(&marked(b'u', 64), asker));
                 mine.rounds_sent += 1;
             }
             Some(theirs) if theirs.rounds_sent == ROUNDS => farewells += 1,
@@ -94,17 +115,27 @@ pub fn exchange(config: &Config, peer: Ipv4Addr, patience: Duration) -> Result<V
     })
 }
 
-fn send_round(transport: &mut Multicast, group: Group, peer: SocketAddrV4, full: usize) {
-    let kinds = [
-        (Destination::Group(group), b's', 64),
-        (Destination::Group(group), b'f', full),
-        (Destination::Peer(peer), b'u', 64),
-    ];
-    for (to, kind, len) in kinds {
-        let mut bytes = MARK.to_vec();
-        bytes.resize(len, kind);
-        transport.send(&[Datagram { to, purpose: Purpose::Control, bytes: &bytes }]);
+/// The last that is free, since publishers take the first. Also says whether any is taken.
+fn take_publishers_port(config: &Config, here: Ipv4Addr) -> Result<(Option<UdpSocket>, bool)> {
+    let (mut door, mut is_any_taken) = (None, false);
+    for port in config.publisher_ports().iter().rev() {
+        match UdpSocket::bind((here, port)) {
+            Ok(socket) => _ = door.get_or_insert(socket),
+            Err(_) => is_any_taken = true,
+        }
     }
+    door.iter().try_for_each(|it| it.set_nonblocking(true))?;
+    Ok((door, is_any_taken))
+}
+
+fn marked(kind: u8, len: usize) -> Vec<u8> {
+    let mut bytes = MARK.to_vec();
+    bytes.resize(len, kind);
+    bytes
+}
+
+fn send(transport: &mut Multicast, to: Destination, bytes: &[u8]) {
+    transport.send(&[Datagram { to, purpose: Purpose::Control, bytes }]);
 }
 
 impl Heard {
@@ -134,9 +165,22 @@ fn judge(check: Check, (from, sender): (Ipv4Addr, &Card), receiver: &Card, confi
     } else if full == 0 {
         let detail = format!("small packets from {from} arrive, but none of {} bytes", largest_packet(config));
         check.failure(detail, "raise the MTU along the path, or lower `max_datagram` on every host")
+    } else if sender.port.is_none() {
+        let detail = format!("multicast from {from} arrives, but none of `unicast_ports` is free there to try unicast");
+        check.skipped(detail, "run `lineside doctor` at the other host, which asks the publishers themselves")
     } else if unicast == 0 {
-        let detail = format!("multicast from {from} arrives, but unicast to the receiver's ephemeral port does not");
-        check.failure(detail, "let UDP between the two hosts' ephemeral ports through every firewall")
+        let what = if sender.was_asked { "from" } else { "to" };
+        let detail = format!("multicast from {from} arrives, but unicast {what} its `unicast_ports` does not");
+        let cure =
+            format!("let UDP to ports {} there through every firewall, and the answers back", config.publisher_ports());
+        // A desk's firewall is right to stop it.
+        let may_be_desk =
+            !sender.has_publisher && sender.heard.unicast > 0 && (receiver.has_publisher || !sender.was_asked);
+        if may_be_desk {
+            check.warning(detail, format!("if {from} is to publish, {cure}"))
+        } else {
+            check.failure(detail, cure)
+        }
     } else {
         let detail = format!("{} of {} datagrams from {from} arrived", small + full + unicast, 3 * ROUNDS);
         match (small + full + unicast).cmp(&(3 * ROUNDS)) {

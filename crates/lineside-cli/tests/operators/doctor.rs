@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use lineside_testnet::{Direction, Link, Namespace, Network, Routed};
 use serde_json::Value;
 
-use crate::shell::{LINESIDE, eventually, finish, parse_lines, run, start};
+use crate::shell::{LINESIDE, eventually, finish, parse_lines, reading, run, start};
 
 struct Findings(Vec<Value>);
 
@@ -151,6 +151,12 @@ fn limits_that_stop_a_desk_joining_its_groups() {
     assert!(with_files(1024).expect("groups", "failure", "only 0").contains("igmp_max_memberships"));
 }
 
+/// The kernel's work grows with the square of their number, and it holds up the whole host meanwhile.
+#[test]
+fn no_more_groups_are_tried_than_the_usual_number() {
+    examine(&Namespace::new().unwrap(), "--set groups=1100").expect("groups", "skipped", "2048 of 2200");
+}
+
 #[test]
 fn an_mtu_too_small_here_or_on_the_path() {
     let network = Network::with_hosts(2).unwrap();
@@ -234,6 +240,28 @@ fn a_firewall_that_stops_multicast_one_way_or_stops_replies() {
         findings.0.iter().any(|it| it["verdict"] == "failure").then_some(findings)
     });
     findings.expect("bus", "failure", "does not answer");
+}
+
+#[test]
+fn a_firewall_that_keeps_desks_from_the_publishers_ports() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(0), Direction::Down, "udp dport 13456-13471").unwrap();
+    probe_across(&network).expect("probe in", "warning", "`unicast_ports`");
+    let publisher = start(network.host(0), "pub signal.17");
+    eventually("it is up", || reading(&publisher));
+    assert!(probe_across(&network).expect("probe in", "failure", "`unicast_ports`").contains("13456-13471"));
+}
+
+#[test]
+fn firewalls_that_let_through_only_what_the_bus_needs() {
+    let network = Network::with_hosts(2).unwrap();
+    for (host, port) in [(0, "dport"), (1, "sport")] {
+        let others = format!("ip daddr != 224.0.0.0/4 udp dport != 27092 udp {port} != 13456-13471");
+        network.drop_matching(Link::Host(host), Direction::Down, &others).unwrap();
+    }
+    let findings = probe_across(&network);
+    findings.expect("probe in", "ok", "150 of 150");
+    findings.expect("probe out", "warning", "`unicast_ports`");
 }
 
 #[test]
