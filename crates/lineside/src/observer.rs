@@ -80,6 +80,11 @@ impl Observer {
         self.protocol.unheard_hosts(clock::now())
     }
 
+    /// The hosts among its `peers` where others hear a publisher, and it hears none.
+    pub fn unreached_peers(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.protocol.unreached_peers(clock::now())
+    }
+
     /// Whether it has no room for more topics and streams, so that some may be missing from its sightings.
     pub fn is_full(&self) -> bool {
         self.protocol.is_full()

@@ -49,6 +49,10 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
         some_of(observer.unheard_hosts(), false).map(|who| {
             multicast.failure(format!("multicast from {who} reaches other publishers, but not this host"), &unheard)
         }),
+        some_of(observer.unreached_peers(), false).map(|who| {
+            let cure = "let UDP to its `unicast_ports` through every firewall, and the answers back; see that `peers` has those ports";
+            Check("bus").failure(format!("other publishers hear one at {who}, but it does not answer this host"), cure)
+        }),
         desks(|it| it.report.unheard_hosts > 0)
             .map(|who| multicast.failure(format!("some publishers' multicast does not reach {who}"), &unheard)),
         publishers(&|it| it.figures.is_some_and(|it| it.over_budget > 0), name)

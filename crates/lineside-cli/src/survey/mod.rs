@@ -50,7 +50,8 @@ impl Surveyor {
     /// Hosts whose publishers others hear, and that are not in the survey.
     pub fn missing_hosts(&self) -> Vec<String> {
         let is_missing = |host: &_| self.observer.publishers().all(|it| it.address.ip() != host);
-        self.observer.unheard_hosts().filter(is_missing).map(|host| host.to_string()).collect()
+        let hosts = self.observer.unheard_hosts().filter(is_missing).chain(self.observer.unreached_peers());
+        BTreeSet::from_iter(hosts).iter().map(ToString::to_string).collect()
     }
 
     /// Watches on until it can list all the topics that live publishers have now. Returns those for whom it gave up.

@@ -1,6 +1,6 @@
 //! What `doctor`, `top` and the metrics say of a network that the bus has to work around.
 
-use lineside_testnet::{Direction, Link, Network, Process, Routed};
+use lineside_testnet::{Direction, Link, Network, Process, Rate, Routed};
 
 use crate::shell::{counter, eventually, listening, run, start};
 
@@ -110,6 +110,21 @@ fn one_publisher_of_two_that_does_not_arrive() {
     });
 }
 
+/// The third of its `peers` is a spare, with no publisher.
+#[test]
+fn nor_to_a_desk_with_peers() {
+    let network = Network::with_hosts(4).unwrap();
+    network.drop_matching(Link::Host(3), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let _publishers = [0, 1].map(|host| start(network.host(host), &format!("pub news --name box{host}")));
+    let ask = |command| run(network.host(3), &format!("{command} --peers 10.201.0.1,10.201.0.2,10.201.0.3"));
+    eventually("both answer", || (ask("ls").1.matches("box").count() == 2).then_some(()));
+    eventually("all is well", || (ask("doctor").0 == 0 && ask("ls").0 == 0).then_some(()));
+    network.drop_matching(Link::Host(1), Direction::Down, "ip saddr 10.201.0.4").unwrap();
+    let (_, said) = eventually("doctor fails", || Some(ask("doctor")).filter(|it| it.0 == 1));
+    assert!(said.contains("10.201.0.2") && !said.contains("10.201.0.3"), "{said}");
+    eventually("ls knows that it lacks one", || Some(ask("ls")).filter(|it| it.0 == 1 && it.1.contains("box0")));
+}
+
 /// So it is when the publishers speak another version.
 #[test]
 fn peers_at_which_nobody_answers() {
@@ -150,4 +165,14 @@ fn live_messages_and_catch_up_are_marked_each_with_its_own_class() {
     let has = |name| !network.host(1).shell(&format!("nft list counter ip t {name}")).unwrap().contains("packets 0 ");
     eventually("both classes come", || (has("live") && has("replays")).then_some(()));
     assert!(!has("wrong"));
+}
+
+/// It has a megabyte to send, and its port carries 12 kB in a window.
+#[test]
+#[should_panic(expected = "it ended well")]
+fn pub_does_not_end_well_if_its_link_was_too_narrow() {
+    let network = Network::with_hosts(1).unwrap();
+    network.set_rate(Link::Host(0), Direction::Up, Some(Rate { bits_per_s: 100_000, buffer_bytes: 10_000 })).unwrap();
+    let (code, _) = run(network.host(0), &format!("pub news {} --count 1000 --set window=1s", "x".repeat(1000)));
+    assert!(code != 0, "it ended well");
 }

@@ -1,0 +1,17 @@
+# `doctor` and `ls` pass a desk that cannot reach one of its `peers`
+
+Status: fixed
+
+**Found by:** a tester of the operator's tools, on real processes.
+
+**How it showed.** A firewall dropped everything from one of two listed hosts, whose publishers heard each other. Both commands left it out and gave 0, in 4 runs of 4, while `sub` gave 3.
+
+**Cause.** Only heartbeats named a publisher's neighbours, and an observer without multicast gets none. Silence alone proves nothing, since a listed host may be a spare.
+
+**Fix.** With each Status a publisher sends a Greeting that names one host that it hears, in turn. A listed host that is named so, and has not answered 400 ms later, fails both commands. Three real runs of three then named it.
+
+**Test.** `nor_to_a_desk_with_peers`.
+
+**Cost.** One more short datagram for each Inquiry. The protocol changes, but not its format. A host that no answering publisher hears still passes for a spare, and each names only about three hosts in the default wait.
+
+**Attacked by someone else:** not yet
