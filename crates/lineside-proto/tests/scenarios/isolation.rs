@@ -49,6 +49,23 @@ fn a_publisher_that_was_stopped_does_not_swamp_desks_with_its_backlog() {
     bus.assert_got_all(desk, feed, "a");
 }
 
+/// Hundreds of packets were filled before the driver had noticed the stop, and left together.
+#[test]
+fn nor_does_it_if_its_application_wakes_first() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.publish(feed, "a", 1);
+    bus.run(ms(300));
+    bus.pause(feed);
+    bus.run(ms(1000));
+    bus.resume(feed);
+    let sent = bus.net.record(|it| it.purpose == Purpose::Data);
+    bus.publish(feed, "a", 5000);
+    bus.run(ms(2));
+    assert!(sent.borrow().len() < 10, "{} packets left at once", sent.borrow().len());
+    bus.run(ms(2000));
+    bus.assert_got_all(desk, feed, "a");
+}
+
 #[test]
 fn a_subscriber_paused_for_five_seconds_loses_nothing_and_delays_nobody() {
     let (bus, feed, paused) = with_one_in_trouble(Bus::pause);

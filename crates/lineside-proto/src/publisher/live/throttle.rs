@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use super::fits::Fits;
 use crate::Instant;
 use crate::budget::LATE_WAKE_UP;
 use crate::settings::HEARTBEAT_INTERVAL;
@@ -61,9 +62,7 @@ pub(super) struct Throttle {
     has_swamped_some: bool,
     /// A minority that was strained before the stop has trouble of its own.
     heeds_quorum: Option<bool>,
-    /// Time that was lost between fits, and the share of each wait that is kept until that is made up.
-    arrears: (Duration, f64),
-    fits_until: Instant,
+    fits: Fits,
 }
 
 impl Throttle {
@@ -81,8 +80,7 @@ impl Throttle {
             is_strained: false,
             has_swamped_some: false,
             heeds_quorum: None,
-            arrears: (Duration::ZERO, 1.0),
-            fits_until: now,
+            fits: Fits::default(),
         }
     }
 
@@ -96,10 +94,11 @@ impl Throttle {
         self.resumed_at = now;
     }
 
-    /// A publisher that runs in fits spreads each stop's messages over the next fit.
+    /// A publisher that runs in fits spreads each stop's messages over the next fit. The first stop's are the backlog.
     pub fn make_up_for(&mut self, now: Instant, fit: Duration, stop: Duration) {
-        self.fits_until = now + fit + stop;
-        self.arrears = (self.arrears.0.min(stop) + stop, fit.div_duration_f64(fit + stop));
+        if now - stop >= self.first_stop.0 {
+            self.fits.note(now, fit, stop);
+        }
     }
 
     /// A message that was due at `due_at` has gone, and so many wait. Says when the next is due.
@@ -115,10 +114,7 @@ impl Throttle {
         let usual = self.usual(now, waiting);
         let rate =
             (usual.max(needed) * self.speed).max(if least > usual && !self.has_swamped_some { least } else { 0.0 });
-        let wait = Duration::from_secs_f64(1.0 / rate);
-        let saved = wait.mul_f64(1.0 - self.arrears.1).min(self.arrears.0);
-        self.arrears.0 -= saved;
-        due_at.max(now - LATE_WAKE_UP) + (wait - saved)
+        due_at.max(now - LATE_WAKE_UP) + self.fits.shorten(Duration::from_secs_f64(1.0 / rate))
     }
 
     /// So many messages wait, the first of them for so long. Says whether the stop has been made up for.
@@ -152,10 +148,14 @@ impl Throttle {
         let has_time = now - ended_at < stop * 2 && longest_wait < allowed.as_secs_f64();
         let least = if votes.median == Pressure::Strained && has_time { MAKING_ROOM } else { *SPEEDS.start() };
         let mut speeds = (least, SPEEDS.end().max(self.quiet_rate / usual));
-        if now < self.fits_until {
+        if let Some(share) = self.fits.share(now) {
             // Fits are bursts already. They need only keep up, until the backlog grows old.
             speeds =
                 (least.min(1.0 + age.div_duration_f64(window) / 2.0), speeds.1.min(SPEEDS.start() + age.as_secs_f64()));
+            // A path with room for the feed may have none for its bursts, and that is no fault of a minority's.
+            if self.has_swamped_some && has_time {
+                speeds.0 = speeds.0.min(MAKING_ROOM.max(SPEEDS.start() * share));
+            }
         }
         // Heartbeats can be hurried, and votes cannot.
         let beats = (now - std::mem::replace(&mut self.reviewed_at, now)).div_duration_f64(HEARTBEAT_INTERVAL).min(1.0);
