@@ -165,3 +165,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `nor_are_a_few_slow_messages` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/slow-messages-pass-for-frames.md) | Not yet |
 | The checker's rule that nothing savable is lost | A publisher's crash excuses what that life published until it really died, and not only until its time in the plan | [A real kill comes later](bugs/a-late-kill-passes-for-a-needless-loss.md) | Not yet |
 | `nor_is_its_debt_reckoned_at_every_step` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | Not yet |
+| `so_do_those_that_live_on_their_leases` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/fetching-desks-starve-on-busy-cores.md) | Not yet |

@@ -20,3 +20,9 @@ While most desks are strained it may go below the feed's own rate, for twice the
 **Attacked by someone else:** Real processes, twice each. After pauses of 8 and 6 s busy desks lost nothing, but were up to 3.7 and 2.5 s late. After one of 2 s in `pub-faults`, which had passed before, all desks were up to 761 ms late in one run of three; the cause was not traced ([runs](../outside-runs.md)).
 
 **Looked for.** In 42 simulated worlds with wide links, a pause of up to 3.5 s and cuts beside it, every desk was current within 0.7 s of its end. So the lateness in `pub-faults` is still not traced, and the throttle was not changed.
+
+**What no bus could avoid.** Desks that can take *k* times the feed need the pause's length over *k* - 1 to be current. In `long-pause-busy` *k* is about 1.5, so a pause of 8 s needs 16.
+
+**What one could.** The backlog goes to all on the lanes, at the pace of the slowest quorum. Simulated, after a pause of 2 s six wide desks are current in 0.6 s by themselves, and in 5.4 s beside two whose ports have 1.7 times the room.
+`wide_desks_are_soon_current_after_a_pause_though_two_others_are_narrow` is expected to fail. To heed only the median is what lost those two their messages, and loss outranks delay.
+A publisher that crashes before it has sent its backlog takes the rest with it, with notices: 11,600 messages in one real run of `twins`.

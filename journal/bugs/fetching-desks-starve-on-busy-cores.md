@@ -1,14 +1,25 @@
 # Desks without multicast that must fetch lose most of their messages on a busy host
 
-Status: open
+Status: partly fixed
 
 **Found by:** an attack on [the fix for the budget](peers-near-the-budget.md), on real processes whose cores were full. It is older than that fix.
 
 **How it shows.** Eight desks with `peers`, whose messages need 70% of `unicast_budget`, fell 10 s behind and lost up to 53,000 of 220,000, with notices, in 4 runs of 4. Half of the budget was unused. On copies they lost nothing.
 Simulated, if the desks and their publisher keep stopping for 12 to 20 ms, they lose half of their messages. Without those stops they lose none.
 
-**Cause.** From the code, and not traced. Such a desk lives on its lease. Waits for a core pass for a queue and cut it, and what tells them apart is learnt only from lanes, of which it has nothing but heartbeats. The budget leaves it little to gain with between cuts.
+**Cause.** A step's delay is that of its slowest channel. Such a desk hears nothing on the lanes' channel but heartbeats, at most one in a step. If that one had waited for a core, the step showed a queue,
+however promptly the replays after it came. Each such step cut the lease, and the budget left it little to gain with between cuts.
 
-**Tried.** Nothing.
+**Fix.** Copies wait in no queue that replays do not. So at a desk without multicast, a later replay that is quicker takes the place of a copy's sample (`subscriber/catch_up/congestion.rs`).
 
-**Test.** `so_do_those_that_live_on_their_leases` is expected to fail.
+**Test.** `so_do_those_that_live_on_their_leases`.
+
+**Result.** Simulated, at 9,000 to 12,000 messages a second, 11 fresh draws of 12 lost 230,000 messages or more, and none loses any now. Real, eight desks at 12,000 a second on four cores with ten other busy threads, one run each:
+49,000 were lost before, and none after.
+
+**Cost.** None was seen.
+
+**Left.** In that real run the desks were still up to 4.8 s late. A step in which every packet had waited for a core still passes for a queue. So, simulated, two desks that each fetch 48,000 messages a second still lose a quarter:
+`and_those_that_a_wait_leaves_more_than_a_batch_to_read` is expected to fail. The library discounts a wait that began with empty sockets, and the simulator does not, so real desks may do better.
+
+**Attacked by someone else:** not yet

@@ -32,3 +32,28 @@ It now makes room for others only while 400 ms are left, and none of 40 draws lo
 **Attacked by someone else:** On real processes, after the later mend, `fits-narrow` and `fits-busy` each passed twice, and lost nothing ([runs](../outside-runs.md)).
 
 **Attacked by someone else:** With processes not pinned to cores, and those shared, every healthy desk lost messages in `fits-narrow` in five runs of five: 86,000 to 140,000 in all. Two were after [the last change to the throttle](a-backlog-expires-unsent.md), and three on two builds before it. The cause was not traced.
+
+## Traced on real processes
+
+**Cause.** In the fits, that scene's link can take about 0.6 of the feed, and the throttle means to send 0.5. It went by the last stop and the last fit alone. A wait of a few milliseconds for a core then wiped out what a stop
+of 84 ms had left owing, so that the speed fell to 0.3, or passed for a whole fit, so that the next stop's messages left at once and overflowed the link. The pause's messages expire together, and some were not out in time.
+The simulator's fits had been even. With such waits added it loses too.
+
+Three more things were found. An application that woke before the driver had up to 256 packets filled before the stop was noticed, and they left together. A wait for a core just before the pause had 200 ms of the backlog sent at once.
+And in fits a minority could not slow the backlog below the feed's rate, which is then several times what its link can take.
+
+**Fix.** The throttle goes by the last few fits (`publisher/live/fits.rs`), and leaves out the pause itself. `publish` notices a stop too. Once a quorum has been swamped, the least speed in fits is that which would be
+the usual least while the publisher runs, down to half of the feed, and only while the messages have time.
+
+**Test.** `nor_do_fits_that_waits_for_a_core_cut_in_two` and `nor_do_fits_overflow_a_minoritys_link`, in the simulator's `strained.rs`, and `nor_does_it_if_its_application_wakes_first`. Leaving out the pause itself has no test of its own.
+
+**Result.** Real, `fits-narrow` unpinned on four full cores: two runs of two lost 37,000 and 97,000 messages before, and none of three lost any after. The oldest message was still 9.7 s old in the one that was traced.
+Simulated, of 120 fresh worlds with a pause and fits, 21 lost 234,000 messages before, and 12 lose 40,000 now; one of those lost nothing before. Of 60 with a pause alone, 6 lost 1,600, and 4 lose 173.
+
+**Cost.** While a publisher runs in fits after a pause, two desks that begin to lose messages can hold all others to half of the feed, for up to twice the pause's length.
+
+**Tried.** To send the pause's messages at the steadiest speed that gets them out in time, and not slowly at first: 78,000 were lost in 200 simulated worlds, against 62,000. To let the speed fall further, or rise more slowly, changed little.
+
+**Left.** Leases see a queue in every fit, and mend next to nothing until the fits are over. If those last for most of a window, holes expire: `nor_do_fits_for_most_of_a_window_behind_a_short_queue` is expected to fail.
+
+**Attacked by someone else:** not yet

@@ -313,13 +313,34 @@ fn desks_that_keep_waiting_for_a_core_catch_up_on_a_wide_link() {
 
 /// They have no multicast, and their messages need two thirds of the budget.
 #[test]
-#[should_panic(expected = "they lost messages")]
 fn so_do_those_that_live_on_their_leases() {
     let text = r#"
         duration_s = 8
         window_s = 3
         feed = [{ name = "position", racks = [0, 0], publishers = 1, topics = 24, rate = 12000 }]
         desks = [{ name = "far", count = 8, racks = [1, 1], topics = 24 }]
+        fault = [
+            { kind = "link", on = "desks", loss = 0.01 },
+            { kind = "link", on = "far", drops = "multicast", at_s = 0 },
+            { kind = "pause", on = "desks", at_s = 1, for_s = 0.02, repeat = 80, every_s = 0.083, stagger_s = 0.08 },
+            { kind = "pause", on = "publishers", at_s = 1, for_s = 0.012, repeat = 110, every_s = 0.059 },
+        ]
+    "#;
+    for (_, report) in draws(text, 1..=1, None) {
+        assert!(report.kept_promises(), "{report}");
+        assert!(report.notices == 0, "they lost messages: {report}");
+    }
+}
+
+/// A step ends after the first batch, in which every packet has waited.
+#[test]
+#[should_panic(expected = "they lost messages")]
+fn and_those_that_a_wait_leaves_more_than_a_batch_to_read() {
+    let text = r#"
+        duration_s = 6
+        window_s = 3
+        feed = [{ name = "position", racks = [0, 0], publishers = 1, topics = 24, rate = 48000 }]
+        desks = [{ name = "far", count = 2, racks = [1, 1], topics = 24 }]
         fault = [
             { kind = "link", on = "desks", loss = 0.01 },
             { kind = "link", on = "far", drops = "multicast", at_s = 0 },
