@@ -26,3 +26,6 @@ While most desks are strained it may go below the feed's own rate, for twice the
 **What one could.** The backlog goes to all on the lanes, at the pace of the slowest quorum. Simulated, after a pause of 2 s six wide desks are current in 0.6 s by themselves, and in 5.4 s beside two whose ports have 1.7 times the room.
 `wide_desks_are_soon_current_after_a_pause_though_two_others_are_narrow` is expected to fail. To heed only the median is what lost those two their messages, and loss outranks delay.
 A publisher that crashes before it has sent its backlog takes the rest with it, with notices: 11,600 messages in one real run of `twins`.
+
+**Traced** in one real run of `churn-faults`, on wide links. A quorum of desks with faults of their own said that they were strained 16 ms after the pause, when 123 messages had gone. The throttle took that for the paths' limit, and rose by 1% a beat from 1.15.
+Strain that early could be ignored, as it is when it is there before the first beat. That was not tried: healthy desks behind a narrow link can be strained then too, and would lose messages.
