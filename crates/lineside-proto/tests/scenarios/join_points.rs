@@ -583,6 +583,29 @@ fn a_rewind_in_a_long_cut_names_nothing_that_was_listed_before_its_reach() {
     assert_eq!(bus.account(desk, feed, "a"), [GoneFrom(feed, 7), Expired(feed, 7..=8), Got(feed, 9..=9)]);
 }
 
+/// The later subscription has yet to have its notice, so the desk is still giving up on the feed when that answers.
+#[test]
+fn nor_if_a_welcome_comes_before_the_first_heartbeat() {
+    let (mut bus, feed, _) = Bus::pair();
+    let desk = bus.start_subscriber("b");
+    ["a", "b", "c"].iter().for_each(|topic| bus.publish(feed, topic, 6));
+    bus.run(ms(2000));
+    bus.net.cut(feed);
+    bus.run(ms(5500));
+    bus.subscribe(desk, "a", ms(3000));
+    bus.run(ms(9500));
+    bus.subscribe(desk, "c", NOW);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.net.lose(|it| matches!(it.body(), Body::Heartbeat(_)));
+    bus.publish(feed, "b", 1);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [GoneFrom(feed, 7), Got(feed, 7..=7)]);
+}
+
 #[test]
 fn a_second_topic_of_a_stream_that_is_behind_begins_at_its_own_call() {
     let (mut bus, feed, _) = Bus::pair();

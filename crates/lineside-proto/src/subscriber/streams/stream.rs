@@ -44,6 +44,13 @@ struct Rewind {
     listed: (Stamp, u64),
 }
 
+impl Rewind {
+    /// A message that is older than this stamp, as are all before it.
+    fn listed_before(&self, start: Stamp) -> Option<u64> {
+        (self.listed.0 < start).then_some(self.listed.1)
+    }
+}
+
 /// What every record needs comes first, to share a cache line.
 #[derive(Debug)]
 #[repr(C, align(64))]
@@ -260,8 +267,9 @@ impl Stream {
     /// The publisher was gone by this uptime, and cannot say how far a rewind reaches. It may be all of the window.
     pub fn assume_whole_rewind(&mut self, gone_by: Duration, outlet: &mut Outlet<'_>) {
         if let Some(rewind) = self.rewind.take_if(|rewind| rewind.start.uptime() <= gone_by) {
-            self.owed_from = self.owed_from.min(rewind.within.start);
-            self.go_back(rewind.within.start, &rewind, outlet);
+            let first = rewind.within.start.max(rewind.listed_before(rewind.start).map_or(0, |seq| seq + 1));
+            self.owed_from = self.owed_from.min(first);
+            self.go_back(first, &rewind, outlet);
         }
     }
 
@@ -283,7 +291,7 @@ impl Stream {
 
     /// The message after the last that is known to be from before this stamp. A start that errs early need go no further back.
     pub fn first_since(&self, start: Stamp) -> u64 {
-        let listed = self.rewind.as_ref().and_then(|it| (it.listed.0 < start).then_some(it.listed.1));
+        let listed = self.rewind.as_ref().and_then(|it| it.listed_before(start));
         self.held.last_before(start).max(listed).map_or(0, |seq| seq + 1)
     }
 
