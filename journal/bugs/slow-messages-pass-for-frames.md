@@ -10,6 +10,7 @@ Status: partly fixed
 
 **Fix.** A line is fitted through the last dozen spans. If it shows that rounds are mostly work, it bounds the overhead and the batch. It is forgotten when messages suddenly cost three times as much.
 In a model of that desk (60 s, 100 fresh draws), 106 messages of 15,000 were handled over 0.3 s old in a batch that began fresh, where 501 had been. The worst was 0.38 s on average, and had been 0.63.
+On real processes the six C desks that first showed it had 257 such messages of 84,000, and the worst was 0.39 s old. The build before had 2,312, and 0.60 s (one run each).
 
 **Test.** `nor_are_a_few_slow_messages` and `frames_that_follow_slow_messages_are_not_taken_for_more_of_them`, in `portion.rs`.
 
