@@ -47,10 +47,10 @@ the usual least while the publisher runs, down to half of the feed, and only whi
 
 **Test.** `nor_do_fits_that_waits_for_a_core_cut_in_two` and `nor_do_fits_overflow_a_minoritys_link`, in the simulator's `strained.rs`, and `nor_does_it_if_its_application_wakes_first`. Leaving out the pause itself has no test of its own.
 
-**Result.** Real, `fits-narrow` unpinned on four full cores: two runs of two lost 37,000 and 97,000 messages before, and none of three lost any after. The oldest message was still 9.7 s old in the one that was traced.
+**Result.** Real, `fits-narrow` unpinned on four full cores: two runs of two lost 37,000 and 97,000 messages before, and none of six lost any after. The oldest message was still 9.7 s old in the one that was traced.
 Simulated, of 120 fresh worlds with a pause and fits, 21 lost 234,000 messages before, and 12 lose 40,000 now; one of those lost nothing before. Of 60 with a pause alone, 6 lost 1,600, and 4 lose 173.
 
-**Cost.** While a publisher runs in fits after a pause, two desks that begin to lose messages can hold all others to half of the feed, for up to twice the pause's length.
+**Cost.** While a publisher runs in fits after a pause, two desks that begin to lose messages can hold all others to half of the feed, for up to twice the pause's length. In 120 simulated worlds with two such desks, no other lost a message.
 
 **Tried.** To send the pause's messages at the steadiest speed that gets them out in time, and not slowly at first: 78,000 were lost in 200 simulated worlds, against 62,000. To let the speed fall further, or rise more slowly, changed little.
 
