@@ -74,6 +74,8 @@ impl Run {
 #[derive(Debug)]
 pub struct Hold {
     limit_bytes: usize,
+    /// What comes from all feeds while one loss is mended.
+    pub mending_bytes: usize,
     held_bytes: usize,
     assembling_bytes: usize,
     /// A large message could not be begun, and what was borrowed then has not been given back.
@@ -85,22 +87,31 @@ pub struct Hold {
 
 impl Hold {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, held_bytes: 0, assembling_bytes: 0, needs_room: false, spare: Vec::new(), spill: None }
+        Self {
+            limit_bytes,
+            mending_bytes: 0,
+            held_bytes: 0,
+            assembling_bytes: 0,
+            needs_room: false,
+            spare: Vec::new(),
+            spill: None,
+        }
     }
 
     pub fn bytes(&self) -> usize {
         self.held_bytes + self.assembling_bytes
     }
 
+    /// A hold that is outrun while a loss is mended would drop what follows every loss, so it borrows for that.
     pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes
+        self.with_loan_for(self.mending_bytes)
     }
 
     /// A large message comes all at once, so a hold that is smaller would drop most of any that came behind a hole. Its
     /// pieces may therefore borrow the room for assembling, until that is needed.
     pub fn free_bytes_for(&self, record: &Record<'_>) -> usize {
-        let loan = if record.pieces > 1 && !self.needs_room { self.assembly_room_bytes() } else { 0 };
-        (self.limit_bytes + loan).min(self.limit_bytes.max(MAX_MESSAGE_BYTES)).saturating_sub(self.held_bytes)
+        let wanted_bytes = if record.pieces > 1 { MAX_MESSAGE_BYTES } else { self.mending_bytes };
+        self.with_loan_for(wanted_bytes).saturating_sub(self.held_bytes)
     }
 
     /// Whether a large message waits for room that has been borrowed.
@@ -168,6 +179,11 @@ impl Hold {
     /// Large messages share half as much again as the limit, and the room of the largest that there can be.
     fn assembly_room_bytes(&self) -> usize {
         (self.limit_bytes / 2 + MAX_MESSAGE_BYTES).saturating_sub(self.assembling_bytes)
+    }
+
+    fn with_loan_for(&self, wanted_bytes: usize) -> usize {
+        let loan = if self.needs_room { 0 } else { self.assembly_room_bytes() };
+        wanted_bytes.min(MAX_MESSAGE_BYTES).clamp(self.limit_bytes, self.limit_bytes + loan)
     }
 
     fn borrowed_bytes(&self) -> usize {
