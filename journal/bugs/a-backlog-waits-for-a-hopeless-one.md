@@ -17,6 +17,12 @@ Simulated, two desks that were cut off for 2 s beside eight that were for 11 s l
 
 **Attacked by someone else:** Real processes on busy cores. With 1.6 times the room, a cut and a rewind of 2 s beside eight hopeless desks lost nothing, but were 9.4 s late (one run). With 1.4 times and 2.5 s, beside four, each lost 2,600 to 6,600 messages in three runs of three, and none without those four in two: the last third of the window is too little.
 
-**Left.** With `s` feeds to spare, a backlog of `B` needs `B (1 − s) / s` of its window, which may be over a third. A sweep knows neither. `nor_does_it_on_a_link_with_less_room` is expected to fail.
+**Later.** There were two more causes. The hopeless left expired cursors in the sweep, so that their own newest passed for the next backlog. And with `s` feeds to spare, a backlog of `B` needs `B (1 − s) / s` of its window, which may be over a third.
+Expired cursors are now dropped, and each fetch says when its backlog must begin: at that time with a margin, or at a third. Desks that are at the edge themselves, or off the lanes, go before nobody.
 
-**Tried.** In five simulated draws of that test the short backlogs lose 3,400 messages on average. With 0.6 of the window in place of a third they lose 740, and 350 if they move at any age. Neither mends it, and the last has done harm before.
+Simulated, with 1.4 times the room, cuts of 2.5 s lose nothing in 12 draws, where 8 of 8 lost. Cuts of 3.5 s lose in 1 of 12. The tests are `nor_does_it_on_a_link_with_less_room` and the next. The later fix has not been attacked, or run on real processes.
+
+**Tried.** Without the rule for desks off the lanes, those with small holds lost a sixth more. A first version let a cursor move that was not yet due, and the publisher spun: `no_value_in_any_field_panics_or_spins` caught that.
+
+**Left.** A longer backlog is not known to be hopeless until it has reached the edge, and a shorter one can expire meanwhile. `nor_does_it_behind_one_that_has_yet_to_reach_the_edge` is expected to fail.
+And in 1 draw of 16 of the first test, the short backlogs were set apart from the crowd, got a fifth of its speed by unicast, and lost 3,019 messages. None of those 16 did before the later fix.
