@@ -1,6 +1,6 @@
 # A lease climbs from its allowance too slowly for a window of a second
 
-Status: open
+Status: partly fixed
 
 **Found by:** the swarm, in the simulator.
 
@@ -19,8 +19,19 @@ A step in delay costs five cuts before it is put down to the path, and the lease
 In 1071000003009223 the judge also reports a notice that reaches before its subscription. That desk took a topic up again while it was still owed messages, which [joins the two subscriptions](../../docs/promises.md#2-no-silent-gap).
 
 **Tried.** [Two of the false signs](few-packets-make-a-false-queue.md) were removed, and a third came back. Giving copies after 300 ms to a desk that is not easy brought 1071000003009223 to 4 draws of 20, and helped no other of these.
-It was not kept, since that wait is what [spares the neighbours](a-rack-with-little-room-loses-messages.md) on a link that is really full. A quicker climb was not tried, for the same reason.
+It was not kept, since that wait is what [spares the neighbours](a-rack-with-little-room-loses-messages.md) on a link that is really full.
 
-**Test.** `a_lease_leaves_its_allowance_in_time_for_a_short_window` and the two after it, in `lineside-sim/tests/swarm.rs`, are expected to fail.
+Never counting a path as narrow while its queue is short helped less than the fix.
+
+**Fix.** With a window under 2 s, a desk believes what it would otherwise doubt. If every packet of four steps has taken equally long, to 0.4 ms, and no more are lost, the delay is the path's length: its cuts are undone, and the path counts as empty.
+An empty path that has not lately overflowed is not narrow, whatever others say. With a longer window nothing changes, since a full queue on a fast link can be as flat, and the slow climb costs only time.
+
+**Result.** Simulated, 1071000003016030, 1071000003009223 and 1071000003037888 fail none of 20 draws each, where they failed 19, 11 and 11. The heavy loss fails 1 of 400, where it failed 8. Those workloads chose the fix.
+
+**Test.** `so_does_that_of_a_new_desk_without_multicast_while_the_delay_changes`, in `lineside-sim/tests/swarm.rs`.
+
+**Cost.** With such a window, desks behind a link that is nearly full, and yet seems empty, may begin at half a feed each.
+
+**Left.** The path that reorders is never flat, and fails every draw as before. Its publishers crash while its desks are still fetching. `and_that_of_one_whose_path_reorders` and `a_lease_leaves_its_allowance_in_time_for_a_short_window` are expected to fail.
 
 **Attacked by someone else:** not yet

@@ -21,4 +21,8 @@ They take over 3 s to catch up, where 1.1 s is possible, and lose from 1,300 to 
 
 Cuts alone do not make the feeds equal: in one draw, one was paid at 1.4 times its rate while the others expired. So each congested backlog was held to its feed's rate, while all of a desk's together went slower than 0.9 of theirs.
 In 100 fresh draws 19 then lost 58,000 messages, where 41 lose 222,000. Limits of 0.8 or 1.1, or in proportion to the debt, did no better. It was taken out, since it also slowed snapshots, which have no rate, and two tests of those failed.
-Next: hold back only a feed that has a rate, and that was ahead of the rest when the step began.
+
+**Later.** A congested backlog now stops growing while it is paid a tenth more quickly than all of its desk's together, if the desk is on the lanes and it is paid faster than its feed. It then no longer ages. A snapshot is never held back.
+In 64 simulated draws, which helped to choose the rule, 10 lose 29,000 messages, where 24 lost 182,000. The passing test now demands 11 draws of 16, and gets 14. It got 8 before. Nobody has attacked this.
+
+To hold back slower backlogs too did as well here. But large messages from publishers with narrow uplinks of their own then failed 53 draws of 200, where they failed 29. As it is they fail 34.

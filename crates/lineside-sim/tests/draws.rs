@@ -181,7 +181,6 @@ fn distant_desks_that_can_hold_four_round_trips_lose_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
 fn nor_do_those_with_the_smallest_hold() {
     assert_of_seeds(&[DISTANT_AND_LOSSY]);
 }
@@ -277,12 +276,12 @@ fn so_they_do_in_every_draw() {
     assert_nothing_savable_is_lost(include_str!("found/uplink_wide_again.toml"), 7..=400);
 }
 
-/// It did in one draw of sixteen.
+/// It did in one draw of sixteen, and in eight while one feed's backlog could outgrow the others.
 #[test]
 fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
     let draws = draws(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=16, None);
     let spared = draws.filter(|(_, report)| report.kept_promises() && loses_nothing(report)).count();
-    assert!(spared >= 6, "it lost nothing in only {spared} draws");
+    assert!(spared >= 11, "it lost nothing in only {spared} draws");
 }
 
 #[test]

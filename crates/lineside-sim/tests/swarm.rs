@@ -117,7 +117,6 @@ fn a_path_that_grows_longer_twice_is_no_queue() {
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
 fn nor_is_it_in_any_draw() {
     try_draws(include_str!("found/a_path_that_grows_longer_twice.toml"), 300);
 }
@@ -163,11 +162,10 @@ fn and_in_every_draw_of_large_messages_through_loss() {
 #[test]
 #[should_panic(expected = "could have been saved")]
 fn a_lease_leaves_its_allowance_in_time_for_a_short_window() {
-    try_draws(include_str!("found/a_publisher_is_met_after_heavy_loss.toml"), 400);
+    try_draws(include_str!("found/a_publisher_is_met_after_heavy_loss.toml"), 4000);
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
 fn so_does_that_of_a_new_desk_without_multicast_while_the_delay_changes() {
     try_draws(include_str!("found/new_desks_with_peers_and_a_changing_delay.toml"), 10);
 }
