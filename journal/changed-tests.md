@@ -166,3 +166,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker's rule that nothing savable is lost | A publisher's crash excuses what that life published until it really died, and not only until its time in the plan | [A real kill comes later](bugs/a-late-kill-passes-for-a-needless-loss.md) | Not yet |
 | `nor_is_its_debt_reckoned_at_every_step` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | Not yet |
 | `so_do_those_that_live_on_their_leases` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/fetching-desks-starve-on-busy-cores.md) | Not yet |
+| `nor_do_those_with_the_smallest_hold`, `so_does_that_of_a_new_desk_without_multicast_…`, `nor_is_it_in_any_draw` | No longer expected to fail, and otherwise unchanged | Mended: [the first](bugs/a-hold-under-a-round-trip.md), and [the others](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | Not yet |
+| `nor_does_it_on_a_link_with_less_room` | No longer expected to fail. Its workload is the same, in a function that two new tests share | [Mended](bugs/a-backlog-waits-for-a-hopeless-one.md) | Not yet |
+| `a_lease_leaves_its_allowance_in_time_…` | Still expected to fail. It looks through 4,000 draws, where it looked through 400, and stops at the first failure | [Only one in 400 fails now](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | Not yet |
+| `a_site_behind_a_short_queue_often_gets_over_…` | It demands 11 draws of 16, where it demanded 6 | [More are spared](bugs/a-site-lags-after-its-publishers-are-cut-off.md) | Not yet |

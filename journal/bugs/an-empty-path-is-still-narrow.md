@@ -19,4 +19,8 @@ A new desk stops doubting its least delay once it has seen 6 ms more than that, 
 **Result.** Simulated, the five workloads fail 1, 0, 1, 3 and 3 draws of 40. Before, they failed 10, 8, 10, 4 and 2 of 10. On 26 workloads that were found afterwards, three draws each, failures fell from 40 to 11. Some of those helped to choose the number of steps.
 What is left is mostly large messages through loss: `and_in_every_draw_of_large_messages_through_loss` is expected to fail. Seed 33157175 (90% loss at the publishers for a window) has [a file of its own](a-lease-climbs-too-slowly-for-a-short-window.md).
 
+**Tried later.** Those large messages now fail 17 draws of 100. Their shadows go at the speed of the slowest member, whose lease grows no further than twice the few packets that reach it.
+At the median's speed 1 fails, but that floods slower links. If only members that have seen no queue for 300 ms are taken along at the median, 3 fail, but [a site behind a short queue](a-site-lags-after-its-publishers-are-cut-off.md) lost 60,000 messages in 32 draws where it loses 25,000.
+Growth by half on narrow paths too left 8, and no right of way left 11. None was kept: each takes from desks with no fault what it gives to desks with one.
+
 **Cost.** A quiet feed's narrow path also looks empty, so a backlog there overshoots by half and not a fifth before it is cut. A path with over 0.4 ms of jitter never looks empty, and gains nothing. None of this was measured on real links.
