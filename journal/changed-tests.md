@@ -170,3 +170,5 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `nor_does_it_on_a_link_with_less_room` | No longer expected to fail. Its workload is the same, in a function that two new tests share | [Mended](bugs/a-backlog-waits-for-a-hopeless-one.md) | Not yet |
 | `a_lease_leaves_its_allowance_in_time_…` | Still expected to fail. It looks through 4,000 draws, where it looked through 400, and stops at the first failure | [Only one in 400 fails now](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | Not yet |
 | `a_site_behind_a_short_queue_often_gets_over_…` | It demands 11 draws of 16, where it demanded 6 | [More are spared](bugs/a-site-lags-after-its-publishers-are-cut-off.md) | Not yet |
+| `routed_publishers_that_start_together_cost_…`, `nor_do_they_if_it_has_less_room`, `so_do_twice_as_many` | No longer expected to fail. The last one's workload moved to a constant, unchanged | Mended: [first lanes](bugs/few-first-lanes-overfill-slow-ports.md), [lossy desks](bugs/lossy-desks-fill-anothers-link.md), [thin streams](bugs/thin-streams-overflow-half-full-ports.md) | Not yet |
+| `forty_start_with`, in `routed.rs` | It first checks that no desk lost a message, and then all that it did before | In `nor_with_that_window_…`, which is expected to fail, the first stream that it looked at was now late and not lost | Not yet |

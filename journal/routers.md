@@ -128,6 +128,32 @@ They cannot tell starved routers from a fault of the bus, and no run was made on
 | `sparse-beside` | 487\* | About half | 174,718 |
 | `ssm-staggered` | 21,073\* | Not run | 227,038 |
 
+## On an idle machine
+
+At cfd3108, with real processes and emulated routers on 16 cores of an idle machine, **`make test-networks` failed: 10 cases passed, and 5 did not.** Four lost messages at far desks, with notices, and in `ssm-staggered` six notices were up to 34 ms late.
+In `pim-down`, `top` said `BEHIND` and not `DETOURED`, and nothing was lost.
+
+The other columns are single runs on 8 cores that ran nothing else, while the rest of the machine was busy, with a lab that also read the routers' counters. Each cell gives the messages lost, or else the latest.
+
+| Case | cfd3108, idle | 072a245, which had passed | cfd3108 | With the fixes below | Of |
+|---|---|---|---|---|---|
+| `sparse-together` | **1,450** | **1,116** | **769, 3,711** | **125, 17** | 140,781 |
+| `sparse-staggered` | **18,746** | | | 1.3 s | 227,038 |
+| `ssm-staggered` | **24,152** | 2.5 s | **5.9 s** | 3.0 s, with a draft | 227,038 |
+| `sparse-busy` | **26,168** | | | **13,376,** with a draft | 140,781 |
+| `sparse-beside`, `light-beside`, `ssm-together` | 4.4 s, 2.4 s, 4.1 s | | | | |
+
+The old code now fails `sparse-together` too, so the emulation is slower than it was. The first router has next to no idle time from the first second on, at about 10,000 packets a second. But the bus was making it worse, and `ssm-staggered` took twice the trees that it had.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Each publisher used up to 13 lanes for two audiences | [One lane for each audience](bugs/few-first-lanes-overfill-slow-ports.md). `ssm-staggered` took 231 entries, and not 844 | `routed_publishers_that_start_together_cost_…` |
+| A desk that the routers had strained passed for flooded, and drew more lanes. A fix of ours had caused this | Only one whose own link is full does | `only_a_desk_whose_link_is_full_hurries_more_lanes` |
+| Four desks' holes opened shadows, whose registers kept the lanes' trees from being finished | For 0.4 s for each publisher, a shadow must spare 512 KiB (`publisher/mapping/shadow_cost.rs`). A small crowd behind a narrow link catches up more slowly meanwhile | `a_few_desks_get_no_shadows_while_…` |
+
+**Left.** Until their trees stand, far desks live on their leases, which the routers' jitter of 10 to 100 ms cuts to about the feed's own rate. So what they missed in the first 3 s is not paid for 7 s or more.
+To fetch no more than ten times a second lost 1,204 by itself and 22 with the fixes, which is within what runs differ by, and was not kept.
+
 ## Every run on the present recovery
 
 These came before.

@@ -1,6 +1,6 @@
 # A few desks with very lossy ports make another rack lose messages
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** a developer, in the simulator, while attacking a fix.
 
@@ -15,6 +15,12 @@ Status: partly fixed
 **Tried.** Simulated, with 1.3 times the room, where 7 draws of 10 lost. A desk that reports heavy loss as soon as it has found no queue: still 7. Lanes that also stay merged for it: 5, and a third as much.
 Blocks of 256 ms with a linger of 48: 1 of 5, where it was 5 ([not kept](thin-streams-overflow-half-full-ports.md)). The cheapest lanes fill the link to 0.92, so the debt of the first half second takes longer than the window to pay.
 
-**Test.** `lossy_desks_before_a_narrow_link_cost_those_behind_it_nothing`, in `bystanders.rs`. `nor_do_they_if_it_has_less_room` is expected to fail.
+**Second fix.** The publisher no longer waits for a report. On a strained bus with long blocks, a desk whose NAKs come far more often than the typical loss would explain is refused for a second, and fetches under its lease (`publisher/audience.rs`).
+Simulated, with 1.3 times the room, desks with no fault lost in 22 draws of 24 before, and in none of 32 others after. They are still a second late.
+To answer such a desk by unicast did as well here, but sent three copies of what [desks with a small MTU](size-probes-flood-a-link.md) all lose, and their neighbours then lost in 10 draws of 32.
 
-**Cost.** None was seen. Those repairs still count against the lane's allowance.
+**Test.** `lossy_desks_before_a_narrow_link_cost_those_behind_it_nothing` and `nor_do_they_if_it_has_less_room`, in `bystanders.rs`.
+
+**Cost.** While a bus is strained, a desk that has had to ask three times for one packet mends its losses more slowly for a second.
+
+**Attacked by someone else:** not yet

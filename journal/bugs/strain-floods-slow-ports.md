@@ -19,6 +19,8 @@ With half as much again of room, a start freezes desks for 0.25 to 1.0 s in twel
 **Left.** A load shows only after 32 messages of each publisher. So the rack with little room still freezes for 1.5 to 3 s at the start, and with a window of 3 s it lost 36 messages in one draw of 44.
 `nor_does_it_behind_a_short_queue_with_little_room` is expected to fail. Taking 8 messages for enough halved that freeze, but doubled the other, since blocks then fell too far before strain was heard.
 
+**Tried.** Sharing those 32 messages among the publishers, down to 8 each, took the median freeze from 1.1 s to 0.84 in 120 simulated draws, whether or not blocks then fell more slowly. None of the 120 lost a message, with or without that, so it was not kept.
+
 **Cost.** Such a load is up to 20 ms later for its first half second. Desks that share a narrow uplink, and each want little, no longer get merged lanes:
 with no merging at all, 27 of 60 narrow worlds broke some rule of stability, against 24. **That can cost healthy desks messages,** which was [a new bug](thin-lanes-fill-a-shared-link.md), whose fix replaces this rule for merging.
 

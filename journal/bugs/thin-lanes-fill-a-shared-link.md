@@ -23,6 +23,7 @@ Of 100 fresh narrow worlds none lost at such a desk, before or after, and 31 los
 
 **Tried.** Merging always, or on trial with a way back: either flooded slow ports, or merged too late for racks with little room.
 [Blocks of 256 ms](thin-streams-overflow-half-full-ports.md) did nothing for seed 70037, though the forty lost in 1 draw of 5 and not 3.
+Packets that [fill for 32 ms](thin-streams-overflow-half-full-ports.md), and [refusing desks that ask too often](lossy-desks-fill-anothers-link.md), did not end the loss in seed 70037 either.
 
 **Left.** Behind a queue of three packets at over 2% loss, desks still lose: 2,000 to 11,000 messages in seed 70037, where it was 32,000 to 47,000, and hundreds in `site` 7340.
 Repairs and answers overflow that queue in steady running. Merging from the very first message, beginning at 64 ms, and spacing all of a publisher's packets each helped, and even together left a loss in most draws.

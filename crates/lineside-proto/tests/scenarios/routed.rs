@@ -1,6 +1,8 @@
 //! A routed publisher's quiet start, and publishers that routers or switches shut out.
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use lineside_proto::wire::Body;
@@ -121,6 +123,7 @@ fn forty_start_with(mut bus: Bus, bytes: usize, every: Duration, has_desk_beside
     bus.run(ms(12_000));
     bus.stop_publishing();
     bus.run(ms(1000));
+    assert_eq!(desks.map(|desk| bus.subscriber(desk).0.counters().messages_lost), [0; 4], "Expired, at each desk");
     for (index, desk) in desks.into_iter().enumerate() {
         let wanted = streams.iter().filter(|stream| wants(index, stream.1));
         wanted.for_each(|(feed, _, topic)| bus.assert_got_all(desk, *feed, topic));
@@ -262,6 +265,30 @@ fn their_few_first_lanes_do_not_overfill_the_port_of_a_desk_that_wants_little() 
     bus.run(ms(1000));
     let megabits = arrivals.take().iter().map(|it| it.bytes.len() + 66).sum::<usize>() as f64 * 8e-6;
     assert!(megabits < 3.0, "a window after the start it is still sent {megabits:.1} Mbit/s");
+}
+
+/// Their shadows' first packets took the routers' time from the lanes that were still to be built.
+#[test]
+fn a_few_desks_get_no_shadows_while_routers_build_a_crowds_lanes() {
+    let mut bus = routed_bus();
+    let desks = [(); 4].map(|()| bus.start_subscriber(">"));
+    for number in 0..20 {
+        let feed = bus.start_publisher(&format!("feed{number}"));
+        bus.keep_publishing(feed, "a", 240, ms(20));
+    }
+    let is_cut = Rc::new(Cell::new(false));
+    let seen = is_cut.clone();
+    bus.net.lose(move |it| seen.get() && desks.contains(&it.to));
+    let on_shadows = bus.net.record(|it| it.purpose == Purpose::CatchUp && it.is_multicast);
+    for has_shadows in [false, true] {
+        bus.run(ms(3500));
+        is_cut.set(true);
+        bus.run(ms(1000));
+        is_cut.set(false);
+        bus.run(ms(1000));
+        assert_eq!(!on_shadows.take().is_empty(), has_shadows);
+        assert!(desks.iter().all(|&desk| bus.subscriber(desk).0.counters().backlog_messages < 20));
+    }
 }
 
 #[test]
