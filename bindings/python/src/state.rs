@@ -114,10 +114,12 @@ impl LiveMap {
     }
 
     fn get(&self, py: Python<'_>, topic: &str, key: &str) -> PyResult<Option<EntryFields>> {
+        lineside::check_topic(topic).map_err(|why| exception(why.into()))?;
         self.0.call(py, |map| Ok(map.get(topic, key).map(entry_fields)))
     }
 
     fn entries(&self, py: Python<'_>, pattern: &str) -> PyResult<Vec<EntryFields>> {
+        lineside::check_pattern(pattern).map_err(|why| exception(why.into()))?;
         self.0.call(py, |map| Ok(map.entries(pattern).into_iter().map(entry_fields).collect()))
     }
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from lineside import MAX_MESSAGE_BYTES, Publisher, Subscriber, WindowFullError
+from lineside import MAX_MESSAGE_BYTES, LiveMap, Publisher, Subscriber, WindowFullError
 
 
 def test_a_refused_message_uses_up_no_number(publisher: Publisher) -> None:
@@ -54,3 +54,13 @@ def test_use_after_close_is_refused(subscriber: Subscriber, publisher: Publisher
         with pytest.raises(ValueError, match="closed"):
             use()
     assert list(subscriber) == []
+
+
+def test_a_look_up_refuses_a_bad_topic_or_pattern(subscriber: Subscriber) -> None:
+    with LiveMap("signal.>") as live:
+        for look_up in (subscriber.freshness, live.entries, lambda topic: live.get(topic, "N1")):
+            for pattern in ("signal*", "signal.", "signal.>.9"):
+                with pytest.raises(ValueError, match="bad topic"):
+                    look_up(pattern)
+        with pytest.raises(ValueError, match="bad topic"):
+            live.get("signal.*", "N1")

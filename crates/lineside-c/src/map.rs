@@ -108,6 +108,7 @@ pub unsafe extern "C" fn lineside_map_get(
         // SAFETY: the header's contract.
         let (topic, key, place) =
             unsafe { (text("topic", topic)?, text("key", key)?, room("value", value.cast::<u8>(), capacity)?) };
+        bus::check_topic(topic).map_err(bus::Error::from)?;
         let missing = || Failure::new(Status::LINESIDE_NOT_FOUND, format!("{topic} has no key `{key}`"));
         let record = required("map", map)?.0.get(topic, key).ok_or_else(missing)?;
         (*size, *is_live) = (record.value.len(), record.is_live);
@@ -128,7 +129,9 @@ pub unsafe extern "C" fn lineside_map_entries(
     guard(|| {
         let handler = required("handler", handler)?;
         // SAFETY: the header's contract.
-        for record in required("map", map)?.0.entries(unsafe { text("pattern", pattern) }?) {
+        let pattern = unsafe { text("pattern", pattern) }?;
+        bus::check_pattern(pattern).map_err(bus::Error::from)?;
+        for record in required("map", map)?.0.entries(pattern) {
             let entry = Entry {
                 publisher: record.publisher.as_str().into(),
                 topic: record.topic.as_str().into(),

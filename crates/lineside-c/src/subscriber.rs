@@ -148,7 +148,9 @@ pub unsafe extern "C" fn lineside_topic_freshness(
 ) -> Status {
     guard(|| {
         // SAFETY: the header's contract.
-        let found = required("subscriber", subscriber)?.0.freshness(unsafe { text("pattern", pattern) }?);
+        let pattern = unsafe { text("pattern", pattern) }?;
+        bus::check_pattern(pattern).map_err(bus::Error::from)?;
+        let found = required("subscriber", subscriber)?.0.freshness(pattern);
         required("freshness", freshness)?.write(match found {
             None => Freshness::LINESIDE_IS_UNKNOWN,
             Some(found) if found.is_behind => Freshness::LINESIDE_IS_BEHIND,

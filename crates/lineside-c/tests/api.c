@@ -95,6 +95,7 @@ static void bad_arguments_are_refused(lineside_publisher *publisher, lineside_su
     REFUSED(lineside_poll(subscriber, &event, SIZE_MAX, 0, &count));
     REFUSED(lineside_poll_sized(subscriber, &event, 8, UINT32_MAX, 1, 0, &count));
     REFUSED(lineside_topic_freshness(subscriber, NULL, &(lineside_freshness){0}, NULL));
+    REFUSED(lineside_topic_freshness(subscriber, "a*", &(lineside_freshness){0}, NULL));
     REFUSED(lineside_topic_freshness(subscriber, "a", NULL, NULL));
 }
 
@@ -208,6 +209,7 @@ static void state_refuses_what_it_cannot_do(void) {
     OK(lineside_map_watch(map, "state.>", expected, 1, &watch));
     OK(lineside_map_status(map, watch, -1, &status));
     CHECK(lineside_map_get(map, "state.north", "N17", value, 4, &size, &is_live) == LINESIDE_TOO_LARGE && size == 5);
+    REFUSED(lineside_map_get(map, "state.*", "N17", value, 4, &size, &is_live));
     CHECK(lineside_map_get(map, "state.north", "N19", NULL, 0, &size, &is_live) == LINESIDE_NOT_FOUND);
     OK(lineside_map_unwatch(map, watch));
     REFUSED(lineside_map_status(map, watch, -1, &status));

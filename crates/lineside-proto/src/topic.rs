@@ -47,12 +47,13 @@ pub fn check_name(name: &str) -> Result<(), Error> {
     Err(Error::BadName { name: name.to_owned(), reason })
 }
 
-/// Whether a checked pattern selects a topic.
+/// Whether a pattern selects a topic. A malformed one selects none.
 pub fn matches(pattern: &str, topic: &str) -> bool {
     let mut tokens = topic.split('.');
-    for wanted in pattern.split('.') {
+    let mut wanted_tokens = pattern.split('.');
+    while let Some(wanted) = wanted_tokens.next() {
         match tokens.next() {
-            Some(_) if wanted == ">" => return true,
+            Some(_) if wanted == ">" => return wanted_tokens.next().is_none(),
             Some(token) if wanted == "*" || wanted == token => {}
             _ => return false,
         }

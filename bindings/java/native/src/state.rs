@@ -103,6 +103,8 @@ extern "system" fn entries<'a>(
     guard(env, |env| {
         let Open::Map(map) = open.get() else { unreachable!("only a LiveMap has the method") };
         let topic = topic.try_to_string(env)?;
+        let check = if key.is_null() { lineside::check_pattern } else { lineside::check_topic };
+        check(&topic).map_err(lineside::Error::from)?;
         let found =
             if key.is_null() { map.entries(&topic) } else { Vec::from_iter(map.get(&topic, &key.try_to_string(env)?)) };
         let mut out = Writer::default();

@@ -77,7 +77,9 @@ extern "system" fn freshness(
     into: JLongArray,
 ) -> jboolean {
     guard(env, |env| {
-        let Some(found) = open.get().subscriber.freshness(&pattern.try_to_string(env)?) else { return Ok(false) };
+        let pattern = pattern.try_to_string(env)?;
+        lineside::check_pattern(&pattern).map_err(lineside::Error::from)?;
+        let Some(found) = open.get().subscriber.freshness(&pattern) else { return Ok(false) };
         into.set_region(env, 0, &[nanos(found.lag), found.is_behind.into()])?;
         Ok(true)
     })

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lineside_proto::{Destination, Instant, Subscriber};
 use lineside_state::{Pace, WatchId, Watches};
 
-use crate::bus::Bus;
+use crate::bus::{Bus, Desk};
 
 /// A publisher with one signal, and a desk that has it.
 fn in_step(pattern: &str) -> (Bus, usize, usize, WatchId) {
@@ -440,4 +440,42 @@ fn a_watcher_that_is_slow_over_notices_settles_after_a_pause() {
         bus.run(10);
         assert!(!bus.pane(desk, watch, "box", "signal.0").is_stale, "it still goes stale");
     }
+}
+
+#[test]
+fn a_desk_that_hears_only_another_key_does_not_take_the_bus_for_empty() {
+    for (pace, starts_ms) in [(Pace::Every, 50), (Pace::Latest, 50), (Pace::Every, 1000)] {
+        let mut bus = Bus::with_defaults(1);
+        let desk = bus.start_desk(pace);
+        let watch = bus.watch(desk, "signal.>", &[]);
+        bus.run(starts_ms);
+        for beat in 1..40 {
+            bus.desk(desk).subscriber.note_other_key();
+            bus.run(50);
+            let status = bus.status(desk, watch);
+            assert!(!status.is_complete && bus.synced(desk, watch).is_none(), "{status:?}");
+            assert!(beat < 6 || !status.is_fresh, "{status:?}");
+        }
+        let feed = bus.start_feed("box");
+        bus.put(feed, "signal.north", "N1", "danger");
+        bus.complete(feed);
+        bus.run(2000);
+        // Beside a publisher that it can hear, such traffic may be anyone's.
+        for _ in 0..500 {
+            bus.desk(desk).subscriber.note_other_key();
+            bus.run(1);
+            let status = bus.status(desk, watch);
+            assert!(status.is_complete && status.is_fresh, "{status:?}");
+        }
+        bus.assert_shows(desk, watch, feed, "signal.north");
+    }
+}
+
+#[test]
+fn a_look_up_with_a_misplaced_wildcard_finds_no_other_topics_value() {
+    let (bus, _, desk, _) = in_step("signal.>");
+    assert_eq!(bus.get(desk, "signal.*", "N1"), None);
+    let Desk { watches, subscriber, .. } = bus.nodes[desk].desk.as_ref().unwrap();
+    assert_eq!(watches.entries(bus.now(), subscriber, "signal.>.9").count(), 0);
+    assert_eq!(subscriber.freshness(bus.now(), "signal.>.9"), None);
 }

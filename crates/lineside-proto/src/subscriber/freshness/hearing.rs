@@ -12,6 +12,7 @@ pub const DEAF_AFTER: Duration = ms(500);
 #[derive(Debug, Default)]
 pub struct Hearing {
     alone_for: Duration,
+    hears_publisher: bool,
     has_met_other_key: bool,
     told: Option<Deafness>,
 }
@@ -19,6 +20,10 @@ pub struct Hearing {
 impl Hearing {
     pub fn deafness(&self) -> Option<Deafness> {
         self.told
+    }
+
+    pub fn hears_only_other_keys(&self) -> bool {
+        self.has_met_other_key && !self.hears_publisher
     }
 
     pub fn note_other_key(&mut self) {
@@ -29,8 +34,10 @@ impl Hearing {
     /// heard last has been `unheard` for so long, which counts if it is never heard again.
     pub fn review(&mut self, unheard: Option<Duration>, listened: Duration) -> Option<Notice> {
         if let Some(alone_for) = unheard {
-            return std::mem::replace(self, Self { alone_for, ..Self::default() }).told.map(|_| Notice::Hearing);
+            let hearing = Self { alone_for, hears_publisher: true, ..Self::default() };
+            return std::mem::replace(self, hearing).told.map(|_| Notice::Hearing);
         }
+        self.hears_publisher = false;
         self.alone_for += listened;
         let why = if self.has_met_other_key { Deafness::OtherKey } else { Deafness::NoPublisher };
         (self.alone_for >= DEAF_AFTER && self.told.replace(why) != Some(why)).then_some(Notice::Deaf(why))

@@ -19,6 +19,15 @@ class MisuseTest extends OnPrivateBus {
     }
 
     @Test
+    void aLookUpRefusesABadTopicOrPattern() throws Exception {
+        try (LiveMap map = LiveMap.open(CONFIG)) {
+            assertThrows(IllegalArgumentException.class, () -> map.get("signal.*", "N17"));
+            assertThrows(IllegalArgumentException.class, () -> map.entries("signal*"));
+            assertThrows(IllegalArgumentException.class, () -> subscriber.freshness("signal.>.9"));
+        }
+    }
+
+    @Test
     void mistakesAreNamed() {
         Exception topic = assertThrows(IllegalArgumentException.class, () -> publisher.declare("signal.*"));
         assertTrue(topic.getMessage().contains("signal.*"), topic.getMessage());

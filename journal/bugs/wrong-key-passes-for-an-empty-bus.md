@@ -1,0 +1,17 @@
+# With the wrong key, a watch calls itself complete, empty and fresh
+
+Status: fixed
+
+**Found by:** a tester of the clients suspected it, and real processes showed it.
+
+**How it showed.** A `LiveMap` with another key than its publisher's, or none, had no entries. Its watch expected nobody, and was complete and fresh. Only the log said why.
+
+**Cause.** A watcher is not told `Deaf`, and took a bus that it could not read for one with no publishers.
+
+**Fix.** While a desk hears no publisher, and has had traffic under another key since it last did, no watch is complete, and its lag grows. Beside a publisher that it can read, such traffic still counts for nothing, or anyone could grey every screen.
+
+**Test.** `a_desk_that_hears_only_another_key_does_not_take_the_bus_for_empty`.
+
+**Cost.** On a bus that really has no publisher, one stray datagram under another key keeps watches from being complete until a publisher starts.
+
+**Attacked by someone else:** not yet
