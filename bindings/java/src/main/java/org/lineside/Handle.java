@@ -2,7 +2,8 @@ package org.lineside;
 
 import java.lang.ref.Cleaner;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.Lock;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
@@ -10,13 +11,20 @@ import java.util.function.LongFunction;
 final class Handle {
     private static final Cleaner CLEANER = Cleaner.create();
 
-    private final Lock lock;
+    /** A long wait is made of short ones, between which other threads may call, close or interrupt. */
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A thread that has had to wait for the poller may have many more calls to make. */
+    private static final long SHARED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final ReentrantLock lock;
     private final LongConsumer closer;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile long address;
+    private long sharedUntil = System.nanoTime();
 
     /** The object is also closed if its owner becomes unreachable. */
-    Handle(Object owner, long address, LongConsumer closer, Lock lock) {
+    Handle(Object owner, long address, LongConsumer closer, ReentrantLock lock) {
         this.address = address;
         this.closer = closer;
         this.lock = lock;
@@ -35,6 +43,19 @@ final class Handle {
 
     void release() {
         lock.unlock();
+    }
+
+    /** How much of a timeout a poller, which has acquired this, may spend in one native call. */
+    long partOfWait(long timeoutNanos) {
+        return Math.min(timeoutNanos, System.nanoTime() - sharedUntil < 0 ? SHARED_WAIT_NANOS : LONGEST_WAIT_NANOS);
+    }
+
+    /** The poller's {@link #release}. */
+    void releaseAfterWait() {
+        if (lock.hasQueuedThreads()) {
+            sharedUntil = System.nanoTime() + LONGEST_WAIT_NANOS;
+        }
+        release();
     }
 
     /** For calls that are too rare for a lambda's allocation to matter. */

@@ -18,9 +18,6 @@ import java.util.function.Consumer;
  * time may poll, and any may subscribe, unsubscribe or close, as may the handler.
  */
 public final class Subscriber implements AutoCloseable {
-    /** A long wait is made of short ones, between which other threads may subscribe, close or interrupt. */
-    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
     private final Handle handle;
     private final AtomicBoolean isPolling = new AtomicBoolean();
     private final Batch batch = new Batch();
@@ -189,7 +186,7 @@ public final class Subscriber implements AutoCloseable {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
-            receive(Math.min(left, LONGEST_WAIT_NANOS));
+            receive(left);
             left = timeoutNanos - (System.nanoTime() - began) - 1;
         }
     }
@@ -204,14 +201,14 @@ public final class Subscriber implements AutoCloseable {
         try {
             // Before the call, since a collector's pause may hold up its return.
             long began = System.nanoTime();
-            int size = Native.poll(address, timeoutNanos, batch.space());
+            int size = Native.poll(address, handle.partOfWait(timeoutNanos), batch.space());
             if (size > batch.space().length) {
                 batch.reserve(Math.max(size, 2 * batch.space().length));
                 Native.poll(address, 0, batch.space());
             }
             batch.begin(size, began);
         } finally {
-            handle.release();
+            handle.releaseAfterWait();
         }
     }
 }

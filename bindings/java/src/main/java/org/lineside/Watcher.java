@@ -16,9 +16,6 @@ import java.util.function.Consumer;
  * skip values that are already overwritten, use a {@link LiveMap}.
  */
 public final class Watcher extends Watching {
-    /** A long wait is made of short ones, between which other threads may watch, close or interrupt. */
-    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
     private final AtomicBoolean isPolling = new AtomicBoolean();
 
     /** These two are under the handle's lock. */
@@ -106,7 +103,7 @@ public final class Watcher extends Watching {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
-            update = next(Math.min(left, LONGEST_WAIT_NANOS));
+            update = next(left);
             left = timeoutNanos - (System.nanoTime() - began) - 1;
         }
         return update;
@@ -123,13 +120,13 @@ public final class Watcher extends Watching {
         try {
             if (timeoutNanos >= 0) {
                 receivedAt = System.nanoTime();
-                received.addAll(takeUpdates(timeoutNanos));
+                received.addAll(takeUpdates(handle.partOfWait(timeoutNanos)));
             } else if (System.nanoTime() - receivedAt > Batch.LONGEST_NANOS && Native.isOverdue(address)) {
                 endBatch(address);
             }
             return received.poll();
         } finally {
-            handle.release();
+            handle.releaseAfterWait();
         }
     }
 }

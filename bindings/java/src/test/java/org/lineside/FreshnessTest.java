@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,27 @@ class FreshnessTest extends OnPrivateBus {
             subscriber.poll(Duration.ofMillis(10), event -> {});
         }
         assertEquals(Optional.empty(), subscriber.freshness("no.such"));
+    }
+
+    /** Of calls that come a moment apart, each waited out the poller's 20 ms. The quickest quarter shows that. */
+    @Test
+    void anotherThreadMayAskOftenBesideAQuietPoller() throws Exception {
+        FutureTask<Void> poller = new FutureTask<>(() -> {
+            subscriber.run(event -> {});
+            return null;
+        });
+        new Thread(poller).start();
+        long[] waits = new long[100];
+        for (int call = 0; call < waits.length; call++) {
+            Thread.sleep(1);
+            long began = System.nanoTime();
+            subscriber.freshness("signal.17");
+            waits[call] = System.nanoTime() - began;
+        }
+        subscriber.close();
+        poller.get();
+        Arrays.sort(waits);
+        assertTrue(waits[25] < 10_000_000, Arrays.toString(waits));
     }
 
     @Test
