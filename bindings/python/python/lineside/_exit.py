@@ -1,6 +1,7 @@
 """Closing what is still open at exit, or subscribers would take a finished program for a crashed one."""
 
 import atexit
+import contextlib
 import multiprocessing
 import multiprocessing.util
 import threading
@@ -8,6 +9,8 @@ import traceback
 import weakref
 
 from ._native import Publisher
+
+_CLOSER = "lineside-close"
 
 # Each with its finalizer, until that has run and the close is over.
 _publishers: dict[Publisher, "weakref.finalize[[], object]"] = {}
@@ -37,12 +40,17 @@ def _end_worker() -> None:
     if multiprocessing.parent_process():
         # Its threads are waited for only after this, and may still publish.
         if _other_thread():
-            threading.Thread(target=_close_after_threads, daemon=False).start()
+            _start_closer()
         else:
             _close_all()
 
 
+def _start_closer() -> None:
+    threading.Thread(target=_close_after_threads, name=_CLOSER, daemon=False).start()
+
+
 def _close_after_threads() -> None:
+    threading.main_thread().join()
     while thread := _other_thread():
         thread.join()
     _close_all()
@@ -58,11 +66,16 @@ def _close_all() -> None:
 
 
 def _other_thread() -> threading.Thread | None:
-    ours = (threading.current_thread(), threading.main_thread())
-    return next((it for it in threading.enumerate() if it.is_alive() and not it.daemon and it not in ours), None)
+    others = (it for it in threading.enumerate() if it is not threading.main_thread() and it.name != _CLOSER)
+    return next((it for it in others if it.is_alive() and not it.daemon), None)
 
 
 atexit.register(_close_all)
 _prepare_worker()
 # A new worker forgets the finalizers that it was born with.
 multiprocessing.util.register_after_fork(_prepare_worker, _prepare_worker)
+# A thread may first import this after its worker has run its finalizers.
+if multiprocessing.parent_process() and multiprocessing.util.is_exiting():
+    # An interpreter that is ending refuses new threads.
+    with contextlib.suppress(RuntimeError):
+        _start_closer()

@@ -1,0 +1,19 @@
+# In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late
+
+Status: partly fixed
+
+**Found by:** a tester of the clients, on real processes.
+
+**How it showed.** Workers published one message each, and did not close. Under `with Pool()`, 7 of 12 were lost, with notices. From a thread that first imported `lineside` after the worker's target had returned, all 12 were, and 2 had no notice.
+
+**Cause.** `with Pool()` ends its workers with SIGTERM. The late import registered its finalizer after the worker had run them.
+
+**Fix.** A late import starts the thread that closes, as the finalizer would have (`_exit.py`).
+
+**Left.** A process that SIGTERM ends runs nothing. The library would have to take the signal from the application, and hold up `terminate()` for as long as a close lingers. That was not tried. To desks it is a crash, as the Python README now says.
+
+**Test.** `test_a_publisher_that_is_opened_in_a_worker_is_closed_at_its_exit`, with a late import. `test_so_is_one_in_a_worker_that_its_pool_terminates` is expected to fail.
+
+**Cost.** None.
+
+**Attacked by someone else:** not yet
