@@ -1,6 +1,6 @@
 # A loss that all desks share draws NAKs from many of them
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** On real processes, about every second desk asked for an outage of ten packets. Simulated, with a ticking feed and 400 desks, a shared loss drew 17 NAKs on average, and at times 333. When streams changed lanes, every desk asked for nothing at all, and could fill the way back to the publisher.
 
@@ -19,3 +19,8 @@ A lane that streams are moving to is probed first, nobody looks back on it, and 
 **Cost.** A desk waits up to 23 ms among a hundred, and 35 ms among a thousand, before it asks for a run of lost packets, even one of its own. It was 5 ms.
 
 **Attacked by someone else:** Of 19 fresh draws, half with other rates, audiences or buffers, 18 drew at most 4.6 NAKs for a shared loss, and [one drew 9.6](some-shared-outages-still-draw-many-naks.md) (simulated).
+
+**Left.** The check from outside still finds P9 broken, on real processes: in `naks-outages`, with 96 desks, an outage drew 14.8 NAKs, and 23 in another run, where 10 are allowed ([runs](../outside-runs.md)). Nothing was lost.
+The cause there was not traced. The desks share a few cores, and a NAK can silence only those whose backoffs end after its repair has come.
+Simulated, with 96 desks and three draws each: 3 NAKs with no fault, at most 4.6 with timers up to 20 ms late, and 49 to 55 if all desks stop together for 15 ms in every 20.
+`so_does_one_among_desks_that_wait_for_a_core` shows the last, and is expected to fail. No further fix was tried: a longer backoff delays every repair.

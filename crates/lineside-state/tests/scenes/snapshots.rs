@@ -204,6 +204,40 @@ fn a_large_topic_is_written_at_once_until_snapshots_take_room_and_a_small_one_ev
 }
 
 #[test]
+#[should_panic(expected = "waited for its state")]
+fn nor_does_a_desk_wait_for_snapshots_that_earlier_ones_have_done_with() {
+    let mut bus = Bus::with_defaults(1);
+    (bus.settings.window, bus.state_bytes) = (std::time::Duration::from_secs(600), 1 << 20);
+    let feed = bus.start_feed("box");
+    (0..200).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+    bus.complete(feed);
+    for n in 0..9 {
+        bus.put(feed, "track", "0", &n.to_string());
+        bus.run(300);
+        let desk = bus.start_desk(Pace::Every);
+        let watch = bus.watch(desk, "track", &["box"]);
+        bus.run(2000);
+        assert!(bus.shows(desk, watch, feed, "track"), "desk {n} waited for its state");
+        bus.kill(desk);
+    }
+}
+
+#[test]
+fn a_value_that_takes_a_third_of_a_long_window_to_fetch_comes() {
+    let mut bus = Bus::with_defaults(1);
+    bus.settings.window = std::time::Duration::from_secs(60);
+    let feed = bus.start_feed("box");
+    bus.put(feed, "timetable", "today", &"x".repeat(1_000_000));
+    bus.complete(feed);
+    bus.run(1000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(60);
+    let watch = bus.watch(desk, "timetable", &["box"]);
+    bus.run(55_000);
+    assert!(bus.shows(desk, watch, feed, "timetable"));
+}
+
+#[test]
 fn a_snapshot_of_a_life_that_has_closed_does_not_hold_up_the_next() {
     let mut bus = Bus::with_defaults(1);
     let old = bus.start_feed("box");

@@ -1,0 +1,15 @@
+# With a long window, later desks wait for a large state
+
+Status: open
+
+**Found by:** a tester of the core, on real processes.
+
+**How it showed.** With 50 MB in one topic and a window of ten minutes, seven desks that started one after another were complete in about 1 s each. The eighth and ninth took 31 s, and said meanwhile that they were incomplete. With a window of 10 s none took over 3.4 s.
+
+**Cause.** A snapshot is kept for a window, though its desk had it in a second. Once snapshots take `state_bytes`, the topic rests for a share of the window, so that they stay within their memory (`keeper.rs`, `admit`).
+
+**Tried.** Keeping a snapshot for at most 10 s. On the fake clock that ended the wait. But a desk goes on with the next snapshot only by whole values, so one that needs 17 s for a value was not in step after 55 s, with a window of 60 s, where now it is. That breaks a promise, so it was undone. `a_value_that_takes_a_third_of_a_long_window_to_fetch_comes` now guards it.
+
+**Test.** `nor_does_a_desk_wait_for_snapshots_that_earlier_ones_have_done_with` is expected to fail.
+
+**Attacked by someone else:** not yet
