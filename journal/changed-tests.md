@@ -162,7 +162,6 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `nor_do_those_of_a_dead_publisher_whose_name_is_never_taken` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | As strict: only the mark went |
 | `nothing_savable_is_lost_after_a_long_pause_…`, `nor_do_fits_on_a_lossy_link` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/a-backlog-expires-unsent.md) | As strict: only the marks went |
 | `desks_that_could_never_catch_up_…`, `no_others_do`, and the checker's test of skips | The first is expected to fail, on one draw. The others are gone, and the rule `EarlyNotice` is as it was | [The skip was undone](bugs/a-hopeless-backlog-is-never-given-up.md) | Right: the checker is as it was before the skip. The rule that allowed skips had been judged weaker, since it passed a bus that always skipped and lost up to four times as much |
-| `nor_are_a_few_slow_messages` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/slow-messages-pass-for-frames.md) | Not yet |
 | The checker's rule that nothing savable is lost | A publisher's crash excuses what that life published until it really died, and not only until its time in the plan | [A real kill comes later](bugs/a-late-kill-passes-for-a-needless-loss.md) | Not yet |
 | `nor_is_its_debt_reckoned_at_every_step` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | Not yet |
 | `so_do_those_that_live_on_their_leases` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/fetching-desks-starve-on-busy-cores.md) | Not yet |

@@ -2,8 +2,7 @@
 //!
 //! The time from one poll to the next is a *round*. Part of it is work on the messages, and part is *overhead*, such as
 //! drawing a frame, which a smaller batch does not shorten. Two rounds of different sizes tell them apart. If frames are
-//! uneven, or not in every round, it takes two *spans* of rounds. Either can take a few slow messages for a frame, so
-//! many spans together have the last word.
+//! uneven, or not in every round, it takes two *spans* of rounds.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -75,50 +74,6 @@ impl Round {
     }
 }
 
-/// A straight line through the sizes and times of the last dozen spans, in which chance evens out.
-///
-/// These are the fading sums of least squares, for spans of `n` messages that took `t` seconds. Each has the weight
-/// `1 / n`, since that is how the variance of work goes.
-#[derive(Clone, Copy, Default)]
-struct Fit {
-    spans: f64,
-    n: f64,
-    t: f64,
-    one_by_n: f64,
-    t_by_n: f64,
-    tt_by_n: f64,
-}
-
-impl Fit {
-    fn fade(&mut self) {
-        let Self { spans, n, t, one_by_n, t_by_n, tt_by_n } = self;
-        [spans, n, t, one_by_n, t_by_n, tt_by_n].into_iter().for_each(|sum| *sum *= 0.92);
-    }
-
-    fn add(&mut self, span: Round) {
-        let (n, t) = (span.messages as f64, span.took.as_secs_f64());
-        // The application has changed its ways.
-        if self.work().is_some() && t / n > 3.0 * self.t / self.n {
-            return *self = Self::default();
-        }
-        (self.spans, self.n, self.t) = (self.spans + 1.0, self.n + n, self.t + t);
-        self.one_by_n += 1.0 / n;
-        self.t_by_n += t / n;
-        self.tt_by_n += t * t / n;
-    }
-
-    /// If it shows that rounds are mostly work: the most that their overhead can be, and the seconds for each message.
-    fn work(&self) -> Option<(Duration, f64)> {
-        let Self { spans, n, t, one_by_n, t_by_n, tt_by_n } = *self;
-        let spread = one_by_n * n - spans * spans;
-        let (overhead, each) = ((n * t_by_n - spans * t) / spread, (one_by_n * t - spans * t_by_n) / spread);
-        let variance = (tt_by_n - overhead * t_by_n - each * t).max(0.0) / (spans - 2.0) * n / spread;
-        let most = overhead.max(0.0) + variance.sqrt();
-        let is_shown = spans >= 4.0 && spread > 0.01 * spans * spans && most < 0.6 * t / spans;
-        is_shown.then(|| (Duration::from_secs_f64(most) / SPAN_ROUNDS, each))
-    }
-}
-
 /// The mean overhead of uneven rounds, which no two of them show.
 #[derive(Default)]
 struct Spans {
@@ -131,10 +86,8 @@ struct Spans {
     last: Round,
     rounds: u32,
     has_run_out: bool,
-    has_left_some: bool,
     /// The size of this span's batches, if it is to differ from the last.
     trial: Option<usize>,
-    fit: Fit,
 }
 
 impl Spans {
@@ -143,21 +96,13 @@ impl Spans {
         self.odd_rounds = (self.odd_rounds + f32::from(is_odd)).min(3.0 * ODD_ROUNDS_OF_A_PAUSE);
         self.sum = Round { messages: self.sum.messages + round.messages, took: self.sum.took + round.took };
         (self.rounds, self.has_run_out) = (self.rounds + 1, self.has_run_out || !left_some);
-        self.has_left_some |= left_some;
         if self.rounds < SPAN_ROUNDS && !(matches!(self.rounds, 2 | 4) && self.sum.took > SPAN_TIME) {
             return;
         }
-        let Self { overhead, odd_rounds, sum, last, rounds, has_run_out, has_left_some, fit, .. } =
-            std::mem::take(self);
+        let Self { overhead, odd_rounds, sum, last, rounds, has_run_out, .. } = std::mem::take(self);
         let times = SPAN_ROUNDS / rounds;
         let sum = Round { messages: sum.messages * times as usize, took: sum.took * times };
-        (self.previous, self.odd_rounds, self.fit) = (round, odd_rounds * (1.0 - 0.25 / times as f32), fit);
-        if has_left_some {
-            self.fit.fade();
-        }
-        if !has_run_out {
-            self.fit.add(sum);
-        }
+        (self.previous, self.odd_rounds) = (round, odd_rounds * (1.0 - 0.25 / times as f32));
         self.last = if has_run_out { Round::default() } else { sum };
         if odd_rounds > ODD_ROUNDS_OF_A_PAUSE {
             let shown = self.last.overhead(last).map(|it| it / SPAN_ROUNDS);
@@ -280,8 +225,6 @@ impl Portion {
         let overhead = overhead.or(Some(round.took).filter(|&took| 2 * took < self.overhead));
         self.spans.add(round, self.left_some);
         self.overhead = overhead.map_or(self.overhead, |it| (self.overhead + it) / 2).max(self.spans.overhead);
-        let work = self.spans.fit.work();
-        self.overhead = work.map_or(self.overhead, |(most, _)| self.overhead.min(most));
 
         // A quick round is judged by its work, and a slow one as a whole, since its overhead may have been twice the usual.
         let by_work = self.time().div_duration_f32(round.took.saturating_sub(self.overhead));
@@ -290,7 +233,6 @@ impl Portion {
         let is_frame = !self.left_some && round.took < self.spans.overhead * SPAN_ROUNDS;
         let least = room.unwrap_or(0).max(if is_frame { self.events } else { 0 });
         let events = (affordable.round() as usize).min(2 * self.events).max(least);
-        let events = work.map_or(events, |(_, each)| events.min((3.0 * self.time().as_secs_f64() / each) as usize));
         self.events = events.clamp(1, MOST_EVENTS + self.arrivals());
         if self.alike_for >= ALIKE_TIME {
             self.events = if messages == 1 { 2 } else { self.events.min(messages / 2) };
@@ -487,6 +429,7 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "taken for frames")]
     fn nor_are_a_few_slow_messages() {
         let (frames, mut longest) = (random_frames(), Duration::ZERO);
         let mut is_slow = frames.iter().cycle().map(|&ms| ms >= 300);
@@ -499,18 +442,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "too seldom to learn from")]
-    fn nor_are_fewer_and_slower_ones() {
-        let frames = random_frames();
-        let mut is_slow = frames.iter().cycle().map(|&ms| ms >= 460);
-        sizes(2000, |_, size| {
-            let took = MS * 100 * is_slow.by_ref().take(size as usize).filter(|&it| it).count() as u32 + MS / 100;
-            assert!(took < MS * 350, "they come too seldom to learn from, and a batch took {took:?}");
-            took
-        });
-    }
-
-    #[test]
     fn frames_that_follow_slow_messages_are_not_taken_for_more_of_them() {
         let frames = random_frames();
         let mut is_slow = frames.iter().cycle().map(|&ms| ms >= 300);
@@ -519,6 +450,12 @@ mod tests {
             _ => MS * 100,
         });
         assert!(sizes[539] > 10_000, "{:?}", &sizes[500..]);
+    }
+
+    #[test]
+    fn nor_are_frames_that_take_as_long_as_each_message_once_did() {
+        let sizes = sizes(110, |round, size| MS * 100 * if round < 80 { size } else { 1 });
+        assert!(sizes[109] > 10_000, "{:?}", &sizes[80..]);
     }
 
     #[test]

@@ -54,6 +54,11 @@ impl Interface {
         Ok((Self { name: chosen.name.clone(), index, address: chosen.address }, is_guess))
     }
 
+    fn towards_peers(config: &Config, look_up: LookUp) -> Option<Self> {
+        let source = source_for(peers::first_address(&config.peers, look_up)?, config)?;
+        Self::find(&Config { interface: Some(source.to_string()), ..config.clone() }).ok()
+    }
+
     /// Another address of this interface, if the host no longer has ours.
     pub(super) fn new_address(&self) -> Option<Ipv4Addr> {
         // Listing addresses can wait for a lock that the whole machine shares, and this cannot.
@@ -65,7 +70,7 @@ impl Interface {
     }
 }
 
-/// Chooses again until that is no guess, on a thread of its own, since a name service can take seconds to fail.
+/// Chooses again when a peer has an address, on a thread of its own, since a name service can take seconds to fail.
 pub(super) struct SecondChoice {
     chosen: Arc<OnceLock<Interface>>,
     /// Dropping it ends the thread.
@@ -78,7 +83,7 @@ impl SecondChoice {
         let result = Arc::clone(&chosen);
         let choose = move || {
             while stopped.recv_timeout(LOOK_UP_EVERY) == Err(RecvTimeoutError::Timeout) {
-                if let Ok((interface, false)) = Interface::choose(&config, look_up) {
+                if let Some(interface) = Interface::towards_peers(&config, look_up) {
                     _ = result.set(interface);
                     break;
                 }
