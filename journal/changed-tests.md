@@ -162,8 +162,8 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `nor_do_those_of_a_dead_publisher_whose_name_is_never_taken` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | As strict: only the mark went |
 | `nothing_savable_is_lost_after_a_long_pause_…`, `nor_do_fits_on_a_lossy_link` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/a-backlog-expires-unsent.md) | As strict: only the marks went |
 | `desks_that_could_never_catch_up_…`, `no_others_do`, and the checker's test of skips | The first is expected to fail, on one draw. The others are gone, and the rule `EarlyNotice` is as it was | [The skip was undone](bugs/a-hopeless-backlog-is-never-given-up.md) | Right: the checker is as it was before the skip. The rule that allowed skips had been judged weaker, since it passed a bus that always skipped and lost up to four times as much |
-| The checker's rule that nothing savable is lost | A publisher's crash excuses what that life published until it really died, and not only until its time in the plan | [A real kill comes later](bugs/a-late-kill-passes-for-a-needless-loss.md) | Not yet |
-| `nor_is_its_debt_reckoned_at_every_step` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | Not yet |
+| The checker's rule that nothing savable is lost | A publisher's crash excuses what that life published until it really died, and not only until its time in the plan | [A real kill comes later](bugs/a-late-kill-passes-for-a-needless-loss.md) | Right, and as strict in the simulator. In real runs it newly excuses only what the killed life sent after its time in the plan, and nothing of the next. That end is taken from the desks' messages and notices, so a notice that ran past the death, but not into the next life, would now pass this rule |
+| `nor_is_its_debt_reckoned_at_every_step` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | As strict: only the mark went, and it passes. But the probe `dead-epochs` still fails, so the bug is not mended, and only that probe shows it |
 | `so_do_those_that_live_on_their_leases` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/fetching-desks-starve-on-busy-cores.md) | Not yet |
 | `nor_do_those_with_the_smallest_hold`, `so_does_that_of_a_new_desk_without_multicast_…`, `nor_is_it_in_any_draw` | No longer expected to fail, and otherwise unchanged | Mended: [the first](bugs/a-hold-under-a-round-trip.md), and [the others](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | Not yet |
 | `nor_does_it_on_a_link_with_less_room` | No longer expected to fail. Its workload is the same, in a function that two new tests share | [Mended](bugs/a-backlog-waits-for-a-hopeless-one.md) | Not yet |

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A busy watcher's socket can again overflow while it works through what was held, so it takes longer over a gap. One with a backlog gets up to four short batches a second.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes, in one run of each case that showed it, all 24 watchers had both new publishers' keys within 8 s. Sixteen more, 20 to 90% busy with 2,000 changes a second, with and without frames and plain messages, lost nothing in a cut of 3 s. They caught up at most 2.2 s later than before the fix (one run each), but for the two that were 90% busy, which were about 2 s behind at the end either way.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** That rewind is told, and not served.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes, the rewind and the dropped topic each had all five messages (one run each). Subscribing or unsubscribing beside an unwanted life that had closed brought no false notice (one run each).

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** In a crowded table, a publisher's names may be read once more.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes, both cases that showed it had all 100 messages and no loss notice (one run each). Nothing else was tried.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** The successor still waits for up to 2 s, with `Behind`. What the old life holds is then named, though it might have been had if its fault had ended within the window, as when it is cut off both ways.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes the successor waited 0.4 and 0.7 s, and 30 or 50% loss cost nothing (six runs). But the fix as first made lost what could be saved: of 156 desks whose cables were out for 2 to 3 s during a clean failover, 7 gave up a healthy old life, since ARP is retried only once a second. None did before the fix, or with a fixed ARP entry, and a one-way fault of 1.4 s at the old host also cost 272 messages that had been saved before (one run).

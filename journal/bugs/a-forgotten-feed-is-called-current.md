@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** Each survey goes through those topics. No memory is endless: beyond 16,384 of them, the oldest are let go, and called current.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes a hung feed stayed `Behind` in a full table of names (one run). After 540 crashes, forgotten topics stayed behind, and were current once their publisher resumed or published again (four runs). But with the fix as first made, one stayed behind if its name was taken by a job that closed with nothing for this desk (3 runs of 3; not after 480 crashes).

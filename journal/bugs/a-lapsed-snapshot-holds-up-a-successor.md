@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes, the map of the case that showed it had the new life 0.2 s after the cut (one run). Nothing else was tried.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** The workload that showed it passed on real processes (one run), with 123 messages lost and each named. The new test fails with the old rule.

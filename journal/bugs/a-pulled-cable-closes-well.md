@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A close that begins within about a second of the pull can still succeed. On an interface with no carrier it now fails even if all its desks are on the same host.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes `close` failed with the cable out, and succeeded if that came back just before or during it, if the publisher began without it, and on an alias (two runs). It fails wrongly on an interface that is left `DORMANT` and still carries packets, though a distant desk had everything (2 runs of 2).

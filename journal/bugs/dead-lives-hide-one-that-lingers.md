@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** With some 900 lives lingering at once, a rewind is told of lives that had nothing for it. Only the first rewind is told.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes, the rewind after 540 crashes had all five messages (one run). A table full of lives that linger was not tried.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes the loop ended, on a busy map and on a quiet one (one run).

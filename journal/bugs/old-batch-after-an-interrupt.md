@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** After such an interrupt, `changes` can have two values of a key, in order.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes none of 90 batches after a Ctrl-C was old. Polls, iteration and changing subscriptions were interrupted about 3,000 times, 254 of them with a batch in hand, and each subscriber had its 60,000 messages once and in order (two runs). So had a watcher, and no key of a map went back (one run).

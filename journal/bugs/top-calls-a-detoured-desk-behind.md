@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes `top` said `DETOURED` with no multicast, `BEHIND` while one of the desk's feeds was also stopped, and then `DETOURED` and `OK` as each was mended (one run). Before the fix it said `BEHIND` until multicast was back.
