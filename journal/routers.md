@@ -137,11 +137,13 @@ The other columns are single runs on 8 cores that ran nothing else, while the re
 
 | Case | cfd3108, idle | 072a245, which had passed | cfd3108 | With the fixes below | Of |
 |---|---|---|---|---|---|
-| `sparse-together` | **1,450** | **1,116** | **769, 3,711** | **125, 17** | 140,781 |
+| `sparse-together` | **1,450** | **1,116** | **769, 3,711** | **125, 17, 596** | 140,781 |
 | `sparse-staggered` | **18,746** | | | 1.3 s | 227,038 |
-| `ssm-staggered` | **24,152** | 2.5 s | **5.9 s** | 3.0 s, with a draft | 227,038 |
-| `sparse-busy` | **26,168** | | | **13,376,** with a draft | 140,781 |
+| `ssm-staggered` | **24,152** | 2.5 s | **5.9 s** | 3.0 s, 3.4 s | 227,038 |
+| `sparse-busy` | **26,168** | | | **13,376, 21,986** | 140,781 |
 | `sparse-beside`, `light-beside`, `ssm-together` | 4.4 s, 2.4 s, 4.1 s | | | | |
+
+Where there are several runs with the fixes, the first was of a draft, and the last of 7a155fd. In that run of `sparse-busy` five notices were late too, the first by 0.1 s.
 
 The old code now fails `sparse-together` too, so the emulation is slower than it was. The first router has next to no idle time from the first second on, at about 10,000 packets a second. But the bus was making it worse, and `ssm-staggered` took twice the trees that it had.
 

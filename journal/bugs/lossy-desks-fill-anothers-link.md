@@ -16,7 +16,7 @@ Status: fixed
 Blocks of 256 ms with a linger of 48: 1 of 5, where it was 5 ([not kept](thin-streams-overflow-half-full-ports.md)). The cheapest lanes fill the link to 0.92, so the debt of the first half second takes longer than the window to pay.
 
 **Second fix.** The publisher no longer waits for a report. On a strained bus with long blocks, a desk whose NAKs come far more often than the typical loss would explain is refused for a second, and fetches under its lease (`publisher/audience.rs`).
-Simulated, with 1.3 times the room, desks with no fault lost in 22 draws of 24 before, and in none of 32 others after. They are still a second late.
+Simulated, with 1.3 times the room, desks with no fault lost in 22 draws of 24 before, in none of 32 others with a draft of this, and in none of the test's 20. They are still a second late.
 To answer such a desk by unicast did as well here, but sent three copies of what [desks with a small MTU](size-probes-flood-a-link.md) all lose, and their neighbours then lost in 10 draws of 32.
 
 **Test.** `lossy_desks_before_a_narrow_link_cost_those_behind_it_nothing` and `nor_do_they_if_it_has_less_room`, in `bystanders.rs`.
