@@ -27,6 +27,7 @@ Never counting a path as narrow while its queue is short helped less than the fi
 An empty path that has not lately overflowed is not narrow, whatever others say. With a longer window nothing changes, since a full queue on a fast link can be as flat, and the slow climb costs only time.
 
 **Result.** Simulated, 1071000003016030, 1071000003009223 and 1071000003037888 fail none of 20 draws each, where they failed 19, 11 and 11. The heavy loss fails 1 of 400, where it failed 8. Those workloads chose the fix.
+Of 3,000 fresh small seeds the same one fails before and after (1091000007000916, not traced). In 80 fresh narrow worlds with the window set to 1 s, no desk without a fault loses anything, before or after.
 
 **Test.** `so_does_that_of_a_new_desk_without_multicast_while_the_delay_changes`, in `lineside-sim/tests/swarm.rs`.
 

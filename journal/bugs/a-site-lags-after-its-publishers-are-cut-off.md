@@ -24,5 +24,6 @@ In 100 fresh draws 19 then lost 58,000 messages, where 41 lose 222,000. Limits o
 
 **Later.** A congested backlog now stops growing while it is paid a tenth more quickly than all of its desk's together, if the desk is on the lanes and it is paid faster than its feed. It then no longer ages. A snapshot is never held back.
 In 64 simulated draws, which helped to choose the rule, 10 lose 29,000 messages, where 24 lost 182,000. The passing test now demands 11 draws of 16, and gets 14. It got 8 before. Nobody has attacked this.
+In 136 fresh narrow worlds, desks with no fault lose in the same two before and after (`--narrow` 8514 and 8524, not traced), and all desks together lose 4% less.
 
 To hold back slower backlogs too did as well here. But large messages from publishers with narrow uplinks of their own then failed 53 draws of 200, where they failed 29. As it is they fail 34.
