@@ -18,5 +18,6 @@ Status: partly fixed
 
 **Then.** Two or four rounds make a span if they have taken 450 ms. In a model with 50,000 messages a second (100 fresh draws), two polls for each frame of a second left a desk at worst 13 s behind, where it had been 20 s, and 6 s where it had been 10 with frames of half a second.
 The first is still over the window. Random frames gained a tenth. `one_that_polls_twice_for_each_frame_of_a_second_has_got_going_within_the_window` shows it.
+It costs some others time. In an attacker's model of 6,000 applications 754 did better and 169 worse. The worst of those drew uneven frames of half a second after some slow messages, and was 12 s behind, where it had been 4.
 
 **Attacked by someone else:** On real processes the first case lost nothing, and nor did ten watchers with uneven frames, nor C desks with two to ten polls for each frame of up to 0.5 s; with two polls for each frame of 1 s, one was 18.6 s behind and lost 506 messages (one run each). A C desk with no frames, that takes 30 ms over one message in twenty, now handles about twice as many over 0.3 s old before `Behind`: 2,568 of 84,000 against 1,308, up to 0.8 s old, and once 1.9 s. Rust's iterator stayed under 0.4 s, and Python's loop under 0.5 s.
