@@ -20,9 +20,11 @@ Status: partly fixed
 That costs more: where only one other host publishes, a dead feed brings each such subscription `Behind` of `>` for a window, and a notice.
 
 **Then.** With publishers on two hosts on the desk's side, there was no notice even if another publisher had been with the feed and saw it end. Now the desk asks that witness when it ended, and gives the notice if the subscription had begun by then:
-`so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_…`. It costs one request to each witness. That has not been attacked yet.
+`so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_…`. It costs one request to each witness.
 
 **What no bus can mend.** If no publisher that heard the feed's last moments is ever heard again, everything that is left reads the same bytes as if the feed had died at the cut. Only a notice to every new subscription, for every feed that has ever died, would name it.
 The open notice for `>` that the desk had before still stands. `and_if_publishers_on_two_hosts_are` is expected to fail.
 
 **Attacked by someone else:** On real processes, with one publisher on the desk's own host and no successor, the later subscription had `Behind` and its notice (one run).
+
+**Attacked by someone else:** With a witness, on real processes, the later subscription had its notice when the feed crashed or closed after it, also after a cut of 27 s, a pause of the desk, or other crashes. It had none when the feed died before it, or came back (one run each). The build before gave none.

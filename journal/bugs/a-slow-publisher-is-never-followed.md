@@ -19,7 +19,7 @@ Now one that is unanswered for 12 heartbeats sends a Locate for every stream wit
 
 **Then.** A busy feed still lost messages, since a lease began at half its rate and had no round trips to grow in. At 20,000 a second that was 0.7 s of them at 3 s an answer, and 3.3 s at 4.5 (fake clock).
 Now, while the only welcome took over a second and the path is calm, a fetch asks for the feed's whole rate, with credit for that long. Nothing is lost up to 4.5 s: `nor_if_its_feed_is_busy`. The credit alone saved a fifth at most.
-It costs such a desk's link half a feed more, for up to one answer's time if that overfills it. That has not been attacked yet.
+It costs such a desk's link half a feed more, for up to one answer's time if that overfills it.
 
 **Left.** A publisher of over 128 topics, and a subscription made later than the desk's first, still take four round trips. With 200 topics, 2 s of messages are lost at 3 s an answer.
 
@@ -33,3 +33,5 @@ If that were answered with messages, by unicast or on a group, one forged datagr
 
 **Checked by someone else:** with no key the argument holds, given that an unproven address may draw no messages. **Under a key a fix is left to try.** A request names the publisher's random epoch, is bound to its sender's address and opens only once, so it is no forgery and no recording.
 It could be answered with messages at once, except for a desk with `peers`. Nor does the argument cover the losses under "Left" with answers of less than half a window.
+
+**Attacked by someone else:** The whole rate, on real processes: six desks behind a link with 1.3 or 1.9 times the room and round trips of 1.2 s fared much as before. On a wide link with round trips of 2.8 s they lost 37,400 messages, where they had lost 66,526 (one run each, on busy cores). So with the delay in both directions, and 3,000 messages a second, a new desk still loses some.

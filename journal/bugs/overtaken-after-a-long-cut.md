@@ -16,4 +16,4 @@ The publisher's own answer can do the same. It frees its window by chunks, and r
 
 **Cost.** 16 bytes for each stream. A start that has left the window still errs early among the messages of the cut itself, as docs/protocol.md allows.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes the first case had no false `Overtaken` in 3 runs; with only the answer bounded it had in 2 of 2. In 16 runs of random rewinds on streams of one to three topics, through cuts, pauses and crashes (6 with the whole fix), every owed message was delivered or named. Notices there still named up to 600 messages a run from before any reach. No clock was frozen.

@@ -15,3 +15,5 @@ It was undone, since it lost messages. An application that is slow over its firs
 In a model, it also did little where slow messages are rare.
 
 **Test.** `nor_are_a_few_slow_messages`, in `portion.rs`, is expected to fail. `nor_are_frames_that_take_as_long_as_each_message_once_did` guards against what that attempt broke.
+
+**Attacked by someone else:** The fitted line starved a Python desk (2 runs) and a watcher (1 run) on real processes, and so was undone. The undoing was only read.
