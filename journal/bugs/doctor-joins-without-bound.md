@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** With over 1,024 `groups`, a limit that lies beyond 2,048 joins is not found.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Read only.

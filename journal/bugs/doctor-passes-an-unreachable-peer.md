@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** One more short datagram for each Inquiry. The protocol changes, but not its format. A host that no answering publisher hears still passes for a spare, and each names only about three hosts in the default wait.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes, `doctor` and `ls` passed a sound bus in 89 runs each, with 20% loss, 62 spare hosts, short jobs or late starts. But one naming is enough, so `doctor` blames a firewall if a listed host's publisher crashes between two knocks: 8 runs of 60 beside a crash loop. Some 5,500 Inquiries with a wrong token drew nothing, and 2,483 with the right one drew 52 Greetings and 52 Statuses, a twelfth of the bytes sent.

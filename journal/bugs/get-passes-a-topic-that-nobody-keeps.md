@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** The first case gave 1 in 3 real runs of 3. Nine others, five real runs each, were all right: among them a topic that was empty, emptied or plain, and an expected publisher with no topics.

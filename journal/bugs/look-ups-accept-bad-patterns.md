@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A program that gave `get` a wildcard must use `entries`.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** In one real run in Python, `get` and `entries` refused seven bad topics and patterns, and answered four good ones. C and Java were not tried.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** Both ends need this build. The probe holds the last free port of `unicast_ports` for under two seconds, and skips unicast if none is free.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** The three first cases were judged rightly twice each, and seven more arrangements of firewalls, publishers and ports once each, on real processes. If `unicast_ports` is one port, a publisher that starts during the probe fails for want of it (2 runs of 2).

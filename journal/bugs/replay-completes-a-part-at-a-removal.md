@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** The replay's desks keep the dropped topic, as stale, where the recorder removed it.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** One real run of the first case gave the desk no part of the load. In 54 real replays of random stretches of six recordings with kills, restarts, pauses and cuts, in which lives also dropped topics, none ended with a part as live. A restart with no topics at all left the last life's topics stale where the file had removed them, as before the fix.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** Desks get no publisher's state until every one has loaded its own.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** The first cases had every key in 9 real runs of 9, and so did a waiting `get` of twelve publishers in 12 of 12. In 54 real replays of random stretches of six recordings with kills, restarts, pauses and cuts, no live value was wrong at the end, but 9 ended with a topic stale or missing where the file differed, as before the fix. One cause repeats (4 runs of 4): with `--from`, an elder twin's first `early` line ends an idle younger twin, whose state is then stale for good.

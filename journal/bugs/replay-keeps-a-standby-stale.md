@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None. A plain topic has no such lines, so all of its publishers still fall behind together.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** The first case matched the file in one real run. But if the standby also shares a plain topic with the dead publisher, its state is still stale for good, since a doubt stalls the whole actor: 2 real runs of 2, and not without that topic.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** With a hard limit of 1,024, some sixty jobs are played in each window, and the whole replay waits meanwhile.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Only the first case was run again, once, on real processes with a hard limit of 1,024. All 200 jobs were played.

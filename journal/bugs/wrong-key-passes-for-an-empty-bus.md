@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** On a bus that really has no publisher, one stray datagram under another key keeps watches from being complete until a publisher starts.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes, no wrong-key desk with multicast was complete (0 of 20), and one watch stayed complete through a rotation and beside a stray publisher. But of desks with `peers` and no multicast that start four at a time, 15 of 24 were still complete and empty, and 13 of those had logged nothing after 7 s; none of 3 was when alone. The likely cause is that the 50 answers a second to such knocks go to the same desk each time.
