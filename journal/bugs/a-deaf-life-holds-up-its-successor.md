@@ -1,6 +1,6 @@
 # A closed publisher that can send and not receive freezes its successor's topics for 10 s
 
-Status: fixed
+Status: partly fixed
 
 **Found by:** a tester of the core, on real processes.
 
@@ -8,10 +8,10 @@ Status: fixed
 
 **Cause.** A closed life gave up its turn only by falling silent.
 
-**Fix.** It also does once it has answered nothing, not even a hello, for 350 ms after its successor answered something that was sent while it too was asked in vain. A desk whose own requests are lost still waits for it.
+**Fix.** It also does once it has answered nothing, not even a hello, for a third of a window after its successor answered something that was sent while it too was asked in vain. A desk whose own requests are lost still waits for it.
 
-**Test.** `a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successor_for_a_window`, and the one after it, in `scenarios/epochs.rs`.
+**Test.** `a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successor_for_a_window`, and the three after it, in `scenarios/epochs.rs`. `nor_for_a_second` is expected to fail.
 
-**Cost.** The successor still waits for up to 2 s, with `Behind`. What the old life holds is then named, though it might have been had if its fault had ended within the window, as when it is cut off both ways.
+**Cost.** The successor still waits for about 5 s of a window of 10, with `Behind`, and loses nothing. The first form of this fix waited only 350 ms. A tester showed that a desk whose cable had been out then gave up a healthy life while its kernel retried ARP (7 desks of 156, real), and loss outranks delay. What the old life holds is then named, though it might have been had if its fault had ended within the window, as when it is cut off both ways.
 
 **Attacked by someone else:** On real processes the successor waited 0.4 and 0.7 s, and 30 or 50% loss cost nothing (six runs). But the fix as first made lost what could be saved: of 156 desks whose cables were out for 2 to 3 s during a clean failover, 7 gave up a healthy old life, since ARP is retried only once a second. None did before the fix, or with a fixed ARP entry, and a one-way fault of 1.4 s at the old host also cost 272 messages that had been saved before (one run).

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** One that has been announced gives up its names only when none are left. The wanted topics of one that is forgotten stay behind until its name is heard again (`freshness/orphans.rs`).
 
-**Test.** `a_feed_that_hangs_stays_behind_until_it_is_back_though_the_desk_is_short_of_room`, in `scenarios/names.rs`.
+**Test.** `a_feed_that_hangs_stays_behind_until_it_is_back_though_the_desk_is_short_of_room`, in `scenarios/names.rs`. The one after it shows a fault of this fix, since mended: a job that took the name and closed at once left the topic behind.
 
 **Cost.** Each survey goes through those topics. No memory is endless: beyond 16,384 of them, the oldest are let go, and called current.
 

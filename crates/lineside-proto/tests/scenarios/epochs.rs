@@ -1774,14 +1774,31 @@ fn fail_over_unheard(is_lost_to: fn(usize) -> bool, lasts: Duration) -> (Bus, No
 
 #[test]
 fn a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successor_for_a_window() {
-    let (bus, desk, [old, new]) = fail_over_unheard(|life| life == 0, ms(2000));
+    let (bus, desk, [old, new]) = fail_over_unheard(|life| life == 0, ms(5000));
     assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2), Gone(old, 3..=3)]);
     assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)]);
 }
 
+/// The new life cannot go first, and the old one's message may yet be saved.
 #[test]
-fn but_it_is_waited_for_if_the_successor_answers_nothing_either() {
-    for millis in (1000..4000).step_by(130) {
+#[should_panic(expected = "the successor is frozen")]
+fn nor_for_a_second() {
+    let (bus, desk, [_, new]) = fail_over_unheard(|life| life == 0, ms(800));
+    assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)], "the successor is frozen");
+}
+
+/// As when a desk's cable has been out, and its kernel loses a request for that host's address.
+#[test]
+fn but_it_is_waited_for_if_it_answers_again_within_three_seconds() {
+    let (mut bus, desk, [old, new]) = fail_over_unheard(|life| life == 0, ms(3000));
+    bus.net.heal();
+    bus.run(ms(500));
+    assert_eq!([old, new].map(|life| bus.account(desk, life, "a")), [[Got(old, 1..=3)], [Got(new, 1..=2)]]);
+}
+
+#[test]
+fn or_if_the_successor_answers_nothing_either() {
+    for millis in (1000..8000).step_by(330) {
         let (mut bus, desk, [old, new]) = fail_over_unheard(|_| true, ms(millis));
         bus.net.heal();
         bus.run(ms(1000));

@@ -114,6 +114,24 @@ fn a_feed_that_hangs_stays_behind_until_it_is_back_though_the_desk_is_short_of_r
 }
 
 #[test]
+fn or_until_a_job_of_its_name_has_come_and_gone_with_nothing_to_say() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("*");
+    for life in 0..520 {
+        let job = bus.start_publisher(&format!("job{life}"));
+        bus.publish(job, if life == 0 { "a" } else { "b" }, 1);
+        bus.run(ms(if life == 0 { 250 } else { 5 }));
+        bus.crash(job);
+    }
+    bus.run(ms(11_000));
+    assert!(bus.screen(desk).is_behind("a"));
+    let job = bus.start_publisher("job0");
+    bus.close(job);
+    bus.run(ms(1000));
+    assert!(!bus.screen(desk).is_behind("a"));
+}
+
+#[test]
 fn a_wanted_topic_that_cannot_fit_is_silence_until_there_is_room() {
     let mut bus = Bus::closing_briefly();
     let desk = bus.start_subscriber("a");

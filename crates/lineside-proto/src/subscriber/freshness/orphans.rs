@@ -27,9 +27,11 @@ impl Orphans {
         }
     }
 
-    /// An epoch of this name speaks for its topics again.
-    pub fn release(&mut self, name_hash: u128) {
-        self.names.remove(&name_hash);
+    /// An epoch of this name spoke for its topics at this time.
+    pub fn release(&mut self, name_hash: u128, at: Instant) {
+        if self.names.get(&name_hash).is_some_and(|(heard_at, _)| at > *heard_at) {
+            self.names.remove(&name_hash);
+        }
     }
 
     pub fn forget_unwanted(&mut self, is_wanted: impl Fn(&str) -> bool) {

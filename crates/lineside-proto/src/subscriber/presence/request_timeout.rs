@@ -32,9 +32,10 @@ impl RequestTimeout {
         self.outdone_at.get_or_insert(self.unanswered_for);
     }
 
-    /// Whether a second timeout has passed since then.
-    pub fn is_hopeless(&self) -> bool {
-        self.outdone_at.is_some_and(|at| self.unanswered_for >= at + TIMEOUT)
+    /// Whether a third of the window has passed since then. Less could be a blip, or a lost ARP request, and more would
+    /// leave the successor's messages too little time.
+    pub fn is_hopeless(&self, window: Duration) -> bool {
+        self.outdone_at.is_some_and(|at| self.unanswered_for >= at + TIMEOUT.max(window / 3))
     }
 
     /// Something that was asked for has come. Says whether that ends a timeout.
