@@ -12,6 +12,6 @@ Status: fixed
 
 **Test.** `so_it_does_if_its_cable_is_out`, in `operators/pub_sub.rs`.
 
-**Cost.** A close that begins within about a second of the pull can still succeed. On an interface with no carrier it now fails even if all its desks are on the same host.
+**Cost.** A close that begins within about a second of the pull can still succeed. On an interface with no carrier it now fails even if all its desks are on the same host, and so it does on one that is marked dormant and yet carries packets.
 
 **Attacked by someone else:** On real processes `close` failed with the cable out, and succeeded if that came back just before or during it, if the publisher began without it, and on an alias (two runs). It fails wrongly on an interface that is left `DORMANT` and still carries packets, though a distant desk had everything (2 runs of 2).

@@ -24,6 +24,6 @@ A review of those 400 takes 0.7 ms, where it took 6.0 (real clock, test profile,
 
 **Attacked by someone else:** On real processes and busy cores, the second fix only halves the cost: after 400 crashes with names of their own an idle desk takes 14 to 17% of a core (three runs), against 33 to 40% before it, 4% with 20 names and 1% before the crashes. Most of what is left is in `Feed::review` and `Feed::reckon_debt`, which the pins do not spare. In 50 random steps of crashes, pauses, cuts, returns and changed subscriptions, the wanted topics that were `Behind` were exactly those of absent publishers.
 
-**Third fix.** The debt of one that is pinned is reckoned once. The test is `nor_is_its_debt_reckoned_at_every_step`.
+**Third fix.** The debt of one that is pinned is reckoned once. The test is `nor_is_its_debt_reckoned_at_every_step`. That gains little, since each review still goes through its streams: `nor_are_its_streams_reviewed` is expected to fail.
 
 **Attacked by someone else:** The third fix does not end it. On real processes and busy cores the probe `dead-epochs` still fails, with 11.3 and 7.8% of a core, against 10.4 and 12.6% before.
