@@ -24,5 +24,5 @@ To answer such a desk by unicast did as well here, but sent three copies of what
 **Cost.** While a bus is strained, a desk that has had to ask three times for one packet mends its losses more slowly for a second.
 
 **Attacked by someone else:** **It delays healthy desks on lossy networks,** since they too have to ask three times. Beside narrow ports, those with 3 to 5% loss waited over 250 ms in 12 simulated draws of 97 where they had not, and the reverse in 1.
-On real processes they did in 2 runs of 5, and in none before. The fix is kept, since the old bug lost messages. To allow five or seven NAKs, or to refuse nobody while the typical desk reports over 2.5% loss, did not help.
+On real processes they did in 2 runs of 5 at 3% loss, and in 4 of 4 at 5%, for up to 431 ms, where they had in none. The fix is kept, since the old bug lost messages. To allow five or seven NAKs, or to refuse nobody while the typical desk reports over 2.5% loss, did not help.
 `nor_does_refusing_them_freeze_distant_desks_on_a_lossy_network` is expected to fail.
