@@ -17,3 +17,5 @@ Status: partly fixed
 **Cost.** None.
 
 **Attacked by someone else:** On real processes with Python 3.11, 36 workers of 36 that imported the library late delivered their message and closed. They were started by fork, spawn and forkserver, with nested threads and nested workers, and none hung.
+
+A second attack found that the fix can hang a worker: if the thread that imports late then joins the other threads, it and `lineside-close` wait for each other, even with the publisher closed (12 of 12 real workers; none before the fix). The same join after an early import hung before too (3 of 3). And if a worker has imported the library, a process forked from a thread that outlives its target still closes nothing: 6 messages of 6 were lost, 3 with no notice, and all were before the fix too.

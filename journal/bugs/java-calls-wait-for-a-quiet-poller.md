@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** The poller wakes more often meanwhile. The first call of a row still waits for up to 20 ms.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes, 300 calls took under 0.4 s. In two runs, four threads made over 10,000 calls in 5 s beside a running `Subscriber` and `Watcher`: no message was missed, the watch stayed complete and fresh, and no turn took over 35 ms. A poll of 500 ms still took 501, and a close and an interrupt ended the pollers within 5 ms.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** A program that gave `get` a wildcard must use `entries`.
 
 **Attacked by someone else:** In one real run in Python, `get` and `entries` refused seven bad topics and patterns, and answered four good ones. C and Java were not tried.
+
+In two more real runs, Python and Java found all 18 entries on unusual but valid topics (200 bytes, accents, emoji, punctuation), and refused none. `lineside get` still takes a wildcard with a key.

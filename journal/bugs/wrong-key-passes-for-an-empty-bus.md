@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** On a bus that really has no publisher, one stray datagram under another key keeps watches from being complete until a publisher starts.
 
 **Attacked by someone else:** On real processes, no wrong-key desk with multicast was complete (0 of 20), and one watch stayed complete through a rotation and beside a stray publisher. But of desks with `peers` and no multicast that start four at a time, 15 of 24 were still complete and empty, and 13 of those had logged nothing after 7 s; none of 3 was when alone. The likely cause is that the 50 answers a second to such knocks go to the same desk each time.
+
+A second attack on real processes found that the fix misleads `record`: beside a publisher under another key, once its own have closed, it says that it stopped behind and exits with 3 (6 of 6; none of 6 before the fix, or without the stranger). In one run each, a watch there stayed incomplete after `forget`, and one `pub` under the wrong key left a watch on an empty bus incomplete until a publisher came, as the cost says. In two runs a watch and `get` held through a rotation, and a desk that had missed it recovered when given the file.
