@@ -164,12 +164,12 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `desks_that_could_never_catch_up_…`, `no_others_do`, and the checker's test of skips | The first is expected to fail, on one draw. The others are gone, and the rule `EarlyNotice` is as it was | [The skip was undone](bugs/a-hopeless-backlog-is-never-given-up.md) | Right: the checker is as it was before the skip. The rule that allowed skips had been judged weaker, since it passed a bus that always skipped and lost up to four times as much |
 | The checker's rule that nothing savable is lost | A publisher's crash excuses what that life published until it really died, and not only until its time in the plan | [A real kill comes later](bugs/a-late-kill-passes-for-a-needless-loss.md) | Right, and as strict in the simulator. In real runs it newly excuses only what the killed life sent after its time in the plan, and nothing of the next. That end is taken from the desks' messages and notices, so a notice that ran past the death, but not into the next life, would now pass this rule |
 | `nor_is_its_debt_reckoned_at_every_step` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | As strict: only the mark went, and it passes. But the probe `dead-epochs` still fails, so the bug is not mended, and only that probe shows it |
-| `so_do_those_that_live_on_their_leases` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/fetching-desks-starve-on-busy-cores.md) | Not yet |
-| `nor_do_those_with_the_smallest_hold`, `so_does_that_of_a_new_desk_without_multicast_…`, `nor_is_it_in_any_draw` | No longer expected to fail, and otherwise unchanged | Mended: [the first](bugs/a-hold-under-a-round-trip.md), and [the others](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | Not yet |
-| `nor_does_it_on_a_link_with_less_room` | No longer expected to fail. Its workload is the same, in a function that two new tests share | [Mended](bugs/a-backlog-waits-for-a-hopeless-one.md) | Not yet |
-| `a_lease_leaves_its_allowance_in_time_…` | Still expected to fail. It looks through 4,000 draws, where it looked through 400, and stops at the first failure | [Only one in 400 fails now](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | Not yet |
-| `a_site_behind_a_short_queue_often_gets_over_…` | It demands 11 draws of 16, where it demanded 6 | [More are spared](bugs/a-site-lags-after-its-publishers-are-cut-off.md) | Not yet |
-| `routed_publishers_that_start_together_cost_…`, `nor_do_they_if_it_has_less_room`, `so_do_twice_as_many` | No longer expected to fail. The last one's workload moved to a constant, unchanged | Mended: [first lanes](bugs/few-first-lanes-overfill-slow-ports.md), [lossy desks](bugs/lossy-desks-fill-anothers-link.md), [thin streams](bugs/thin-streams-overflow-half-full-ports.md) | Not yet |
-| `forty_start_with`, in `routed.rs` | It first checks that no desk lost a message, and then all that it did before | In `nor_with_that_window_…`, which is expected to fail, the first stream that it looked at was now late and not lost | Not yet |
+| `so_do_those_that_live_on_their_leases` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/fetching-desks-starve-on-busy-cores.md) | As strict: only the mark went |
+| `nor_do_those_with_the_smallest_hold`, `so_does_that_of_a_new_desk_without_multicast_…`, `nor_is_it_in_any_draw` | No longer expected to fail, and otherwise unchanged | Mended: [the first](bugs/a-hold-under-a-round-trip.md), and [the others](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | As strict: only the marks went |
+| `nor_does_it_on_a_link_with_less_room` | No longer expected to fail. Its workload is the same, in a function that two new tests share | [Mended](bugs/a-backlog-waits-for-a-hopeless-one.md) | As strict: the cuts still begin at 2 and 10.5 s and end at 13, and both assertions stay |
+| `a_lease_leaves_its_allowance_in_time_…` | Still expected to fail. It looks through 4,000 draws, where it looked through 400, and stops at the first failure | [Only one in 400 fails now](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | Right: the first 400 seeds are the same, so it asks more of the bus. It now shows only that the bug remains, and would not notice it growing common again |
+| `a_site_behind_a_short_queue_often_gets_over_…` | It demands 11 draws of 16, where it demanded 6 | [More are spared](bugs/a-site-lags-after-its-publishers-are-cut-off.md) | Stricter: the same seeds and the same judge |
+| `routed_publishers_that_start_together_cost_…`, `nor_do_they_if_it_has_less_room`, `so_do_twice_as_many` | No longer expected to fail. The last one's workload moved to a constant, unchanged | Mended: [first lanes](bugs/few-first-lanes-overfill-slow-ports.md), [lossy desks](bugs/lossy-desks-fill-anothers-link.md), [thin streams](bugs/thin-streams-overflow-half-full-ports.md) | As strict: the workloads and assertions are the same |
+| `forty_start_with`, in `routed.rs` | It first checks that no desk lost a message, and then all that it did before | In `nor_with_that_window_…`, which is expected to fail, the first stream that it looked at was now late and not lost | Stricter: it only adds an assertion. That says "Expired" only if a desk counted a loss, so lateness alone cannot pass for the expected failure |
 | `test_a_publisher_that_is_opened_in_a_worker_is_closed_at_its_exit`, and `api.c` | A third case, which imports the library late. Two more calls that must be refused | [The late import](bugs/a-terminated-worker-closes-nothing.md), [and bad patterns](bugs/look-ups-accept-bad-patterns.md) | Stricter. The two old cases do what they did, and no assertion changed. With the old `_exit.py` only the new case fails, and with the old library `api.c` fails at its first new call. Both pass now |
 | `a_closed_life_that_is_heard_and_answers_nothing_…`, `or_if_the_successor_answers_nothing_either` | The first now allows 5 s and not 2, and a limit of under a second is a new expected failure. The second is renamed, and its cuts last up to 8 s and not 4 | [Giving up within 2 s lost savable messages](bugs/a-deaf-life-holds-up-its-successor.md), which a new test shows | Not yet |

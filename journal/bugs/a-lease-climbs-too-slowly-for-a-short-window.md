@@ -35,4 +35,4 @@ Of 3,000 fresh small seeds the same one fails before and after (1091000007000916
 
 **Left.** The path that reorders is never flat, and fails every draw as before. Its publishers crash while its desks are still fetching. `and_that_of_one_whose_path_reorders` and `a_lease_leaves_its_allowance_in_time_for_a_short_window` are expected to fail.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Simulated only: 63 fresh draws of a cut behind a narrow link, with windows of 1 and 1.5 s, before and after. No promise was newly broken and no wide desk newly late. In all, 2% more was lost.

@@ -22,4 +22,4 @@ however promptly the replays after it came. Each such step cut the lease, and th
 **Left.** In that real run the desks were still up to 4.8 s late. A step in which every packet had waited for a core still passes for a queue. So, simulated, two desks that each fetch 48,000 messages a second still lose a quarter:
 `and_those_that_a_wait_leaves_more_than_a_batch_to_read` is expected to fail. The library discounts a wait that began with empty sockets, and the simulator does not, so real desks may do better.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Desks without multicast behind a narrow link, with a cut, and with one class or two: 64 simulated draws and two real runs, before and after. They lost about as much as before, and wide desks elsewhere nothing new. Busy cores were not tried.

@@ -56,4 +56,4 @@ Simulated, of 120 fresh worlds with a pause and fits, 21 lost 234,000 messages b
 
 **Left.** Leases see a queue in every fit, and mend next to nothing until the fits are over. If those last for most of a window, holes expire: `nor_do_fits_for_most_of_a_window_behind_a_short_queue` is expected to fail.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Simulated, 97 fresh draws of a pause and fits beside narrow desks, before and after: wide desks lost nothing that they had not. In one world they were 0.8 s late where they had been 0.3 s, in 7 seeds of 8. On real processes that world showed no clear change: up to 0.74 s against 0.68 s, in three runs each. The scenes `fits-*` were not run again.
