@@ -12,7 +12,7 @@ Status: fixed
 
 **Test.** `a_desk_that_hears_only_another_key_does_not_take_the_bus_for_empty`.
 
-**Cost.** On a bus that really has no publisher, one stray datagram under another key keeps watches from being complete until a publisher starts.
+**Cost.** On a bus that really has no publisher, one stray datagram under another key keeps watches from being complete until a publisher starts. If a publisher under another key outlasts all of its own, `record` gives 3 though it lacks nothing: that one could be a successor.
 
 **Attacked by someone else:** On real processes, no wrong-key desk with multicast was complete (0 of 20), and one watch stayed complete through a rotation and beside a stray publisher. But of desks with `peers` and no multicast that start four at a time, 15 of 24 were still complete and empty, and 13 of those had logged nothing after 7 s; none of 3 was when alone. The likely cause is that the 50 answers a second to such knocks go to the same desk each time.
 

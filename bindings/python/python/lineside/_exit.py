@@ -10,8 +10,6 @@ import weakref
 
 from ._native import Publisher
 
-_CLOSER = "lineside-close"
-
 # Each with its finalizer, until that has run and the close is over.
 _publishers: dict[Publisher, "weakref.finalize[[], object]"] = {}
 
@@ -34,26 +32,36 @@ def _close(publisher: Publisher) -> None:
 def _prepare_worker(_: object = None) -> None:
     """A worker of `multiprocessing` ends by `os._exit`, after its own finalizers and no others."""
     multiprocessing.util.Finalize(None, _end_worker, exitpriority=0)
+    # A thread may import this, or fork a worker, after its own worker has run them.
+    if multiprocessing.parent_process() and multiprocessing.util.is_exiting():
+        # An interpreter that is ending refuses new threads.
+        with contextlib.suppress(RuntimeError):
+            _Closer().start()
 
 
 def _end_worker() -> None:
     if multiprocessing.parent_process():
         # Its threads are waited for only after this, and may still publish.
         if _other_thread():
-            _start_closer()
+            _Closer().start()
         else:
             _close_all()
 
 
-def _start_closer() -> None:
-    threading.Thread(target=_close_after_threads, name=_CLOSER, daemon=False).start()
+class _Closer(threading.Thread):
+    """Closes all publishers once the other threads have ended."""
 
+    def __init__(self) -> None:
+        super().__init__(name="lineside-close", daemon=False)
 
-def _close_after_threads() -> None:
-    threading.main_thread().join()
-    while thread := _other_thread():
-        thread.join()
-    _close_all()
+    def run(self) -> None:
+        threading.main_thread().join()
+        while thread := _other_thread():
+            thread.join()
+        _close_all()
+
+    def join(self, timeout: float | None = None) -> None:
+        """It waits for the caller, so the caller must not wait for it. The interpreter does so by other means."""
 
 
 def _close_all() -> None:
@@ -66,7 +74,7 @@ def _close_all() -> None:
 
 
 def _other_thread() -> threading.Thread | None:
-    others = (it for it in threading.enumerate() if it is not threading.main_thread() and it.name != _CLOSER)
+    others = (it for it in threading.enumerate() if it is not threading.main_thread() and not isinstance(it, _Closer))
     return next((it for it in others if it.is_alive() and not it.daemon), None)
 
 
@@ -74,8 +82,3 @@ atexit.register(_close_all)
 _prepare_worker()
 # A new worker forgets the finalizers that it was born with.
 multiprocessing.util.register_after_fork(_prepare_worker, _prepare_worker)
-# A thread may first import this after its worker has run its finalizers.
-if multiprocessing.parent_process() and multiprocessing.util.is_exiting():
-    # An interpreter that is ending refuses new threads.
-    with contextlib.suppress(RuntimeError):
-        _start_closer()

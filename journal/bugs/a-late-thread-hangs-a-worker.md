@@ -1,0 +1,17 @@
+# A Python worker whose late thread joins the others hangs, and one that it forks closes nothing
+
+Status: fixed
+
+**Found by:** a tester of the fixes, on real processes.
+
+**How it showed.** A thread outlived its worker's target, and joined all other threads. The worker never ended, in 12 runs of 12. A worker forked from such a thread lost its message in 6 of 6, three times with no notice.
+
+**Cause.** The thread that closes publishers waits for all others, so none may wait for it. And a worker forked so late runs no finalizers. The mend for a late import had made the first more common.
+
+**Fix.** Joining that thread returns at once, and it is started in such a worker too.
+
+**Test.** `test_so_it_is_if_a_thread_that_outlives_the_work`.
+
+**Cost.** A program that waits until it has no other thread at all still hangs.
+
+**Attacked by someone else:** not yet.
