@@ -11,3 +11,5 @@ Status: partly fixed
 **Fix.** [Fillers and false swings no longer fill that queue](fillers-fill-a-link.md). A queue of over a second that other traffic fills would still delay a notice by its length: a desk cannot date messages of which it has not heard.
 
 **Test.** `a_loss_notice_is_on_time_behind_a_very_deep_queue`. `a_loss_notice_is_on_time_though_heartbeats_take_over_a_second` shows what is left, and is expected to fail.
+
+**Also.** A tester of the fixes found notices up to 0.3 s late at desks whose ports are too narrow for the feed, after a publisher's pause and fits (simulated, 8 draws of 8). It was not traced. `so_it_is_on_an_overfull_port_after_a_publishers_pause_and_fits` is expected to fail.

@@ -217,6 +217,14 @@ fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
     try_draws(include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml"));
 }
 
+/// One draw of 4,000.
+#[test]
+#[should_panic(expected = " 0 lost, freeze")]
+fn so_it_does_with_the_smallest_hold() {
+    let text = include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml");
+    assert_of_draws(text, 1691..=1691, Some(64), freezes_under_a_second);
+}
+
 /// As behind a queue that other traffic fills.
 #[test]
 #[should_panic(expected = "a notice was late")]
@@ -232,6 +240,29 @@ fn a_loss_notice_is_on_time_though_heartbeats_take_over_a_second() {
         ]
     "#;
     for (seed, report) in draws(text, 1..=5, None) {
+        assert!(report.examples.iter().all(|it| it.breach != Breach::Late), "--seed {seed}: a notice was late");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a notice was late")]
+fn so_it_is_on_an_overfull_port_after_a_publishers_pause_and_fits() {
+    let text = r#"
+        duration_s = 12.77
+        feed = [{ name = "position", racks = [0, 0], publishers = 1, topics = 24, rate = 2000 }]
+        desks = [
+            { name = "sick", count = 3, racks = [1, 1], topics = 24 },
+            { name = "wide", count = 3, racks = [2, 2], topics = 24 },
+            { name = "mate", count = 1, racks = [1, 1], topics = 24 },
+        ]
+        fault = [
+            { kind = "link", on = "desks", loss = 0.01 },
+            { kind = "link", on = "sick", gbit = 0.003246, buffer_kib = 64, at_s = 2.9 },
+            { kind = "pause", on = "publishers", at_s = 3, for_s = 3.383074 },
+            { kind = "pause", on = "publishers", at_s = 6.393228, for_s = 0.039846, repeat = 44, every_s = 0.05 },
+        ]
+    "#;
+    for (seed, report) in draws(text, 7_720_056..=7_720_063, None) {
         assert!(report.examples.iter().all(|it| it.breach != Breach::Late), "--seed {seed}: a notice was late");
     }
 }

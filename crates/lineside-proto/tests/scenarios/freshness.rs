@@ -560,3 +560,22 @@ fn the_topics_of_a_publisher_that_is_long_dead_are_behind_exactly_until_it_is_re
     bus.net.heal();
     assert_eq!(behind_after(&mut bus, 500)[..2], [false, false]);
 }
+
+#[test]
+#[should_panic(expected = "its topic stays behind")]
+fn a_successor_that_comes_and_goes_within_a_pause_ends_the_wait_for_a_dead_publisher() {
+    let mut bus = Bus::new();
+    let (desk, dead) = (bus.start_subscriber("a"), bus.start_publisher("job"));
+    bus.publish(dead, "a", 1);
+    bus.run(ms(500));
+    bus.crash(dead);
+    bus.run(ms(1000));
+    bus.pause(desk);
+    let job = bus.start_publisher("job");
+    bus.run(ms(200));
+    bus.close(job);
+    bus.run(ms(1500));
+    bus.resume(desk);
+    bus.run(ms(14_000));
+    assert!(!bus.screen(desk).is_behind("a"), "its topic stays behind");
+}
