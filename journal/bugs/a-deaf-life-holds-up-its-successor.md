@@ -15,3 +15,5 @@ Status: partly fixed
 **Cost.** The successor still waits for about 5 s of a window of 10, with `Behind`, and loses nothing. The first form of this fix waited only 350 ms. A tester showed that a desk whose cable had been out then gave up a healthy life while its kernel retried ARP (7 desks of 156, real), and loss outranks delay. What the old life holds is then named, though it might have been had if its fault had ended within the window, as when it is cut off both ways.
 
 **Attacked by someone else:** On real processes the successor waited 0.4 and 0.7 s, and 30 or 50% loss cost nothing (six runs). But the fix as first made lost what could be saved: of 156 desks whose cables were out for 2 to 3 s during a clean failover, 7 gave up a healthy old life, since ARP is retried only once a second. None did before the fix, or with a fixed ARP entry, and a one-way fault of 1.4 s at the old host also cost 272 messages that had been saved before (one run).
+
+**Attacked by someone else:** With the wait of a third of a window, on real processes, none of 120 desks whose cables were out lost a message (five runs), nor did a one-way fault of 1.4 s cost any. The successor waited 3.3 to 3.7 s and lost nothing (three runs), and nothing with equal windows of 1, 2, 3 or 60 s (eight runs, the last waiting 20 s). **But that third was of the old life's window alone.** A successor with a much shorter one (10 s after 60, or 2 after 10) lost about 500 savable messages, with notices, in 6 runs of 6, where the fix's first form lost none in 4.

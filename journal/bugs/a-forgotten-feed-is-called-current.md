@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** Each survey goes through those topics. No memory is endless: beyond 16,384 of them, the oldest are let go, and called current.
 
 **Attacked by someone else:** On real processes a hung feed stayed `Behind` in a full table of names (one run). After 540 crashes, forgotten topics stayed behind, and were current once their publisher resumed or published again (four runs). But with the fix as first made, one stayed behind if its name was taken by a job that closed with nothing for this desk (3 runs of 3; not after 480 crashes).
+
+**Attacked by someone else:** After the mending, and 540 real crashes, both jobs that had left their topic behind now freed it (one run). One that was empty and came while the desk was not polling still did not, which is [another bug](an-empty-successor-leaves-a-topic-behind.md).

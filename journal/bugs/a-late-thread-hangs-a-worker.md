@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A program that waits until it has no other thread at all still hangs.
 
-**Attacked by someone else:** not yet.
+**Attacked by someone else:** On real processes, 14 kinds of worker under each of three ways of starting all ended, and their messages and closes came; four of those kinds hung before. **The cost has grown:** a worker that is forked from a late thread, and whose main thread waits until it is alone, now hangs (3 runs of 3, and none before). A late thread that joins each other one for as long as `is_alive()` hangs as it did before (3 of 3).

@@ -23,3 +23,5 @@ A host with several networks, a name first in `peers` and no `interface` still w
 **Attacked by someone else:** the three runs that first showed it now pass, on real processes. **But the order of `peers` no longer chooses the interface.** A desk with two networks and no multicast, whose first peer is its feed's name, is deaf for good if a later peer is an address on the other network (2 runs of 2), and by chance if that is a name (1 start of 16). The build before heard its feed in each case.
 
 **Attacked by someone else:** On real processes a desk that had guessed wrong moved when the name came, with a key and without, and lost nothing. One that had guessed right was moved off its network for good (7 runs). The mending of that was only read.
+
+**Attacked by someone else:** After the mending, on real processes, a desk that had guessed right stayed when its address was away and when the name led elsewhere, and one that had guessed wrong still moved. Each had all 2,500 messages (one run each).

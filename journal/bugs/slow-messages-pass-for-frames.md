@@ -17,3 +17,5 @@ In a model, it also did little where slow messages are rare.
 **Test.** `nor_are_a_few_slow_messages`, in `portion.rs`, is expected to fail. `nor_are_frames_that_take_as_long_as_each_message_once_did` guards against what that attempt broke.
 
 **Attacked by someone else:** The fitted line starved a Python desk (2 runs) and a watcher (1 run) on real processes, and so was undone. The undoing was only read.
+
+**Attacked by someone else:** With that attempt undone, seven real desks that were slow at first and then drew frames lost nothing, at 200 and at 10,000 messages a second. They were at most 1.4 s behind, or 4.7 s with a frame at every second poll. A watcher had all 5,080 updates within 0.3 s (one run each).
