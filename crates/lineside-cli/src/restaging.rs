@@ -409,6 +409,11 @@ impl Restaging {
         if self.beginnings.get(&(epoch, stream.topic.clone())).is_some_and(|it| it.summed_until < *seq) {
             return Ok(());
         }
+        // A new actor would not play this change, and would take the place of its twin.
+        let has_live_twin = self.twins.contains(&epoch) && self.actors.values().any(|it| it.name == stream.publisher);
+        if *seq != 1 && has_live_twin && !self.actors.contains_key(&epoch) {
+            return Ok(());
+        }
         let is_behind = self.behind.contains(&stream.topic);
         let actor = self.actor(cue, Source { publisher: &stream.publisher, epoch })?;
         actor.change_early(&stream.topic, *seq, key, value.as_ref().map(Value::bytes).transpose()?, is_behind)

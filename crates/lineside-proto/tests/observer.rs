@@ -184,3 +184,35 @@ fn nor_is_it_if_the_heartbeats_of_both_are_read_late() {
     let lives = Vec::from_iter(observer.publishers());
     assert!(!lives[0].overlaps(lives[1]));
 }
+
+/// A listed host never answers, and has a publisher at these milliseconds. Says whether the observer then blames the path.
+fn blames_the_path(is_alive: fn(u32) -> bool) -> bool {
+    let (mut bus, mut buffer) = (Bus::new(1), [0; 1472]);
+    bus.observer.set_peers(&[FEED, desk(9)]);
+    let mut other = Publisher::new(Settings::default(), "south", [4; 32], bus.now).unwrap();
+    let mut was_named = false;
+    for age in 0..5000 {
+        if age > 0 && is_alive(age) && !is_alive(age - 1) {
+            other = Publisher::new(Settings::default(), "south", [age as u8; 32], bus.now).unwrap();
+        }
+        while let Some(sent) = other.poll_transmit(bus.now, &mut buffer).filter(|_| is_alive(age)) {
+            bus.publisher.handle_datagram(bus.now, desk(9), &buffer[..sent.len]);
+        }
+        bus.run(1);
+        was_named |= bus.observer.doubts_a_peer(bus.now);
+    }
+    assert!(was_named && !bus.observer.doubts_a_peer(bus.now));
+    bus.observer.unreached_peers(bus.now).count() > 0
+}
+
+#[test]
+fn a_peer_whose_publisher_crashed_between_two_knocks_is_not_called_unreached() {
+    assert!(!blames_the_path(|at| at < 90));
+    assert!(blames_the_path(|_| true));
+}
+
+#[test]
+#[should_panic(expected = "it blames the path")]
+fn nor_is_one_where_that_keeps_happening() {
+    assert!(!blames_the_path(|at| at % 450 < 90), "it blames the path");
+}

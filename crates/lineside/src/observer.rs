@@ -80,6 +80,16 @@ impl Observer {
         self.protocol.unheard_hosts(clock::now())
     }
 
+    /// Watches on, for up to 3 s, while a silent host among its `peers` has been named only once.
+    pub fn resolve_doubts(&mut self) -> Result<()> {
+        for _ in 0..30 {
+            if self.protocol.doubts_a_peer(clock::now()) {
+                self.watch(Duration::from_millis(100))?;
+            }
+        }
+        Ok(())
+    }
+
     /// The hosts among its `peers` where others hear a publisher, and it hears none.
     pub fn unreached_peers(&self) -> impl Iterator<Item = Ipv4Addr> {
         self.protocol.unreached_peers(clock::now())

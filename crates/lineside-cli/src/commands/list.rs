@@ -35,6 +35,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     patterns.iter().try_for_each(|pattern| topic::check_pattern(pattern))?;
     let mut surveyor = Surveyor::open(config)?;
     surveyor.watch(wait)?;
+    surveyor.resolve_doubts()?;
     let unlisted = if patterns.is_empty() { Vec::new() } else { surveyor.learn_topics()? };
     let mut survey = surveyor.survey();
     ensure!(!survey.publishers.is_empty(), "no publisher was heard on `{}`; `lineside doctor` may say why", config.bus);

@@ -24,6 +24,7 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
     let started = Instant::now();
     loop {
         observer.watch(GLANCE.min(patience))?;
+        observer.resolve_doubts()?;
         let mut findings = disagreements(config, &observer);
         let unanswered = observer.publishers().find(|it| it.round_trip.is_none());
         let is_conclusive = unanswered.is_none() && (observer.publishers().count() > 0 || !findings.is_empty());

@@ -47,6 +47,10 @@ impl Surveyor {
         Ok(self.observer.watch(time)?)
     }
 
+    pub fn resolve_doubts(&mut self) -> Result<()> {
+        Ok(self.observer.resolve_doubts()?)
+    }
+
     /// Hosts whose publishers others hear, and that are not in the survey.
     pub fn missing_hosts(&self) -> Vec<String> {
         let is_missing = |host: &_| self.observer.publishers().all(|it| it.address.ip() != host);

@@ -884,6 +884,39 @@ fn nor_does_the_state_of_a_standby() {
 }
 
 #[test]
+#[should_panic(expected = "the standby went stale")]
+fn nor_if_it_also_has_the_plain_topic_that_is_behind() {
+    let lines = [
+        json!({"event": "put", "seq": null, "key": "N17", "value": "danger"}),
+        json!({"event": "in_step", "seq": 1}),
+        json!({"event": "message", "topic": "log", "stream": "log", "seq": 1, "payload": "x"}),
+        json!({"event": "behind", "topic": "log", "lag_us": 900_000, "at_us": 1_000_000}),
+        json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 20_000_000}),
+        json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 20_000_000}),
+    ];
+    rehearse("watch", &lines, |updates| {
+        let mut told = updates.skip_while(|it| it["key"] != "N17").take_while(|it| it["key"] != "end");
+        assert!(told.all(|it| it["event"] != "stale"), "the standby went stale");
+    });
+}
+
+#[test]
+fn a_replay_that_begins_after_the_first_change_of_an_elder_twin_does_not_end_the_younger() {
+    let lines = [
+        json!({"event": "name_conflict", "epoch": "02"}),
+        json!({"event": "put", "seq": null, "key": "N17", "value": "danger"}),
+        json!({"event": "in_step", "seq": 1}),
+        json!({"event": "early", "epoch": "02", "seq": 7, "key": "N17", "value": "clear", "at_us": 2_000_000}),
+        json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 6_000_000}),
+        json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 6_000_000}),
+    ];
+    rehearse_with("--from 1s", "watch", &lines, |updates| {
+        let told = Vec::from_iter(updates.take_while(|it| it["key"] != "end"));
+        assert!(kinds(&told).contains(&"in_step") && !kinds(&told).contains(&"out_of_date"), "{told:?}");
+    });
+}
+
+#[test]
 fn a_recording_has_the_changes_of_an_elder_twin() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("incident");
