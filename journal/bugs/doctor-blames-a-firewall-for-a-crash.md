@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Cost.** After one naming the commands can take 3 s longer, even than `--wait`, and they pass a blocked host if no second comes by then. Two such crashes within 3 s, neither of which answers a knock, still look like a firewall.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes and busy cores, beside a publisher that kept crashing, `doctor` still failed in 5 runs of 120: three times it blamed the path, and twice it said that the dead one does not answer. It found a peer that was really blocked in 30 of 30.

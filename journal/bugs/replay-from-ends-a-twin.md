@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** That elder is not on the replay's bus. By reading, its very first change to a topic, or a plain message, still opens an actor and ends an idle twin. That was not run.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** The case that showed it now passes on real processes: the desk stayed in step in four replays with `--from` and four without. Nothing else was tried.

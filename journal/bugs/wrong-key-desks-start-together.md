@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A burst of up to 4,096 short datagrams, and a table of as many addresses. Over 1,365 such desks at once, or a flood of knocks from many addresses, can still leave one unanswered. So can the loss of all three answers, until the others' are paid for.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** On real processes, of 96 desks with the wrong key that started four or 24 at a time, on one host or four, none was complete and each logged the cause.
