@@ -1755,7 +1755,12 @@ fn a_life_that_overlaps_its_successor_and_closes_within_a_cut_is_a_twin_and_is_d
 
 /// The old life's last message is lost, and it closes. Then the desk's requests to some of the two lives are lost for so long.
 fn fail_over_unheard(is_lost_to: fn(usize) -> bool, lasts: Duration) -> (Bus, Node, [Node; 2]) {
+    fail_over_from(ms(10_000), is_lost_to, lasts)
+}
+
+fn fail_over_from(old_window: Duration, is_lost_to: fn(usize) -> bool, lasts: Duration) -> (Bus, Node, [Node; 2]) {
     let mut bus = Bus::new();
+    let window = std::mem::replace(&mut bus.settings.window, old_window);
     let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
     bus.run(ms(500));
     bus.net.cut(old);
@@ -1764,6 +1769,7 @@ fn fail_over_unheard(is_lost_to: fn(usize) -> bool, lasts: Duration) -> (Bus, No
     bus.net.heal();
     bus.net.lose(move |it| it.to == old || (it.from == old && it.purpose != Purpose::Control));
     bus.close(old);
+    bus.settings.window = window;
     let new = start_again(&mut bus);
     bus.run(ms(200));
     bus.net.heal();
@@ -1776,6 +1782,12 @@ fn fail_over_unheard(is_lost_to: fn(usize) -> bool, lasts: Duration) -> (Bus, No
 fn a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successor_for_a_window() {
     let (bus, desk, [old, new]) = fail_over_unheard(|life| life == 0, ms(5000));
     assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2), Gone(old, 3..=3)]);
+    assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)]);
+}
+
+#[test]
+fn nor_for_its_own_window_if_that_is_the_longer() {
+    let (bus, desk, [_, new]) = fail_over_from(ms(60_000), |life| life == 0, ms(5000));
     assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)]);
 }
 
@@ -1798,7 +1810,7 @@ fn but_it_is_waited_for_if_it_answers_again_within_three_seconds() {
 
 #[test]
 fn or_if_the_successor_answers_nothing_either() {
-    for millis in (1000..8000).step_by(330) {
+    for millis in (1000..8000).step_by(130) {
         let (mut bus, desk, [old, new]) = fail_over_unheard(|_| true, ms(millis));
         bus.net.heal();
         bus.run(ms(1000));
