@@ -172,4 +172,4 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `routed_publishers_that_start_together_cost_…`, `nor_do_they_if_it_has_less_room`, `so_do_twice_as_many` | No longer expected to fail. The last one's workload moved to a constant, unchanged | Mended: [first lanes](bugs/few-first-lanes-overfill-slow-ports.md), [lossy desks](bugs/lossy-desks-fill-anothers-link.md), [thin streams](bugs/thin-streams-overflow-half-full-ports.md) | As strict: the workloads and assertions are the same |
 | `forty_start_with`, in `routed.rs` | It first checks that no desk lost a message, and then all that it did before | In `nor_with_that_window_…`, which is expected to fail, the first stream that it looked at was now late and not lost | Stricter: it only adds an assertion. That says "Expired" only if a desk counted a loss, so lateness alone cannot pass for the expected failure |
 | `test_a_publisher_that_is_opened_in_a_worker_is_closed_at_its_exit`, and `api.c` | A third case, which imports the library late. Two more calls that must be refused | [The late import](bugs/a-terminated-worker-closes-nothing.md), [and bad patterns](bugs/look-ups-accept-bad-patterns.md) | Stricter. The two old cases do what they did, and no assertion changed. With the old `_exit.py` only the new case fails, and with the old library `api.c` fails at its first new call. Both pass now |
-| `a_closed_life_that_is_heard_and_answers_nothing_…`, `or_if_the_successor_answers_nothing_either` | The first now allows 5 s and not 2, and a limit of under a second is a new expected failure. The second is renamed, and its cuts last up to 8 s and not 4 | [Giving up within 2 s lost savable messages](bugs/a-deaf-life-holds-up-its-successor.md), which a new test shows | **Looser, both.** The first allows 5 s for 2, so no passing test holds the old limit. The reason is sound, since no bus can both go on within 2 s and save what answers after 3, and the expected failure and the README keep the delay in view. The second also steps by 330 ms and not 130, so it tries 10 cuts under 4 s where it tried 24. It passes with 130 up to 8 s, and should have that again. Neither gives the two lives different windows, where the change lost messages |
+| `a_closed_life_that_is_heard_and_answers_nothing_…`, `or_if_the_successor_answers_nothing_either` | The first now allows 5 s and not 2, and a limit of under a second is a new expected failure. The second is renamed, and its cuts last up to 8 s and not 4 | [Giving up within 2 s lost savable messages](bugs/a-deaf-life-holds-up-its-successor.md), which a new test shows | **Looser, both.** The first allows 5 s for 2, so no passing test holds the old limit. The reason is sound, since no bus can both go on within 2 s and save what answers after 3, and the expected failure and the README keep the delay in view. The second also steps by 330 ms and not 130, so it tries 10 cuts under 4 s where it tried 24. It passes with 130 up to 8 s, and should have that again. Neither gives the two lives different windows, where the change lost messages The step of 130 ms has been put back |

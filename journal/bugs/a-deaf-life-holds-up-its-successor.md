@@ -17,3 +17,5 @@ Status: partly fixed
 **Attacked by someone else:** On real processes the successor waited 0.4 and 0.7 s, and 30 or 50% loss cost nothing (six runs). But the fix as first made lost what could be saved: of 156 desks whose cables were out for 2 to 3 s during a clean failover, 7 gave up a healthy old life, since ARP is retried only once a second. None did before the fix, or with a fixed ARP entry, and a one-way fault of 1.4 s at the old host also cost 272 messages that had been saved before (one run).
 
 **Attacked by someone else:** With the wait of a third of a window, on real processes, none of 120 desks whose cables were out lost a message (five runs), nor did a one-way fault of 1.4 s cost any. The successor waited 3.3 to 3.7 s and lost nothing (three runs), and nothing with equal windows of 1, 2, 3 or 60 s (eight runs, the last waiting 20 s). **But that third was of the old life's window alone.** A successor with a much shorter one (10 s after 60, or 2 after 10) lost about 500 savable messages, with notices, in 6 runs of 6, where the fix's first form lost none in 4.
+
+**Then.** It is a third of the shorter of the two windows (`nor_for_its_own_window_if_that_is_the_longer`). Nobody has attacked that last change.

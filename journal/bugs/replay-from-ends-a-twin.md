@@ -1,6 +1,6 @@
 # `replay --from --onto` ends the twin that desks follow
 
-Status: fixed
+Status: partly fixed
 
 **Found by:** a tester of the fixes, on real processes.
 
