@@ -1,7 +1,64 @@
 # Runs of the check from outside
 
-Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy.
+Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy, except in the last check.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
+
+## The last check, on a2835e8
+
+All 82 scenes ran once on the final code: **61 passed, 20 failed and 1 was starved,** with 189 million deliveries. Of the 24 probes 23 passed, and `dead-epochs` failed as before, with 12% of a core. None was run again.
+No run had a duplicate, a wrong message or map, a silent gap inside a stream, a stall past the window, or a loss notice without one of the checker's excuses. **In one scene messages were missed with no notice,** as before.
+Healthy desks lost, with notices, only what a publisher could not send: 54,179 in `pubs-past-the-window`, where it is away for longer than its window, and 61 in `publisher-moves`, where it is killed after its address has changed.
+Three scenes ran side by side, on 8 cores each, and the machine was otherwise idle. The host took up to 5% of the cores in 72 scenes, and up to a tenth in the rest. *Steal* gives that where it was over 5%.
+
+| Scene | Broke | Figures. Pairs are a healthy desk's longest wait and p99.9 in ms, against limits of 250 and 50. *New* ones passed when they last ran, and no other did |
+|---|---|---|
+| `lone-life-in-cut` | P2, P7 | As before, **2,437 messages at 3 desks were never told.** Another 2,050 fell under the limit `life-unseen` |
+| `long-pause-busy` | P12 | 3,632 and 2,233, after a publisher's pause of 8 s |
+| `churn-faults` | P3, P6, P12, P21 | 499 and 266, after a publisher's pause. Desks with a fault were up to 533 ms late after their excuse, and new subscriptions 428. The limit `joined` showed, for 10,909 messages |
+| `tight-multicast-lost` | P6, P39 | 443 and 282, with steal of 6% |
+| `narrow-1.5x-join` | P6, P12 | 334 and 91 |
+| `naks-outages` | P9 | 12.8 NAKs for each outage, where 10 are allowed. Noise was only 11 |
+| `cuts-on-copies`, `over-budget` | P6, P12, P39 | 208 and 128, and 142 and 125. The second had steal of 9% |
+| `desk-faults` (new), `desk-faults-key` | P6, P11, P50 | 181 and 101, and 99 and 61, both with steal of 10% |
+| `tight-cut-in-turn` (new), `tight-crash-loop` | P6 | 183 and 69, and 170 and 71, both with steal of 6% |
+| `narrow-1.5x-hopeless`, new | P6 | 130 and 69. A join waited 50 ms for the kernel's lock on network changes |
+| `tight-small-holds`, `small-holds-full-ports` | P6 | 177 and 91, and 131 and 86 |
+| `bad-port`, `past-the-window` | P6, P10, P11 | 116 and 81, and 155 and 72 |
+| `crowd-start` | P6, P12 | 137 and 82, with noise of 64 |
+| `restart-in-cut`, `rack-1.7x-big-crowd` | P6 | 112 and 77, and 85 and 50.4, each at one desk |
+| `deaf-rack` | Nothing shown | **Starved,** with noise of 180: 132 and 73 |
+
+None of the three new failures was traced. `first-notices` passed, with the limit `joined` for 3,698 messages.
+`twins`, `shared-hosts`, `naks-shared`, `narrow-1.5x-slow-desk`, `narrow-2x-rewind`, `tight-short-queue` and `start-beside-a-tunnel` had failed when they last ran, and passed. `fits-narrow` passed too.
+Healthy desks had lost messages in one run each of that and of `twins`, so one pass does not show that they no longer can.
+
+**Of the 59 promises 25 are broken:** 11 in these runs, and 14 more by the README's [known issues](../README.md#known-issues), which no scene showed. Of the rest 26 held, 6 held in part, and 2 were not checked.
+
+| Verdict | Promises |
+|---|---|
+| **Broken in these runs,** with messages untold | P2, P7 |
+| **Broken in these runs,** by delay | P3, P6, P11, P12, P39, and P10 and P50 as far as they include the others. No repair storm showed. In known issues P3, P6, P12 and P39 are also broken **by loss,** with notices |
+| **Broken in these runs** otherwise | P9 (too many NAKs), P21 (the limit `joined`) |
+| **Broken by known issues** alone | P4, P19, P20, P22, P25, P26, P36, P37, P42, P46, P47, P54, P57, P58, as below |
+| Held in these runs | P1, P5, P8, P13 to P15, P17, P18, P23, P24, P28 to P35, P38, P40, P43 to P45, P48, P49, P56 |
+| Held in the part that was tried | P27 (hold and window), P41 (no desk was left out), P51 (a wrong key, a recording and spoilt datagrams), P52 (not bystanders), P53 (not versions), P55 (threads and the descriptor). The known issues on security come close to P41 and P51 |
+| Not checked | P16 and P59. On cfd3108 they held in part, as the next section says |
+
+| Promise | The known issue that breaks it |
+|---|---|
+| P4, P25 | Behind a deep queue [a loss notice is late](bugs/late-notice-behind-a-deep-queue.md), so a gap holds its stream for over the window and half a second |
+| P19 | After a desk's machine is frozen, [a publisher is joined late](bugs/frozen-machine-joins-late.md). A new desk can get [a notice of which it was owed nothing](bugs/a-witness-crashes-before-it-says-when.md) |
+| P20 | A slow desk's rewind [reached 0.45 s too far](bugs/small-worlds-that-were-not-traced.md) |
+| P22 | A rewind's notice can [name messages that were delivered](bugs/overtaken-names-too-much.md) |
+| P26 | Beside a paused desk, one that its switch has forgotten can [lack multicast until the next query](bugs/forgotten-beside-a-paused-desk.md) |
+| P36 | In C a message can [grow old within a batch](bugs/slow-messages-pass-for-frames.md) with no `Behind`. On starved cores [`Behind` was late](bugs/behind-comes-late-on-starved-cores.md) |
+| P37 | A topic can [stay `Behind`](bugs/an-empty-successor-leaves-a-topic-behind.md) after its cause has gone, or [for a recording](bugs/a-recording-greys-a-screen.md) |
+| P42 | Desks lose messages when publishers [start together across routers](bugs/busy-routed-publishers-start-together.md), and when several [search for their MTU](bugs/size-probes-flood-a-link.md) behind a narrow link |
+| P46 | With a key, a watch can [stay complete without a publisher](bugs/a-watch-ignores-a-nameless-life.md) that crashed |
+| P47 | By delay: a late desk waits 31 s [for a large state](bugs/later-desks-wait-for-old-snapshots.md), or 21 s [for 32,000 topics](bugs/many-topics-never-current.md) |
+| P54 | `poll` can [return 250 ms after its timeout](bugs/a-sleep-outlasts-the-socket.md) |
+| P57 | [The wall clock is read](bugs/the-wall-clock-is-read.md), and with a stock socket buffer [a desk can lose messages](bugs/many-topics-never-current.md) |
+| P58 | `doctor` and `ls` can [blame a path for a crash](bugs/doctor-blames-a-firewall-for-a-crash.md), and a replay can [leave a standby stale](bugs/replay-stalls-a-standby-with-a-plain-topic.md) |
 
 ## The rest of the check, on cfd3108
 
