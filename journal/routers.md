@@ -156,6 +156,9 @@ The old code now fails `sparse-together` too, so the emulation is slower than it
 **Left.** Until their trees stand, far desks live on their leases, which the routers' jitter of 10 to 100 ms cuts to about the feed's own rate. So what they missed in the first 3 s is not paid for 7 s or more.
 To fetch no more than ten times a second lost 1,204 by itself and 22 with the fixes, which is within what runs differ by, and was not kept.
 
+**The whole of it at d5e542b** ran on 10 cores of a machine that was otherwise partly busy: **13 cases passed, and 2 failed.** `sparse-together` lost 3,382 of 140,781 and `sparse-busy` 5,340, with notices.
+The latest message took 0.6 s in `sparse-staggered`, 2.9 s in `ssm-staggered`, and 4.7 s in `sparse-beside`. `pim-down` passed.
+
 ## Every run on the present recovery
 
 These came before.

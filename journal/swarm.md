@@ -107,6 +107,8 @@ All with `--promises-only`.
 | ec06b6e | 38,034 with state | 1071000003000000 | 7, by their last five digits: 03794, 09223, 14717, 16030, 29812, 31989 and 37888 |
 | 7af0d12 | 65,000 | 73000000000000 | 7: 02457, 03566, 10023, 12563, 41539, 41581 and 45503 |
 | 7af0d12 | 40,000 with state | 1073000001000000 | 6: 01259, 03365, 04838, 19792, 25411 and 33128 |
+| a2835e8 | 87,136 | 170407400000000 | 2: 15056 and 32976. Both fail on cfd3108 too |
+| a2835e8 | 19,180 with state | 1170407400000000 | 1: 07175, as on cfd3108 |
 
 | Seeds | Were | Now |
 |---|---|---|
@@ -118,6 +120,7 @@ All with `--promises-only`.
 | 33157175, and the rest | [Losses](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) with notices, [most not traced](bugs/small-worlds-that-were-not-traced.md), and [false alarms](bugs/a-witness-crashes-before-it-says-when.md) | Open |
 
 Without `--promises-only`, about one seed in 130 fails on ec06b6e (39 of 4,940 from 71000000000000, and 20 of 2,808 with state). Most have a p99.9 a little over 100 ms. None of those was traced.
+On d5e542b, 20 of 3,467 failed so, and 11 of 18 narrow worlds, where a healthy desk waited for up to 2.5 s. Each of those swarms stopped at its limit of failures.
 
 On 7af0d12 the random model ran 7,000 worlds from 73,000,000, and `storms` 1,200, of which none failed. Three of the model's did: [73004785 and 73005422](bugs/small-worlds-that-were-not-traced.md), and 73006874.
 By its trace, that is a rewind into a life that was [taken for dead](bugs/taken-for-dead-and-lives-on.md), which nothing names.

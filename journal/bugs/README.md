@@ -4,43 +4,45 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Open
 
-- [With a hold that is smaller than a round trip, healthy desks lose messages](a-hold-under-a-round-trip.md)
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
-- [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [A life that nobody hears until its successor has begun is only named](a-life-that-is-mute-until-its-successor.md)
 - [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
 - [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
+- [A successor that publishes nothing and closes during a desk's pause leaves a dead publisher's topic behind](an-empty-successor-leaves-a-topic-behind.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
-- [Desks without multicast that must fetch lose most of their messages on a busy host](fetching-desks-starve-on-busy-cores.md)
-- [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
+- [With a long window, later desks wait for a large state](later-desks-wait-for-old-snapshots.md)
 - [One desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
-- [After a publisher's long cut, `Overtaken` names messages that no rewind reached](overtaken-after-a-long-cut.md)
+- [`pub` gives 0 when its link could not carry its messages within the window](pub-ends-well-on-a-narrow-link.md)
+- [A standby that shares a plain topic with a dead publisher replays as stale for good](replay-stalls-a-standby-with-a-plain-topic.md)
 - [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
-- [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
 - [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
 
 ## Partly fixed
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
+- [A closed publisher that can send and not receive freezes its successor's topics for 10 s](a-deaf-life-holds-up-its-successor.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A full table of senders lets copies through the envelope](a-full-table-lets-copies-through.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
+- [A Python worker whose late thread joins the others hangs, and one that it forks closes nothing](a-late-thread-hangs-a-worker.md)
 - [A subscription made in a long cut loses messages of a new topic with no notice of its own](a-later-subscription-has-no-notice-for-unnamed-topics.md)
+- [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [A short life fits between two reminders of a desk that knows no publisher](a-life-between-two-reminders.md)
-- [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
+- [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
 - [A site behind a short queue loses messages after its publishers were cut off](a-site-lags-after-its-publishers-are-cut-off.md)
 - [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
 - [On a lossy path, a desk that polls six times a second is now and then over a second behind](a-sleeping-desk-waits-for-lanes.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
+- [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
 - [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
@@ -48,12 +50,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
-- [When twenty routed publishers start together, desks on slow ports lose messages](few-first-lanes-overfill-slow-ports.md)
+- [`doctor` blames a firewall for a listed peer whose publisher has crashed](doctor-blames-a-firewall-for-a-crash.md)
+- [Desks without multicast that must fetch lose most of their messages on a busy host](fetching-desks-starve-on-busy-cores.md)
 - [Where packets are few, a path's own delay passes for a queue](few-packets-make-a-false-queue.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A publisher that runs in fits after a long pause sends its backlog faster than desks can take it](fits-hurry-a-backlog.md)
 - [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
 - [A desk whose machine was frozen skips the start of what began meanwhile](frozen-machine-joins-late.md)
+- [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [A publisher that is heard but cannot be asked is passed over without a word](heard-and-never-admitted.md)
 - [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
@@ -62,8 +66,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One name in `peers` that cannot be looked up keeps a desk from the others](one-name-holds-up-all-peers.md)
 - [The notice for a rewind can name messages that were delivered](overtaken-names-too-much.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
+- [`replay --from --onto` ends the twin that desks follow](replay-from-ends-a-twin.md)
 - [Desks whose ports drop long packets flood their rack's link with size probes](size-probes-flood-a-link.md)
 - [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
+- [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
@@ -78,26 +84,34 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
 - [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)
+- [A busy watcher with a backlog ignores new publishers, and stays `Synced`](a-busy-watcher-never-reviews.md)
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
 - [In Python and Java, one publisher's close held up the rest of the program for ten seconds](a-close-holds-up-the-program.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
 - [A crowd on a half-full link stays late for seconds after a short cut](a-crowd-stays-late-after-its-cut.md)
 - [A desk in a crowd whose hold is full never catches up](a-crowd-with-full-holds-never-gains.md)
+- [With 196,608 names known, a rewind or a dropped topic loses messages untold](a-crowded-table-loses-messages-untold.md)
+- [With 196,608 names known, a stream of several topics is a window late](a-crowded-table-stalls-a-stream.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
+- [A desk that is short of room calls a hung feed's topics current](a-forgotten-feed-is-called-current.md)
 - [A forked worker keeps its parent's port, and the publisher cannot restart](a-forked-worker-keeps-the-port.md)
 - [After a first hello that waited for ARP, live messages seem 2 s old](a-hello-that-waited-for-arp.md)
+- [With a hold that is smaller than a round trip, healthy desks lose messages](a-hold-under-a-round-trip.md)
+- [A watcher that loses changes while it fetches a snapshot ignores a clean restart for 9 s](a-lapsed-snapshot-holds-up-a-successor.md)
+- [The checker calls a message savable that went with its publisher](a-late-kill-passes-for-a-needless-loss.md)
 - [An application that waits before it reads each batch gets one event a round](a-late-start-gets-one-event.md)
 - [With a desk on its own host, a publisher whose interface is down closes well](a-local-desk-hides-a-dead-interface.md)
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
+- [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
 - [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
+- [With its cable pulled, a publisher closes well](a-pulled-cable-closes-well.md)
 - [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
-- [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
 - [A watcher is told that it lost changes, when it only lacks part of a snapshot](a-snapshot-is-reported-lost.md)
 - [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
 - [A watch waits for good for a job whose later, complete run it has seen](a-watch-waits-for-a-replaced-life.md)
@@ -135,6 +149,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
 - [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
+- [After 512 crashes, a rewind into a job that has just closed gets nothing, untold](dead-lives-hide-one-that-lingers.md)
 - [A dead publisher's last messages are never named, unless it is restarted](dead-tail-never-named.md)
 - [Desks that can send but not receive slow down a healthy desk's catch-up](deaf-rack.md)
 - [Python's `declare_state` succeeds on a topic that keeps no state](declare-state-on-a-plain-topic.md)
@@ -143,7 +158,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that polls once for each frame of its screen catches up at a crawl, and loses messages](desk-that-polls-by-frames.md)
 - [A life that dies just as it comes back leaves its last messages unnamed](dies-just-as-it-is-back.md)
 - [`doctor` fails a working desk with `peers`, on an interface with no multicast](doctor-fails-a-desk-with-peers.md)
+- [`doctor` with very many `groups` holds up its host](doctor-joins-without-bound.md)
 - [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
+- [`doctor` and `ls` pass a desk that cannot reach one of its `peers`](doctor-passes-an-unreachable-peer.md)
 - [`doctor` gives 0 at a desk with `peers` whose publishers speak another version](doctor-passes-another-version-at-peers.md)
 - [After a long pause a desk crawls on an idle network, and loses messages](drift-in-a-pause-taken-for-a-queue.md)
 - [A dropped topic is let go without a word for what a paused publisher had yet to send](dropped-topic-of-a-paused-publisher.md)
@@ -155,6 +172,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A host that has no publisher any more was knocked at eight times a second, for good](endless-knocking.md)
 - [A publisher that comes back to a crowded desk is delivered twice](epoch-told-twice.md)
 - [`pub` and `put` told of an error ten seconds late, and `replay --onto` not at all](errors-told-after-the-close.md)
+- [When twenty routed publishers start together, desks on slow ports lose messages](few-first-lanes-overfill-slow-ports.md)
 - [A watcher gives old changes on a stream that is not called stale](filled-batches-hide-old-changes.md)
 - [Behind a deep queue, a desk's backlog costs its healthy neighbours messages](fillers-fill-a-link.md)
 - [A life whose first heartbeat alone has come is given up at once](first-heartbeat-has-no-time.md)
@@ -171,10 +189,13 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`get` prints a part of the state, and gives 0, when one publisher's multicast does not reach the host](get-lacks-a-publisher-that-others-hear.md)
 - [`get --peers` prints a part of the state, and gives 0, after an ordinary restart](get-misses-a-peer-on-its-second-port.md)
 - [`get --peers` prints a part of the state, and gives 0, if an ARP request is lost or many peers are down](get-misses-a-peer-whose-knocks-never-left.md)
+- [`get --expect` gives 0 for a topic that nobody keeps](get-passes-a-topic-that-nobody-keeps.md)
 - [A topic that is behind when its subscription changes stays grey for good](grey-after-a-change-of-subscription.md)
 - [`put --follow` deletes a key if its feed dies in mid-line](half-a-line-deletes-a-key.md)
 - [Desks that hear multicast again stay within the unicast budget, and lose messages](held-to-the-unicast-budget.md)
 - [A desk keeps messages of a dropped topic for good if their publisher dies](hold-keeps-a-dropped-topic.md)
+- [In Java, each call from another thread waits for a quiet poller](java-calls-wait-for-a-quiet-poller.md)
+- [In Java, a loop over a busy map's changes cannot be interrupted](java-changes-ignores-an-interrupt.md)
 - [Java keys with half a surrogate pair overwrite each other](java-keys-with-half-a-pair.md)
 - [On a path that jitters, a desk never catches up](jitter-stops-a-catch-up.md)
 - [Of two jobs of one name that barely overlap, the second is named and not delivered](jobs-that-barely-overlap.md)
@@ -196,6 +217,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A log that cannot be written kills a publisher's thread, and `publish` goes on saying yes](log-kills-publisher.md)
 - [Long blocks overflow a small hold, and a desk with no fault loses messages](long-blocks-overflow-a-small-hold.md)
 - [A desk that rewinds over a long and lossy path called a healthy publisher silent](long-lossy-path-called-silent.md)
+- [Look-ups accept malformed patterns, and `get` with a wildcard gives another topic's value](look-ups-accept-bad-patterns.md)
 - [A live desk is handed what is published on `lo`](loopback-reaches-live-desk.md)
 - [`DeskNetworkLoss` stays quiet at 10% loss on a light feed](loss-alarm-misses-a-light-feed.md)
 - [A desk whose heartbeats were lost takes itself for frozen, and delivers messages from before a subscription](lost-heartbeats-taken-for-a-freeze.md)
@@ -211,6 +233,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A path that is only a few bytes too narrow freezes a stream for three seconds](nearly-wide-enough-path.md)
 - [A desk whose multicast has failed misses a new publisher, and is called current](new-publisher-without-multicast.md)
 - [After 900 crashes a desk never finds a publisher again](nine-hundred-crashes.md)
+- [In Python, a poll after a caught Ctrl-C hands over an old batch with no warning](old-batch-after-an-interrupt.md)
 - [A Python loop gets a whole old batch before `Behind`, after waiting for the interpreter's lock](old-batch-after-the-interpreters-lock.md)
 - [After `unwatch` and `watch`, an old change is called live](old-change-after-a-new-watch.md)
 - [A watcher that turns slow is handed old changes before `Stale`](old-changes-before-stale.md)
@@ -230,12 +253,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk whose socket always overflows is told very late that a publisher has died](overflow-delays-an-open-notice.md)
 - [A desk whose own socket overflows calls a healthy publisher silent](overflow-taken-for-silence.md)
 - [A watcher that once polled seldom is later handed old changes with no `Stale`](overhead-is-never-forgotten.md)
+- [After a publisher's long cut, `Overtaken` names messages that no rewind reached](overtaken-after-a-long-cut.md)
 - [With a key, unicast that was overtaken was dropped as a replay](overtaken-unicast-taken-for-a-replay.md)
 - [Each try of quicker lanes freezes the desks behind a narrow link](parting-lanes-overflows-a-link.md)
 - [A pattern that is dropped during a pause misses a dead publisher's new topic](pattern-dropped-during-a-pause.md)
 - [A watcher that draws gets one change a frame, if its pattern also matches a busy plain topic](plain-messages-starve-a-watcher.md)
 - [Another user could take a publisher's port while its socket was renewed](port-open-while-renewed.md)
 - [A printed replay can end on a key's old value](printed-replay-steps-back.md)
+- [`doctor --probe` tests ports that the bus does not use](probe-tests-the-wrong-ports.md)
 - [`pub --rate` bursts after its input was idle](pub-rate-banks-idle-time.md)
 - [`pub` gives 0 when a firewall refuses every datagram](pub-with-every-send-refused.md)
 - [After its address changes, a publisher accepts messages that it never sends](publisher-address-changes.md)
@@ -260,16 +285,21 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Without the key, a few recorded heartbeats a second kept new watches from ever being complete](recorded-heartbeats-hold-up-watches.md)
 - [With a key, a recording greyed every screen for a window after it had stopped](recorded-host-greys-screens.md)
 - [Without the key, recordings made a publisher seal answers that a desk could not open](recordings-spoil-a-publishers-answers.md)
+- [A replay makes a part of a load complete if that life dropped a topic](replay-completes-a-part-at-a-removal.md)
 - [A replay makes a third of a load complete](replay-completes-a-part-of-a-load.md)
 - [A replay deletes the keys of a publisher that never finished loading](replay-completes-an-unfinished-load.md)
 - [A replay crashes publishers that never crashed](replay-crashes-a-publisher-that-came-back.md)
 - [A replay from the middle of a life's load stays stale for good](replay-from-a-load-stays-behind.md)
 - [`replay --from` shows a stale topic as live](replay-from-forgets-notices.md)
+- [A replay from some moment is `Synced` before it has loaded the state](replay-from-is-synced-before-its-state.md)
+- [A replay from after a death shows the dead publisher's state as live at first](replay-from-shows-dead-state-as-live.md)
 - [`replay --onto` turns a gap into none, and a crash into a clean close](replay-hides-gaps.md)
+- [A failover to a standby replays with the standby stale for good](replay-keeps-a-standby-stale.md)
 - [A replay keeps a publisher stale for good, if it came back after a standby had taken its name](replay-keeps-a-twin-stale.md)
 - [After a failover and back, a replay serves the old state as live](replay-keeps-the-state-from-before-a-failover.md)
 - [A replay turns restarts into twins if the recorder was paused](replay-of-a-paused-recorder-has-twins.md)
 - [A desk with `peers` gets only 15 feeds of a replay](replay-outruns-the-ports.md)
+- [A fast replay of short jobs runs out of descriptors](replay-runs-out-of-descriptors.md)
 - [A replay shows late messages as live if they are their topic's first](replay-shows-a-late-first-message-as-live.md)
 - [A replay shows a dead publisher's state as live](replay-shows-dead-state-as-live.md)
 - [A replay shows changes that were recorded as stale as live](replay-shows-late-changes-as-live.md)
@@ -323,6 +353,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
 - [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
 - [Under `timeout`, `pub` dies without closing and `record` loses its tail](timeout-kills-a-command.md)
+- [`top` shows a desk without multicast as ever further behind](top-calls-a-detoured-desk-behind.md)
 - [`top` says "43 detoured" of 100, and `ls` counts a paused desk as none](top-counts-only-the-worst-desks.md)
 - [`top` shows a dead desk as well for good, and a restart as twins](top-keeps-old-answers.md)
 - [`top` shows every desk as well while a hung publisher has them all behind](top-misses-a-hung-publisher.md)
@@ -339,4 +370,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`wait_until_complete` waits for ever if another thread ends the watch](wait-for-an-ended-watch.md)
 - [A watcher of many topics that draws ten frames a second goes `Stale` and `Fresh` for ever](watcher-judges-before-it-reads.md)
 - [A watcher of a light feed still gets one change for each frame](watcher-of-a-light-feed-gets-one-a-frame.md)
+- [Desks with `peers` and the wrong key that start together take the bus for empty](wrong-key-desks-start-together.md)
+- [With the wrong key, a watch calls itself complete, empty and fresh](wrong-key-passes-for-an-empty-bus.md)
 - [A desk with `peers` and the wrong key is told that there is no publisher](wrong-key-with-peers.md)

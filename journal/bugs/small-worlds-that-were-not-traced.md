@@ -14,6 +14,8 @@ Status: partly fixed
 | 1073000001003365, 71000002044473 | 1 s | The same | A publisher pauses, and [the delay steps](a-longer-path-passes-for-a-queue.md) | 20 and 9 |
 | 1073000001001259 | 2 s | The same | Late starts through 90% loss, with a switch that forgets | Not counted |
 | 1071000003014717 | 1 s | The same, on ec06b6e | Large messages through narrow, lossy links | 0 |
+| 170407400015056 | 1 s | An open notice for a publisher that lives, on a2835e8 | 26 desks without multicast want several times the budget | Not counted |
+| 170407400032976, 1170407400007175 | 2 s | Loss that could have been saved, on a2835e8 | Not looked at | Not counted |
 | 73000000041539 | 1 s | `Behind` stands for 1.1 s with nothing late | Lives of 3 ms, through 5% loss at both ends | 1 |
 
 The random model (`MODEL_SEEDS`) has two more. In 73004785 a desk loses two messages that it had time to fetch. In 73005422 a slow desk rewinds by 1 s, and also gets messages that are 0.45 s older.
