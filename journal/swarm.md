@@ -120,7 +120,7 @@ All with `--promises-only`.
 | 33157175, and the rest | [Losses](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) with notices, [most not traced](bugs/small-worlds-that-were-not-traced.md), and [false alarms](bugs/a-witness-crashes-before-it-says-when.md) | Open |
 
 Without `--promises-only`, about one seed in 130 fails on ec06b6e (39 of 4,940 from 71000000000000, and 20 of 2,808 with state). Most have a p99.9 a little over 100 ms. None of those was traced.
-On d5e542b, 20 of 3,467 failed so, and 11 of 18 narrow worlds, where a healthy desk waited for up to 2.5 s. Each of those swarms stopped at its limit of failures.
+On d5e542b, 20 of 3,467 failed so, and 11 of 18 narrow worlds, as on cfd3108. In those a healthy desk waited for up to 2.5 s. Each of those swarms stopped at its limit of failures.
 
 On 7af0d12 the random model ran 7,000 worlds from 73,000,000, and `storms` 1,200, of which none failed. Three of the model's did: [73004785 and 73005422](bugs/small-worlds-that-were-not-traced.md), and 73006874.
 By its trace, that is a rewind into a life that was [taken for dead](bugs/taken-for-dead-and-lives-on.md), which nothing names.
