@@ -21,6 +21,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
 - [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
 - [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
+- [A topic that is dropped and taken up again while a desk is behind brings the time between too](two-subscriptions-are-joined.md)
 
 ## Partly fixed
 

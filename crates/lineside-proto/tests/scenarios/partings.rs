@@ -508,3 +508,28 @@ fn a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send() {
     assert!(matches!(bus.account(desk, feed, "a").last(), Some(Expired(..))), "{:?}", bus.story(desk));
     assert_eq!(bus.settled(desk, feed, "a"), 1..=20_001);
 }
+
+#[test]
+#[should_panic(expected = "the time between was delivered too")]
+fn a_topic_that_is_dropped_and_taken_up_again_in_a_cut_leaves_out_the_time_between() {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber("other"), bus.start_publisher("feed"));
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(500));
+    bus.net.cut(desk);
+    let publish = |bus: &mut Bus| {
+        bus.run(ms(500));
+        bus.publish(feed, "a", 1);
+        bus.run(ms(500));
+    };
+    publish(&mut bus);
+    bus.unsubscribe(desk, id);
+    publish(&mut bus);
+    bus.subscribe(desk, "a", NOW);
+    publish(&mut bus);
+    bus.net.heal();
+    bus.run(ms(1000));
+    let account = bus.account(desk, feed, "a");
+    assert_ne!(account, [Got(feed, 1..=4)], "the time between was delivered too");
+}
