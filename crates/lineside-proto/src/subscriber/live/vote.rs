@@ -1,0 +1,52 @@
+//! What a desk tells a publisher of its price: that it needs the cheapest, or that the cheapest has not helped.
+
+use crate::Instant;
+use crate::tuning::CURED_WITHIN;
+use crate::wire::Verdict;
+
+/// What a step has shown.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Symptoms {
+    pub is_cheapest: bool,
+    /// The lanes fill the path, or leave too little of it to catch up in time.
+    pub lacks_room: bool,
+    /// More is lost than any price would cure.
+    pub is_hopeless: bool,
+    /// What passed for a queue has turned out to be a longer route.
+    pub was_mistaken: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Vote {
+    verdict: Verdict,
+    /// When lanes were last quick, or the path not hopeless.
+    had_hope_at: Instant,
+    /// It has no say until then.
+    uncured_until: Instant,
+}
+
+impl Vote {
+    pub fn get(&self) -> Verdict {
+        self.verdict
+    }
+
+    /// Says whether the publisher should hear of it now.
+    pub fn review(&mut self, now: Instant, symptoms: Symptoms) -> bool {
+        let Symptoms { is_cheapest, lacks_room, is_hopeless, was_mistaken } = symptoms;
+        if !is_cheapest || !is_hopeless {
+            self.had_hope_at = now;
+        }
+        let is_uncured = now - self.had_hope_at >= CURED_WITHIN || (is_hopeless && now < self.uncured_until);
+        if is_uncured {
+            self.uncured_until = now + CURED_WITHIN;
+        }
+        let verdict = match lacks_room {
+            _ if now < self.uncured_until => Verdict::Uncured,
+            true => Verdict::Congested,
+            false if was_mistaken => Verdict::Uncured,
+            false => Verdict::Content,
+        };
+        let is_news = std::mem::replace(&mut self.verdict, verdict) != verdict;
+        is_news && verdict == if is_cheapest { Verdict::Uncured } else { Verdict::Congested }
+    }
+}
