@@ -2,6 +2,7 @@
 
 mod batch;
 mod forks;
+mod memory;
 mod options;
 mod shared_words;
 mod threads;
@@ -15,6 +16,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub(crate) use self::batch::{Inbox, Outbox};
 pub(crate) use self::forks::Uninherited;
+pub(crate) use self::memory::memory_limit;
 pub(crate) use self::options::{
     exclude_sources, interface_index, interface_mtu, is_interface_running, is_send_buffer_half_full, namespace_of,
     never_fragment, receive_buffer, send_multicast_through,
