@@ -1,7 +1,7 @@
 //! What stops a datagram from being parsed.
 
 /// The version of the protocol. Processes of different versions count each other's datagrams and ignore them.
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 7;
 
 /// Why a datagram could not be parsed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
