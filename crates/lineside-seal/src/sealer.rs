@@ -9,8 +9,10 @@ use rustc_hash::FxHashMap;
 use crate::envelope::{HEADER_BYTES, Header, OVERHEAD_BYTES, Route, Sender};
 use crate::keyring::{Key, Keyring};
 
-/// AES-GCM's limit for packets of this size (RFC 9001, appendix B.1.1). It also keeps counters far from wrapping.
+/// AES-GCM's limit for packets of up to `DATAGRAM_BYTES` (RFC 9001, appendix B.1.1). It also keeps counters far from wrapping.
 const DATAGRAMS_PER_CIPHER: u32 = 1 << 28;
+/// The limit is inversely proportional to the packets' length, so a longer datagram counts as several of this length.
+const DATAGRAM_BYTES: usize = 1 << 11;
 
 /// Seals what one socket sends.
 ///
@@ -51,10 +53,11 @@ impl Sealer {
     /// # Panics
     /// If `buffer` has no room for [`OVERHEAD_BYTES`] more.
     pub fn seal_in_place(&mut self, route: Route, buffer: &mut [u8], len: usize) -> usize {
-        if self.datagrams_left == 0 {
+        let wear = len.div_ceil(DATAGRAM_BYTES).max(1) as u32;
+        if self.datagrams_left < wear {
             *self = Self::with_key(self.key.clone(), self.sender.address);
         }
-        self.datagrams_left -= 1;
+        self.datagrams_left -= wear;
         let counter = self.counters.entry(route.channel(self.sender.address)).or_default();
         *counter += 1;
         let channel = route.channel(self.sender.address);
@@ -123,7 +126,7 @@ mod tests {
     }
 
     #[test]
-    fn so_does_one_whose_kernel_has_not_reseeded() {
+    fn a_snapshot_whose_kernel_has_not_reseeded_uses_other_nonces() {
         let mut original = Sealer::new(&Keyring::generate(), HERE);
         let cipher = original.key.cipher_for(&original.sender);
         let mut clone = Sealer { key: original.key.clone(), cipher, counters: original.counters.clone(), ..original };
@@ -144,5 +147,16 @@ mod tests {
             ids.insert(sealer.sender.id);
         }
         assert_eq!(ids.len(), 2);
+    }
+
+    #[test]
+    fn a_jumbo_datagram_wears_a_cipher_by_its_length() {
+        let mut sealer = Sealer::new(&Keyring::generate(), HERE);
+        sealer.datagrams_left = 9;
+        let ids = [(); 2].map(|()| {
+            sealer.seal(Route::Group(1), &[0; 8972]);
+            sealer.sender.id
+        });
+        assert_ne!(ids[0], ids[1]);
     }
 }

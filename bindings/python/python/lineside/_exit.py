@@ -1,12 +1,11 @@
 """Closing what is still open at exit, or subscribers would take a finished program for a crashed one."""
 
 import atexit
-import contextlib
-import multiprocessing
 import multiprocessing.util
 import threading
 import traceback
 import weakref
+from collections.abc import Callable
 
 from ._native import Publisher
 
@@ -29,41 +28,6 @@ def _close(publisher: Publisher) -> None:
         traceback.print_exc()
 
 
-def _prepare_worker(_: object = None) -> None:
-    """A worker of `multiprocessing` ends by `os._exit`, after its own finalizers and no others."""
-    multiprocessing.util.Finalize(None, _end_worker, exitpriority=0)
-    # A thread may import this, or fork a worker, after its own worker has run them.
-    if multiprocessing.parent_process() and multiprocessing.util.is_exiting():
-        # An interpreter that is ending refuses new threads.
-        with contextlib.suppress(RuntimeError):
-            _Closer().start()
-
-
-def _end_worker() -> None:
-    if multiprocessing.parent_process():
-        # Its threads are waited for only after this, and may still publish.
-        if _other_thread():
-            _Closer().start()
-        else:
-            _close_all()
-
-
-class _Closer(threading.Thread):
-    """Closes all publishers once the other threads have ended."""
-
-    def __init__(self) -> None:
-        super().__init__(name="lineside-close", daemon=False)
-
-    def run(self) -> None:
-        threading.main_thread().join()
-        while thread := _other_thread():
-            thread.join()
-        _close_all()
-
-    def join(self, timeout: float | None = None) -> None:
-        """It waits for the caller, so the caller must not wait for it. The interpreter does so by other means."""
-
-
 def _close_all() -> None:
     """All at once, or desks would take the later ones for live while the first stays to repair."""
     publishers = [*_publishers]
@@ -73,12 +37,23 @@ def _close_all() -> None:
         _close(publisher)
 
 
-def _other_thread() -> threading.Thread | None:
-    others = (it for it in threading.enumerate() if it is not threading.main_thread() and not isinstance(it, _Closer))
-    return next((it for it in others if it.is_alive() and not it.daemon), None)
+def _close_all_if_worker_ends(flush: Callable[[], None]) -> Callable[[], None]:
+    """A worker of `multiprocessing` runs its finalizers, waits for its threads, flushes its output and calls `os._exit`.
+
+    Its threads may publish until the flush, so that is the only step at which to close. A thread that waited for the
+    others to end would be waited for in turn.
+    """
+
+    def close_and_flush() -> None:
+        main = threading.main_thread()
+        if threading.current_thread() is main and not main.is_alive():
+            _close_all()
+        flush()
+
+    return close_and_flush
 
 
 atexit.register(_close_all)
-_prepare_worker()
-# A new worker forgets the finalizers that it was born with.
-multiprocessing.util.register_after_fork(_prepare_worker, _prepare_worker)
+vars(multiprocessing.util)["_flush_std_streams"] = _close_all_if_worker_ends(
+    vars(multiprocessing.util)["_flush_std_streams"]
+)

@@ -3,6 +3,7 @@
 mod dissector;
 mod doctor;
 mod freshness;
+mod host_limits;
 mod logs;
 mod networks;
 mod pub_sub;

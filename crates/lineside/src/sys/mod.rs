@@ -4,6 +4,7 @@ mod batch;
 mod forks;
 mod memory;
 mod options;
+pub(crate) mod process;
 mod shared_words;
 mod threads;
 

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 use memmap2::{MmapOptions, MmapRaw};
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::sys::resource::{Resource, getrlimit};
 
 /// A mapping of a file that can never shrink, so no access to it can fault.
 pub(crate) struct SharedWords {
@@ -17,6 +18,13 @@ pub(crate) struct SharedWords {
 
 impl SharedWords {
     pub(crate) fn create(name: &str, contents: &[u8]) -> io::Result<Self> {
+        // A file in memory counts too, and the kernel's answer to the write would be a fatal signal.
+        let (limit, _) = getrlimit(Resource::RLIMIT_FSIZE)?;
+        if limit < contents.len() as u64 {
+            let problem =
+                format!("the limit on file size (`ulimit -f`) is {limit} bytes, and it needs {}", contents.len());
+            return Err(io::Error::new(io::ErrorKind::FileTooLarge, problem));
+        }
         let mut file = File::from(memfd_create(name, MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING)?);
         file.write_all(contents)?;
         fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_SHRINK | SealFlag::F_SEAL_GROW))?;

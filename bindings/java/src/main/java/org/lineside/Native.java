@@ -107,11 +107,22 @@ final class Native {
                     packed.transferTo(unpacked);
                 }
                 System.load(file.toAbsolutePath().toString());
+            } catch (UnsatisfiedLinkError cause) {
+                throw unusableDirectory("load", cause);
             } finally {
                 Files.delete(file);
             }
         } catch (IOException cause) {
-            throw new UnsatisfiedLinkError("cannot unpack Lineside's library; set lineside.library: " + cause);
+            throw unusableDirectory("unpack", cause);
         }
+    }
+
+    private static Error unusableDirectory(String verb, Throwable cause) {
+        String problem = "cannot " + verb + " Lineside's library in " + System.getProperty("java.io.tmpdir") + " ("
+                + cause.getMessage() + "). If that directory is full, read-only or mounted noexec, set java.io.tmpdir"
+                + " to another, or set lineside.library to the path of a copy of the jar's liblineside_jni.so";
+        Error error = new UnsatisfiedLinkError(problem);
+        error.initCause(cause);
+        return error;
     }
 }
