@@ -1,0 +1,257 @@
+//! The kernel's IP multicast, as an ordinary user gets it on stock settings.
+
+mod following;
+mod receiving;
+mod sending;
+mod sockets;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use lineside_proto::wire::BASE_DATAGRAM;
+use nix::sys::epoll::Epoll;
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::Socket;
+
+use self::sending::Outage;
+use self::sockets::{arrival_index, open_group_sender, open_known_port, open_receiver, size_buffers};
+use super::Membership;
+use super::clog::Clog;
+use super::interface::SecondChoice;
+use super::joiner::{Change, Joiner};
+use super::marking::Marking;
+use super::memberships::{Channel, Memberships};
+use super::overflow::Overflow;
+use super::{BATCH, Datagram, Group, Interface, SocketCounters, Transport, filter};
+use crate::error::Doing;
+use crate::peers::LookUp;
+use crate::sys::{self, Inbox, Outbox, Uninherited};
+use crate::{Addresses, Config, Error, Peer, Ports, Result, log};
+
+const IP_AND_UDP_HEADER_BYTES: usize = 28;
+
+/// The sockets of one publisher or subscriber.
+pub struct Multicast {
+    addresses: Addresses,
+    interface: Interface,
+    /// Present at a subscriber while its interface is a guess, and nothing has come by it.
+    second_choice: Option<SecondChoice>,
+    local_address: SocketAddrV4,
+    /// Receives every joined group, on the bus's port.
+    from_groups: Socket,
+    /// Sends to and receives from single peers, on a port of its own.
+    peers: Uninherited<Socket>,
+    /// Sends to groups from that same port. Datagrams for an unreachable peer sit in their socket's buffer until ARP
+    /// gives up, and must not take the room of everyone else's.
+    to_groups: Socket,
+    clog: Clog,
+    /// It knocks at a list of addresses, of which any number may be down.
+    has_peers: bool,
+    buffer_bytes: usize,
+    readable: Epoll,
+    /// Which of `from_groups` and `peers` are worth reading: both, unless `wait` has just said otherwise.
+    worth_reading: [bool; 2],
+    /// Of the same two, as is the next.
+    overflow: [Overflow; 2],
+    batches: [usize; 2],
+    joiner: Joiner,
+    /// It has left the control group for the standby one, and the kernel may not have let it back yet.
+    may_be_away: bool,
+    standby: Group,
+    inbox: Inbox,
+    outbox: Outbox,
+    marking: Marking,
+    counters: SocketCounters,
+    outage: Outage,
+    /// Without one, the kernel takes datagrams and drops them. `tend` sees it go, and `send` sees it come back.
+    has_carrier: bool,
+}
+
+impl Multicast {
+    /// Opens the sockets. Nothing is sent or joined yet.
+    pub fn open(config: &Config) -> Result<Self> {
+        config.validate()?;
+        Self::open_with(config, Interface::find(config)?, None, config.max_datagram)
+    }
+
+    /// The same, at a port where subscribers without multicast will look.
+    pub fn open_for_publisher(config: &Config) -> Result<Self> {
+        config.validate()?;
+        Self::open_with(config, Interface::find(config)?, Some(config.publisher_ports()), config.max_datagram)
+    }
+
+    /// The same, for a process whose own datagrams are short, and which may therefore be at the end of a tunnel.
+    pub fn open_for_subscriber(config: &Config) -> Result<Self> {
+        Self::open_looking_up(config, Peer::look_up)
+    }
+
+    fn open_looking_up(config: &Config, look_up: LookUp) -> Result<Self> {
+        config.validate()?;
+        let (interface, is_guess) = Interface::choose(config, look_up)?;
+        let longest_sent = config.max_datagram.min(BASE_DATAGRAM + lineside_seal::OVERHEAD_BYTES);
+        let mut sockets = Self::open_with(config, interface, None, longest_sent)?;
+        sockets.second_choice = is_guess.then(|| SecondChoice::start(config, look_up)).transpose()?;
+        for socket in [&sockets.from_groups, &sockets.peers] {
+            _ = setsockopt(socket, sockopt::ReceiveTimestampns, &true);
+        }
+        Ok(sockets)
+    }
+
+    fn open_with(config: &Config, interface: Interface, ports: Option<Ports>, longest_sent: usize) -> Result<Self> {
+        let addresses = config.addresses();
+        let from_groups = open_receiver(addresses.port, &interface).doing("open the bus's port")?;
+        let (peers, local_address) = open_known_port(interface.address, ports, config)?;
+        let shared_port = SocketAddrV4::new(addresses.first_group, local_address.port());
+        let to_groups = open_group_sender(shared_port, config.ttl).doing("open a socket")?;
+        sys::send_multicast_through(&to_groups, &interface).doing("choose the interface")?;
+
+        let mtu = sys::interface_mtu(&peers, &interface.name).doing("read the interface's MTU")?;
+        let room = mtu.saturating_sub(IP_AND_UDP_HEADER_BYTES);
+        if longest_sent > room {
+            let problem = format!("{} has an MTU of {mtu}; set it to {room} or less on the whole bus", interface.name);
+            return Err(Error::bad_setting("max_datagram", config.max_datagram, problem));
+        }
+        let granted = size_buffers([&from_groups, &peers, &to_groups], config.socket_buffer_bytes);
+        Ok(Self {
+            counters: SocketCounters {
+                receive_buffer_bytes: granted.doing("size the socket buffers")? as u64,
+                ..SocketCounters::default()
+            },
+            readable: sys::any_readable([from_groups.as_fd(), peers.as_fd()]).doing("watch the sockets")?,
+            clog: Clog::default(),
+            has_carrier: sys::is_interface_running(&peers, &interface.name).unwrap_or(true),
+            has_peers: ports.is_none() && !config.peers.is_empty(),
+            buffer_bytes: config.socket_buffer_bytes,
+            worth_reading: [true; 2],
+            overflow: Default::default(),
+            batches: [BATCH; 2],
+            joiner: Joiner::new(Memberships::new(&from_groups, &interface, &config.sources)),
+            may_be_away: false,
+            standby: config.protocol_settings().standby_group(),
+            inbox: Inbox::new(config.max_datagram),
+            outbox: Outbox::new(&to_groups),
+            marking: Marking::new(config),
+            outage: Outage::None,
+            second_choice: None,
+            addresses,
+            interface,
+            local_address,
+            from_groups,
+            peers: Uninherited::new(peers),
+            to_groups,
+        })
+    }
+
+    /// The interface in use.
+    pub fn interface(&self) -> &Interface {
+        &self.interface
+    }
+
+    fn channel(&self, group: Group, source: Option<Ipv4Addr>) -> Channel {
+        Channel { group: self.addresses.address(group), source }
+    }
+}
+
+impl Transport for Multicast {
+    fn local_address(&self) -> SocketAddrV4 {
+        self.local_address
+    }
+
+    fn send(&mut self, batch: &[Datagram<'_>]) {
+        self.send_batch(batch);
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+        self.receive_timed(&mut |from, bytes, _| deliver(from, bytes))
+    }
+
+    fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
+        self.receive_batch(deliver)
+    }
+
+    fn limit_batches(&mut self, most: usize) {
+        self.batches[0] = most.clamp(1, BATCH);
+    }
+
+    fn join(&mut self, group: Group) -> io::Result<()> {
+        self.joiner.change(Change::Join(self.channel(group, None)))
+    }
+
+    fn leave(&mut self, group: Group) -> io::Result<()> {
+        self.joiner.change(Change::Leave(self.channel(group, None)))
+    }
+
+    fn change_soon(&mut self, change: Membership) -> io::Result<()> {
+        self.may_be_away |= change == Membership::Leave(Group::CONTROL);
+        self.joiner.change_soon(match change {
+            Membership::Join(group) => Change::Join(self.channel(group, None)),
+            // The control group is left for no other reason.
+            Membership::StepOut(group) | Membership::Leave(group @ Group::CONTROL) => {
+                Change::StepOut(self.channel(group, None))
+            }
+            Membership::Leave(group) => Change::Leave(self.channel(group, None)),
+            Membership::JoinSource(group, source) => Change::Join(self.channel(group, Some(source))),
+            Membership::LeaveSource(group, source) => Change::Leave(self.channel(group, Some(source))),
+            Membership::Remind(group, source) => Change::Remind(self.addresses.address(group), source),
+        })
+    }
+
+    /// Compiling a filter is slow, so a run of joins shares one.
+    fn settle(&mut self) {
+        let either = [Group::CONTROL, self.standby].map(|group| self.addresses.address(group));
+        let groups = self.joiner.wanted().chain(either.into_iter().filter(|_| self.may_be_away));
+        let index = arrival_index(&self.from_groups, &self.interface);
+        if let Err(error) = self.from_groups.attach_filter(&filter::passing(index, groups)) {
+            // The old filter would shut new groups out. The protocol drops what it does not want.
+            let keep_to_interface = || self.from_groups.attach_filter(&filter::passing_all(index));
+            _ = keep_to_interface().or_else(|_| self.from_groups.detach_filter().and_then(|()| keep_to_interface()));
+            log::warn(format!("no socket filter ({error}), so neighbours' groups cost CPU; raise net.core.optmem_max"));
+        }
+    }
+
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        self.wait_readable(timeout)
+    }
+
+    fn tend(&mut self) {
+        self.follow_interface();
+        let control = self.addresses.address(Group::CONTROL);
+        if self.may_be_away && self.joiner.is_idle() && self.joiner.wanted().any(|group| group == control) {
+            self.may_be_away = false;
+            self.settle();
+        }
+        _ = self.joiner.change(Change::Retry);
+        self.tend_sending();
+        self.tend_receiving();
+    }
+
+    fn new_address(&self) -> Option<Ipv4Addr> {
+        self.address_to_move_to()
+    }
+
+    fn move_to(&mut self, address: Ipv4Addr) -> io::Result<()> {
+        self.move_sockets_to(address)
+    }
+
+    fn overflow_drops(&self) -> u64 {
+        self.overflow.iter().map(|it| it.drops).sum()
+    }
+
+    fn counters(&self) -> SocketCounters {
+        SocketCounters {
+            groups_joined: self.joiner.held(),
+            join_failures: self.joiner.failures(),
+            ..self.receive_counters()
+        }
+    }
+}
+
+impl AsFd for Multicast {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.readable.0.as_fd()
+    }
+}

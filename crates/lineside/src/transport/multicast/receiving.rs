@@ -1,0 +1,62 @@
+//! Reading batches from the two sockets that receive, and counting what the kernel dropped.
+
+use std::io;
+use std::net::SocketAddrV4;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use super::Multicast;
+use crate::sys;
+use crate::transport::SocketCounters;
+
+impl Multicast {
+    pub(super) fn receive_batch(
+        &mut self,
+        deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration),
+    ) -> io::Result<usize> {
+        let worth_reading = std::mem::replace(&mut self.worth_reading, [true; 2]);
+        let (mut count, mut peers_are_read) = (0, true);
+        let sockets = [&self.from_groups, &self.peers].into_iter().zip(&mut self.overflow).zip(self.batches);
+        for (((socket, overflow), batch), _) in sockets.zip(worth_reading).filter(|it| it.1) {
+            let before = count;
+            self.counters.receive_calls += 1;
+            for arrival in self.inbox.receive(socket, batch)? {
+                count += 1;
+                match arrival {
+                    Some((from, bytes, waited)) => deliver(from, bytes, waited),
+                    None => self.counters.dropped_oversize += 1,
+                }
+            }
+            if count - before >= batch {
+                overflow.sample(socket);
+                peers_are_read &= !std::ptr::eq(socket, &*self.peers);
+            }
+        }
+        self.counters.datagrams_received += count as u64;
+        // Here, so that the old socket takes no unread request with it.
+        if peers_are_read && self.clog.is_in(&self.peers, &self.interface) {
+            _ = self.renew_peers();
+        }
+        Ok(count)
+    }
+
+    pub(super) fn wait_readable(&mut self, timeout: Duration) -> io::Result<()> {
+        self.worth_reading = sys::wait_readable([self.from_groups.as_fd(), self.peers.as_fd()], timeout)?;
+        Ok(())
+    }
+
+    /// Called about once a second.
+    pub(super) fn tend_receiving(&mut self) {
+        self.overflow.iter_mut().zip([&self.from_groups, &self.peers]).for_each(|(it, socket)| it.sample(socket));
+    }
+
+    /// Adds what the kernel counts of the two sockets.
+    pub(super) fn receive_counters(&self) -> SocketCounters {
+        let buffers = [&self.from_groups, &self.peers].into_iter().flat_map(sys::receive_buffer);
+        SocketCounters {
+            kernel_drops: self.counters.kernel_drops + buffers.map(|it| u64::from(it.drops)).sum::<u64>(),
+            overflow_drops: self.overflow.iter().map(|it| it.drops).sum(),
+            ..self.counters
+        }
+    }
+}
