@@ -12,6 +12,7 @@ mod desk;
 mod histogram;
 mod judge;
 mod path;
+mod periods;
 mod physics;
 mod record;
 mod report;

@@ -4,6 +4,7 @@ use lineside_workload::{MILLISECOND, Nanos, Span, Spans};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::{Histogram, Sketch};
+use crate::periods::Score;
 use crate::physics::CpuCosts;
 use crate::usage::{HostTraffic, Usage};
 use crate::violation::{Breach, Violations};
@@ -111,7 +112,7 @@ impl SubscriberRecord {
 
     /// The greatest latency of a healthy pair that was delivered.
     pub fn slowest_healthy(&self) -> Nanos {
-        self.timing.timed.iter().chain(&self.timing.warming).map(|latencies| latencies.greatest).max().unwrap_or(0)
+        self.timing.healthy.iter().map(|score| score.all().greatest).max().unwrap_or(0)
     }
 }
 
@@ -214,10 +215,10 @@ pub(crate) struct Wait {
 /// How long a subscriber's messages took.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timing {
-    /// Healthy pairs after the warm-up, by feed.
-    pub(crate) timed: Vec<Histogram>,
-    /// Healthy pairs in the warm-up, by feed.
-    pub(crate) warming: Vec<Histogram>,
+    /// Healthy pairs, by feed.
+    pub(crate) healthy: Vec<Score>,
+    /// Pairs that would be healthy but for a link that is narrow throughout.
+    pub(crate) narrow: Score,
     /// Healthy pairs, by the slice of the run in which they were delivered.
     pub(crate) slices: Vec<Sketch>,
     /// Owed pairs, healthy or not, by the interval in which they were delivered.

@@ -42,3 +42,15 @@ fn nor_is_one_in_which_nothing_is_owed() {
     let output = lab.current_dir(&folder).args(["sim", "hollow.toml"]).output().unwrap();
     assert!(output.status.code() == Some(2) && String::from_utf8_lossy(&output.stdout).contains("NOT PROVEN"));
 }
+
+#[test]
+fn real_networks_refuse_a_policer_and_other_traffic() {
+    let folder = tempfile::tempdir().unwrap();
+    for (key, net) in [("policer_gbit", "fabric"), ("other_gbit", "multicast")] {
+        let workload = format!("{WORKLOAD}fault = [{{ kind = 'link', on = 'desks', {key} = 1 }}]");
+        std::fs::write(folder.path().join("narrow.toml"), workload).unwrap();
+        let mut lab = mortal(env!("CARGO_BIN_EXE_lineside-lab"));
+        let output = lab.current_dir(&folder).args(["run", "narrow.toml", "--net", net]).output().unwrap();
+        assert!(output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains(key));
+    }
+}

@@ -8,6 +8,9 @@ use crate::time::{FOREVER, START, Span};
 
 const IP_AND_UDP_BYTES: usize = 28;
 
+/// The most loss that does not impair.
+pub(crate) const LIGHT_LOSS: f64 = 0.05;
+
 /// One thing that happens to one target.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
@@ -82,6 +85,19 @@ pub struct Link {
     pub mtu: Option<usize>,
     #[serde(default)]
     pub drops_multicast: bool,
+    #[serde(default)]
+    pub policer: Option<Bursts>,
+    #[serde(default)]
+    pub other_traffic: Option<Bursts>,
+}
+
+/// A mean rate, and how much of it may come at once.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bursts {
+    /// On the wire.
+    pub gbit: f64,
+    /// The size of a burst.
+    pub burst_kib: f64,
 }
 
 impl Fault {
@@ -89,6 +105,14 @@ impl Fault {
     pub fn rules_out_multicast(&self) -> bool {
         matches!(self.effect, Effect::Link(link) if link.drops_multicast && link.mtu.is_none())
             && self.span.from <= START
+            && self.span.until >= FOREVER
+    }
+
+    /// Whether all that it does is to narrow a link, from before the feeds start and for good.
+    pub fn narrows_throughout(&self) -> bool {
+        matches!(self.effect, Effect::Link(link) if link.narrows() && link.loss <= LIGHT_LOSS)
+            && !self.filters()
+            && self.span.from <= 0
             && self.span.until >= FOREVER
     }
 
@@ -121,7 +145,7 @@ impl Effect {
                 #[rustfmt::skip]
                 allow(&[
                     "dir", "loss", "burst_ms", "duplicate", "reorder", "reorder_ms", "gbit", "buffer_kib", "delay_us",
-                    "mtu", "drops",
+                    "mtu", "drops", "policer_gbit", "policer_burst_kib", "other_gbit", "other_burst_kib",
                 ])?;
                 Effect::Link(Link::read(table)?)
             }
@@ -150,7 +174,9 @@ impl Effect {
             Effect::Slow { msgs_per_s } => Effect::Slow { msgs_per_s: msgs_per_s / rate_div },
             Effect::Link(link) => Effect::Link(Link {
                 gbit: link.gbit.map(|gbit| gbit / rate_div),
-                buffer_kib: link.buffer_kib.map(|kib| (kib / rate_div).max(kib.min(16.0))),
+                buffer_kib: link.buffer_kib.map(|kib| scaled_kib(kib, rate_div)),
+                policer: link.policer.map(|bursts| bursts.scaled(rate_div)),
+                other_traffic: link.other_traffic.map(|bursts| bursts.scaled(rate_div)),
                 ..link
             }),
             other => other,
@@ -158,7 +184,29 @@ impl Effect {
     }
 }
 
+fn scaled_kib(kib: f64, rate_div: f64) -> f64 {
+    (kib / rate_div).max(kib.min(16.0))
+}
+
+impl Bursts {
+    fn scaled(self, rate_div: f64) -> Bursts {
+        Bursts { gbit: self.gbit / rate_div, burst_kib: scaled_kib(self.burst_kib, rate_div) }
+    }
+
+    fn read(table: &Table, rate_key: &str, burst_key: &str, default_kib: f64) -> Result<Option<Bursts>, Error> {
+        let gbit = table.optional(rate_key, within(1e-6..=1e3))?;
+        let burst_kib = table.optional(burst_key, within(0.1..=1e6))?;
+        table.ensure(gbit.is_some() || burst_kib.is_none(), burst_key, format!("needs `{rate_key}`"))?;
+        Ok(gbit.map(|gbit| Bursts { gbit, burst_kib: burst_kib.unwrap_or(default_kib) }))
+    }
+}
+
 impl Link {
+    /// Whether it changes how much the link can carry for the bus.
+    pub fn narrows(&self) -> bool {
+        self.gbit.is_some() || self.policer.is_some() || self.other_traffic.is_some()
+    }
+
     /// Whether it never passes a datagram with so many bytes of UDP payload.
     #[inline]
     pub fn stops(&self, payload_bytes: usize, is_multicast: bool) -> bool {
@@ -181,6 +229,8 @@ impl Link {
             delay_us: table.optional("delay_us", not_negative)?,
             mtu: table.optional("mtu", count(68..=65_535))?,
             drops_multicast: table.or("drops", false, one_of(&[("multicast", true)]))?,
+            policer: Bursts::read(table, "policer_gbit", "policer_burst_kib", 16.0)?,
+            other_traffic: Bursts::read(table, "other_gbit", "other_burst_kib", 1.5)?,
         })
     }
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 use toml::de::{DeTable, DeValue};
 
 use crate::network::Network;
+use crate::requirements::Requirements;
 use crate::table::{
     self, Error, LONGEST_S, MOST, Reading, Table, count, ends, list, not_negative, one_of, within, word,
 };
@@ -27,6 +28,7 @@ pub struct Workload {
     pub window_s: f64,
     pub regions: Vec<String>,
     pub network: Network,
+    pub require: Requirements,
     pub feeds: Vec<Feed>,
     pub desks: Vec<DeskGroup>,
     pub faults: Vec<FaultEntry>,
@@ -101,7 +103,18 @@ impl Workload {
     pub fn parse(text: &str) -> Result<Workload, Error> {
         let document = DeTable::parse(text)?;
         let top = Table::root(text, document.get_ref());
-        top.allow(&["seed", "duration_s", "warmup_s", "window_s", "regions", "network", "feed", "desks", "fault"])?;
+        top.allow(&[
+            "seed",
+            "duration_s",
+            "warmup_s",
+            "window_s",
+            "regions",
+            "network",
+            "feed",
+            "desks",
+            "fault",
+            "require",
+        ])?;
         let mut workload = Workload {
             name: "workload".to_owned(),
             text: text.to_owned(),
@@ -112,6 +125,7 @@ impl Workload {
             window_s: top.or("window_s", 10.0, within(0.001..=LONGEST_S))?,
             regions: top.or("regions", REGIONS.map(str::to_owned).into(), list(word))?,
             network: top.table("network")?.as_ref().map_or(Ok(Network::default()), Network::read)?,
+            require: top.table("require")?.as_ref().map_or(Ok(Requirements::default()), Requirements::read)?,
             feeds: Vec::new(),
             desks: Vec::new(),
             faults: Vec::new(),

@@ -1,7 +1,7 @@
 //! When a process is alive, and when it is impaired. Both follow from the faults alone, never from the bus.
 
 use crate::Feed;
-use crate::fault::{Effect, Fault, Link, Target};
+use crate::fault::{Effect, Fault, LIGHT_LOSS, Link, Target};
 use crate::plan::Plan;
 use crate::process::Process;
 use crate::time::{FOREVER, MILLISECOND, Nanos, SECOND, START, Span, Spans};
@@ -42,8 +42,25 @@ impl Plan {
 
     /// When each publisher is impaired. Quicker than asking for each, where desks have many faults.
     pub fn publishers_impairment(&self) -> Vec<Spans> {
+        self.publishers_impairment_by(|_| true)
+    }
+
+    /// By publisher: when it or a subscriber is impaired by anything but a link that is narrow throughout.
+    pub fn troubles_between(&self, subscriber: usize) -> Vec<Spans> {
+        let is_trouble = |fault: &Fault| !fault.narrows_throughout();
+        let own = self.faults_of(Process::Subscriber(subscriber)).filter(|fault| is_trouble(fault));
+        let own: Spans = own.filter_map(|fault| self.impairment_by(fault)).collect();
+        self.publishers_impairment_by(is_trouble).iter().map(|theirs| theirs.union(&own)).collect()
+    }
+
+    fn publishers_impairment_by(&self, counts: impl Fn(&Fault) -> bool) -> Vec<Spans> {
         let mut impaired = vec![Spans::default(); self.publishers.len()];
-        for (fault, span) in self.faults.iter().filter_map(|fault| Some((fault, self.impairment_by(fault)?))) {
+        for (fault, span) in self
+            .faults
+            .iter()
+            .filter(|fault| counts(fault))
+            .filter_map(|fault| Some((fault, self.impairment_by(fault)?)))
+        {
             let struck = (0..impaired.len()).filter(|&index| self.strikes(fault, Process::Publisher(index)));
             struck.for_each(|index| impaired[index].insert(span));
         }
@@ -140,7 +157,7 @@ impl Plan {
 }
 
 fn is_light(link: Link) -> bool {
-    link.gbit.is_none() && link.loss <= 0.05
+    !link.narrows() && link.loss <= LIGHT_LOSS
 }
 
 fn is_mild(fault: &Fault) -> bool {

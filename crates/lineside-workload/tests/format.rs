@@ -91,6 +91,10 @@ fn errors_name_the_key_and_the_line() {
         (fault("kind = 'pause'\non = 'racks'"), "line 17: `fault.on` cannot be"),
         (fault("kind = 'slow'\non = 'feed'\nmsgs_per_s = 1"), "line 17: `fault.on` cannot be"),
         (fault("kind = 'pause'\non = 'desk'\nloss = 0.1"), "line 18: `fault.loss` is unknown"),
+        (
+            fault("kind = 'link'\non = 'desk'\nother_burst_kib = 9"),
+            "line 18: `fault.other_burst_kib` needs `other_gbit`",
+        ),
         (fault("kind = 'pause'\non = 'desk'\npick = [0, 4]"), "line 18: `fault.pick` must be"),
         (fault("kind = 'pause'\non = 'desk'\nsubscriber = 2"), "line 18: `fault.subscriber` is 2"),
         (fault("kind = 'link'\non = 'desk'\nloss = 1.5"), "line 18: `fault.loss` must be a number from 0 to 1"),

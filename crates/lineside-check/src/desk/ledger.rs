@@ -9,6 +9,7 @@ use lineside_workload::{Change, FOREVER, MARGIN, Nanos, Plan, Process, Span, Spa
 use super::seen::{Delivery, Notice, Progress};
 use super::slot::{Slot, label};
 use super::stopwatch::Class;
+use crate::periods::Periods;
 use crate::record::{Holding, Hole, SubscriberRecord, Tiding, Visit, Witness};
 use crate::violation::{Breach, stream_name};
 
@@ -19,6 +20,9 @@ pub(super) struct Ledger {
     record: SubscriberRecord,
     /// By publisher: when it or this subscriber is impaired.
     impaired: Vec<Spans>,
+    /// The same, leaving out links that are narrow throughout.
+    troubled: Vec<Spans>,
+    periods: Periods,
     /// The coming resubscriptions. A message is timed on arrival, before its topic has been held long enough to be owed.
     changes: Vec<Change>,
     /// By publisher: the latest life that a message came from, and its epoch.
@@ -40,6 +44,8 @@ impl Ledger {
         Ledger {
             record: SubscriberRecord { subscriber, from: now, ..SubscriberRecord::default() },
             impaired: plan.publishers_impairment().iter().map(|theirs| theirs.union(&own)).collect(),
+            troubled: plan.troubles_between(subscriber),
+            periods: Periods::new(&plan),
             changes: plan.interest(subscriber).changes,
             newest: vec![None; plan.publishers.len()],
             holding_of: HashMap::new(),
@@ -304,13 +310,18 @@ impl Ledger {
         let mut drops = self.changes.iter().filter(|change| change.at > span.from && change.dropped.contains(&topic));
         let dropped = drops.next().map_or(FOREVER, |change| change.at).min(span.until);
         let owed = Span { from: span.from + MARGIN, until: dropped - MARGIN };
-        let impaired = &self.impaired[self.plan.streams[stamp.stream].publisher];
+        let publisher = self.plan.streams[stamp.stream].publisher;
+        let (impaired, troubled) = (&self.impaired[publisher], &self.troubled[publisher]);
+        let (lasts, period) = self.periods.around(stamp.at);
         let class = match (owed.contains(stamp.at), impaired.contains(stamp.at)) {
             (false, _) => Class::NotOwed,
-            (true, true) => Class::Impaired,
-            (true, false) => Class::healthy(self.plan.topics[topic].feed, stamp.at < self.plan.warmup),
+            (true, true) if troubled.contains(stamp.at) => Class::IMPAIRED,
+            (true, true) => Class::narrow(period),
+            (true, false) => Class::healthy(self.plan.topics[topic].feed, period),
         };
-        let edges = [owed.from, owed.until, self.plan.warmup].into_iter().filter(|&edge| edge > stamp.at);
+        let edges = [owed.from, owed.until, lasts.until, troubled.next_edge(stamp.at)]
+            .into_iter()
+            .filter(|&edge| edge > stamp.at);
         (class, edges.fold(impaired.next_edge(stamp.at), Nanos::min).min(span.until))
     }
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use lineside_workload::{MARGIN, MILLISECOND, Nanos, Plan, Process, SECOND, START, Span, Spans, Stamp};
 
-use crate::histogram::{BUCKETS, Histogram, bucket_of};
+use crate::histogram::{BUCKETS, bucket_of};
 use crate::path::Paths;
+use crate::periods::{Period, Score};
 use crate::record::{Overdue, Timing};
 use crate::usage::TICK;
 
@@ -30,23 +31,50 @@ pub(crate) fn slice_length(plan: &Plan) -> Nanos {
 pub(super) enum Class {
     #[default]
     NotOwed,
-    Impaired,
     /// With its row of the stopwatch.
-    Healthy(u16),
+    Owed(u16),
 }
 
+/// The first row is for impaired pairs. Then come a row for each period of the narrow ones, and of each feed's healthy ones.
+const FIRST_NARROW: usize = 1;
+const FIRST_HEALTHY: usize = FIRST_NARROW + Period::COUNT;
+
 impl Class {
-    pub(super) fn healthy(feed: usize, warming: bool) -> Class {
-        Class::Healthy(2 * feed as u16 + u16::from(warming))
+    pub(super) const IMPAIRED: Class = Class::Owed(0);
+
+    /// Impaired only by a link that is narrow throughout.
+    pub(super) fn narrow(period: Period) -> Class {
+        Class::Owed((FIRST_NARROW + period.index()) as u16)
+    }
+
+    pub(super) fn healthy(feed: usize, period: Period) -> Class {
+        let row = FIRST_HEALTHY + feed * Period::COUNT + period.index();
+        Class::Owed(row.try_into().expect("a workload has at most a few thousand feeds"))
+    }
+
+    fn is_impaired(self) -> bool {
+        matches!(self, Class::Owed(row) if usize::from(row) < FIRST_HEALTHY)
+    }
+}
+
+/// One class's deliveries in the present tick.
+#[derive(Clone, Debug)]
+struct Row {
+    greatest: Nanos,
+    counts: [u32; BUCKETS],
+}
+
+impl Row {
+    #[cold]
+    fn empty() -> Box<Row> {
+        Box::new(Row { greatest: 0, counts: [0; BUCKETS] })
     }
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Stopwatch {
-    /// The present tick's counts: a row of buckets for each healthy class, and a last one for impaired pairs.
-    counts: Vec<u32>,
-    /// The greatest latency in each row, if it has any.
-    greatest: Vec<Option<Nanos>>,
+    /// Only those with a delivery in the present tick are there.
+    rows: Vec<Option<Box<Row>>>,
     tick_ends: Nanos,
     slice_length: Nanos,
     interval_length: Nanos,
@@ -61,16 +89,14 @@ impl Stopwatch {
         let path = Paths::new(plan).worst_of(Process::Subscriber(subscriber));
         let feeds = plan.workload.feeds.len();
         Stopwatch {
-            counts: vec![0; (2 * feeds + 1) * BUCKETS],
-            greatest: vec![None; 2 * feeds + 1],
+            rows: vec![None; FIRST_HEALTHY + feeds * Period::COUNT],
             tick_ends: START + TICK,
             interval_length: interval_length(plan),
             current: CURRENT.max(ROUND_TRIPS_WHILE_CURRENT * path.round_trip + path.outage),
             slice_length: slice_length(plan),
             overdue: BTreeMap::new(),
             timing: Timing {
-                timed: vec![Histogram::default(); feeds],
-                warming: vec![Histogram::default(); feeds],
+                healthy: vec![Score::default(); feeds],
                 behind: vec![Spans::default(); plan.publishers.len()],
                 paid_afterwards: vec![0; plan.publishers.len()],
                 ..Timing::default()
@@ -83,18 +109,13 @@ impl Stopwatch {
     pub(super) fn delivered(&mut self, plan: &Plan, now: Nanos, stamp: Stamp, class: Class) -> Nanos {
         // An error in the clock's offset can put a delivery before its publication.
         let latency = (now - stamp.at).max(0);
-        let row = match class {
-            Class::Healthy(row) => Some(usize::from(row)),
-            Class::Impaired => Some(self.greatest.len() - 1),
-            Class::NotOwed => None,
-        };
-        if let Some(row) = row {
+        if let Class::Owed(row) = class {
             if now >= self.tick_ends {
                 self.end_tick(now);
             }
-            self.counts[row * BUCKETS + bucket_of(latency)] += 1;
-            let greatest = &mut self.greatest[row];
-            *greatest = (*greatest).max(Some(latency));
+            let row = self.rows[usize::from(row)].get_or_insert_with(Row::empty);
+            row.counts[bucket_of(latency)] += 1;
+            row.greatest = row.greatest.max(latency);
         }
         if latency > self.current {
             self.delivered_late(plan, now, stamp, class);
@@ -112,7 +133,7 @@ impl Stopwatch {
         let publisher = plan.streams[stamp.stream].publisher;
         self.timing.behind[publisher].insert(Span { from: stamp.at, until: now });
         let was_backlog = stamp.at + MARGIN.max(self.current) < plan.duration && now > plan.duration;
-        self.timing.paid_afterwards[publisher] += u64::from(class == Class::Impaired && was_backlog);
+        self.timing.paid_afterwards[publisher] += u64::from(class.is_impaired() && was_backlog);
         if class != Class::NotOwed && now - stamp.at > plan.window + SECOND {
             let this = Overdue { stream: stamp.stream, scheduled: stamp.at, delivered: now };
             let slowest = self.overdue.entry((publisher, stamp.at / TICK)).or_insert(this);
@@ -128,18 +149,19 @@ impl Stopwatch {
         let timing = &mut self.timing;
         let [slice, interval] =
             [self.slice_length, self.interval_length].map(|length| ((self.tick_ends - TICK - START) / length) as usize);
-        for (row, (counts, greatest)) in self.counts.chunks_mut(BUCKETS).zip(&mut self.greatest).enumerate() {
-            let Some(greatest) = greatest.take() else { continue };
-            let counts = &mut counts[..=bucket_of(greatest)];
-            let by_feed = if row % 2 == 0 { &mut timing.timed } else { &mut timing.warming };
-            if let Some(healthy) = by_feed.get_mut(row / 2) {
-                healthy.add_buckets(counts, greatest);
+        for (index, row) in self.rows.iter_mut().enumerate() {
+            let Some(row) = row.take() else { continue };
+            let (counts, greatest) = (&row.counts[..=bucket_of(row.greatest)], row.greatest);
+            if let Some(index) = index.checked_sub(FIRST_HEALTHY) {
+                let period = Period::from_index(index % Period::COUNT);
+                timing.healthy[index / Period::COUNT].of(period).add_buckets(counts, greatest);
                 timing.slices.resize_with(slice + 1, Default::default);
                 timing.slices[slice].add_buckets(counts, greatest);
+            } else if let Some(index) = index.checked_sub(FIRST_NARROW) {
+                timing.narrow.of(Period::from_index(index)).add_buckets(counts, greatest);
             }
             timing.intervals.resize_with(interval + 1, Default::default);
             timing.intervals[interval].add_buckets(counts, greatest);
-            counts.fill(0);
         }
         self.tick_ends = now - (now - START) % TICK + TICK;
     }

@@ -436,13 +436,13 @@ impl<'a> Audit<'a> {
 /// How long a packet can wait, if all that a fault does is to narrow a link, and for good.
 fn queue_if_narrow_for_good(plan: &Plan, fault: &Fault) -> Option<Nanos> {
     let Effect::Link(link) = fault.effect else { return None };
-    let gbit = link.gbit.filter(|_| fault.span.until >= FOREVER && link.loss <= 0.05 && !fault.filters())?;
-    let usual_kib = if matches!(fault.target, Target::Rack(_)) {
-        plan.network.uplink_buffer_kib()
+    let (usual_gbit, usual_kib) = if matches!(fault.target, Target::Rack(_)) {
+        (plan.network.uplink_gbit, plan.network.uplink_buffer_kib())
     } else {
-        plan.network.buffer_kib
+        (plan.network.host_gbit, plan.network.buffer_kib)
     };
-    Some(nanos(link.buffer_kib.unwrap_or(usual_kib) * 8192.0 / (gbit * 1e9)))
+    (link.narrows() && fault.span.until >= FOREVER && link.loss <= 0.05 && !fault.filters())
+        .then(|| nanos(link.buffer_kib.unwrap_or(usual_kib) * 8192.0 / (link.gbit.unwrap_or(usual_gbit) * 1e9)))
 }
 
 fn debts<'a>(world: &'a World<'a>, topic: usize, held: Span, error: Nanos) -> impl Iterator<Item = Debt<'a>> {

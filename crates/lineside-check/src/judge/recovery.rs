@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lineside_workload::{Effect, FOREVER, FaultEntry, MARGIN, Nanos, Plan, Process, Span, Spans, seconds};
+use lineside_workload::{Effect, FOREVER, FaultEntry, Link, MARGIN, Nanos, Plan, Process, Span, Spans, seconds};
 
 use super::audit::Audit;
 use super::world::World;
@@ -117,6 +117,8 @@ pub(super) fn catch_up(behind: &Spans, end: Nanos) -> Nanos {
 
 fn describe(stated: &FaultEntry, effect: Effect) -> String {
     let what = match effect {
+        Effect::Link(Link { policer: Some(policer), .. }) => format!("{} Gbit/s policer", policer.gbit),
+        Effect::Link(Link { other_traffic: Some(other), .. }) => format!("{} Gbit/s of other traffic", other.gbit),
         Effect::Link(link) => match link.gbit {
             Some(gbit) => format!("{gbit} Gbit/s link"),
             None if link.loss == 1.0 => "cut".to_owned(),

@@ -22,6 +22,8 @@ use self::resource::{Kind, Resource, Side};
 
 /// The most that L/C may be in a feasible workload.
 pub(crate) const FEASIBLE_FULLNESS: f64 = 0.6;
+/// Above this L/C, a link has no room for catch-up at the speed of the feeds beside them, each at the cost of par.
+const FULL_LINK: f64 = 1.0 / (2.0 * OVERHEAD);
 /// The share of the window within which a feasible fault's T(1.5) lies.
 const FEASIBLE_RECOVERY: f64 = 0.8;
 /// The k of par. It pays for headers, coding and unwanted topics.
@@ -83,6 +85,8 @@ struct Fullness {
     for_good: f64,
     /// Load or a fault leaves it fuller than is feasible for good.
     stays_full: bool,
+    /// It is a link that catching up may fill: one that is narrow throughout, or fuller than [`FULL_LINK`].
+    is_full_link: bool,
 }
 
 /// What one resource comes to.
@@ -168,6 +172,15 @@ impl Physics {
         self.between(publisher, desk).all(|fullness| !fullness.stays_full)
     }
 
+    /// Whether a process's port, and its rack's uplink, are links that catching up may fill.
+    pub(crate) fn full_links(&self, process: Process) -> [bool; 2] {
+        let end = match process {
+            Process::Publisher(index) => self.publishers[index],
+            Process::Subscriber(index) => self.desks[index],
+        };
+        [end.own.is_full_link, end.uplink.is_full_link]
+    }
+
     fn between(&self, publisher: usize, desk: usize) -> impl Iterator<Item = Fullness> {
         let (from, to) = (self.publishers[publisher], self.desks[desk]);
         [from.own, to.own, from.uplink, to.uplink].into_iter().take(if from.rack == to.rack { 2 } else { 4 })
@@ -193,6 +206,8 @@ fn examine(scene: &Scene, resource: &Resource, ways_differ: bool) -> Finding {
         outside_faults,
         for_good,
         stays_full: starved || outside_faults > FEASIBLE_FULLNESS && overload.is_none(),
+        is_full_link: resource.kind != Kind::Core
+            && (for_good > FULL_LINK || resource.narrowings.iter().any(|fault| fault.narrows_throughout())),
     };
 
     let ending =
@@ -241,6 +256,7 @@ fn path_ends(side: Side, parties: &[Party], resources: &[Resource], findings: &[
             fullness.outside_faults = fullness.outside_faults.max(finding.fullness.outside_faults);
             fullness.for_good = fullness.for_good.max(finding.fullness.for_good);
             fullness.stays_full |= finding.fullness.stays_full;
+            fullness.is_full_link |= finding.fullness.is_full_link;
         }
     }
     ends

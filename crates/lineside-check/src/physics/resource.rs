@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::party::{Party, stops_data};
 
+/// What the bus is reckoned to get of a link that other people fill.
+const LEAST_SHARE: f64 = 1e-6;
+
 /// What work costs a process, in nanoseconds of its core.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CpuCosts {
@@ -113,18 +116,21 @@ impl<'a> Resource<'a> {
             Kind::Uplink => self.plan.network.uplink_gbit * BYTES_PER_GBIT,
         };
         let (mut survives, mut capacity) = (1.0, Capacity::default());
+        let (mut taken, mut policed) = (0.0, f64::INFINITY);
         for fault in self.narrowings.iter().filter(|fault| fault.span.contains(at)) {
             capacity.throttled |= self.plan.impairment_by(fault).is_some();
             match fault.effect {
                 Effect::Slow { msgs_per_s } => capacity.slow_s = 1.0 / msgs_per_s,
                 Effect::Link(link) => {
                     speed = link.gbit.map_or(speed, |gbit| gbit * BYTES_PER_GBIT);
+                    taken += link.other_traffic.map_or(0.0, |other| other.gbit * BYTES_PER_GBIT);
+                    policed = link.policer.map_or(policed, |policer| policed.min(policer.gbit * BYTES_PER_GBIT));
                     survives *= 1.0 - link.loss;
                 }
                 _ => {}
             }
         }
-        Capacity { per_s: speed * survives, ..capacity }
+        Capacity { per_s: (speed - taken).max(LEAST_SHARE * speed).min(policed) * survives, ..capacity }
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::isolation::Isolation;
 use super::stability::{Instability, Stability};
 use crate::usage::{Flow, Purpose};
 use crate::violation::{Breach, Violation};
@@ -94,6 +95,27 @@ pub struct Report {
     pub worst_p999_ms: Option<f64>,
     /// The greatest latency of any healthy pair, the warm-up's included.
     pub freeze_ms: Option<f64>,
+    /// The greatest among those scheduled in a new load's first half second.
+    #[serde(default)]
+    pub start_freeze_ms: Option<f64>,
+    /// The greatest among all the others.
+    #[serde(default)]
+    pub later_freeze_ms: Option<f64>,
+    /// The 99.9th percentile of healthy pairs, the warm-up's included.
+    #[serde(default)]
+    pub p999_with_start_ms: Option<f64>,
+    /// The same, at the subscriber where it is worst.
+    #[serde(default)]
+    pub worst_p999_with_start_ms: Option<f64>,
+    /// Present if any desk was behind a link that is narrow throughout.
+    #[serde(default)]
+    pub narrow: Option<Narrow>,
+    /// Present if any desk was healthy during or after another's trouble. It fails only a run that requires it.
+    #[serde(default)]
+    pub isolation: Option<Isolation>,
+    /// What the workload's `[require]` table asks for and did not get. Any fails the run.
+    #[serde(default)]
+    pub unmet: Vec<String>,
     /// The healthy desk that was furthest over 250 ms and what its path adds, if any was. That is no pass.
     #[serde(default)]
     pub frozen: Option<String>,
@@ -169,6 +191,25 @@ pub struct Latency {
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub freeze_ms: Option<f64>,
+    #[serde(default)]
+    pub start_freeze_ms: Option<f64>,
+    #[serde(default)]
+    pub later_freeze_ms: Option<f64>,
+    #[serde(default)]
+    pub p999_with_start_ms: Option<f64>,
+}
+
+/// The pairs that would be healthy but for a link that is narrow throughout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Narrow {
+    /// The subscribers that have any, on paths at most 0.6 full.
+    pub desks: usize,
+    /// Those with a fuller path. They are left out here, and are in [`Report::processes`].
+    pub desks_too_full: usize,
+    /// Their score.
+    pub all: Latency,
+    /// The subscriber with the worst 99.9th percentile.
+    pub worst_subscriber: Option<Latency>,
 }
 
 /// How the watchers of state did.
@@ -267,6 +308,9 @@ pub struct ProcessReport {
     pub memory_bytes: Option<u64>,
     /// Its score, if it is a subscriber.
     pub latency: Option<Latency>,
+    /// The score of its pairs that would be healthy but for a link that is narrow throughout, if it has any.
+    #[serde(default)]
+    pub narrow: Option<Latency>,
 }
 
 /// One host's link, over the whole run.
@@ -291,7 +335,7 @@ pub struct HostLoad {
 pub enum Verdict {
     /// None of the others.
     Passed = 0,
-    /// A promise or a rule of stability was broken, a record is missing, or a desk lost what it had the time and room for.
+    /// A promise, a rule of stability or a requirement was broken, a record is missing, or a desk lost what it had the time and room for.
     Failed = 1,
     /// Nothing that was owed arrived, whatever the excuse, or there was nothing to judge.
     NotProven = 2,
@@ -308,7 +352,7 @@ impl Report {
     /// What it all comes to.
     pub fn verdict(&self) -> Verdict {
         let lost_needlessly = self.healthy_lost_with_room > 0 || (self.needless_loss.is_some() && !self.is_hollow());
-        if !self.kept_promises() || lost_needlessly || !self.instabilities().is_empty() {
+        if !self.kept_promises() || lost_needlessly || !self.instabilities().is_empty() || !self.unmet.is_empty() {
             Verdict::Failed
         } else if self.frozen.is_some() {
             Verdict::Late

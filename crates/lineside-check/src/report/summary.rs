@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::table::{Rows, Table, grouped, row};
-use super::{Latency, Rate, Report, Role, Stability, StateReport, Verdict};
+use super::{Isolation, Latency, Narrow, Rate, Report, Role, Stability, StateReport, Verdict};
 use crate::usage::Purpose;
 use crate::violation::{PROMISES, STATE_PROMISE};
 
@@ -47,6 +47,7 @@ impl Report {
             Verdict::Failed if self.needless_loss.is_some() => {
                 format!("FAILED: {}", self.needless_loss.as_deref().unwrap_or_default())
             }
+            Verdict::Failed if !self.unmet.is_empty() => format!("FAILED: {}", self.unmet.join("; ")),
             Verdict::Failed if !self.instabilities().is_empty() => "FAILED: no promise broken, but not stable".into(),
             Verdict::Failed if self.ended_s < self.duration_s => {
                 format!("INCOMPLETE: it was stopped at {:.1} s of {} s", self.ended_s, self.duration_s)
@@ -69,7 +70,14 @@ impl Report {
     }
 
     pub(super) fn tables(&self) -> Vec<Table> {
-        let tables = [self.latencies(), self.fault_table(), self.costs(), self.packets(), self.promises()];
+        let tables = [
+            self.latencies(),
+            self.narrow_latencies(),
+            self.fault_table(),
+            self.costs(),
+            self.packets(),
+            self.promises(),
+        ];
         tables.into_iter().filter(|rows| rows.len() > 1).map(Table).collect()
     }
 
@@ -78,9 +86,13 @@ impl Report {
             (self.clock_error_ms > 0.0).then(|| format!("clocks may be wrong by {:.2} ms", self.clock_error_ms));
         let feasible = if self.feasible { "feasible" } else { "NOT feasible" };
         let physics = format!("{feasible}; the fullest resource is {}, at {:.2}", self.fullest_resource, self.fullest);
+        let too_full = self.narrow.iter().map(|narrow| narrow.desks_too_full).filter(|&desks| desks > 0);
+        let too_full = too_full.map(|desks| format!("{desks} desks are behind links too narrow for them to be timed"));
         let mut lists = vec![
-            ("Workload", vec![physics]),
+            ("Workload", [physics].into_iter().chain(too_full).collect()),
             ("Stability", self.stability.iter().flat_map(Stability::lines).collect()),
+            ("Isolation", self.isolation.iter().flat_map(Isolation::lines).collect()),
+            ("Required, and not met", self.unmet.clone()),
             ("State", self.state.iter().flat_map(state_lines).collect()),
             ("Notes", self.notes.iter().cloned().chain(clock).collect::<Vec<_>>()),
             ("Not as the workload says", self.caveats.clone()),
@@ -110,27 +122,31 @@ impl Report {
     }
 
     fn latencies(&self) -> Rows {
-        let Report { healthy_pairs, healthy_lost, p50_ms, p99_ms, p999_ms, freeze_ms, .. } = *self;
-        let all = Latency { name: String::new(), healthy_pairs, healthy_lost, p50_ms, p99_ms, p999_ms, freeze_ms };
-        let line = |kind: &str, of: &Latency| {
-            let [p50, p99, p999, freeze] =
-                [of.p50_ms, of.p99_ms, of.p999_ms, of.freeze_ms].map(|ms| latency(ms, of.healthy_lost));
-            row![
-                format!("{kind} {}", of.name),
-                grouped(of.healthy_pairs),
-                grouped(of.healthy_lost),
-                p50,
-                p99,
-                p999,
-                freeze
-            ]
+        let all = Latency {
+            name: String::new(),
+            healthy_pairs: self.healthy_pairs,
+            healthy_lost: self.healthy_lost,
+            p50_ms: self.p50_ms,
+            p99_ms: self.p99_ms,
+            p999_ms: self.p999_ms,
+            freeze_ms: self.freeze_ms,
+            start_freeze_ms: self.start_freeze_ms,
+            later_freeze_ms: self.later_freeze_ms,
+            p999_with_start_ms: self.p999_with_start_ms,
         };
-        let mut table =
-            vec![row!["With no fault at either end", "messages", "lost", "p50 ms", "p99 ms", "p99.9 ms", "freeze ms"]];
-        table.push(line("all", &all));
-        table.extend(self.worst_subscriber.iter().map(|worst| line("to the worst,", worst)));
-        table.extend(self.feeds.iter().map(|feed| line("from feed", feed)));
-        table.extend(self.desk_groups.iter().map(|group| line("to group", group)));
+        let mut table = vec![latency_heading("With no fault at either end"), latency_row("all", &all)];
+        table.extend(self.worst_subscriber.iter().map(|worst| latency_row("to the worst,", worst)));
+        table.extend(self.feeds.iter().map(|feed| latency_row("from feed", feed)));
+        table.extend(self.desk_groups.iter().map(|group| latency_row("to group", group)));
+        table
+    }
+
+    fn narrow_latencies(&self) -> Rows {
+        let mut table = vec![latency_heading("With only a narrow link")];
+        if let Some(Narrow { all, worst_subscriber, desks: 1.., .. }) = &self.narrow {
+            table.push(latency_row("at", all));
+            table.extend(worst_subscriber.iter().map(|worst| latency_row("to the worst,", worst)));
+        }
         table
     }
 
@@ -199,6 +215,27 @@ impl Report {
         }
         table
     }
+}
+
+fn latency_heading(pairs: &str) -> Vec<String> {
+    row![
+        pairs,
+        "messages",
+        "lost",
+        "p50 ms",
+        "p99 ms",
+        "p99.9 ms",
+        "with the start",
+        "start freeze ms",
+        "later freeze ms"
+    ]
+}
+
+fn latency_row(kind: &str, of: &Latency) -> Vec<String> {
+    let figures = [of.p50_ms, of.p99_ms, of.p999_ms, of.p999_with_start_ms, of.start_freeze_ms, of.later_freeze_ms];
+    let mut row = row![format!("{kind} {}", of.name), grouped(of.healthy_pairs), grouped(of.healthy_lost)];
+    row.extend(figures.map(|ms| latency(ms, of.healthy_lost)));
+    row
 }
 
 fn state_lines(state: &StateReport) -> impl Iterator<Item = String> {

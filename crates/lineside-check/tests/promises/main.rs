@@ -2,6 +2,7 @@
 
 mod bus;
 mod freshness;
+mod isolation;
 mod scoring;
 mod stability;
 mod state;

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use lineside_check::judge;
+use lineside_workload::Effect;
 
 use crate::options::RunOptions;
 use crate::real::pinning::Pinning;
@@ -41,6 +42,12 @@ enum Net {
 
 pub fn main(Arguments { options, net, operator, pin_desks, many }: Arguments) -> anyhow::Result<ExitCode> {
     let plan = Arc::new(options.plan()?);
+    let is_simulated_only =
+        |effect| matches!(effect, Effect::Link(link) if link.policer.is_some() || link.other_traffic.is_some());
+    anyhow::ensure!(
+        !plan.faults.iter().any(|fault| is_simulated_only(fault.effect)),
+        "the real networks cannot make `policer_gbit` or `other_gbit`; run this workload with `lineside-lab sim`"
+    );
     anyhow::ensure!(operator.is_none() || matches!(net, Net::Multicast), "--operator needs --net multicast");
     if many.machines.is_some() {
         anyhow::ensure!(matches!(net, Net::Fabric), "only --net fabric can span machines");

@@ -3,7 +3,9 @@
 mod group_table;
 mod link;
 mod lower_class;
+mod other_traffic;
 mod packet;
+mod policer;
 mod rack;
 
 pub(crate) use group_table::GroupChange;

@@ -170,7 +170,7 @@ impl fmt::Display for Failure {
                 let lost = format!("healthy desks lost {} messages", report.healthy_lost);
                 let all = failures.map(ToString::to_string).chain((report.healthy_lost_with_room > 0).then_some(lost));
                 let all = all.chain(report.frozen.clone().filter(|_| report.instabilities().is_empty()));
-                f.write_str(&Vec::from_iter(all).join("; "))
+                f.write_str(&Vec::from_iter(all.chain(report.unmet.clone())).join("; "))
             }
             Self::Judged(report) | Self::Unstable(_, report) => match report.examples.first() {
                 Some(violation) => write!(f, "{violation} ({} in all)", report.violations),

@@ -1,6 +1,6 @@
 //! Small worlds, one to a thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -55,6 +55,11 @@ struct Tally {
     notices: u64,
     /// In milliseconds, with its seed.
     longest_freeze: (f64, u64),
+    /// The same in a new load's first half second, at any other time, and behind a link that is narrow throughout.
+    freezes_by_kind: [(f64, u64); 3],
+    /// The seeds in which isolation was judged, and those in which it was broken.
+    isolation_judged: u64,
+    isolation_broken: BTreeSet<u64>,
     /// For each of the bus's counters, the seeds in which it moved. It shows which paths the swarm reaches.
     reached: BTreeMap<String, u64>,
 }
@@ -107,6 +112,9 @@ impl Flags {
             deliveries,
             notices,
             longest_freeze: (freeze_ms, seed),
+            freezes_by_kind,
+            isolation_judged,
+            isolation_broken,
             reached,
         } = &*tally();
         println!("Seeds in which each counter moved:");
@@ -114,6 +122,16 @@ impl Flags {
             println!("{}", row.iter().map(|(name, seeds)| format!("  {name:26}{seeds:>9}")).collect::<String>());
         }
         println!("The longest that a healthy desk waited for a message was {freeze_ms:.0} ms, with seed {seed}.");
+        let kinds = ["In a new load's first half second", "At any other time", "With only a narrow link"];
+        for (kind, (freeze_ms, seed)) in kinds.iter().zip(freezes_by_kind).filter(|(_, longest)| longest.0 > 0.0) {
+            println!("  {kind}: {freeze_ms:.0} ms, with seed {seed}.");
+        }
+        if *isolation_judged > 0 {
+            let (broken, first) = (isolation_broken.len(), Vec::from_iter(isolation_broken.iter().take(10)));
+            println!(
+                "Isolation was broken in {broken} of the {isolation_judged} passing seeds that tried it: {first:?}"
+            );
+        }
         if *faults > 0 {
             println!("{faults_within_par} of {faults} faults were within par, in the seeds that passed.");
         }
@@ -180,6 +198,19 @@ impl Tally {
         self.notices += report.notices;
         if let Some(freeze_ms) = report.freeze_ms.filter(|&freeze_ms| freeze_ms > self.longest_freeze.0) {
             self.longest_freeze = (freeze_ms, seed);
+        }
+        let narrow_ms = report
+            .narrow
+            .as_ref()
+            .and_then(|narrow| narrow.all.freeze_ms.or((narrow.all.healthy_lost > 0).then_some(f64::INFINITY)));
+        for (longest, own) in
+            self.freezes_by_kind.iter_mut().zip([report.start_freeze_ms, report.later_freeze_ms, narrow_ms])
+        {
+            *longest = own.filter(|&own| own > longest.0).map_or(*longest, |own| (own, seed));
+        }
+        if let Some(isolation) = &report.isolation {
+            self.isolation_judged += 1;
+            self.isolation_broken.extend((!isolation.is_kept()).then_some(seed));
         }
         let mut counters = report.publishers.counters;
         report.desks.counters.into_iter().for_each(|(name, value)| *counters.entry(name).or_default() += value);

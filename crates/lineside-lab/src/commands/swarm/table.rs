@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use lineside_check::{Report, Verdict};
+use lineside_check::{Isolation, Report, Verdict};
 use lineside_sim::Limit;
 use lineside_sim::swarm::{Class, Size, World};
 use serde::{Deserialize, Serialize};
@@ -36,9 +36,13 @@ pub struct Row {
     /// At the mean subscriber.
     pub intake_per_s: f64,
     pub duration_s: f64,
-    /// None if it is infinite, as is the next.
+    /// None if it is infinite, as are the next two.
     pub worst_p999_ms: Option<f64>,
-    pub freeze_ms: Option<f64>,
+    /// In a new load's first half second, and at any other time.
+    pub start_freeze_ms: Option<f64>,
+    pub later_freeze_ms: Option<f64>,
+    #[serde(default)]
+    pub isolation: Option<Isolation>,
     pub wall_s: f64,
     pub peak_gib: f64,
     /// With the flags to run it in its first line.
@@ -86,6 +90,7 @@ impl Row {
             fail("HealthyLost".to_owned(), format!("{} messages, on paths with room", report.healthy_lost_with_room));
         }
         report.frozen.iter().for_each(|frozen| fail("HealthyFreeze".to_owned(), frozen.clone()));
+        report.unmet.iter().for_each(|unmet| fail("required".to_owned(), unmet.clone()));
         if report.verdict() == Verdict::NotProven {
             fail("nothing arrived".to_owned(), format!("of {} owed", report.owed_pairs));
         }
@@ -98,7 +103,9 @@ impl Row {
         let peak_gib = lineside_sim::peak_memory_bytes().unwrap_or(0) as f64 / f64::from(1 << 30);
         Self {
             worst_p999_ms: report.worst_p999_ms,
-            freeze_ms: report.freeze_ms,
+            start_freeze_ms: report.start_freeze_ms,
+            later_freeze_ms: report.later_freeze_ms,
+            isolation: report.isolation.clone(),
             wall_s: report.wall_s,
             peak_gib,
             ..self
@@ -175,16 +182,25 @@ pub fn print_rows(rows: &[Row]) -> bool {
         row.failures.iter().for_each(|(name, detail)| println!("# {name}: {detail}"));
         println!("{}", row.workload);
     }
-    println!("{} Verdict | Within par | Worst p99.9, ms | Freeze, ms | Minutes | GiB |", Row::SIZE_HEADING);
-    println!("{}|", "|---".repeat(14));
+    println!(
+        "{} Verdict | Within par | Worst p99.9, ms | Start freeze, ms | Later freeze, ms | Isolation | Minutes | GiB |",
+        Row::SIZE_HEADING
+    );
+    println!("{}|", "|---".repeat(16));
     for row in rows {
         let has_run = row.wall_s > 0.0;
         let ms = |ms: Option<f64>| ms.map_or(if has_run { "∞" } else { "-" }.to_owned(), |ms| format!("{ms:.1}"));
         let Row { faults, faults_within_par, peak_gib, .. } = row;
         let (size, verdict, minutes) = (row.size(), row.verdict(), row.wall_s / 60.0);
-        let (p999, freeze) = (ms(row.worst_p999_ms), ms(row.freeze_ms));
+        let [p999, start, later] = [row.worst_p999_ms, row.start_freeze_ms, row.later_freeze_ms].map(ms);
+        let isolation = match row.isolation.as_ref().map(|isolation| isolation.desks_over) {
+            None => "-".to_owned(),
+            Some(0) => "kept".to_owned(),
+            Some(desks) => format!("{desks} over"),
+        };
         println!(
-            "{size} {verdict} | {faults_within_par} of {faults} | {p999} | {freeze} | {minutes:.1} | {peak_gib:.1} |"
+            "{size} {verdict} | {faults_within_par} of {faults} | {p999} | {start} | {later} | {isolation} | \
+             {minutes:.1} | {peak_gib:.1} |"
         );
     }
     println!();
