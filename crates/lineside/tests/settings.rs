@@ -10,7 +10,7 @@ const SOURCE: &str = include_str!("../src/config.rs");
 const INTRODUCTION: [&str; 3] = [
     "Settings come from the TOML file that `LINESIDE_CONFIG` names, or else from `/etc/lineside.toml` if it exists; \
      then from variables, so that `LINESIDE_WINDOW=30s` sets `window`; then from the program, or the command's `--set`. \
-     An unknown key is an error, and so is an unknown `LINESIDE_*` variable. They are read when a program loads them, \
+     An unknown key is an error, and so is an unknown `LINESIDE_*` variable, unless Kubernetes set it for a service. They are read when a program loads them, \
      so a change needs a restart.",
     "Durations are written like `\"500ms\"`, and sizes like `1024` or `\"32MiB\"`. A list is an array, or text with commas.",
     "The defaults are meant for real load, and most programs change nothing.",
