@@ -16,7 +16,7 @@ use crate::handle::Handle;
 use crate::updates::UpdateMaker;
 
 type StatusFields = (bool, bool, Duration, Vec<String>, Vec<String>);
-type EntryFields = (String, String, String, Vec<u8>, bool);
+type EntryFields = (String, String, String, Vec<u8>, bool, bool);
 
 #[pyclass(frozen, module = "lineside._native")]
 pub struct Watcher(Handle<lineside::Watcher>, UpdateMaker, OnceLock<Py<PyAny>>);
@@ -141,6 +141,6 @@ fn status_fields(status: Status) -> StatusFields {
     (status.is_complete, status.is_fresh, fit(status.lag), status.publishers, status.waiting_for)
 }
 
-fn entry_fields(Record { publisher, topic, key, value, is_live, .. }: Record) -> EntryFields {
-    (publisher, topic, key, value, is_live)
+fn entry_fields(Record { publisher, topic, key, value, is_live, is_disputed, .. }: Record) -> EntryFields {
+    (publisher, topic, key, value, is_live, is_disputed)
 }

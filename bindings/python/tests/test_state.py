@@ -26,6 +26,18 @@ def test_a_refused_put_changes_nothing() -> None:
             live["signal.north", "N19"]
 
 
+def test_a_stray_publisher_is_left_out_of_a_watch_that_names_another_and_disputed_in_one_that_does_not() -> None:
+    with Publisher("north") as north, Publisher("desk-17") as stray:
+        for publisher, aspect in ((north, b"danger"), (stray, b"clear")):
+            publisher.put("signal.north", "N17", aspect)
+            publisher.mark_complete()
+        with LiveMap("signal.>", expect=["north"]) as named, LiveMap("signal.>") as live:
+            named.wait_until_complete()
+            while [(it.is_live, it.is_disputed) for it in live.entries()] != [(False, True)] * 2:
+                time.sleep(0.001)
+            assert [(it.value, it.is_disputed) for it in named.entries()] == [(b"danger", False)]
+
+
 def test_a_topic_that_was_used_without_state_cannot_be_declared_to_keep_it(publisher: Publisher) -> None:
     publisher.publish("signal.north", b"clear")
     publisher.declare_stream("points", ["points.north"])

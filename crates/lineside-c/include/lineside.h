@@ -145,9 +145,13 @@ typedef struct lineside_entry {
     const uint8_t *value;
     size_t value_size;
     /**
-     * Its stream is in step and fresh.
+     * Its stream is in step and fresh, and it is not disputed.
      */
     bool is_live;
+    /**
+     * Another publisher of the topic has another value for the key, or has deleted it, and is live or spoke later.
+     */
+    bool is_disputed;
 } lineside_entry;
 
 /**
@@ -453,7 +457,8 @@ enum lineside_status lineside_map_status(const struct lineside_map *map,
 
 /**
  * Copies a key's value, and sets `size`. It gives LINESIDE_NOT_FOUND if the map has none, and LINESIDE_TOO_LARGE if
- * `size` is over `capacity`. Of several publishers' values it is the first, by name, that is live, or else the first.
+ * `size` is over `capacity`. Of several publishers' values it is that of the one which changed it first, for as
+ * long as that is live. While they differ `is_live` is false, and lineside_map_entries() gives each.
  */
 enum lineside_status lineside_map_get(const struct lineside_map *map,
                                       const char *topic,
@@ -696,8 +701,9 @@ void lineside_on_warning(lineside_warning_handler handler, void *context);
 enum lineside_status lineside_watcher_open(const struct lineside_config *config, struct lineside_watcher **watcher);
 
 /**
- * Watches the topics that match and keep state. The watch is not complete while an `expected` publisher is unheard:
- * nothing else can tell of one that died before you started. `watch_id` may be NULL, and so may an empty `expected`.
+ * Watches the topics that match and keep state. If any publishers are `expected`, it takes keys from no others, and is
+ * not complete while one is unheard: nothing else can tell of one that died before you started.
+ * `watch_id` may be NULL, and so may an empty `expected`.
  */
 enum lineside_status lineside_watch(struct lineside_watcher *watcher,
                                     const char *pattern,

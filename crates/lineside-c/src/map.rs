@@ -22,8 +22,10 @@ pub struct Entry {
     pub key: Text,
     pub value: *const u8,
     pub value_size: usize,
-    /// Its stream is in step and fresh.
+    /// Its stream is in step and fresh, and it is not disputed.
     pub is_live: bool,
+    /// Another publisher of the topic has another value for the key, or has deleted it, and is live or spoke later.
+    pub is_disputed: bool,
 }
 
 /// The entry, and what it points to, last until the handler returns.
@@ -92,7 +94,8 @@ pub unsafe extern "C" fn lineside_map_status(
 }
 
 /// Copies a key's value, and sets `size`. It gives LINESIDE_NOT_FOUND if the map has none, and LINESIDE_TOO_LARGE if
-/// `size` is over `capacity`. Of several publishers' values it is the first, by name, that is live, or else the first.
+/// `size` is over `capacity`. Of several publishers' values it is that of the one which changed it first, for as
+/// long as that is live. While they differ `is_live` is false, and lineside_map_entries() gives each.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_map_get(
     map: Option<&Map>,
@@ -139,6 +142,7 @@ pub unsafe extern "C" fn lineside_map_entries(
                 value: record.value.as_ptr(),
                 value_size: record.value.len(),
                 is_live: record.is_live,
+                is_disputed: record.is_disputed,
             };
             // SAFETY: the header's contract.
             unsafe { handler(context, &entry) };

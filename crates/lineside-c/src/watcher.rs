@@ -27,8 +27,9 @@ pub unsafe extern "C" fn lineside_watcher_open(
     })
 }
 
-/// Watches the topics that match and keep state. The watch is not complete while an `expected` publisher is unheard:
-/// nothing else can tell of one that died before you started. `watch_id` may be NULL, and so may an empty `expected`.
+/// Watches the topics that match and keep state. If any publishers are `expected`, it takes keys from no others, and is
+/// not complete while one is unheard: nothing else can tell of one that died before you started.
+/// `watch_id` may be NULL, and so may an empty `expected`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_watch(
     watcher: Option<&mut Watcher>,

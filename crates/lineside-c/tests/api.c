@@ -182,6 +182,39 @@ static void counters_have_names(lineside_subscriber *subscriber) {
 
 static void note_loopback_warning(void *seen, const char *warning) { *(int *)seen |= !!strstr(warning, "no network"); }
 
+static void count_disputed(void *count, const lineside_entry *entry) { *(int *)count += entry->is_disputed && !entry->is_live; }
+
+static void a_stray_publisher_is_left_out_or_disputed(void) {
+    const char *names[] = {"interlocking", "desk-17"}, *aspects[] = {"danger", "clear"};
+    lineside_publisher *publishers[2];
+    for (int i = 0; i < 2; i++) {
+        uint32_t topic;
+        OK(lineside_publisher_open(NULL, names[i], &publishers[i]));
+        OK(lineside_declare_state(publishers[i], "shared.north", &topic));
+        OK(lineside_put(publishers[i], topic, "N17", aspects[i], strlen(aspects[i]), NULL));
+        OK(lineside_mark_complete(publishers[i]));
+    }
+    for (size_t named = 1; named <= 2; named++) {
+        lineside_map *map;
+        uint64_t watch;
+        char value[8];
+        size_t size;
+        bool is_live = false;
+        int disputed = 0;
+        OK(lineside_map_open(NULL, &map));
+        OK(lineside_map_watch(map, "shared.>", names, named, &watch));
+        while (named == 1 ? !is_live : disputed != 2) {
+            disputed = 0;
+            lineside_map_get(map, "shared.north", "N17", value, sizeof value, &size, &is_live);
+            lineside_map_entries(map, ">", count_disputed, &disputed);
+            usleep(1000);
+        }
+        CHECK(named == 2 || (disputed == 0 && size == 6 && !memcmp(value, "danger", 6)));
+        lineside_map_close(map);
+    }
+    for (int i = 0; i < 2; i++) lineside_publisher_close(publishers[i]);
+}
+
 static void state_refuses_what_it_cannot_do(void) {
     lineside_config *config;
     lineside_publisher *publisher;
@@ -250,5 +283,6 @@ int main(void) {
     CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);
     lineside_subscriber_close(subscriber);
     state_refuses_what_it_cannot_do();
+    a_stray_publisher_is_left_out_or_disputed();
     printf("C API %s: %d checks passed\n", lineside_version(), checks);
 }

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! status    is_complete: u8, is_fresh: u8, lag_ns: i64, publishers: names, waiting_for: names
-//! entry     publisher: bytes, topic: bytes, key: bytes, value: bytes, is_live: u8
+//! entry     publisher: bytes, topic: bytes, key: bytes, value: bytes, is_live: u8, is_disputed: u8
 //! update    tag: u8, watch: i64, and then
 //!   Put        stream, key: bytes, value: bytes, seq: i64         `seq` is 0 if it has none
 //!   Delete     stream, key: bytes, seq: i64
@@ -108,8 +108,8 @@ extern "system" fn entries<'a>(
         let found =
             if key.is_null() { map.entries(&topic) } else { Vec::from_iter(map.get(&topic, &key.try_to_string(env)?)) };
         let mut out = Writer::default();
-        for Record { publisher, topic, key, value, is_live, .. } in found {
-            out.sized(publisher).sized(topic).sized(key).sized(value).byte(is_live);
+        for Record { publisher, topic, key, value, is_live, is_disputed, .. } in found {
+            out.sized(publisher).sized(topic).sized(key).sized(value).byte(is_live).byte(is_disputed);
         }
         Ok(env.byte_array_from_slice(&out.0)?)
     })

@@ -14,7 +14,8 @@ use crate::state_output::{Value, write_entry};
 #[derive(clap::Args)]
 #[command(
     after_help = "It prints only a state that is complete and fresh. The exit code is 1 if there is none in time, if \
-no publisher keeps such a topic, or if KEY has no value. Only --expect can tell it of a publisher that is dead.
+no publisher keeps such a topic, if KEY has no value, or if publishers disagree about a value, which only --json then \
+prints. Only --expect can tell it of a publisher that is dead.
 
 Examples:
   lineside get signal.north N17
@@ -25,7 +26,7 @@ pub struct Arguments {
     pattern: String,
     /// Print only this key's value: a line for each topic and publisher that has it [default: every key]
     key: Option<String>,
-    /// Publishers without which the state is not complete
+    /// Take keys only from these publishers, without all of which the state is not complete
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     expect: Vec<String>,
     /// Print each entry as one line of JSON
@@ -42,7 +43,8 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let (watch, started) = (watcher.watch_expecting(&arguments.pattern, &expected)?, Instant::now());
     // A topic may have no keys, and a publisher that is expected no such topic.
     let mut kept = HashSet::new();
-    loop {
+    let is_wanted = |entry: &Entry<'_>| arguments.key.as_ref().is_none_or(|key| key == entry.key);
+    let mut entries = loop {
         for update in watcher.poll(Duration::from_millis(10))? {
             match update {
                 Update::InStep { origin, .. } => {
@@ -53,23 +55,36 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             }
         }
         let is_kept = !kept.is_empty() || watcher.entries(&arguments.pattern).next().is_some();
+        let is_late = started.elapsed() >= arguments.timeout;
         match watcher.status(watch).and_then(|status| shortfall(&status, is_kept)) {
-            None => break,
-            Some(why) if started.elapsed() >= arguments.timeout => bail!("{}: {why}", arguments.pattern),
+            Some(why) if is_late => bail!("{}: {why}", arguments.pattern),
             Some(_) => {}
+            None => {
+                let entries = Vec::from_iter(watcher.entries(&arguments.pattern).filter(is_wanted));
+                // Two feeds of one source differ for a moment at each change.
+                if is_late || entries.iter().all(|entry| !entry.is_disputed) {
+                    break entries;
+                }
+            }
         }
-    }
-    let is_wanted = |entry: &Entry<'_>| arguments.key.as_ref().is_none_or(|key| key == entry.key);
-    let mut entries = Vec::from_iter(watcher.entries(&arguments.pattern).filter(is_wanted));
+    };
     if let Some(key) = &arguments.key {
         ensure!(!entries.is_empty(), "{} has no key `{key}`", arguments.pattern);
     }
     entries.sort_by_key(|entry| (entry.topic, entry.key, entry.publisher));
-    match print(&entries, &arguments) {
-        // The reader has had enough, as `head` does.
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(ExitCode::SUCCESS),
+    let dispute = first_dispute(&entries);
+    if dispute.is_none() || arguments.json {
+        // The reader may have had enough, as `head` does.
+        print(&entries, &arguments).or_else(|it| if it.kind() == ErrorKind::BrokenPipe { Ok(()) } else { Err(it) })?;
     }
+    dispute.map_or(Ok(ExitCode::SUCCESS), |why| bail!(why))
+}
+
+fn first_dispute(entries: &[Entry<'_>]) -> Option<String> {
+    let Entry { topic, key, .. } = *entries.iter().find(|entry| entry.is_disputed)?;
+    let holders = Vec::from_iter(entries.iter().filter(|it| (it.topic, it.key) == (topic, key)).map(|it| it.publisher));
+    let holders = holders.join(", ");
+    Some(format!("publishers disagree about {key:?} of {topic}, which is kept by {holders}; choose with --expect"))
 }
 
 fn shortfall(status: &Status, is_kept: bool) -> Option<String> {
@@ -94,11 +109,14 @@ fn print(entries: &[Entry<'_>], arguments: &Arguments) -> io::Result<()> {
         key: &'a str,
         #[serde(flatten)]
         value: Value,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        disputed: bool,
     }
     let mut out = BufWriter::new(io::stdout().lock());
-    for &Entry { publisher, topic, key, value, .. } in entries {
+    for &Entry { publisher, topic, key, value, is_disputed, .. } in entries {
         if arguments.json {
-            writeln!(out, "{}", serde_json::to_string(&Json { publisher, topic, key, value: Value::of(value) })?)?;
+            let json = Json { publisher, topic, key, value: Value::of(value), disputed: is_disputed };
+            writeln!(out, "{}", serde_json::to_string(&json)?)?;
         } else if arguments.key.is_some() {
             out.write_all(&[value, b"\n"].concat())?;
         } else {

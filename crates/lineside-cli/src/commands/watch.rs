@@ -23,7 +23,7 @@ pub struct Arguments {
     /// Topics, in which * stands for one token and a final > for one or more
     #[arg(required = true, value_name = "PATTERN")]
     patterns: Vec<String>,
-    /// Publishers without which the state is not complete
+    /// Take keys only from these publishers, without all of which the state is not complete
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     expect: Vec<String>,
     // A slow reader then sees the present and not a growing past. That gain was not measured. Off because it skips

@@ -155,3 +155,18 @@ fn a_replayed_publisher_is_complete_with_all_of_its_first_topics_and_without_lat
     assert_eq!(get_at("--until 1us", "1s"), (1, String::new()));
     assert_eq!(get_at("--until 2us", "60s"), (0, "a.first k=v\na.second k=v\n".into()));
 }
+
+#[test]
+fn get_gives_only_the_value_of_an_expected_publisher_and_fails_if_two_disagree() {
+    let host = Namespace::new().unwrap();
+    let _box = start(&host, "put signal.north N17=danger N19=clear --name box --interface lo");
+    let _stray = start(&host, "put signal.north N17=clear N19=clear --name a-desk --interface lo");
+    let get = |what: &str| run(&host, &format!("get signal.north --interface lo {what}"));
+    assert_eq!(get("N19 --expect box,a-desk --timeout 60s"), (0, "clear\nclear\n".into()));
+    assert_eq!(get(&format!("N17 {PATIENT}")), (0, "danger\n".into()));
+    assert_eq!(get("N17 --expect box,a-desk --timeout 1s"), (1, String::new()));
+    let both = || Some(get("N17 --expect box,a-desk --timeout 1s --json")).filter(|it| !it.1.is_empty());
+    let (code, lines) = eventually("both are printed", both);
+    let marks = Vec::from_iter(parse_lines(&lines).iter().map(|it| it["disputed"] == true));
+    assert_eq!((code, marks), (1, vec![true; 2]));
+}

@@ -100,6 +100,8 @@ pub struct Entry<'a> {
     pub key: &'a str,
     /// The last value known.
     pub value: &'a [u8],
-    /// Its stream is in step and fresh.
+    /// Its stream is in step and fresh, and it is not disputed.
     pub is_live: bool,
+    /// Another publisher of the topic has another value for the key, or has deleted it, and is live or spoke later.
+    pub is_disputed: bool,
 }

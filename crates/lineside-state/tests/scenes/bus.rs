@@ -35,6 +35,7 @@ pub struct Desk {
     pub watches: Watches,
     pub screen: Screen,
     pub patterns: BTreeMap<WatchId, String>,
+    expected: BTreeMap<WatchId, Vec<String>>,
     pace: Pace,
     /// At `Pace::Latest`, how often the application asks.
     pub looks_every_ms: u64,
@@ -133,6 +134,7 @@ impl Bus {
             screen: Screen::default(),
             pace,
             patterns: BTreeMap::new(),
+            expected: BTreeMap::new(),
             looks_every_ms: 1,
             update_us: 0,
             portion: 256,
@@ -214,6 +216,7 @@ impl Bus {
         desk.subscriber.consume_events(std::mem::take(&mut desk.lent_events));
         let watch = desk.watches.watch(now, &mut desk.subscriber, pattern, expected).unwrap();
         desk.patterns.insert(watch, pattern.to_owned());
+        desk.expected.insert(watch, expected.iter().map(|&name| name.to_owned()).collect());
         watch
     }
 
@@ -396,6 +399,13 @@ impl Node {
 }
 
 impl Desk {
+    /// Whether a watch should have this publisher's topic.
+    pub fn takes(&self, watch: WatchId, publisher: &str, topic: &str) -> bool {
+        let names = &self.expected[&watch];
+        lineside_proto::topic::matches(&self.patterns[&watch], topic)
+            && (names.is_empty() || names.iter().any(|it| it == publisher))
+    }
+
     /// Shows at most so many updates, and says how many that was.
     fn show(&mut self, most: usize, ms: u64, truth: Option<(&Histories, &Diaries)>) -> usize {
         let count = self.watches.updates().len().min(most);

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lineside_proto::topic;
 use lineside_state::{Pace, WatchId};
 
-use crate::bus::Bus;
+use crate::bus::{Bus, Feed};
 use crate::endings::close_every_life;
 
 const NAMES: [&str; 2] = ["east", "west"];
@@ -74,10 +73,13 @@ impl World {
         bus.run(4000);
         let desks = Vec::from_iter(self.desks.iter().map(|it| it.0));
         for (desk, watches) in self.desks {
-            for (watch, pattern) in watches {
+            for watch in watches.into_keys() {
                 let mut streams = 0;
                 for feed in self.feeds {
-                    for name in bus.feed(feed).topics.clone().keys().filter(|name| topic::matches(pattern, name)) {
+                    let Feed { name: publisher, topics, .. } = bus.feed(feed);
+                    let (publisher, mut topics) = (publisher.clone(), topics.clone());
+                    topics.retain(|name, _| bus.desk(desk).takes(watch, &publisher, name));
+                    for name in topics.keys() {
                         bus.assert_shows(desk, watch, feed, name);
                         streams += 1;
                     }

@@ -1,6 +1,6 @@
 //! When each life did what, against which all that is called fresh or live is held.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use lineside_proto::{Epoch, topic};
 
@@ -34,20 +34,27 @@ pub fn check_screen(screen: &Screen, ms: u64, diaries: &Diaries) {
 /// Judges what lookups and `status` say at this moment.
 pub fn check_lookups(bus: &Bus, node: usize) {
     let desk = bus.nodes[node].desk.as_ref().unwrap();
-    let mut live: BTreeMap<(&str, &str), Keys> = BTreeMap::new();
-    for entry in desk.watches.entries(bus.now(), &desk.subscriber, ">").filter(|it| it.is_live) {
-        live.entry((entry.publisher, entry.topic)).or_default().insert(entry.key.into(), entry.value.into());
+    let entries = Vec::from_iter(desk.watches.entries(bus.now(), &desk.subscriber, ">"));
+    let mut streams: BTreeMap<(&str, &str), Keys> = BTreeMap::new();
+    for entry in &entries {
+        streams.entry((entry.publisher, entry.topic)).or_default().insert(entry.key.into(), entry.value.into());
     }
-    for ((name, topic), keys) in &live {
-        assert!(had_lately(bus, name, topic, keys), "{topic} of {name} is called live at {} ms", bus.ms);
+    let live = BTreeSet::from_iter(entries.iter().filter(|it| it.is_live).map(|it| (it.publisher, it.topic)));
+    for place @ (name, topic) in &live {
+        assert!(had_lately(bus, name, topic, &streams[place]), "{topic} of {name} is called live at {} ms", bus.ms);
+    }
+    for entry in entries.iter().filter(|it| live.contains(&(it.publisher, it.topic))) {
+        assert_ne!(entry.is_live, entry.is_disputed, "{entry:?} at {} ms", bus.ms);
+        let mut rivals = entries.iter().filter(|it| (it.topic, it.key) == (entry.topic, entry.key) && it.is_live);
+        assert!(!entry.is_live || rivals.all(|it| it.value == entry.value), "{entry:?} has a live rival");
     }
     for (&watch, pattern) in &desk.patterns {
         let status = bus.status(node, watch);
         for name in status.publishers.iter().filter(|_| status.is_complete && status.is_fresh) {
             let topics = bus.diaries.values().filter(|it| it.name == *name).flat_map(|it| it.topics.keys());
-            for topic in topics.filter(|it| topic::matches(pattern, it) && !live.contains_key(&(name, it))) {
-                let is_empty = had_lately(bus, name, topic, &Keys::new());
-                assert!(is_empty, "{status:?} at {} ms, without {topic} of {name}", bus.ms);
+            for topic in topics.filter(|it| topic::matches(pattern, it)) {
+                let keys = streams.get(&(name, topic)).cloned().unwrap_or_default();
+                assert!(had_lately(bus, name, topic, &keys), "{status:?} at {} ms, without {topic} of {name}", bus.ms);
             }
         }
     }

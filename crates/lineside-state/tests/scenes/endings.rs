@@ -1,6 +1,6 @@
 //! A life that closes leaves its last state with every watcher that can reach it while it lingers.
 
-use lineside_proto::{Epoch, topic};
+use lineside_proto::Epoch;
 use lineside_state::{Pace, WatchId};
 
 use crate::bus::Bus;
@@ -69,7 +69,7 @@ pub fn close_every_life(bus: &mut Bus, feeds: &[usize], desks: &[usize], topics:
 #[track_caller]
 fn assert_left(bus: &Bus, desk: usize, watch: WatchId, epoch: Epoch) {
     let (desk, diary) = (bus.nodes[desk].desk.as_ref().unwrap(), &bus.diaries[&epoch]);
-    let topics = Vec::from_iter(diary.topics.keys().filter(|it| topic::matches(&desk.patterns[&watch], it)));
+    let topics = Vec::from_iter(diary.topics.keys().filter(|it| desk.takes(watch, &diary.name, it)));
     for &topic in &topics {
         let (name, history) = (&diary.name, &bus.histories[&(epoch, topic.clone())]);
         let (pane, last) = (desk.screen.panes.get(&(watch, name.clone(), topic.clone())), history.changes.len() as u64);

@@ -8,6 +8,7 @@ mod forged_names;
 mod liveness;
 mod recordings;
 mod screen;
+mod shared_topics;
 mod snapshots;
 mod storms;
 
@@ -158,7 +159,7 @@ fn two_publishers_of_a_topic_have_their_own_keys_and_a_lookup_prefers_the_living
     bus.run(300);
     assert_eq!(
         (bus.synced(desk, watch).as_deref(), look(&mut bus)),
-        (Some("box spare"), Some((b"danger".into(), true)))
+        (Some("box spare"), Some((b"danger".into(), false)))
     );
     bus.kill(first);
     bus.run(600);

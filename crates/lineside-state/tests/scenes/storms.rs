@@ -3,10 +3,9 @@
 
 use std::time::Duration;
 
-use lineside_proto::topic;
 use lineside_state::Pace;
 
-use crate::bus::{Bus, SHOWS_ALL};
+use crate::bus::{Bus, Feed, SHOWS_ALL};
 use crate::diary::check_lookups;
 use crate::endings::close_every_life;
 
@@ -78,10 +77,13 @@ impl World {
         self.desks.iter().for_each(|&desk| (bus.desk(desk).update_us, bus.desk(desk).looks_every_ms) = (0, 1));
         bus.run(8000);
         for &desk in &self.desks {
-            for (watch, pattern) in bus.desk(desk).patterns.clone() {
+            for watch in bus.desk(desk).patterns.clone().into_keys() {
                 let mut streams = 0;
                 for feed in self.feeds {
-                    for name in bus.feed(feed).topics.clone().keys().filter(|name| topic::matches(&pattern, name)) {
+                    let Feed { name: publisher, topics, .. } = bus.feed(feed);
+                    let (publisher, mut topics) = (publisher.clone(), topics.clone());
+                    topics.retain(|name, _| bus.desk(desk).takes(watch, &publisher, name));
+                    for name in topics.keys() {
                         bus.assert_shows(desk, watch, feed, name);
                         streams += 1;
                     }

@@ -9,9 +9,10 @@ import java.nio.ByteBuffer;
  * @param topic its topic
  * @param key its key
  * @param value the last value known
- * @param isLive whether its stream was in step and fresh
+ * @param isLive whether its stream was in step and fresh, and it was not disputed
+ * @param isDisputed whether another publisher had another value for the key, or had deleted it, and was live or spoke later
  */
-public record Entry(String publisher, String topic, String key, ByteBuffer value, boolean isLive) {
+public record Entry(String publisher, String topic, String key, ByteBuffer value, boolean isLive, boolean isDisputed) {
     /** {@return a new read-only view of the value} */
     @Override
     public ByteBuffer value() {

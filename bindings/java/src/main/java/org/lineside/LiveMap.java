@@ -56,7 +56,7 @@ public final class LiveMap extends Watching {
     }
 
     /**
-     * {@return a key's value} Of several publishers' it is the first, by name, that is live, or else the first.
+     * {@return a key's value} Of several publishers' it is that of the one which changed it first, while that is live.
      *
      * @param topic a watched topic
      * @param key the key

@@ -35,7 +35,7 @@ final class StateReader {
     }
 
     Entry entry() {
-        return new Entry(text(), text(), text(), ByteBuffer.wrap(bytes()), flag());
+        return new Entry(text(), text(), text(), ByteBuffer.wrap(bytes()), flag(), flag());
     }
 
     Update update() {

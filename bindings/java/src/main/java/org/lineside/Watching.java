@@ -20,7 +20,8 @@ public abstract sealed class Watching implements AutoCloseable permits Watcher, 
      * Watches the topics that match and keep state.
      *
      * @param pattern in which {@code *} stands for one token, and a final {@code >} for one or more
-     * @param expected publishers without which it is not complete; nothing else can tell of one that is already dead
+     * @param expected if any, the only publishers whose keys it takes, and without which it is not complete; nothing
+     *     else can tell of one that is already dead
      * @return the watch's id
      */
     public final long watch(String pattern, String... expected) {

@@ -42,6 +42,24 @@ class StateTest extends OnPrivateBus {
     }
 
     @Test
+    void aStrayPublisherIsLeftOutOfAWatchThatNamesAnotherAndDisputedInOneThatDoesNot() throws Exception {
+        try (Publisher stray = Publisher.open("desk-17", CONFIG);
+                LiveMap named = LiveMap.open(CONFIG);
+                LiveMap live = LiveMap.open(CONFIG)) {
+            publisher.declareState("signal.north").put("N17", new byte[] {0});
+            publisher.markComplete();
+            stray.declareState("signal.north").put("N17", CLEAR);
+            stray.markComplete();
+            named.awaitComplete(named.watch("signal.>", "north"), LONG);
+            live.watch("signal.>");
+            while (live.entries(">").stream().filter(it -> it.isDisputed() && !it.isLive()).count() < 2) {
+                Thread.sleep(1);
+            }
+            assertEquals(List.of("north"), named.entries(">").stream().map(Entry::publisher).toList());
+        }
+    }
+
+    @Test
     void anInterruptEndsALoopOverAMapThatAlwaysHasChanges() throws Exception {
         publisher.declareState("signal.north").put("N17", CLEAR);
         publisher.markComplete();

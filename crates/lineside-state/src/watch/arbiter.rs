@@ -1,0 +1,152 @@
+//! Which value to give for a key, where several publishers keep one topic.
+//!
+//! Nothing orders two publishers' changes, so this goes by what the desk has seen. While they agree there is nothing to
+//! decide. The first to change a key is shown until they agree again. If it stops being live, another takes over only
+//! with a value that the desk did not see it overtake. So a lookup does not go back, and no name decides.
+
+use std::time::Duration;
+
+use compact_str::CompactString;
+use indexmap::IndexMap;
+use lineside_proto::Instant;
+use slab::Slab;
+
+use super::stream::Stream;
+
+/// When a desk's link blinks, its publishers go stale and come back up to a heartbeat apart. That is no reason to hand over.
+const STEADY_AFTER: Duration = Duration::from_millis(120);
+
+/// How a key came to change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Arrival {
+    Change,
+    /// A put of a key that its publisher did not have, so it moves on from nothing that the others said.
+    FirstPut,
+    /// It may be of any age.
+    Snapshot,
+}
+
+/// A key on which the members differ. To have deleted it is to differ, but never to have had it is not.
+#[derive(Debug)]
+struct Contest {
+    /// The member whose value, or delete, is given.
+    shown: usize,
+    /// The members that have changed the key since that one did.
+    heirs: Vec<usize>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Arbiter {
+    /// The slots of the streams that a lookup chooses among.
+    members: Vec<usize>,
+    contests: IndexMap<CompactString, Contest>,
+    /// The members that were live when that last held steady.
+    live: Vec<usize>,
+    /// Those that were live at the last review, and since when.
+    lately_live: (Vec<usize>, Instant),
+}
+
+impl Arbiter {
+    pub fn set_members(&mut self, members: Vec<usize>, streams: &Slab<Stream>) {
+        let before = std::mem::take(&mut self.members);
+        self.members.extend(before.iter().filter(|slot| members.contains(slot)));
+        if self.members.len() < before.len() {
+            self.live.retain(|slot| members.contains(slot));
+            self.lately_live.0.retain(|slot| members.contains(slot));
+            self.settle_all(streams);
+        }
+        for slot in members.into_iter().filter(|slot| !before.contains(slot)) {
+            self.members.push(slot);
+            streams[slot].replica.values().keys().for_each(|key| self.note(slot, key, Arrival::Snapshot, streams));
+        }
+    }
+
+    /// A member's key has just changed.
+    pub fn note(&mut self, slot: usize, key: &str, arrival: Arrival, streams: &Slab<Stream>) {
+        let Self { members, contests, live, .. } = self;
+        if !members.contains(&slot) {
+            return;
+        }
+        let has_value = |slot: usize| streams[slot].value(key).is_some();
+        let index = match contests.get_index_of(key) {
+            Some(index) => index,
+            None => {
+                let differs =
+                    |&&other: &&usize| has_value(other) && streams[other].value(key) != streams[slot].value(key);
+                let Some(&other) = members.iter().find(differs) else { return };
+                let shown = if arrival == Arrival::Change { slot } else { other };
+                contests.insert_full(key.into(), Contest { shown, heirs: Vec::new() }).0
+            }
+        };
+        let contest = &mut contests[index];
+        if contest.shown == slot || (arrival != Arrival::Snapshot && !has_value(contest.shown)) {
+            contest.shown = slot;
+            contest.heirs.clear();
+        } else if !contest.heirs.contains(&slot) {
+            contest.heirs.push(slot);
+        }
+        if !contest.settle(key, members, live, streams) {
+            contests.swap_remove_index(index);
+        }
+    }
+
+    /// Hands over the keys of members that are no longer live.
+    pub fn review(&mut self, now: Instant, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) {
+        let live = Vec::from_iter(self.members.iter().copied().filter(|&slot| is_live(&streams[slot])));
+        if live != self.lately_live.0 {
+            self.lately_live = (live, now);
+        } else if live != self.live && now >= self.lately_live.1 + STEADY_AFTER {
+            self.live = live;
+            self.settle_all(streams);
+        }
+    }
+
+    /// The stream whose value a lookup gives.
+    pub fn choose(&self, key: &str, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) -> Option<usize> {
+        let mut holders = self.members.iter().copied().filter(|&slot| streams[slot].value(key).is_some());
+        let shown = self.contests.get(key).map(|it| it.shown).or_else(|| holders.clone().next())?;
+        let Some(value) = streams[shown].value(key) else {
+            // One publisher's delete cannot hide what another still vouches for.
+            return holders.find(|&slot| is_live(&streams[slot]));
+        };
+        let agreeing = [shown].into_iter().chain(holders.filter(|&slot| streams[slot].value(key) == Some(value)));
+        agreeing.min_by_key(|&slot| !is_live(&streams[slot]))
+    }
+
+    /// Whether a live member says otherwise than this stream, or its value is known to have been overtaken.
+    pub fn disputes(&self, slot: usize, key: &str, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) -> bool {
+        let (contest, value) = (self.contests.get(key), streams[slot].value(key));
+        self.members.iter().filter(|&&other| streams[other].value(key) != value).any(|&other| {
+            let has_spoken = streams[other].value(key).is_some() || contest.is_some_and(|it| it.heirs.contains(&other));
+            contest.is_some_and(|it| it.shown == other) || (has_spoken && is_live(&streams[other]))
+        })
+    }
+
+    fn settle_all(&mut self, streams: &Slab<Stream>) {
+        self.contests.retain(|key, contest| contest.settle(key, &self.members, &self.live, streams));
+        self.contests.shrink_to(2 * self.contests.len());
+    }
+}
+
+impl Contest {
+    /// Hands the key over if that is due, and says whether the members still differ.
+    fn settle(&mut self, key: &str, members: &[usize], live: &[usize], streams: &Slab<Stream>) -> bool {
+        let value = |slot: usize| streams[slot].value(key);
+        let holders = || members.iter().copied().filter(|&slot| value(slot).is_some());
+        self.heirs.retain(|slot| members.contains(slot));
+        let Some(holder) = holders().next() else { return false };
+        if !members.contains(&self.shown) {
+            let known = self.heirs.iter().rev().copied().chain(holders());
+            self.shown = known.min_by_key(|slot| !live.contains(slot)).unwrap_or(holder);
+        } else if !live.contains(&self.shown) {
+            let agreeing = holders().filter(|&slot| value(slot) == value(self.shown));
+            let mut successors = agreeing.chain(self.heirs.iter().rev().copied());
+            self.shown = successors.find(|slot| live.contains(slot)).unwrap_or(self.shown);
+        }
+        // Those that spoke before the new one cannot succeed it.
+        if let Some(place) = self.heirs.iter().position(|&slot| slot == self.shown) {
+            self.heirs.drain(..=place);
+        }
+        holders().chain(self.heirs.iter().copied()).any(|slot| value(slot) != value(self.shown))
+    }
+}
