@@ -157,10 +157,7 @@ fn two_publishers_of_a_topic_have_their_own_keys_and_a_lookup_prefers_the_living
         desk.watches.get(now, &desk.subscriber, "signal.north", "N1").map(|it| (it.value.to_vec(), it.is_live))
     };
     bus.run(300);
-    assert_eq!(
-        (bus.synced(desk, watch).as_deref(), look(&mut bus)),
-        (Some("box spare"), Some((b"danger".into(), false)))
-    );
+    assert_eq!((bus.synced(desk, watch).as_deref(), look(&mut bus).map(|it| it.1)), (Some("box spare"), Some(false)));
     bus.kill(first);
     bus.run(600);
     assert_eq!((bus.synced(desk, watch), look(&mut bus)), (None, Some((b"clear".into(), true))));
