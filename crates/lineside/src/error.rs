@@ -61,8 +61,23 @@ pub enum Error {
         /// Why not.
         problem: String,
     },
+    /// The publisher's own link or thread, or its `max_rate`, has not kept up, and the call was not to wait for that.
+    #[error("the publisher has yet to send its earlier messages; try again shortly")]
+    Busy,
+    /// The window has taken its share of the memory that this process may use. There will be room again as old messages
+    /// leave it.
+    #[error("the window has reached {window_bytes} bytes, which is as much as {limit} allows")]
+    MemoryLimit {
+        /// What the window may take.
+        window_bytes: usize,
+        /// The limit at fault.
+        limit: &'static str,
+    },
+    /// The handle belongs to the parent of this process.
+    #[error("this was opened before a fork: open another in the child")]
+    Forked,
     /// A system call failed.
-    #[error("cannot {action}: {cause}")]
+    #[error("cannot {action}: {cause}{}", limit_behind(action, cause))]
     Io {
         /// What the library was doing.
         action: &'static str,
@@ -74,6 +89,18 @@ pub enum Error {
 impl Error {
     pub(crate) fn bad_setting(key: &str, value: impl ToString, problem: impl ToString) -> Self {
         Self::BadSetting { key: key.to_owned(), value: value.to_string(), problem: problem.to_string() }
+    }
+}
+
+/// The kernel's words for these do not say which limit to raise.
+fn limit_behind(action: &str, cause: &io::Error) -> &'static str {
+    match cause.raw_os_error() {
+        Some(libc::EMFILE) => "; raise RLIMIT_NOFILE (ulimit -n)",
+        Some(libc::ENFILE) => "; raise the sysctl fs.file-max",
+        Some(libc::EAGAIN | libc::ENOMEM) if action == "start a thread" => {
+            "; raise RLIMIT_NPROC (ulimit -u), the cgroup's pids.max or RLIMIT_AS (ulimit -v)"
+        }
+        _ => "",
     }
 }
 

@@ -16,11 +16,12 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub(crate) use self::batch::{Inbox, Outbox};
+pub use self::forks::Birthplace;
 pub(crate) use self::forks::Uninherited;
 pub(crate) use self::memory::memory_limit;
 pub(crate) use self::options::{
-    exclude_sources, interface_index, interface_mtu, is_interface_running, is_send_buffer_half_full, namespace_of,
-    never_fragment, receive_buffer, send_multicast_through,
+    exclude_sources, has_unsent, interface_index, interface_mtu, is_interface_running, is_send_buffer_half_full,
+    namespace_of, never_fragment, receive_buffer, send_multicast_through,
 };
 pub(crate) use self::shared_words::SharedWords;
 pub(crate) use self::threads::spawn_without_signals;
@@ -30,11 +31,6 @@ pub(crate) fn wait_readable<const N: usize>(fds: [BorrowedFd<'_>; N], timeout: D
     let mut fds = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN));
     ppoll(&mut fds, Some(timeout.into()), None)?;
     Ok(fds.map(|fd| fd.any().unwrap_or(true)))
-}
-
-/// Sleeps until a socket has room, or for at most `timeout`. The next send tells which it was.
-pub(crate) fn wait_writable(fd: BorrowedFd<'_>, timeout: Duration) {
-    let _ = ppoll(&mut [PollFd::new(fd, PollFlags::POLLOUT)], Some(timeout.into()), None);
 }
 
 /// One descriptor that is readable whenever one of these is.

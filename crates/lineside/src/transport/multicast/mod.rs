@@ -17,15 +17,16 @@ use nix::sys::epoll::Epoll;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
-use self::sending::Outage;
 use self::sockets::{arrival_index, open_group_sender, open_known_port, open_receiver, size_buffers};
 use super::Membership;
 use super::clog::Clog;
+use super::egress::Egress;
 use super::interface::SecondChoice;
 use super::joiner::{Change, Joiner};
 use super::marking::Marking;
 use super::memberships::{Channel, Memberships};
 use super::overflow::Overflow;
+use super::refusals::Refusals;
 use super::{BATCH, Datagram, Group, Interface, SocketCounters, Transport, filter};
 use crate::error::Doing;
 use crate::peers::LookUp;
@@ -66,7 +67,8 @@ pub struct Multicast {
     outbox: Outbox,
     marking: Marking,
     counters: SocketCounters,
-    outage: Outage,
+    egress: Egress,
+    refusals: Refusals,
     /// Without one, the kernel takes datagrams and drops them. `tend` sees it go, and `send` sees it come back.
     has_carrier: bool,
 }
@@ -135,7 +137,8 @@ impl Multicast {
             inbox: Inbox::new(config.max_datagram),
             outbox: Outbox::new(&to_groups),
             marking: Marking::new(config),
-            outage: Outage::None,
+            egress: Egress::default(),
+            refusals: Refusals::new(config.window),
             second_choice: None,
             addresses,
             interface,
@@ -163,6 +166,10 @@ impl Transport for Multicast {
 
     fn send(&mut self, batch: &[Datagram<'_>]) {
         self.send_batch(batch);
+    }
+
+    fn why_unsent(&self, closing_for: Duration) -> Option<String> {
+        self.refusals.verdict(crate::clock::now(), closing_for)
     }
 
     fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {

@@ -1,27 +1,16 @@
-//! Sending batches, and noticing when the kernel refuses them.
+//! Sending batches. A datagram waits for this host's own link, and one that the kernel refuses is told of.
 
 use std::io;
 use std::net::SocketAddrV4;
-use std::os::fd::AsFd;
-use std::time::Duration;
 
+use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
 use super::Multicast;
 use super::sockets::open_group_sender;
+use crate::transport::refusals::is_multicast;
 use crate::transport::{Datagram, Destination, clog};
-use crate::{log, sys};
-
-/// How long one batch may wait for this host's own network card to make room.
-const SEND_PATIENCE: Duration = Duration::from_millis(5);
-
-/// Whether the kernel refuses multicast. It is over once a whole interval between two calls to `tend` has had no refusal.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Outage {
-    None,
-    Seen,
-    SeenEarlier,
-}
+use crate::{clock, sys};
 
 impl Multicast {
     pub(super) fn send_batch(&mut self, batch: &[Datagram<'_>]) {
@@ -37,10 +26,8 @@ impl Multicast {
     /// Called about once a second.
     pub(super) fn tend_sending(&mut self) {
         self.look_for_carrier();
-        if self.outage == Outage::SeenEarlier {
-            log::info(format!("sending on {} again", self.interface.name));
-        }
-        self.outage = if self.outage == Outage::Seen { Outage::SeenEarlier } else { Outage::None };
+        self.egress.tend(clock::now());
+        self.refusals.tend(clock::now(), &self.interface.name);
     }
 
     /// For the rest of a batch, if knocks at hosts that are down have filled the buffer. To renew the socket now would
@@ -53,10 +40,7 @@ impl Multicast {
     }
 
     fn look_for_carrier(&mut self) {
-        let has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
-        if std::mem::replace(&mut self.has_carrier, has_carrier) && !has_carrier {
-            log::warn(format!("{} is down or has no carrier; will keep trying", self.interface.name));
-        }
+        self.has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
     }
 
     /// Sends datagrams of one class that are all for groups, or all for peers.
@@ -64,50 +48,56 @@ impl Multicast {
         let multicast = is_multicast(&rest[0]);
         let usual = if multicast { &self.to_groups } else { &*self.peers };
         self.marking.apply(usual, multicast, &rest[0]);
-        let (mut may_wait, mut may_bypass, mut bypass) = (multicast, self.has_peers && !multicast, None);
-        while !rest.is_empty() {
-            let socket = bypass.as_ref().unwrap_or(usual);
+        // Multicast that keeps the queue full would shut unicast out. `IP_RECVERR` shows that, but it also brings every
+        // peer's ICMP errors, so the socket for peers has it only here.
+        let shares_full_link =
+            !multicast && self.egress.is_full(clock::now()) && setsockopt(usual, sockopt::Ipv4RecvErr, &true).is_ok();
+        let (mut may_bypass, mut bypass) = (self.has_peers && !multicast, None);
+        while let Some(first) = rest.first() {
             let addressed = rest.iter().map(|datagram| match datagram.to {
                 Destination::Group(group) => (self.addresses.socket_address(group), datagram.bytes),
                 Destination::Peer(peer) => (peer, datagram.bytes),
             });
             self.counters.send_calls += 1;
-            match self.outbox.send(socket, addressed) {
-                Ok(sent) if !self.has_carrier => {
-                    self.counters.send_failures += sent as u64;
-                    rest = &rest[sent..];
-                }
-                Ok(sent) => {
-                    // With the interface down, what is for this host still goes, and would hide that.
-                    let is_down = self.outage != Outage::None && !self.interface.address.is_loopback();
-                    let is_ours =
-                        |it: &&Datagram| matches!(it.to, Destination::Peer(to) if *to.ip() == self.interface.address);
-                    let stayed = if is_down { rest[..sent].iter().filter(is_ours).count() } else { 0 };
-                    self.counters.datagrams_sent += (sent - stayed) as u64;
-                    rest = &rest[sent..];
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock && may_wait => {
-                    may_wait = false;
-                    sys::wait_writable(socket.as_fd(), SEND_PATIENCE);
-                }
+            let may_make_trains = !self.egress.is_full(clock::now());
+            let outcome = self.outbox.send(bypass.as_ref().unwrap_or(usual), addressed, may_make_trains);
+            let now = clock::now();
+            let (count, refusal) = match outcome {
+                Ok(count) if !self.has_carrier => (count, Some(io::Error::other("it is down or has no carrier"))),
+                Ok(count) => (count, None),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock && may_bypass => {
                     (may_bypass, bypass) = (false, self.open_bypass());
+                    continue;
                 }
                 Err(error) => {
-                    self.counters.send_failures += 1;
-                    rest = &rest[1..];
-                    if multicast && error.kind() != io::ErrorKind::WouldBlock {
-                        if self.outage == Outage::None {
-                            log::warn(format!("cannot send on {}: {error}; will keep trying", self.interface.name));
-                        }
-                        self.outage = Outage::Seen;
+                    let is_for_want_of_room = match error.raw_os_error() {
+                        Some(libc::ENOBUFS) => multicast || self.egress.is_full(now),
+                        // The buffer for peers can be full of datagrams for one that is absent.
+                        code => code == Some(libc::EAGAIN) && multicast,
+                    };
+                    if is_for_want_of_room
+                        && let Some(pause) = self.egress.pause(now, first.to, sys::has_unsent(&self.to_groups))
+                    {
+                        std::thread::sleep(pause);
+                        continue;
                     }
+                    (1, Some(error))
                 }
+            };
+            let (done, later) = rest.split_at(count);
+            if let Some(error) = refusal {
+                self.counters.send_failures += count as u64;
+                done.iter().for_each(|it| self.refusals.note_refused(now, it, &error, &self.interface.name));
+            } else {
+                self.counters.datagrams_sent += count as u64;
+                self.egress.note_sent(done);
+                self.refusals.note_sent(now, done);
             }
+            rest = later;
+        }
+        if shares_full_link {
+            _ = setsockopt(usual, sockopt::Ipv4RecvErr, &false);
+            _ = usual.take_error();
         }
     }
-}
-
-fn is_multicast(datagram: &Datagram<'_>) -> bool {
-    matches!(datagram.to, Destination::Group(_))
 }

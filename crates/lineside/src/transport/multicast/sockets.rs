@@ -92,6 +92,8 @@ pub(super) fn open_own_port(address: Ipv4Addr, port: u16) -> io::Result<(Socket,
 pub(super) fn open_group_sender(group_and_port: SocketAddrV4, ttl: u8) -> io::Result<Socket> {
     let socket = udp_socket()?;
     socket.set_multicast_all_v4(false)?;
+    // Without this, a datagram that the host's own queue has dropped is reported as sent.
+    setsockopt(&socket, sockopt::Ipv4RecvErr, &true)?;
     socket.set_multicast_ttl_v4(ttl.into())?;
     // A process on another interface may have been given the same port.
     socket.set_reuse_address(true)?;

@@ -1,0 +1,95 @@
+//! Waiting for room in this host's own queue. A datagram that does not fit has not been sent, and is tried again.
+//!
+//! Linux has no event for room in a queueing discipline, so the sender sleeps and tries. `ENOBUFS` has other causes
+//! too, which waiting does not cure.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use lineside_proto::Instant;
+
+use super::{Datagram, Destination};
+
+/// For a queue that holds datagrams of ours. A link of 25 kbit/s sends one in this time.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// For one that is full of other senders', or is not the cause.
+const PATIENCE_IF_NONE_IS_OURS: Duration = Duration::from_millis(50);
+
+const SHORTEST_PAUSE: Duration = Duration::from_micros(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(2);
+
+/// The link counts as full for this long after a group's datagram has had to wait.
+const FULL_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Egress {
+    waiting_since: Option<Instant>,
+    full_until: Instant,
+    /// A wait for these was in vain, so they do not hold up the rest again until they have been sent something.
+    hopeless: HashSet<Destination>,
+}
+
+impl Egress {
+    pub(super) fn is_full(&self, now: Instant) -> bool {
+        now < self.full_until
+    }
+
+    /// A datagram has found no room. Says how long to sleep before another try, or to give it up.
+    pub(super) fn pause(&mut self, now: Instant, to: Destination, holds_ours: bool) -> Option<Duration> {
+        if self.hopeless.contains(&to) {
+            return None;
+        }
+        let waited = now - *self.waiting_since.get_or_insert(now);
+        if waited >= if holds_ours { PATIENCE } else { PATIENCE_IF_NONE_IS_OURS } {
+            self.waiting_since = None;
+            self.hopeless.insert(to);
+            // Unicast does not wait once that is over, so no crowd of peers can keep a sender here.
+            self.full_until = now;
+            return None;
+        }
+        if matches!(to, Destination::Group(_)) {
+            self.full_until = now + FULL_FOR;
+        }
+        Some((waited / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
+    }
+
+    pub(super) fn note_sent(&mut self, sent: &[Datagram<'_>]) {
+        self.waiting_since = None;
+        if !self.hopeless.is_empty() {
+            sent.iter().for_each(|datagram| _ = self.hopeless.remove(&datagram.to));
+        }
+    }
+
+    /// Peers come and go, so they are not remembered for long.
+    pub(super) fn tend(&mut self, now: Instant) {
+        if !self.is_full(now) {
+            self.hopeless.retain(|to| matches!(to, Destination::Group(_)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transport::{Group, Purpose};
+
+    const LANE: Destination = Destination::Group(Group(1));
+
+    /// How long it waits for a queue that never has room.
+    fn wait(egress: &mut Egress, to: Destination, holds_ours: bool) -> Duration {
+        let mut waited = Duration::ZERO;
+        while let Some(pause) = egress.pause(Instant::default() + waited, to, holds_ours) {
+            waited += pause;
+        }
+        waited
+    }
+
+    #[test]
+    fn a_destination_that_is_refused_for_good_holds_up_the_sender_once() {
+        let mut egress = Egress::default();
+        assert!((PATIENCE_IF_NONE_IS_OURS..PATIENCE).contains(&wait(&mut egress, LANE, false)));
+        assert_eq!(wait(&mut egress, LANE, false), Duration::ZERO);
+        egress.note_sent(&[Datagram { to: LANE, purpose: Purpose::Data, bytes: b"" }]);
+        assert!(wait(&mut egress, LANE, true) >= PATIENCE);
+    }
+}
