@@ -1,0 +1,103 @@
+//! Sending batches. A datagram waits for this host's own link, and one that the kernel refuses is told of.
+
+use std::io;
+use std::net::SocketAddrV4;
+
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::Socket;
+
+use super::Multicast;
+use super::sockets::open_group_sender;
+use crate::transport::refusals::is_multicast;
+use crate::transport::{Datagram, Destination, clog};
+use crate::{clock, sys};
+
+impl Multicast {
+    pub(super) fn send_batch(&mut self, batch: &[Datagram<'_>]) {
+        if !self.has_carrier {
+            self.look_for_carrier();
+        }
+        let classes = self.marking.classes;
+        for alike in batch.chunk_by(|a, b| is_multicast(a) == is_multicast(b) && classes.dscp(a) == classes.dscp(b)) {
+            self.send_alike(alike);
+        }
+    }
+
+    /// Called about once a second.
+    pub(super) fn tend_sending(&mut self) {
+        self.look_for_carrier();
+        self.egress.tend(clock::now());
+        self.refusals.tend(clock::now(), &self.interface.name);
+    }
+
+    /// For the rest of a batch, if knocks at hosts that are down have filled the buffer. To renew the socket now would
+    /// drop the answers that have come. This one sends from the same port, and takes none.
+    fn open_bypass(&self) -> Option<Socket> {
+        let is_clogged = clog::has_absent_neighbour(&self.interface) && self.is_in_own_namespace();
+        let shared_port = SocketAddrV4::new(self.addresses.first_group, self.local_address.port());
+        let socket = is_clogged.then(|| open_group_sender(shared_port, 1).ok())??;
+        socket.set_tos_v4(self.peers.tos_v4().ok()?).ok().map(|()| socket)
+    }
+
+    fn look_for_carrier(&mut self) {
+        self.has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
+    }
+
+    /// Sends datagrams of one class that are all for groups, or all for peers.
+    fn send_alike(&mut self, mut rest: &[Datagram<'_>]) {
+        let multicast = is_multicast(&rest[0]);
+        let usual = if multicast { &self.to_groups } else { &*self.peers };
+        self.marking.apply(usual, multicast, &rest[0]);
+        // Multicast that keeps the queue full would shut unicast out. `IP_RECVERR` shows that, but it also brings every
+        // peer's ICMP errors, so the socket for peers has it only here.
+        let shares_full_link =
+            !multicast && self.egress.is_full(clock::now()) && setsockopt(usual, sockopt::Ipv4RecvErr, &true).is_ok();
+        let (mut may_bypass, mut bypass) = (self.has_peers && !multicast, None);
+        while let Some(first) = rest.first() {
+            let addressed = rest.iter().map(|datagram| match datagram.to {
+                Destination::Group(group) => (self.addresses.socket_address(group), datagram.bytes),
+                Destination::Peer(peer) => (peer, datagram.bytes),
+            });
+            self.counters.send_calls += 1;
+            let may_make_trains = !self.egress.is_full(clock::now());
+            let outcome = self.outbox.send(bypass.as_ref().unwrap_or(usual), addressed, may_make_trains);
+            let now = clock::now();
+            let (count, refusal) = match outcome {
+                Ok(count) if !self.has_carrier => (count, Some(io::Error::other("it is down or has no carrier"))),
+                Ok(count) => (count, None),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && may_bypass => {
+                    (may_bypass, bypass) = (false, self.open_bypass());
+                    continue;
+                }
+                Err(error) => {
+                    let is_for_want_of_room = match error.raw_os_error() {
+                        Some(libc::ENOBUFS) => multicast || self.egress.is_full(now),
+                        // The buffer for peers can be full of datagrams for one that is absent.
+                        code => code == Some(libc::EAGAIN) && multicast,
+                    };
+                    if is_for_want_of_room
+                        && let Some(pause) = self.egress.pause(now, first.to, sys::has_unsent(&self.to_groups))
+                    {
+                        std::thread::sleep(pause);
+                        continue;
+                    }
+                    (1, Some(error))
+                }
+            };
+            let (done, later) = rest.split_at(count);
+            if let Some(error) = refusal {
+                self.counters.send_failures += count as u64;
+                done.iter().for_each(|it| self.refusals.note_refused(now, it, &error, &self.interface.name));
+            } else {
+                self.counters.datagrams_sent += count as u64;
+                self.egress.note_sent(done);
+                self.refusals.note_sent(now, done);
+            }
+            rest = later;
+        }
+        if shares_full_link {
+            _ = setsockopt(usual, sockopt::Ipv4RecvErr, &false);
+            _ = usual.take_error();
+        }
+    }
+}
