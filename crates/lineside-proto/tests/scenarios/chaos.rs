@@ -184,7 +184,6 @@ fn a_publisher_that_answers_though_it_has_long_been_silent_is_no_sign_of_a_froze
 }
 
 #[test]
-#[should_panic(expected = "message that nobody asked for")]
 fn a_slow_desks_rewind_reaches_no_further_than_it_asked() {
     assert_eq!(model::trial(73_005_422), BTreeMap::new());
 }

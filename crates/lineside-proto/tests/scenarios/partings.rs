@@ -116,14 +116,14 @@ fn an_epoch_that_is_found_only_after_the_drop_still_pays_what_it_owed() {
 }
 
 #[test]
-fn a_topic_that_is_taken_up_again_while_it_is_owed_something_runs_on_without_a_break() {
+fn a_topic_that_is_taken_up_again_while_it_is_owed_something_gets_what_each_subscription_is_owed() {
     let (mut bus, feed, desk, id) = following();
     drop_during_a_cut(&mut bus, feed, desk, id);
     bus.subscribe(desk, "a", NOW);
     bus.publish(feed, "a", 1);
     bus.net.heal();
     bus.run(ms(1000));
-    bus.assert_got_all(desk, feed, "a");
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5), Got(feed, 8..=8)]);
 }
 
 #[test]
@@ -510,7 +510,6 @@ fn a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send() {
 }
 
 #[test]
-#[should_panic(expected = "the time between was delivered too")]
 fn a_topic_that_is_dropped_and_taken_up_again_in_a_cut_leaves_out_the_time_between() {
     let mut bus = Bus::new();
     let (desk, feed) = (bus.start_subscriber("other"), bus.start_publisher("feed"));
@@ -532,4 +531,59 @@ fn a_topic_that_is_dropped_and_taken_up_again_in_a_cut_leaves_out_the_time_betwe
     bus.run(ms(1000));
     let account = bus.account(desk, feed, "a");
     assert_ne!(account, [Got(feed, 1..=4)], "the time between was delivered too");
+    assert_eq!(account, [Got(feed, 1..=2), Got(feed, 4..=4)]);
+}
+
+/// A desk subscribes to "a" three times in a cut. One message is published in each subscription, and one between each two.
+fn subscribe_three_times_in_a_cut(is_name_known: bool) -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber("other"), bus.start_publisher("feed"));
+    bus.declare(feed, "other", &["other"]);
+    if is_name_known {
+        bus.declare(feed, "a", &["a"]);
+    }
+    bus.run(ms(500));
+    bus.net.cut(desk);
+    let mut subscription = None;
+    for _ in 0..5 {
+        match subscription.take() {
+            Some(id) => bus.unsubscribe(desk, id),
+            None => subscription = Some(bus.subscribe(desk, "a", NOW)),
+        }
+        bus.run(ms(400));
+        bus.publish(feed, "a", 1);
+        bus.run(ms(400));
+    }
+    (bus, feed, desk)
+}
+
+#[test]
+fn each_break_between_subscriptions_is_left_out_even_if_the_topics_name_comes_afterwards() {
+    for is_name_known in [true, false] {
+        let (mut bus, feed, desk) = subscribe_three_times_in_a_cut(is_name_known);
+        bus.net.heal();
+        bus.run(ms(1000));
+        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=1), Got(feed, 3..=3), Got(feed, 5..=5)]);
+    }
+}
+
+#[test]
+fn a_rewind_before_the_cut_ends_brings_the_breaks_that_it_reaches() {
+    for is_name_known in [true, false] {
+        let (mut bus, feed, desk) = subscribe_three_times_in_a_cut(is_name_known);
+        bus.subscribe(desk, "a", ms(1500));
+        bus.net.heal();
+        bus.run(ms(1000));
+        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=1), Got(feed, 3..=5)]);
+    }
+}
+
+#[test]
+fn a_rewind_after_the_cut_names_the_breaks_that_were_left_out() {
+    let (mut bus, feed, desk) = subscribe_three_times_in_a_cut(true);
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.subscribe(desk, "a", ms(9000));
+    bus.run(ms(250));
+    assert_eq!(bus.account(desk, feed, "a")[3..], [Overtaken(feed, 2..=2), Overtaken(feed, 4..=4)]);
 }

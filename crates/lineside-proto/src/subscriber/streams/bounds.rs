@@ -2,14 +2,15 @@
 //!
 //! A subscription is owed what was published up to 250 ms before its end. A desk that can show it has had all that
 //! drops the topic at once. One that cannot must *part* from it: the stream runs on until it has passed the call.
-//! A topic may also be taken up while its stream, for another's sake, is further back.
+//! A topic may also be taken up while its stream, for another's sake, is further back, or taken up again before it has parted.
 //!
 //! Each message says when it was published, so the stream need neither ask where a bound lies nor wait at it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use super::subscriptions::{JoinPoint, OWED_UNTIL};
+use super::subscriptions::{JoinPoint, MAX_ENDED, OWED_UNTIL};
 use crate::subscriber::freshness::PublisherClock;
 use crate::subscriber::presence::Contact;
 use crate::wire::Stamp;
@@ -38,6 +39,9 @@ impl Clocks<'_> {
 pub struct Bounds {
     /// The topic that the stream began with. It needs no bound until another may take the stream further back.
     first: Option<(TopicId, JoinPoint)>,
+    /// Nothing before this is wanted on any topic. The number at which the stream starts can be much earlier, since a
+    /// publisher no longer knows when it published what has left its window.
+    floor: Stamp,
     /// Most streams never have any, and a desk may know a quarter of a million.
     stamps: Option<Box<Stamps>>,
 }
@@ -47,30 +51,55 @@ struct Stamps {
     starts: BTreeMap<TopicId, (JoinPoint, Stamp)>,
     /// Of the topics that have been dropped and are still owed something.
     ends: BTreeMap<TopicId, (Option<Instant>, Stamp)>,
+    /// Of those that were then taken up again, in ascending order.
+    breaks: BTreeMap<TopicId, VecDeque<Break>>,
+}
+
+/// The time between the end of one subscription to a topic and the start of the next.
+#[derive(Debug)]
+struct Break {
+    dropped_at: Instant,
+    next_join: JoinPoint,
+    stamps: Range<Stamp>,
+}
+
+impl Stamps {
+    fn admit(&self, topic: TopicId, stamp: Stamp) -> bool {
+        let is_in_break = |breaks: &VecDeque<Break>| {
+            let next = breaks.get(breaks.partition_point(|it| it.stamps.end <= stamp));
+            next.is_some_and(|it| it.stamps.contains(&stamp))
+        };
+        self.starts.get(&topic).is_none_or(|(_, start)| stamp >= *start)
+            && self.ends.get(&topic).is_none_or(|(_, end)| stamp < *end)
+            && !self.breaks.get(&topic).is_some_and(is_in_break)
+    }
 }
 
 impl Bounds {
     /// For a stream that ends at a number, and not at a time.
     pub fn parting(topic: TopicId) -> Self {
         let ends = [(topic, (None, Stamp(u64::MAX)))].into();
-        Self { first: None, stamps: Some(Box::new(Stamps { starts: BTreeMap::new(), ends })) }
+        Self { stamps: Some(Box::new(Stamps { ends, ..Stamps::default() })), ..Self::default() }
     }
 
     #[inline]
     pub fn admit(&self, topic: TopicId, stamp: Stamp) -> bool {
-        self.stamps.as_ref().is_none_or(|it| {
-            it.starts.get(&topic).is_none_or(|(_, start)| stamp >= *start)
-                && it.ends.get(&topic).is_none_or(|(_, end)| stamp < *end)
-        })
+        stamp >= self.floor && self.stamps.as_ref().is_none_or(|it| it.admit(topic, stamp))
     }
 
     /// The stream is wanted for this topic, from there on.
     pub fn begin(&mut self, topic: TopicId, join: JoinPoint) {
-        self.first = Some((topic, join));
+        (self.first, self.floor) = (Some((topic, join)), Stamp(0));
+    }
+
+    /// The stream is about to start, and its earliest subscription is owed what was published from this stamp on.
+    pub fn set_floor(&mut self, start: Stamp) {
+        self.floor = start;
     }
 
     /// A further topic is wanted from there on, and nothing of it before.
     pub fn start(&mut self, topic: TopicId, join: JoinPoint, clocks: Clocks<'_>) {
+        self.floor = self.floor.min(join.start(clocks.contact));
         let topics = self.first.take().into_iter().chain([(topic, join)]);
         self.stamps
             .get_or_insert_default()
@@ -78,16 +107,29 @@ impl Bounds {
             .extend(topics.map(|(topic, join)| (topic, (join, join.start(clocks.contact)))));
     }
 
-    /// A topic that is wanted already is wanted from there on too. If it was dropped it runs on without a break, since
-    /// a hole among the messages that follow a call to subscribe would look like a silent gap.
-    pub fn widen(&mut self, topic: TopicId, join: JoinPoint, clocks: Clocks<'_>) {
+    /// A topic that is wanted already is wanted from there on too. If it was dropped, the time between is left out.
+    pub fn widen(&mut self, topic: TopicId, join: JoinPoint, window: Duration, clocks: Clocks<'_>) {
+        let from = join.start(clocks.contact);
+        self.floor = self.floor.min(from);
         if let Some((_, earlier)) = &mut self.first {
             *earlier = earlier.earliest(join);
         }
         let Some(stamps) = &mut self.stamps else { return };
-        stamps.ends.remove(&topic);
+        if let Some((Some(dropped_at), end)) = stamps.ends.remove(&topic) {
+            let breaks = stamps.breaks.entry(topic).or_default();
+            // Only a heartbeat clears them away, and a dead publisher sends none.
+            if breaks.len() >= MAX_ENDED && dropped_at - breaks[0].next_join.since > window {
+                breaks.pop_front();
+            }
+            breaks.push_back(Break { dropped_at, next_join: join, stamps: end..from });
+        }
+        if let Some(breaks) = stamps.breaks.get_mut(&topic) {
+            for it in breaks.iter_mut().rev().take_while(|it| it.stamps.end >= from) {
+                (it.next_join, it.stamps.end) = (it.next_join.earliest(join), from);
+            }
+        }
         if let Some((earlier, start)) = stamps.starts.get_mut(&topic) {
-            (*earlier, *start) = (earlier.earliest(join), join.start(clocks.contact).min(*start));
+            (*earlier, *start) = (earlier.earliest(join), from.min(*start));
         }
     }
 
@@ -100,6 +142,7 @@ impl Bounds {
         if let Some(stamps) = &mut self.stamps {
             stamps.starts.remove(&topic);
             stamps.ends.remove(&topic);
+            stamps.breaks.remove(&topic);
         }
     }
 
@@ -117,7 +160,7 @@ impl Bounds {
         ends.filter(|(_, (_, end))| end.uptime() <= settled).map(|(topic, _)| *topic).collect()
     }
 
-    /// Follows what has been learnt of the publisher's clock, and forgets the starts that no rewind can get behind.
+    /// Follows what has been learnt of the publisher's clock, and forgets the starts and breaks that no rewind can get behind.
     pub fn review(&mut self, settled: Duration, window: Duration, clocks: Clocks<'_>) {
         let Some(stamps) = &mut self.stamps else { return };
         stamps.starts.retain(|_, (join, start)| {
@@ -126,6 +169,16 @@ impl Bounds {
         });
         let ahead = stamps.ends.values_mut().filter(|(_, end)| end.uptime() > settled);
         ahead.for_each(|(at, end)| *end = at.map_or(*end, |at| clocks.end_at(at)));
-        self.stamps.take_if(|it| it.starts.is_empty() && it.ends.is_empty());
+        stamps.breaks.retain(|_, breaks| {
+            breaks.retain_mut(|it| {
+                if it.stamps.start.uptime() > settled {
+                    it.stamps.start = clocks.end_at(it.dropped_at);
+                }
+                it.stamps.end = it.stamps.end.min(it.next_join.start(clocks.contact));
+                settled <= it.stamps.end.uptime() + window
+            });
+            !breaks.is_empty()
+        });
+        self.stamps.take_if(|it| it.starts.is_empty() && it.ends.is_empty() && it.breaks.is_empty());
     }
 }

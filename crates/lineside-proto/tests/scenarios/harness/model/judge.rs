@@ -140,10 +140,7 @@ impl World {
                         found.push("message newer than its drop");
                     }
                     let reaches = |it: &Subscription| is_near(it) && it.since <= sent.at + it.rewind + ms(100);
-                    // A topic that is taken up again while it is still owed something runs on without a break.
-                    let is_before = |it: &Subscription| topic::matches(it.pattern, sent.topic) && it.until < sent.at;
-                    let is_between = desk.subscriptions.iter().any(is_before);
-                    if !desk.subscriptions.iter().any(reaches) && !is_between {
+                    if !desk.subscriptions.iter().any(reaches) {
                         found.push("message that nobody asked for");
                     }
                 }
