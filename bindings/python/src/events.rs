@@ -88,7 +88,7 @@ impl EventMaker {
             _ => "unknown",
         };
         let notice = self.about(py, "Loss", loss.source).with("stream", loss.stream).with("cause", cause);
-        notice.with("first", loss.first.0).with("last", loss.last.map(|last| last.0))
+        notice.with("topic", loss.topic).with("first", loss.first.0).with("last", loss.last.map(|last| last.0))
     }
 
     fn about<'py>(&self, py: Python<'py>, class: &str, source: Source<'_>) -> PyResult<Bound<'py, PyAny>> {

@@ -1,5 +1,6 @@
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -17,10 +18,23 @@ public class Peer {
             return;
         }
         try (Subscriber subscriber = Subscriber.open()) {
-            subscriber.subscribe("yard.*");
+            boolean rewinds = System.getenv("PEER_REWINDS") != null;
+            subscriber.subscribe(rewinds ? "yard.up" : "yard.*");
             System.out.println("ready");
+            if (rewinds) {
+                rewind(subscriber);
+            }
             subscriber.run(event -> System.out.println(source(event) + " " + describe(event) + dawdle(event)));
         }
+    }
+
+    private static void rewind(Subscriber subscriber) throws Exception {
+        boolean[] isDue = {false};
+        while (!isDue[0]) {
+            subscriber.poll(
+                    Duration.ofSeconds(1), event -> isDue[0] |= event instanceof Message it && it.payloadBytes().length > 0);
+        }
+        subscriber.subscribe("yard.down", Duration.ofSeconds(300));
     }
 
     private static void publish(String name) throws Exception {
@@ -60,7 +74,8 @@ public class Peer {
         if (event instanceof Event.Loss it) {
             String last = it.last().isPresent() ? unsigned(it.last().getAsLong()) : "open";
             String cause = it.cause().name().toLowerCase(Locale.ROOT);
-            return String.join(" ", "loss", it.stream(), unsigned(it.first()), last, cause);
+            String topic = it.topic().map(name -> " " + name).orElse("");
+            return String.join(" ", "loss", it.stream(), unsigned(it.first()), last, cause) + topic;
         }
         if (event instanceof Event.Behind it) {
             return "Behind " + it.topic() + " " + it.lag().toMillis();

@@ -38,7 +38,7 @@ static void publish(const char *name) {
 }
 
 static void show(const lineside_event *event) {
-    static const char *const causes[] = {"none", "expired", "publisher_gone", "no_publisher", "other_key"};
+    static const char *const causes[] = {"none", "expired", "publisher_gone", "no_publisher", "other_key", "overtaken"};
     const char *delay_ms = getenv("PEER_DELAY_MS");
     if (event->publisher.size)
         printf("%.*s %" LINESIDE_PRI_EPOCH " ", TEXT(event->publisher), event->epoch);
@@ -57,6 +57,7 @@ static void show(const lineside_event *event) {
         printf("loss %.*s %" PRIu64 " ", TEXT(event->stream), event->seq);
         event->last_seq == UINT64_MAX ? printf("open") : printf("%" PRIu64, event->last_seq);
         printf(" %s", causes[event->cause]);
+        if (event->topic.size) printf(" %.*s", TEXT(event->topic));
         break;
     case LINESIDE_NEW_EPOCH: printf("NewEpoch"); break;
     case LINESIDE_SILENT: printf("Silent"); break;
@@ -77,8 +78,16 @@ static void show(const lineside_event *event) {
 static void subscribe(void) {
     lineside_subscriber *subscriber;
     check(lineside_subscriber_open(NULL, &subscriber));
-    check(lineside_subscribe(subscriber, "yard.*", 0, NULL));
+    int rewinds = getenv("PEER_REWINDS") != NULL;
+    check(lineside_subscribe(subscriber, rewinds ? "yard.up" : "yard.*", 0, NULL));
     printf("ready\n");
+    if (rewinds) {
+        lineside_event event;
+        size_t count;
+        do check(lineside_poll(subscriber, &event, 1, -1, &count));
+        while (count == 0 || event.payload_size == 0);
+        check(lineside_subscribe(subscriber, "yard.down", 300000000000, NULL));
+    }
     for (;;) {
         lineside_event events[64];
         size_t count;

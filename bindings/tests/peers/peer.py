@@ -11,6 +11,7 @@ import lineside
 
 MS = timedelta(milliseconds=1)
 DELAY_MS = int(os.environ.get("PEER_DELAY_MS", 0))
+REWINDS = "PEER_REWINDS" in os.environ
 
 
 def publish(name: str) -> None:
@@ -31,6 +32,7 @@ def show(event: lineside.Event) -> None:
                 what += f" {event.age // MS}"
         case lineside.Loss():
             what = f"loss {event.stream} {event.first} {'open' if event.last is None else event.last} {event.cause}"
+            what += "" if event.topic is None else f" {event.topic}"
         case lineside.Behind(topic, lag):
             what = f"Behind {topic} {lag // MS}"
         case lineside.Current(topic):
@@ -51,8 +53,11 @@ async def show_all(subscriber: lineside.Subscriber) -> None:
 if sys.argv[1] == "publish":
     publish(sys.argv[2])
 else:
-    with lineside.Subscriber("yard.*") as subscriber:
+    with lineside.Subscriber("yard.up" if REWINDS else "yard.*") as subscriber:
         print("ready", flush=True)
+        if REWINDS:
+            next(event for event in subscriber if isinstance(event, lineside.Message) and event.payload)
+            subscriber.subscribe("yard.down", rewind=300)
         if sys.argv[1] == "subscribe-async":
             asyncio.run(show_all(subscriber))
         else:

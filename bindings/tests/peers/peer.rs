@@ -3,6 +3,7 @@
 //! `peer publish NAME` prints its epoch, and publishes each line of its input, given in hexadecimal, on `yard.up` and
 //! `yard.down` in turn. `peer subscribe` prints `ready`, and then a line for each event. With
 //! `PEER_DELAY_MS` set it takes that long over a message, and adds the age that the message then has to its line.
+//! With `PEER_REWINDS` set it first takes only `yard.up`, in silence, and rewinds at the first message that is not empty.
 
 use std::error::Error;
 use std::time::Duration;
@@ -29,8 +30,13 @@ fn publish(name: &str) -> Result<(), Box<dyn Error>> {
 
 fn subscribe() -> Result<(), Box<dyn Error>> {
     let mut subscriber = Subscriber::open(&Config::load()?)?;
-    subscriber.subscribe("yard.*")?;
+    let rewinds = env::var_os("PEER_REWINDS").is_some();
+    subscriber.subscribe(if rewinds { "yard.up" } else { "yard.*" })?;
     println!("ready");
+    if rewinds {
+        while !subscriber.poll(Duration::MAX)?.any(|it| matches!(it, Event::Message(it) if !it.payload.is_empty())) {}
+        subscriber.subscribe_from("yard.down", Duration::from_secs(300))?;
+    }
     let delay = env::var("PEER_DELAY_MS").ok().map(|ms| ms.parse().map(Duration::from_millis)).transpose()?;
     loop {
         let mut batch = subscriber.poll(Duration::MAX)?;
@@ -52,10 +58,15 @@ fn describe(event: Event<'_>) -> String {
         Event::Message(Message { source, stream, seq, topic, payload, .. }) => {
             about(source, &format!("message {stream} {} {topic} {}", seq.0, hex::encode(payload)))
         }
-        Event::Loss(Loss { source, stream, first, last, cause, .. }) => {
+        Event::Loss(Loss { source, stream, topic, first, last, cause, .. }) => {
             let last = last.map_or("open".to_owned(), |last| last.0.to_string());
-            let cause = if cause == Cause::Expired { "expired" } else { "publisher_gone" };
-            about(source, &format!("loss {stream} {} {last} {cause}", first.0))
+            let cause = match cause {
+                Cause::Expired => "expired",
+                Cause::Overtaken => "overtaken",
+                _ => "publisher_gone",
+            };
+            let topic = topic.map_or(String::new(), |topic| format!(" {topic}"));
+            about(source, &format!("loss {stream} {} {last} {cause}{topic}", first.0))
         }
         Event::NewEpoch(source) => about(source, "NewEpoch"),
         Event::Silent(source) => about(source, "Silent"),

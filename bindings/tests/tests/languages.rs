@@ -149,6 +149,18 @@ fn every_language_is_told_of_silence_loss_and_a_restart() {
 
 #[test]
 #[ignore = "needs what `make test-languages` builds"]
+fn every_language_is_told_which_topic_a_rewind_came_too_late_for() {
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let subscribers = start_subscribers(&network, &[("PEER_REWINDS", "1")]);
+    let (mut publisher, source) = start_publisher(&network, 0, "rust", "5m");
+    (0..10_000).for_each(|_| publisher.tell(""));
+    publisher.tell("01");
+    let expected = format!("{source} loss yard 2 10000 overtaken yard.down");
+    subscribers.iter().for_each(|it| assert_eq!(it.first_line(is_certain), expected, "{it}"));
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
 fn every_language_finds_its_peers_and_is_told_how_they_serve_it() {
     let network = Network::with_hosts(HOSTS).unwrap();
     let pass_multicast = |host, passes| network.set_filter(Link::Host(host), Direction::Up, None, passes).unwrap();

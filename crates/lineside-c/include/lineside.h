@@ -220,7 +220,7 @@ typedef struct lineside_event {
      */
     uint64_t last_seq;
     /**
-     * For a message, LINESIDE_BEHIND or LINESIDE_CURRENT.
+     * For a message, LINESIDE_BEHIND or LINESIDE_CURRENT. A loss that has one means only that topic's messages.
      */
     struct lineside_text topic;
     /**

@@ -179,7 +179,11 @@ impl Line<'_> {
         let source = Source { publisher: &self.publisher, epoch: Epoch(u64::from_str_radix(self.epoch, 16)?) };
         let (stream, seq) = (&*self.stream, Seq(self.seq.unwrap_or(0)));
         ensure!(seq.0 > 0 || !matches!(self.event, "message" | "loss"), "it has no message number");
-        let loss = |cause| Event::Loss(Loss::new(source, stream, seq, self.last.map(Seq), cause));
+        let loss = |cause| {
+            let mut loss = Loss::new(source, stream, seq, self.last.map(Seq), cause);
+            loss.topic = Some(&*self.topic).filter(|topic| !topic.is_empty());
+            Event::Loss(loss)
+        };
         Ok(match (self.event, self.cause) {
             ("message", _) => {
                 decoded.clear();

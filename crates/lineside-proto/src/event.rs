@@ -90,6 +90,8 @@ pub struct Loss<'a> {
     pub source: Source<'a>,
     /// Their stream, or [`Loss::UNNAMED`].
     pub stream: &'a str,
+    /// If present, only this topic's messages in the range are meant. Only [`Cause::Overtaken`] has one.
+    pub topic: Option<&'a str>,
     /// The first missing message.
     pub first: Seq,
     /// The last missing message, or `None` if the stream's end is unknown and anything from `first` on may have existed.
@@ -106,7 +108,7 @@ impl<'a> Loss<'a> {
 
     /// For tests and recordings.
     pub fn new(source: Source<'a>, stream: &'a str, first: Seq, last: Option<Seq>, cause: Cause) -> Self {
-        Self { source, stream, first, last, cause }
+        Self { source, stream, topic: None, first, last, cause }
     }
 
     pub(crate) fn of_unnamed(source: Source<'a>) -> Self {
@@ -123,7 +125,7 @@ pub enum Cause {
     /// The epoch ended, and took its window with it. For an open notice, it may only have been unheard for a window.
     PublisherGone,
     /// A rewind asked for them after their stream had delivered later ones. This notice alone comes out of its place.
-    /// A stream of several topics may have many. Beyond some 4,000 at once, its first also spans messages that were delivered.
+    /// A stream of several topics may have many. Where some 4,000 would not do, they name a [topic](Loss::topic) each.
     /// It also names the first messages of a subscription that began late because a clock had stood still.
     Overtaken,
 }

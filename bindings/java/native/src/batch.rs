@@ -5,7 +5,7 @@
 //! ```text
 //! Message   slot: i32, seq: i64, published: i64, payload: bytes           `published` is a `Moment`
 //! Names     source, stream: bytes, topic: bytes                   fills the next slot; NewEpoch empties them all
-//! Loss      source, stream: bytes, first: i64, last: i64, cause: bytes      `last` is 0 if the loss is open-ended
+//! Loss      source, stream: bytes, first: i64, last: i64, cause: bytes, topic: bytes      `last` may be 0, and `topic` empty, for none
 //! Behind    topic: bytes, lag_ns: i64
 //! Current   topic: bytes
 //! Deaf      cause: bytes
@@ -110,6 +110,7 @@ impl BatchWriter {
             Cause::Overtaken => b"OVERTAKEN",
             _ => b"UNKNOWN",
         });
+        self.sized(loss.topic.unwrap_or_default().as_bytes());
     }
 
     fn begin(&mut self, tag: Tag, source: Source<'_>) {

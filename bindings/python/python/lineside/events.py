@@ -41,6 +41,8 @@ class Loss(PublisherNotice):
     cause: str
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
     rewind asked for them, or before a frozen clock was found to have hidden them. Later versions add causes."""
+    topic: str | None = None
+    """If present, only this topic's messages in the range are meant. Only "overtaken" has one."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -306,6 +306,22 @@ fn a_replay_onto_a_bus_does_not_turn_a_gap_into_none() {
     assert_eq!(code, 3, "{seen}");
 }
 
+#[test]
+fn a_recorded_loss_keeps_its_topic_and_one_that_has_none_gains_none() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("incident");
+    let loss = r#"{"at_us":1,"event":"loss","publisher":"box","epoch":"0000000000000001","stream":"a","#;
+    let lines = [
+        r#"{"format":"lineside-recording-1","bus":"live","patterns":["a.*"],"started":""}"#,
+        &format!(r#"{loss}"first":1,"last":3,"cause":"overtaken"}}"#),
+        &format!(r#"{loss}"topic":"a.b","first":5,"last":9,"cause":"overtaken"}}"#),
+    ];
+    fs::write(&file, lines.join("\n") + "\n").unwrap();
+    let (_, shown) = run(&host, &format!("replay {} --json", file.display()));
+    let named = Vec::from_iter(parse_lines(&shown).iter().map(|it| (it["first"].clone(), it.get("topic").cloned())));
+    assert_eq!(named, [(json!(1), None), (json!(5), Some(json!("a.b")))]);
+}
+
 /// Returns its path. Fields that a line lacks are those of one epoch and topic.
 fn write_recording(directory: &Path, lines: &[Value]) -> String {
     let file = directory.join("incident");

@@ -48,9 +48,10 @@ impl<'a> Iterator for Events<'a> {
                 let kind = feed.directory().kind(topic_id);
                 Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
             }
-            QueuedEvent::Loss { stream, first, last, cause } => {
+            QueuedEvent::Loss { stream, topic, first, last, cause } => {
+                let topic = topic.map(|topic| feed.directory().names(topic).0);
                 let stream = feed.directory().stream_name(stream);
-                Event::Loss(Loss { source, stream, first: Seq(first), last: last.map(Seq), cause })
+                Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
             }
             QueuedEvent::LossOfUnnamed => Event::Loss(Loss::of_unnamed(source)),
             QueuedEvent::NewEpoch => Event::NewEpoch(source),

@@ -715,7 +715,8 @@ fn so_does_one_on_a_stream_of_two_topics() {
     assert_eq!(bus.account(desk, feed, "route"), Vec::from_iter(told));
 }
 
-fn rewinding_past_twenty_thousand_skips() -> (Vec<Told>, Node) {
+/// Returns what the notices name, and how many they are.
+fn rewinding_past_twenty_thousand_skips() -> (Vec<Told>, u64, Node) {
     let mut bus = Bus::new();
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
     bus.declare(feed, "route", &["route.set", "route.clear"]);
@@ -726,23 +727,53 @@ fn rewinding_past_twenty_thousand_skips() -> (Vec<Told>, Node) {
     bus.run(ms(250));
     bus.subscribe(desk, "route.clear", ms(9000));
     bus.run(ms(250));
-    (bus.account(desk, feed, "route").split_off(20_000), feed)
+    (bus.account(desk, feed, "route").split_off(20_000), bus.subscriber(desk).0.counters().loss_notices, feed)
 }
 
 #[test]
 fn a_rewind_brings_too_few_notices_to_hold_up_live_messages_and_they_name_all_that_was_skipped() {
-    let (notices, _) = rewinding_past_twenty_thousand_skips();
-    assert!(notices.len() <= 4096, "{} notices", notices.len());
+    let (notices, count, _) = rewinding_past_twenty_thousand_skips();
+    assert!(count <= 4096, "{count} notices");
     let named =
         notices.iter().flat_map(|it| if let Overtaken(_, range) = it { range.clone() } else { panic!("{it:?}") });
     assert!(named.filter(|seq| seq % 2 == 1).eq((1..40_000).step_by(2)));
 }
 
 #[test]
-#[should_panic(expected = "a delivered message is named")]
-fn those_few_notices_name_nothing_else() {
-    let (notices, feed) = rewinding_past_twenty_thousand_skips();
+fn a_rewind_past_twenty_thousand_skips_names_no_message_that_was_delivered() {
+    let (notices, _, feed) = rewinding_past_twenty_thousand_skips();
     assert_eq!(notices[0], Overtaken(feed, 1..=1), "a delivered message is named");
+    assert!(notices.into_iter().eq((1..40_000).step_by(2).map(|seq| Overtaken(feed, seq..=seq))));
+}
+
+#[test]
+fn a_notice_for_a_topic_leaves_out_the_time_when_that_topic_was_delivered() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
+    let topics = ["route.clear", "route.set", "route.lock", "route.set"];
+    bus.declare(feed, "route", &topics[..3]);
+    let publish = |bus: &mut Bus| {
+        for _ in 0..300 {
+            topics.repeat(5).iter().for_each(|topic| bus.publish(feed, topic, 1));
+            bus.run(ms(1));
+        }
+        bus.run(ms(300));
+    };
+    publish(&mut bus);
+    let id = bus.subscribe(desk, "route.clear", NOW);
+    publish(&mut bus);
+    bus.unsubscribe(desk, id);
+    publish(&mut bus);
+    bus.subscribe(desk, "route.*", ms(9000));
+    bus.run(ms(250));
+    let mut told = Vec::from_iter(bus.account(desk, feed, "route").into_iter().flat_map(|it| match it {
+        Got(_, range) | Overtaken(_, range) => range,
+        other => panic!("{other:?}"),
+    }));
+    told.sort_unstable();
+    assert!(told.into_iter().eq(1..=18_000), "a message is told twice, or not at all");
+    let counters = bus.subscriber(desk).0.counters();
+    assert_eq!((counters.loss_notices, counters.messages_lost), (3, 7500));
 }
 
 #[test]

@@ -13,14 +13,14 @@ use super::assembly::Assembly;
 use super::bounds::Bounds;
 use super::reorder_buffer::ReorderBuffer;
 use super::sink::Outlet;
-use super::skips::{self, Skips};
+use super::skips::Skips;
 use super::{Hold, JoinPoint, QueuedEvent};
 use crate::subscriber::freshness::{Progress, PublisherClock};
 use crate::wire::{Record, Stamp};
 use crate::{Cause, Instant, Position, StreamId, TopicId};
 
 /// A rewind can pass millions of skips, and live messages wait behind its notices. So once this many of them wait, a
-/// stream gets only a few more, and the first of them spans the rest.
+/// stream that has more than a few to give gives one for each topic instead.
 const MOST_WAITING_NOTICES: usize = 4096;
 const LEAST_NOTICES: usize = 16;
 
@@ -40,6 +40,8 @@ struct Rewind {
     start: Stamp,
     /// The most that it can be owed of what the stream has passed.
     within: Range<u64>,
+    /// No skip before this is named. Older ones had left the window, and are not recorded exactly.
+    names_from: u64,
     /// The stream's `listed` at the call.
     listed: (Stamp, u64),
 }
@@ -242,10 +244,17 @@ impl Stream {
                 join: earlier.join.earliest(join),
                 start: earlier.start.min(start),
                 within: earlier.within.start..within.end.max(earlier.within.end),
+                names_from: earlier.names_from,
                 listed: earlier.listed,
             },
-            None => Rewind { join, start, within, listed: self.listed },
+            None => Rewind { join, start, within, names_from: self.oldest, listed: self.listed },
         }));
+    }
+
+    /// The same for an old subscription that may have begun late. It is also owed what has since left the window.
+    pub fn begin_again(&mut self, join: JoinPoint, start: Stamp) {
+        self.rewind(join, start);
+        self.rewind.iter_mut().for_each(|rewind| rewind.names_from = 0);
     }
 
     /// The moment that the publisher must turn into a message number.
@@ -276,7 +285,7 @@ impl Stream {
     /// A message that was waiting for the application has been withdrawn. Each that stays must be shown to `keep`.
     pub fn withdraw(&mut self, seq: u64) {
         self.told_until = self.told_until.min(seq);
-        self.skips.add_one(seq);
+        self.skips.add(seq..seq + 1);
     }
 
     /// The application will be told of the messages before this.
@@ -497,16 +506,18 @@ impl Stream {
     /// Makes holes of what it has skipped from message `seq` on, and names whatever would now be out of order.
     fn go_back(&mut self, seq: u64, rewind: &Rewind, outlet: &mut Outlet<'_>) {
         let until = rewind.within.end.min(self.next.seq);
-        let mut overtaken = self.skips.take(seq..until.min(self.told_until));
         let room = MOST_WAITING_NOTICES.saturating_sub(outlet.inbox.overtaken()).max(LEAST_NOTICES);
-        skips::join_first(overtaken.len().saturating_sub(room), &mut overtaken);
-        for overtaken in overtaken {
-            self.report_loss(overtaken.start, Some(overtaken.end - 1), Cause::Overtaken, outlet);
+        let (overtaken, messages) = self.skips.take(seq.max(rewind.names_from)..until.min(self.told_until), room);
+        outlet.counters.loss_notices += overtaken.len() as u64;
+        outlet.counters.messages_lost = outlet.counters.messages_lost.saturating_add(messages);
+        for (topic, range) in overtaken {
+            let (first, last, cause) = (range.start, Some(range.end - 1), Cause::Overtaken);
+            outlet.inbox.push(outlet.slot, QueuedEvent::Loss { stream: self.id, topic, first, last, cause });
         }
         let first = seq.max(self.told_until);
         if first < until {
             self.abandon_assembly(outlet.hold);
-            self.skips.take(first..u64::MAX);
+            self.skips.take(first..u64::MAX, 0);
             (self.next, self.dropped_until) = (Position::start_of(first), self.known);
             self.progress.go_back(rewind.join.since, rewind.join.rewind, rewind.start);
         }
@@ -544,7 +555,7 @@ impl Stream {
             return self.assemble(record, outlet);
         }
         let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(record, record.bytes);
-        self.note_passed(record.position.seq, is_told);
+        self.note_passed(record, is_told);
         (self.next, self.parked_for) = (record.end(), None);
         true
     }
@@ -571,7 +582,7 @@ impl Stream {
             self.next.piece = lacking;
         } else {
             let is_told = self.bounds.admit(piece.topic, piece.stamp) && outlet.message(piece, assembly.message());
-            self.note_passed(piece.position.seq, is_told);
+            self.note_passed(piece, is_told);
             self.abandon_assembly(outlet.hold);
             self.next.seq += 1;
         }
@@ -579,19 +590,21 @@ impl Stream {
     }
 
     #[inline]
-    fn note_passed(&mut self, seq: u64, is_told: bool) {
+    fn note_passed(&mut self, record: &Record<'_>, is_told: bool) {
         if is_told {
-            self.told_until = seq + 1;
+            self.told_until = record.position.seq + 1;
+            self.skips.close_run(record.topic);
         } else {
-            self.skips.add_one(seq);
+            self.skips.add_one(record.topic, record.position.seq);
         }
     }
 
     fn report_loss(&mut self, first: u64, last: Option<u64>, cause: Cause, outlet: &mut Outlet<'_>) {
         self.keep(last.map_or(first, |last| last + 1));
+        self.skips.close_runs();
         let counters = &mut *outlet.counters;
         counters.loss_notices += 1;
         counters.messages_lost = counters.messages_lost.saturating_add(last.map_or(0, |last| last + 1 - first));
-        outlet.inbox.push(outlet.slot, QueuedEvent::Loss { stream: self.id, first, last, cause });
+        outlet.inbox.push(outlet.slot, QueuedEvent::Loss { stream: self.id, topic: None, first, last, cause });
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use lineside_proto::{Cause, Epoch, Event};
+use lineside_proto::{Cause, Epoch, Event, Loss};
 
 use super::network::Node;
 use super::screen::Screen;
@@ -143,6 +143,12 @@ impl Story {
                 self.screen.see_message(it.topic, it.age, ledger.now - last.at);
                 self.worst_latency = self.worst_latency.max(ledger.now - last.at);
             }
+        }
+        if let (Event::Loss(Loss { topic: Some(topic), .. }), Told::Overtaken(_, range)) = (event, &told) {
+            // It is written down as the messages that it names.
+            let published = &ledger.streams[&(node, stream.clone().unwrap())];
+            let named = range.clone().filter(|&seq| published[seq as usize - 1].topic == topic);
+            return self.events.extend(named.map(|seq| (node, stream.clone(), Told::Overtaken(node, seq..=seq))));
         }
         self.events.push((node, stream, told));
     }

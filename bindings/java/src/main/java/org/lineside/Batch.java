@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Reads the events of one native poll. {@code native/src/batch.rs} writes them, and describes the layout. */
@@ -108,7 +109,9 @@ final class Batch {
                 long first = records.getLong();
                 long last = records.getLong();
                 OptionalLong end = last == 0 ? OptionalLong.empty() : OptionalLong.of(last);
-                yield new Event.Loss(publisher, epoch, stream, first, end, Event.Cause.named(nextText()));
+                Event.Cause cause = Event.Cause.named(nextText());
+                Optional<String> topic = Optional.of(nextText()).filter(name -> !name.isEmpty());
+                yield new Event.Loss(publisher, epoch, stream, first, end, cause, topic);
             }
             case NEW_EPOCH -> {
                 slots.clear();

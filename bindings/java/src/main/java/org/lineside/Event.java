@@ -1,6 +1,7 @@
 package org.lineside;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -30,9 +31,31 @@ public interface Event {
      * @param last the last, or empty if the publisher died or was unheard for a window, so that anything from
      *     {@code first} on may be lost
      * @param cause why they cannot be repaired
+     * @param topic if present, only this topic's messages in the range are meant; only {@link Cause#OVERTAKEN} has one
      */
-    record Loss(String publisher, Epoch epoch, String stream, long first, OptionalLong last, Cause cause)
-            implements FromPublisher {}
+    record Loss(
+            String publisher,
+            Epoch epoch,
+            String stream,
+            long first,
+            OptionalLong last,
+            Cause cause,
+            Optional<String> topic)
+            implements FromPublisher {
+        /**
+         * A loss of every message in the range.
+         *
+         * @param publisher who published them
+         * @param epoch in which of its lives
+         * @param stream their stream
+         * @param first the first missing number
+         * @param last the last, or empty
+         * @param cause why they cannot be repaired
+         */
+        public Loss(String publisher, Epoch epoch, String stream, long first, OptionalLong last, Cause cause) {
+            this(publisher, epoch, stream, first, last, cause, Optional.empty());
+        }
+    }
 
     /**
      * Why a gap became a loss, or why a subscriber is deaf. Later versions add causes, so this is not an enum.
