@@ -106,7 +106,6 @@ fn a_life_whose_name_and_address_never_came_is_named_by_its_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "FalseAlarm")]
 fn a_life_that_died_before_a_desk_began_raises_no_alarm_though_its_witness_crashes() {
     try_draws(include_str!("found/a_witness_crashes_before_it_says_when.toml"), 12);
 }

@@ -29,6 +29,8 @@ layout! {
         pub count: u64,
         /// That life's epoch.
         pub epoch: Tag,
+        /// The sender's uptime at which that life should have been heard again.
+        pub gone_by: Duration,
         /// Present if it had topics of state.
         pub state: Option<KeptState<'a>>,
     }

@@ -106,11 +106,13 @@ fn nor_if_its_feed_is_busy() {
     bus.assert_got_all(desk, feed, "a");
 }
 
+/// The first fetch that has a token arrives after 12 s, when the messages of the first 2 s have left the window.
 #[test]
-#[should_panic(expected = "its first messages expired")]
-fn nor_does_one_that_takes_six() {
+fn a_publisher_that_takes_six_seconds_to_answer_costs_only_what_expires_in_two_round_trips() {
     let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
+    let account = bus.account(desk, feed, "a");
+    let is_cut_at = |last| account == [Expired(feed, 4..=last), Got(feed, last + 1..=203)];
+    assert!((23..=33).any(is_cut_at), "{account:?}");
 }
 
 /// They all go when the address is resolved, and the next hello or lookup is lost.

@@ -190,6 +190,7 @@ fn a_recording_of_an_unknown_epoch_neither_begins_it_nor_ends_the_living_one() {
         bus.run(ms(1000));
         bus.crash(dead);
         bus.net.heal();
+        bus.run(ms(62_000));
         let (desk, living) = (bus.start_subscriber("a"), start_again(&mut bus));
         bus.run(ms(250));
         // The living epoch cannot speak for itself meanwhile.
@@ -755,7 +756,7 @@ fn a_life_that_is_heard_and_dies_before_it_answers_is_told_of() {
         bus.run(ms(300));
         assert!(bus.screen(desk).is_warned("a"));
         bus.run(ms(20_000));
-        assert_eq!(bus.story(desk), Vec::from_iter((!is_keyed).then(|| unnamed(brief))));
+        assert_eq!(bus.story(desk), [unnamed(brief)]);
         assert!(!bus.screen(desk).is_warned("a"));
     }
 }
@@ -1024,13 +1025,32 @@ fn a_publisher_that_was_cut_off_itself_does_not_bury_the_living() {
     assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=2)]);
 }
 
-/// No other publisher heard it. The desk gets the same datagrams from a recording, which under a key must cause no loss notice.
 #[test]
-#[should_panic(expected = "no notice covers the brief life")]
 fn a_life_that_crashes_within_a_pause_is_named_under_a_key() {
     let mut bus = Bus::new();
     bus.settings.is_keyed = true;
     assert_brief_life_is_named(bus, Bus::pause);
+}
+
+#[test]
+fn under_a_key_a_life_that_crashes_within_a_pause_is_named_though_its_hosts_clock_is_wrong() {
+    let hour = Duration::from_secs(3600);
+    for (is_slow, error) in [(true, ms(50_000)), (true, hour * 24 * 365), (false, hour)] {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = true;
+        assert_brief_life_is_named(bus, |bus, desk| {
+            bus.pause(desk);
+            bus.wall_clock = if is_slow { bus.wall_clock - error } else { bus.wall_clock + error };
+        });
+    }
+}
+
+#[test]
+fn under_a_key_a_life_that_crashes_early_in_a_long_pause_is_not_taken_for_a_recording() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let (brief, desk) = with_missed_life(&mut bus, Bus::pause, Bus::crash, 600_000);
+    assert_eq!(bus.story(desk), [unnamed(brief)]);
 }
 
 /// No other publisher heard it. The desk gets the same datagrams as if it had never lived.
@@ -1134,10 +1154,8 @@ fn but_not_over_a_short_pause_of_a_publisher_while_two_other_hosts_were_heard() 
     assert!(subscriber.lag(now) < Some(ms(100)));
 }
 
-/// Each pause looks like a cut with the other two on the desk's side. An open watch is not fresh for as long as this lag lasts.
 #[test]
-#[should_panic(expected = "one sick publisher keeps it in doubt")]
-fn nor_between_the_pauses_of_one_that_keeps_pausing() {
+fn a_publisher_that_keeps_pausing_leaves_no_doubt_of_a_cut_between_its_pauses() {
     let (mut bus, feed, desk) = Bus::pair();
     for (host, name) in [(2, "second"), (3, "third")] {
         bus.net.host = host;
@@ -1152,6 +1170,20 @@ fn nor_between_the_pauses_of_one_that_keeps_pausing() {
     }
     let (subscriber, now) = bus.subscriber(desk);
     assert_eq!(subscriber.cut_off_since(now), None, "one sick publisher keeps it in doubt");
+}
+
+#[test]
+fn a_cut_that_outlasts_a_publishers_pause_is_still_doubted() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.cut(desk);
+    bus.run(ms(500));
+    bus.pause(feed);
+    bus.run(ms(500));
+    bus.net.heal();
+    bus.resume(feed);
+    bus.run(ms(200));
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.cut_off_since(now).is_some());
 }
 
 /// Some of them count two ends at once, and leave before they are asked.
@@ -1791,12 +1823,13 @@ fn nor_for_its_own_window_if_that_is_the_longer() {
     assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)]);
 }
 
-/// The new life cannot go first, and the old one's message may yet be saved.
+/// Until then the desk reads the same bytes as when the old life is about to answer, and the new one cannot go first.
 #[test]
-#[should_panic(expected = "the successor is frozen")]
-fn nor_for_a_second() {
-    let (bus, desk, [_, new]) = fail_over_unheard(|life| life == 0, ms(800));
-    assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)], "the successor is frozen");
+fn a_successor_that_waits_for_a_deaf_life_is_behind_and_comes_whole_a_third_of_a_window_later() {
+    let (mut bus, desk, [_, new]) = fail_over_unheard(|life| life == 0, ms(800));
+    assert!(bus.account(desk, new, "a").is_empty() && bus.screen(desk).is_behind("a"));
+    bus.run(ms(3400));
+    assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)]);
 }
 
 /// As when a desk's cable has been out, and its kernel loses a request for that host's address.

@@ -562,7 +562,6 @@ fn the_topics_of_a_publisher_that_is_long_dead_are_behind_exactly_until_it_is_re
 }
 
 #[test]
-#[should_panic(expected = "its topic stays behind")]
 fn a_successor_that_comes_and_goes_within_a_pause_ends_the_wait_for_a_dead_publisher() {
     let mut bus = Bus::new();
     let (desk, dead) = (bus.start_subscriber("a"), bus.start_publisher("job"));

@@ -194,7 +194,7 @@ fn so_it_has_if_a_publisher_on_its_own_host_is_heard_throughout() {
 }
 
 #[test]
-fn so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_and_not_if_that_saw_it_die_before() {
+fn a_subscription_made_in_a_long_cut_has_one_notice_whatever_a_witness_says_later() {
     for lives_on in [true, false] {
         let (mut bus, feed, desk, _) = following();
         bus.subscribe(desk, "weather.>", NOW);
@@ -213,28 +213,35 @@ fn so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_and_not_if_that_
         bus.crash(feed);
         bus.net.heal();
         bus.run(ms(10_500));
-        assert_eq!(bus.account(desk, feed, ">"), vec![GoneFrom(feed, 1); 1 + usize::from(lives_on)]);
+        assert_eq!(bus.account(desk, feed, ">"), [GoneFrom(feed, 1), GoneFrom(feed, 1)]);
     }
 }
 
-/// The desk reads the same bytes as if the feed had died before the first notice.
 #[test]
-#[should_panic(expected = "it has no notice of its own")]
-fn and_if_publishers_on_two_hosts_are() {
+fn a_subscription_made_in_a_long_cut_has_its_own_notice_though_two_other_hosts_are_heard() {
     subscribe_in_a_long_cut_beside(2);
 }
 
 #[test]
-fn but_a_feed_that_died_in_hearing_is_not_named_to_each_new_subscription() {
+fn a_dead_feed_is_named_to_each_new_subscription_and_greys_none_until_it_has_a_successor() {
     let (mut bus, feed, desk, _) = following();
     bus.subscribe(desk, "weather.>", NOW);
     bus.start_publisher("other");
     bus.crash(feed);
-    for topic in ["b", "c", "d"] {
+    bus.run(ms(11_000));
+    let signs = bus.screen(desk).signs.len();
+    for (notices, topics) in (2..).zip([&["b"][..], &["c", "d", "e.>"], &["f"]]) {
+        topics.iter().for_each(|topic| _ = bus.subscribe(desk, topic, NOW));
+        bus.run(ms(1));
+        assert_eq!(bus.account(desk, feed, ">").len(), notices, "one notice serves those that are made together");
         bus.run(ms(11_000));
-        bus.subscribe(desk, topic, NOW);
     }
-    assert_eq!(bus.account(desk, feed, ">"), [GoneFrom(feed, 1)]);
+    assert_eq!(bus.screen(desk).signs.len(), signs);
+    bus.start_publisher("feed");
+    bus.run(ms(1000));
+    bus.subscribe(desk, "g", NOW);
+    bus.run(ms(11_000));
+    assert_eq!(bus.account(desk, feed, ">"), vec![GoneFrom(feed, 1); 4]);
 }
 
 #[test]

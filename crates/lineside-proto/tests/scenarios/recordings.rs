@@ -203,7 +203,7 @@ fn under_a_key_no_publisher_vouches_for_a_recording() {
     bus.publish(dead, "a", 1);
     bus.run(ms(3000));
     bus.crash(dead);
-    bus.run(ms(2000));
+    bus.run(ms(62_000));
     let (newcomer, desk) = (bus.start_publisher("newcomer"), bus.start_subscriber("a"));
     let tape = tape.take();
     [witness, newcomer, desk].into_iter().for_each(|to| play(&mut bus, &tape, to));
@@ -213,10 +213,48 @@ fn under_a_key_no_publisher_vouches_for_a_recording() {
 }
 
 #[test]
+fn under_a_key_a_recording_under_a_minute_old_causes_one_notice_however_often_it_is_played() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let (witness, dead) = (bus.start_subscriber("a"), bus.start_publisher("dead"));
+    let tape = bus.net.record(move |it| it.to == witness);
+    bus.publish(dead, "a", 1);
+    bus.run(ms(3000));
+    bus.crash(dead);
+    let (desk, tape) = (bus.start_subscriber("a"), tape.take());
+    (0..3).for_each(|_| play(&mut bus, &tape, desk));
+    assert_eq!(bus.story(desk), [unnamed(dead)]);
+    assert!(!bus.screen(desk).is_behind(">"));
+}
+
+#[test]
+fn under_a_key_an_old_recording_of_a_close_does_not_replace_a_silent_publisher() {
+    let mut bus = Bus::closing_briefly();
+    bus.settings.is_keyed = true;
+    let (witness, old) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
+    let tape = bus.net.record(move |it| it.to == witness);
+    bus.run(ms(100));
+    bus.close(old);
+    bus.run(ms(62_000));
+    bus.net.heal();
+    let (mut bus, feed, desk) = bus.with_pair();
+    bus.net.cut(feed);
+    bus.run(ms(2000));
+    play(&mut bus, &tape.take(), desk);
+    bus.run(ms(12_000));
+    assert!(bus.screen(desk).is_behind("a"));
+}
+
+#[test]
 fn what_a_later_desk_was_told_of_ends_hides_no_life_from_an_earlier_one() {
     let mut bus = Bus::new();
     bus.settings.is_keyed = true;
-    let (_, desk) = (bus.start_publisher("witness"), bus.start_subscriber("a"));
+    // A heartbeat tells of one end, so a desk asks only if there have been more.
+    let [_, earlier] = ["witness", "earlier"].map(|name| bus.start_publisher(name));
+    bus.run(ms(100));
+    bus.crash(earlier);
+    bus.run(ms(2000));
+    let desk = bus.start_subscriber("a");
     bus.run(ms(100));
     bus.net.cut(desk);
     let brief = bus.start_publisher("brief");

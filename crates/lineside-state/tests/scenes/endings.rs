@@ -258,10 +258,8 @@ fn so_it_does_for_one_that_crashed_without_ever_answering() {
     assert!(bus.synced(desk, open).is_none(), "it is complete without box");
 }
 
-/// It answers nobody, so the desk reads the same bytes as from a recording, which must have no lasting effect.
 #[test]
-#[should_panic(expected = "it is complete without box")]
-fn and_for_such_a_one_under_a_key() {
+fn under_a_key_a_watch_waits_for_a_publisher_that_crashed_without_ever_answering() {
     let mut bus = Bus::new(1);
     bus.settings.is_keyed = true;
     let (mut bus, desk, [open, _]) = leave_unnamed(bus, false, false);

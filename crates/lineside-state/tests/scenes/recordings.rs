@@ -14,7 +14,8 @@ const GONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 3), 4000);
 const TICK: Duration = Duration::from_millis(1);
 
 fn signal_box(name: &str, topic: &str, life: u8, now: Instant) -> (Publisher, Keeper) {
-    let mut publisher = Publisher::new(Settings::default(), name, [life; 32], now).unwrap();
+    let dated = Settings { is_keyed: true, ..Settings::default() };
+    let mut publisher = Publisher::new(dated, name, [life; 32], now).unwrap();
     let (mut keeper, mut payload) = (Keeper::new(1 << 20, Settings::default().window), Vec::new());
     let id = keeper.declare(now, &mut publisher, topic).unwrap();
     Change { key: "N17", value: Some(b"danger") }.write(&mut payload);

@@ -197,7 +197,8 @@ impl Witness {
     pub fn last_end(&self) -> Option<LastEnd<'_>> {
         let count = self.forgotten_ends + self.ends.len() as u64;
         let end = self.ends.back()?;
-        Some(LastEnd { count, epoch: Tag(end.epoch.0), state: kept_state(&end.name, end.state_topics) })
+        let state = kept_state(&end.name, end.state_topics);
+        Some(LastEnd { count, epoch: Tag(end.epoch.0), gone_by: end.gone_by, state })
     }
 
     /// An answer of at most so many bytes.

@@ -5,25 +5,35 @@ use std::time::Duration;
 use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 
-use crate::Instant;
+use crate::{Instant, Loss};
 
-/// Each survey goes through them. Beyond this, those that have been silent for longest are let go.
+/// Each survey goes through them. Beyond this, `>` stands for those that have been silent for longest.
 const MAX_TOPICS: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub struct Orphans {
     /// By the hash of the publisher's name: when it was last heard, and its topics.
     names: FxHashMap<u128, (Instant, Vec<CompactString>)>,
+    /// When the first was last heard whose very name found no room. Nothing can then show that it is back.
+    nameless_since: Option<Instant>,
 }
 
 impl Orphans {
     pub fn adopt<'a>(&mut self, name_hash: u128, heard_at: Instant, topics: impl Iterator<Item = &'a str>) {
-        self.names.insert(name_hash, (heard_at, topics.take(MAX_TOPICS).map(Into::into).collect()));
+        self.names.insert(name_hash, (heard_at, topics.map(Into::into).collect()));
         self.names.retain(|_, (_, topics)| !topics.is_empty());
-        while self.names.values().map(|(_, topics)| topics.len()).sum::<usize>() > MAX_TOPICS
-            && let Some((&oldest, _)) = self.names.iter().min_by_key(|(_, (heard_at, _))| *heard_at)
+        let mut count: usize = self.names.values().map(|(_, topics)| topics.len()).sum();
+        while count > MAX_TOPICS
+            && let Some((&name, (heard_at, topics))) =
+                self.names.iter_mut().min_by_key(|(_, (heard_at, topics))| (topics.len() == 1, *heard_at))
         {
-            self.names.remove(&oldest);
+            if topics.len() > 1 {
+                count -= std::mem::replace(topics, vec![Loss::UNNAMED.into()]).len() - 1;
+            } else {
+                self.nameless_since.get_or_insert(*heard_at);
+                self.names.remove(&name);
+                count -= 1;
+            }
         }
     }
 
@@ -39,6 +49,38 @@ impl Orphans {
     }
 
     pub fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
-        self.names.values().flat_map(move |(at, topics)| topics.iter().map(move |topic| (topic.as_str(), now - *at)))
+        let named = self.names.values().flat_map(|(at, topics)| topics.iter().map(|topic| (topic.as_str(), *at)));
+        named.chain(self.nameless_since.map(|at| (Loss::UNNAMED, at))).map(move |(topic, at)| (topic, now - at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn behind(orphans: &Orphans, topic: &str) -> bool {
+        orphans.lags(Instant::NEVER).any(|it| it.0 == topic)
+    }
+
+    #[test]
+    fn topics_that_find_no_room_keep_the_wildcard_behind_until_their_publisher_is_back() {
+        for count in [MAX_TOPICS, MAX_TOPICS + 1] {
+            let (mut orphans, topics) = (Orphans::default(), Vec::from_iter((0..count).map(|n| n.to_string())));
+            orphans.adopt(1, Instant::from_nanos(1), topics.iter().map(String::as_str));
+            assert_eq!(behind(&orphans, ">"), count > MAX_TOPICS);
+            orphans.adopt(2, Instant::from_nanos(2), ["a", "b"].into_iter());
+            assert!(behind(&orphans, ">") && behind(&orphans, "a") && !behind(&orphans, "0"));
+            orphans.release(1, Instant::from_nanos(3));
+            assert!(!behind(&orphans, ">") && behind(&orphans, "a"));
+        }
+    }
+
+    #[test]
+    fn a_publisher_whose_name_finds_no_room_keeps_the_wildcard_behind() {
+        let mut orphans = Orphans::default();
+        orphans.names.extend((0..MAX_TOPICS as u128).map(|name| (name, (Instant::default(), vec!["a".into()]))));
+        orphans.adopt(u128::MAX, Instant::from_nanos(1), ["b"].into_iter());
+        assert!(behind(&orphans, ">") && behind(&orphans, "b"));
+        assert_eq!(orphans.names.len(), MAX_TOPICS);
     }
 }

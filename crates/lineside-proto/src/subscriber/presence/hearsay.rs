@@ -152,6 +152,8 @@ impl Hearsay {
 #[derive(Debug, Default)]
 pub struct EndsRead {
     count: u64,
+    /// The `count` of the latest end that a heartbeat alone has settled.
+    settled: u64,
     ask_at: Option<Instant>,
     is_due: bool,
     /// When a heartbeat last counted none that was unread.
@@ -161,14 +163,19 @@ pub struct EndsRead {
 }
 
 impl EndsRead {
-    /// Takes in a heartbeat, and says whether its last end is the only one that was unread. If that life `is_known`, as
-    /// nearly all are, nothing need be asked. Else the lives that are still there get time to be met first.
-    pub fn hear(&mut self, now: Instant, last: LastEnd<'_>, is_known: bool, stagger: Duration) -> bool {
-        let is_next = is_known && last.count == self.count + 1;
-        self.count += u64::from(is_next);
+    pub fn is_unread(&self, last: LastEnd<'_>) -> bool {
+        last.count > self.count
+    }
+
+    /// Takes in a heartbeat, and says whether it is news that its last end `is_settled`: that life is known, as nearly all
+    /// are, or owed nothing. If no other is unread, nothing need be asked. Else the living get time to be met first.
+    pub fn hear(&mut self, now: Instant, last: LastEnd<'_>, is_settled: bool, stagger: Duration) -> bool {
+        let is_news = is_settled && last.count > self.count.max(self.settled);
+        self.settled = if is_news { last.count } else { self.settled };
+        self.count += u64::from(is_settled && last.count == self.count + 1);
         self.ask_at = (last.count > self.count).then(|| self.ask_at.unwrap_or(now + UNHEARD_AFTER + stagger));
         self.is_due = self.ask_at.is_some_and(|at| now >= at);
-        is_next
+        is_news
     }
 
     /// Keeps what a heartbeat says of a life that ended after `since`, until it has been asked about.

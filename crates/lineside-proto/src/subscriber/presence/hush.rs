@@ -63,7 +63,7 @@ impl Hush {
     }
 
     /// The same, for as long as at most one other host was heard.
-    pub fn lasts_for_most_since(&self, voice: Voice, until: Instant) -> Option<Instant> {
+    fn lasts_for_most_since(&self, voice: Voice, until: Instant) -> Option<Instant> {
         let since = voice.heard_until.max(if self.is_apart(voice) { self.others_until } else { self.latest.1 });
         (until - since > SHORTEST).then_some(since)
     }

@@ -50,6 +50,8 @@ struct Traffic {
 pub struct Bus {
     /// For the processes that start next.
     pub settings: Settings,
+    /// What their wall clock read when the bus began.
+    pub wall_clock: Duration,
     pub net: Network,
     now: Duration,
     seed: u64,
@@ -66,6 +68,7 @@ impl Bus {
     pub fn seeded(seed: u64) -> Self {
         Self {
             settings: Settings::default(),
+            wall_clock: Duration::from_secs(1_800_000_000),
             net: Network::new(seed),
             now: Duration::ZERO,
             seed,
@@ -291,7 +294,8 @@ impl Bus {
         let node = self.net.add_node();
         let mut seed = [0; 32];
         seed[..16].copy_from_slice(&(u128::from(self.seed) << 64 | node.0 as u128).to_le_bytes());
-        let process = Process::new(node, self.now, &self.settings, |now| role(self.settings.clone(), seed, now));
+        let settings = |now| Settings { wall_clock: (now, self.wall_clock + self.now), ..self.settings.clone() };
+        let process = Process::new(node, self.now, &self.settings, |now| role(settings(now), seed, now));
         if let Role::Publisher(publisher) = &process.role {
             self.ledger.add_epoch(publisher.epoch(), node);
             let group = if self.net.has_igmp_v2 { self.settings.publishers_group() } else { Group::CONTROL };
