@@ -96,6 +96,11 @@ impl Actor {
         self.topics.get(topic).copied().filter(|_| !self.early.contains_key(topic))
     }
 
+    /// Whether a topic has had only early changes.
+    pub fn is_loading(&self, topic: &str) -> bool {
+        self.early.contains_key(topic)
+    }
+
     /// Whether the recording says when its state is stale. `Behind` may be for another publisher of the topic.
     pub fn keeps(&self, topic: &str) -> bool {
         self.loaded(topic).is_some_and(|id| self.values.contains_key(&id))

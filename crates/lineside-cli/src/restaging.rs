@@ -21,6 +21,9 @@ const NOTICE_TOPIC: &str = "replay.notice";
 /// A desk orders the lives of one name by its own clock, which errs by a round trip.
 const BETWEEN_LIVES: Duration = Duration::from_millis(25);
 
+/// Each is a publisher. With more topics behind, their actors stall.
+const MOST_STAND_INS: usize = 16;
+
 /// A publisher has about nine descriptors.
 const FILES_PER_PUBLISHER: u64 = 16;
 const FILES_WANTED: u64 = 1 << 15;
@@ -54,7 +57,10 @@ pub struct Restaging {
     /// wait for it, since the two would otherwise be twins.
     awaited: Option<Epoch>,
     waiting: Vec<(Cue, Vec<u8>)>,
-    twins: HashSet<Epoch>,
+    /// The epochs that shared their names with another, each with its name and the first line that says so.
+    twins: BTreeMap<Epoch, (String, u64)>,
+    /// By plain topic, a publisher that has it and sends nothing. It stalls in place of actors that also keep state.
+    stand_ins: HashMap<String, Actor>,
     /// The lives of each name that have yet to end, in the order in which the recorder's subscriber met them.
     lives: HashMap<String, Vec<Epoch>>,
     /// When each name's last life ended.
@@ -86,7 +92,7 @@ impl Restaging {
         // A life may have ended before the recorder had all that it had loaded, or had dropped what it no longer kept.
         let (mut kept, mut named) = (HashMap::<_, HashSet<_>>::new(), HashMap::<_, HashSet<_>>::new());
         let mut streams: HashMap<_, BTreeMap<_, _>> = HashMap::new();
-        let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), HashSet::new());
+        let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), BTreeMap::new());
         let (mut lives, mut met) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         recording.each(|cue, recorded| {
             if let Recorded::Event(Event::NewEpoch(_) | Event::Message(_)) = recorded
@@ -114,7 +120,7 @@ impl Restaging {
                 }
                 Recorded::Event(Event::Closed(source)) => _ = closed.insert(source.epoch),
                 Recorded::Event(Event::NameConflict(source)) => {
-                    twins.insert(source.epoch);
+                    twins.entry(source.epoch).or_insert_with(|| (source.publisher.to_owned(), cue.line));
                     back_at.insert(source.epoch, cue.line);
                 }
                 Recorded::Event(Event::Back(source)) => _ = back_at.insert(source.epoch, cue.line),
@@ -193,6 +199,7 @@ impl Restaging {
             awaited,
             waiting,
             twins,
+            stand_ins: HashMap::new(),
             lives,
             ended_at,
             narrator,
@@ -236,12 +243,13 @@ impl Restaging {
 
     /// For a life that has yet to begin: the first that went before it, and has lines to come.
     fn unfinished_predecessor(&self, cue: Cue, source: Source<'_>) -> Option<Epoch> {
-        if self.actors.contains_key(&source.epoch) || self.twins.contains(&source.epoch) {
+        if self.actors.contains_key(&source.epoch) || self.twins.contains_key(&source.epoch) {
             return None;
         }
         let lives = self.lives.get(source.publisher)?;
         let mut earlier = lives[..lives.iter().position(|&it| it == source.epoch)?].iter().copied();
-        earlier.find(|it| !self.twins.contains(it) && self.busy_until.get(it).is_some_and(|until| *until > cue.line))
+        earlier
+            .find(|it| !self.twins.contains_key(it) && self.busy_until.get(it).is_some_and(|until| *until > cue.line))
     }
 
     fn perform(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
@@ -285,10 +293,11 @@ impl Restaging {
             Event::Message(message) => {
                 let is_behind = self.behind.contains(message.topic);
                 self.actor(cue, message.source)?;
-                let actor = self.actors.get_mut(&message.source.epoch).expect("it has just been opened");
                 if is_behind {
-                    actor.set_doubt(Doubt::Behind(message.topic.to_owned()), true);
+                    self.fall_behind(message.source.epoch, message.topic)?;
+                    self.stand_ins.get(message.topic).iter().for_each(|it| it.let_doubt_show());
                 }
+                let actor = self.actors.get_mut(&message.source.epoch).expect("it has just been opened");
                 if actor.is_in_doubt() && !actor.topics.contains_key(message.topic) {
                     actor.declare_in_doubt(self.streams.entry(message.source.epoch).or_default())?;
                 }
@@ -309,11 +318,15 @@ impl Restaging {
                 _ = if is_silent { self.silent.insert(epoch) } else { self.silent.remove(&epoch) };
                 self.set_doubt(epoch, Doubt::Silent, is_silent);
             }
-            Event::Behind(Behind { topic, .. }) | Event::Current(Current { topic, .. }) => {
-                let is_behind = matches!(event, Event::Behind(_));
-                _ = if is_behind { self.behind.insert(topic.to_owned()) } else { self.behind.remove(topic) };
-                for actor in self.actors.values_mut().filter(|it| it.topics.contains_key(topic) && !it.keeps(topic)) {
-                    actor.set_doubt(Doubt::Behind(topic.to_owned()), is_behind);
+            Event::Behind(Behind { topic, .. }) => {
+                self.behind.insert(topic.to_owned());
+                let hit = self.actors.iter().filter(|it| it.1.topics.contains_key(topic) && !it.1.keeps(topic));
+                Vec::from_iter(hit.map(|it| *it.0)).into_iter().try_for_each(|epoch| self.fall_behind(epoch, topic))?;
+            }
+            Event::Current(Current { topic, .. }) => {
+                self.behind.remove(topic);
+                for actor in self.actors.values_mut().chain(self.stand_ins.get_mut(topic)) {
+                    actor.set_doubt(Doubt::Behind(topic.to_owned()), false);
                 }
             }
             _ => {}
@@ -393,6 +406,26 @@ impl Restaging {
         streams.into_iter().try_for_each(|stream| actor.lose(stream, last.0.saturating_sub(loss.first.0) + 1))
     }
 
+    /// An actor stalls whole or not at all, and the recording says for itself when state was stale. So if one keeps
+    /// state, a stand-in puts its plain topic behind.
+    fn fall_behind(&mut self, epoch: Epoch, topic: &str) -> Result<()> {
+        let actor = &self.actors[&epoch];
+        let keeps_other_state = actor.to_load.is_some() && !actor.is_loading(topic);
+        if keeps_other_state && !self.stand_ins.contains_key(topic) && self.stand_ins.len() < MOST_STAND_INS {
+            let name = format!("replay-{}-{}", std::process::id(), self.stand_ins.len() + 1);
+            let publisher = self.open(&name)?;
+            let mut stand_in = Actor::new(&self.config, &name, publisher, None);
+            stand_in.declare(topic, topic)?;
+            self.stand_ins.insert(topic.to_owned(), stand_in);
+        }
+        let stand_in = self.stand_ins.get_mut(topic).filter(|_| keeps_other_state);
+        stand_in
+            .or(self.actors.get_mut(&epoch))
+            .into_iter()
+            .for_each(|it| it.set_doubt(Doubt::Behind(topic.to_owned()), true));
+        Ok(())
+    }
+
     fn comes_back(&self, cue: Cue, epoch: Epoch) -> bool {
         self.back_at.get(&epoch).is_some_and(|line| *line > cue.line)
     }
@@ -407,11 +440,6 @@ impl Restaging {
         let StateLine::Early { stream, key, seq, value } = line else { return Ok(()) };
         let epoch = stream.epoch()?;
         if self.beginnings.get(&(epoch, stream.topic.clone())).is_some_and(|it| it.summed_until < *seq) {
-            return Ok(());
-        }
-        // A new actor would not play this change, and would take the place of its twin.
-        let has_live_twin = self.twins.contains(&epoch) && self.actors.values().any(|it| it.name == stream.publisher);
-        if *seq != 1 && has_live_twin && !self.actors.contains_key(&epoch) {
             return Ok(());
         }
         let is_behind = self.behind.contains(&stream.topic);
@@ -440,29 +468,46 @@ impl Restaging {
 
     fn actor(&mut self, cue: Cue, source: Source<'_>) -> Result<&mut Actor> {
         if !self.actors.contains_key(&source.epoch) {
-            let is_done = |epoch| self.busy_until.get(epoch).is_none_or(|until| *until < cue.line);
-            let former = self.actors.iter().filter(|(epoch, actor)| actor.name == source.publisher && is_done(*epoch));
-            former
-                .map(|(epoch, _)| *epoch)
-                .collect::<Vec<_>>()
-                .into_iter()
-                .try_for_each(|epoch| self.dismiss(epoch))?;
-            if let Some(at) = self.ended_at.remove(source.publisher) {
-                thread::sleep(BETWEEN_LIVES.saturating_sub(at.elapsed()));
+            let has_more = |epoch: &Epoch| self.busy_until.get(epoch).is_some_and(|until| *until >= cue.line);
+            // A twin that is only idle ends when the recording says so.
+            let lives_on = |epoch: &Epoch| {
+                [epoch, &source.epoch].into_iter().any(|it| self.twins.contains_key(it)) && !self.silent.contains(epoch)
+            };
+            let namesakes = self.actors.iter().filter(|it| it.1.name == source.publisher).map(|it| *it.0);
+            let former = Vec::from_iter(namesakes.filter(|epoch| !has_more(epoch) && !lives_on(epoch)));
+            // A replay from the middle has skipped their beginnings. Opened later, they would be the ones that desks follow.
+            let elders = self.twins.iter().filter(|(epoch, (name, line))| {
+                let is_missing = **epoch != source.epoch && !self.actors.contains_key(epoch);
+                is_missing && name == source.publisher && *line <= cue.line && has_more(epoch)
+            });
+            let elders = Vec::from_iter(elders.map(|it| *it.0));
+            former.into_iter().try_for_each(|epoch| self.dismiss(epoch))?;
+            for epoch in elders {
+                self.cast(Source { epoch, ..source })?;
+                thread::sleep(BETWEEN_LIVES);
             }
-            let (publisher, to_load) = (self.open(source.publisher)?, self.to_load.get(&source.epoch).cloned());
-            self.actors.insert(source.epoch, Actor::new(&self.config, source.publisher, publisher, to_load));
-            self.set_doubt(source.epoch, Doubt::Silent, self.silent.contains(&source.epoch));
+            self.cast(source)?;
         }
         Ok(self.actors.get_mut(&source.epoch).expect("inserted above"))
+    }
+
+    fn cast(&mut self, source: Source<'_>) -> Result<()> {
+        if let Some(at) = self.ended_at.remove(source.publisher) {
+            thread::sleep(BETWEEN_LIVES.saturating_sub(at.elapsed()));
+        }
+        let (publisher, to_load) = (self.open(source.publisher)?, self.to_load.get(&source.epoch).cloned());
+        self.actors.insert(source.epoch, Actor::new(&self.config, source.publisher, publisher, to_load));
+        self.set_doubt(source.epoch, Doubt::Silent, self.silent.contains(&source.epoch));
+        Ok(())
     }
 
     /// To wait for a closing actor's port would freeze all the others. Desks with `peers` hear of any other from them.
     fn open(&mut self, name: &str) -> lineside::Result<Publisher> {
         self.leaving.retain(|thread| !thread.is_finished());
-        let excess = (2 + self.actors.len() + self.leaving.len()).saturating_sub(self.most_publishers);
+        let excess =
+            (2 + self.actors.len() + self.stand_ins.len() + self.leaving.len()).saturating_sub(self.most_publishers);
         self.leaving.drain(..excess.min(self.leaving.len())).for_each(|thread| _ = thread.join());
-        let taken = 1 + self.actors.len() + self.leaving.len();
+        let taken = 1 + self.actors.len() + self.stand_ins.len() + self.leaving.len();
         if self.config.unicast_ports.is_some() || taken < self.config.publisher_ports().iter().count() {
             return Publisher::open(&self.config, name);
         }
@@ -492,7 +537,9 @@ impl Restaging {
 
     /// The narrator shares the actors' host and bus, so its close fails if they could not send.
     pub fn finish(mut self) -> lineside::Result<()> {
-        for actor in std::mem::take(&mut self.actors).into_values() {
+        for actor in
+            std::mem::take(&mut self.actors).into_values().chain(std::mem::take(&mut self.stand_ins).into_values())
+        {
             // `Closed` would say that every message is accounted for.
             if actor.is_in_doubt() { actor.crash() } else { self.close(actor) }
         }

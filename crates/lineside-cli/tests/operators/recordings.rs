@@ -900,8 +900,7 @@ fn nor_does_the_state_of_a_standby() {
 }
 
 #[test]
-#[should_panic(expected = "the standby went stale")]
-fn nor_if_it_also_has_the_plain_topic_that_is_behind() {
+fn replayed_state_stays_fresh_while_a_plain_topic_of_its_publisher_is_behind() {
     let lines = [
         json!({"event": "put", "seq": null, "key": "N17", "value": "danger"}),
         json!({"event": "in_step", "seq": 1}),
@@ -930,6 +929,46 @@ fn a_replay_that_begins_after_the_first_change_of_an_elder_twin_does_not_end_the
         let told = Vec::from_iter(updates.take_while(|it| it["key"] != "end"));
         assert!(kinds(&told).contains(&"in_step") && !kinds(&told).contains(&"out_of_date"), "{told:?}");
     });
+}
+
+#[test]
+fn a_replayed_plain_topic_falls_behind_and_recovers_though_its_publisher_keeps_state() {
+    let lines = [
+        json!({"event": "put", "topic": "state", "seq": null, "key": "N17", "value": "danger"}),
+        json!({"event": "in_step", "topic": "state", "seq": 1}),
+        json!({"event": "message", "seq": 1, "payload": "x"}),
+        json!({"event": "behind", "lag_us": 900_000, "at_us": 2_000_000}),
+        json!({"event": "message", "seq": 2, "payload": "late", "at_us": 4_000_000}),
+        json!({"event": "current", "at_us": 6_000_000}),
+    ];
+    rehearse("sub --rewind 60s", &lines, |events| {
+        let mut of_topic = events.filter(|it| it["topic"] == "a");
+        let before = Vec::from_iter(of_topic.by_ref().take_while(|it| it["payload"] != "late"));
+        assert_eq!(kinds(&before).into_iter().rfind(|&it| it != "message"), Some("behind"), "{before:?}");
+        assert_eq!(of_topic.next().unwrap()["event"], "current");
+    });
+}
+
+#[test]
+fn a_replay_from_the_middle_goes_on_with_an_idle_twin_when_its_elder_first_speaks() {
+    let first_change = json!({"event": "early", "seq": 1, "key": "N17", "value": "clear"});
+    for mut line in
+        [first_change, json!({"event": "message", "topic": "log", "stream": "log", "seq": 1, "payload": "x"})]
+    {
+        (line["epoch"], line["at_us"]) = (json!("02"), json!(2_000_000));
+        let lines = [
+            json!({"event": "name_conflict", "epoch": "02"}),
+            json!({"event": "put", "seq": null, "key": "N17", "value": "danger"}),
+            json!({"event": "in_step", "seq": 1}),
+            line,
+            json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 6_000_000}),
+            json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 6_000_000}),
+        ];
+        rehearse_with("--from 1s", "watch", &lines, |updates| {
+            let told = Vec::from_iter(updates.take_while(|it| it["key"] != "end"));
+            assert!(kinds(&told).contains(&"in_step") && !kinds(&told).contains(&"out_of_date"), "{told:?}");
+        });
+    }
 }
 
 #[test]
