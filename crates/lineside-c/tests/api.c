@@ -187,13 +187,17 @@ static void count_disputed(void *count, const lineside_entry *entry) { *(int *)c
 static void a_stray_publisher_is_left_out_or_disputed(void) {
     const char *names[] = {"interlocking", "desk-17"}, *aspects[] = {"danger", "clear"};
     lineside_publisher *publishers[2];
+    lineside_config *config;
+    OK(lineside_config_load(NULL, &config));
+    OK(lineside_config_set(config, "close_linger", "0s"));
     for (int i = 0; i < 2; i++) {
         uint32_t topic;
-        OK(lineside_publisher_open(NULL, names[i], &publishers[i]));
+        OK(lineside_publisher_open(config, names[i], &publishers[i]));
         OK(lineside_declare_state(publishers[i], "shared.north", &topic));
         OK(lineside_put(publishers[i], topic, "N17", aspects[i], strlen(aspects[i]), NULL));
         OK(lineside_mark_complete(publishers[i]));
     }
+    lineside_config_free(config);
     for (size_t named = 1; named <= 2; named++) {
         lineside_map *map;
         uint64_t watch;

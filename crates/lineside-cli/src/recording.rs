@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufReader, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use lineside::{Behind, Cause, Current, Deafness, Epoch, Event, Loss, Message, Se
 use serde::{Deserialize, Serialize};
 
 use crate::event_output::Json;
+use crate::lines::Lines;
 use crate::state_output::StateLine;
 
 pub const FORMAT: &str = "lineside-recording-1";
@@ -93,37 +94,38 @@ pub enum End {
 /// A recording, open at its next event.
 pub struct Recording {
     pub header: Header,
-    file: BufReader<File>,
-    line_number: u64,
+    lines: Lines<BufReader<File>>,
 }
 
 impl Recording {
     pub fn open(path: &Path) -> Result<Self> {
-        let mut file = BufReader::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?);
-        let mut line = Vec::new();
-        file.read_until(b'\n', &mut line)?;
-        match serde_json::from_slice::<Header>(&line) {
-            Ok(header) if header.format == FORMAT => Ok(Self { header, file, line_number: 1 }),
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let mut lines = Lines::new(BufReader::new(file), usize::MAX);
+        let first = lines.next().with_context(|| format!("cannot read {}", path.display()))?;
+        match first.map(|line| serde_json::from_slice::<Header>(line.bytes)) {
+            Some(Ok(header)) if header.format == FORMAT => Ok(Self { header, lines }),
             _ => bail!("{} was not written by `lineside record`", path.display()),
         }
     }
 
     /// Hands over each line, for as long as `visit` returns true.
     pub fn each(mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<End> {
-        let (mut text, mut payload) = (Vec::new(), Vec::new());
-        // A last line without its end is what a recorder leaves when it is killed.
-        while self.file.read_until(b'\n', &mut text)? > 0 && text.ends_with(b"\n") {
-            self.line_number += 1;
-            let damaged = || format!("line {} of the recording is damaged", self.line_number);
-            let line: Line<'_> = serde_json::from_slice(&text).with_context(damaged)?;
-            let cue = Cue { at: Duration::from_micros(line.at_us), line: self.line_number };
+        let mut payload = Vec::new();
+        while let Some(text) = self.lines.next()? {
+            let damaged = || format!("line {} of the recording is damaged", text.number);
+            let line = match serde_json::from_slice::<Line<'_>>(text.bytes) {
+                Err(_) if text.bytes.is_empty() => continue,
+                // A part of a last line is what a recorder leaves when it is killed.
+                Err(_) if !text.has_newline => break,
+                parsed => parsed.with_context(damaged)?,
+            };
+            let cue = Cue { at: Duration::from_micros(line.at_us), line: text.number };
             if line.event == "end" {
                 return Ok(if line.behind { End::Behind(cue.at) } else { End::Whole });
             }
-            if !line.visit(&text, &mut payload, |recorded| visit(cue, recorded)).with_context(damaged)?? {
+            if !line.visit(text.bytes, &mut payload, |recorded| visit(cue, recorded)).with_context(damaged)?? {
                 return Ok(End::Whole);
             }
-            text.clear();
         }
         Ok(End::CutShort)
     }

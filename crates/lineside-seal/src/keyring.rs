@@ -35,6 +35,9 @@ pub enum KeyError {
     /// The file cannot be read.
     #[error("cannot read it: {0}")]
     Unreadable(io::ErrorKind),
+    /// It is in another encoding, such as UTF-16.
+    #[error("it is not UTF-8 text; save it as UTF-8")]
+    NotUtf8,
     /// The line of this number cannot be read.
     #[error("line {0} is not `seal` or `open` followed by 64 hexadecimal digits; `lineside keygen` writes such files")]
     BadLine(usize),
@@ -63,13 +66,14 @@ impl Keyring {
 
     /// Reads a key file.
     pub fn read(file: &Path) -> Result<Self, KeyError> {
-        Self::parse(&Zeroizing::new(fs::read_to_string(file).map_err(|error| KeyError::Unreadable(error.kind()))?))
+        let bytes = Zeroizing::new(fs::read(file).map_err(|error| KeyError::Unreadable(error.kind()))?);
+        Self::parse(str::from_utf8(&bytes).map_err(|_| KeyError::NotUtf8)?)
     }
 
     /// Reads the text of a key file.
     pub fn parse(text: &str) -> Result<Self, KeyError> {
         let (mut ring, mut sealing_keys) = (Self { keys: Vec::new(), sealing: 0 }, 0);
-        for (line, number) in text.lines().zip(1..) {
+        for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
             let words: Vec<_> = line.split('#').next().unwrap_or_default().split_whitespace().collect();
             let (role, digits) = match words[..] {
                 [] => continue,

@@ -1,6 +1,6 @@
 //! `lineside pub`
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufReader, Read};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
 
 use crate::closing::close_after;
 use crate::interrupt::{Input, Interrupt};
+use crate::lines::Lines;
 
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
 const NUMBER: &str = "{\x1b[0mn}";
@@ -32,7 +33,7 @@ pub struct Arguments {
     /// Messages a second [default: as fast as they come]
     #[arg(long, value_name = "R", value_parser = interval_of_rate)]
     rate: Option<Duration>,
-    /// Send all of standard input as one message
+    /// Send all of standard input as one message, byte for byte
     #[arg(long, conflicts_with_all = ["message", "count"])]
     whole: bool,
     /// When done, print what was published as JSON
@@ -54,7 +55,8 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     };
     let outcome = match arguments.message {
         Some(template) => feed.repeat(&template, arguments.count.unwrap_or(1)),
-        None => feed.copy_input(arguments.whole, arguments.count.unwrap_or(u64::MAX)),
+        None if arguments.whole => feed.copy_whole_input(),
+        None => feed.copy_lines(arguments.count.unwrap_or(u64::MAX)),
     };
     if let Err(error) = outcome {
         return close_after(Err(error), || publisher.close());
@@ -90,35 +92,38 @@ impl Feed<'_> {
         Ok(())
     }
 
-    fn copy_input(&mut self, whole: bool, count: u64) -> Result<()> {
-        let mut input = BufReader::with_capacity(1 << 16, Input::standard(self.interrupt)?);
-        let mut message = Vec::new();
+    fn copy_whole_input(&mut self) -> Result<()> {
+        let (mut input, mut message) =
+            (Input::standard(self.interrupt)?.take(MAX_MESSAGE_BYTES as u64 + 1), Vec::new());
+        input.read_to_end(&mut message).context("cannot read standard input")?;
+        if self.interrupt.is_requested() { Ok(()) } else { self.send_input(&message) }
+    }
+
+    fn copy_lines(&mut self, count: u64) -> Result<()> {
+        let mut lines =
+            Lines::new(BufReader::with_capacity(1 << 16, Input::standard(self.interrupt)?), MAX_MESSAGE_BYTES);
         while self.sent < count {
-            message.clear();
-            let mut bounded = input.by_ref().take(MAX_MESSAGE_BYTES as u64 + 1);
             let asked_at = Instant::now();
-            let read = if whole { bounded.read_to_end(&mut message) } else { bounded.read_until(b'\n', &mut message) };
+            let line = lines.next().context("cannot read standard input as lines")?;
             // An interrupted read may have returned part of a message.
-            if (read.context("cannot read standard input")? == 0 && !whole) || self.interrupt.is_requested() {
-                break;
-            }
+            let Some(line) = line.filter(|_| !self.interrupt.is_requested()) else { break };
             // Time without input earns no burst.
             if let Some(interval) = self.interval {
                 let late = self.started.elapsed().saturating_sub(interval.mul_f64(self.sent as f64));
                 self.started += late.min(asked_at.elapsed());
             }
-            message.pop_if(|last| *last == b'\n' && !whole);
-            ensure!(
-                message.len() <= MAX_MESSAGE_BYTES,
-                "message {} is longer than the limit of {MAX_MESSAGE_BYTES} bytes",
-                self.sent + 1
-            );
-            self.send(&message)?;
-            if whole {
-                break;
-            }
+            self.send_input(line.bytes)?;
         }
         Ok(())
+    }
+
+    fn send_input(&mut self, message: &[u8]) -> Result<()> {
+        let number = self.sent + 1;
+        ensure!(
+            message.len() <= MAX_MESSAGE_BYTES,
+            "message {number} is longer than the limit of {MAX_MESSAGE_BYTES} bytes"
+        );
+        self.send(message)
     }
 
     fn send(&mut self, message: &[u8]) -> Result<()> {

@@ -1,16 +1,17 @@
 //! `lineside put`
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use lineside::{Config, Publisher, TopicId};
+use lineside::{Config, MAX_KEY_BYTES, MAX_MESSAGE_BYTES, Publisher, TopicId};
 
 use super::publish::default_name;
 use crate::closing::close_after;
 use crate::interrupt::{Input, Interrupt};
+use crate::lines::Lines;
 
 #[derive(clap::Args)]
 #[command(
@@ -41,35 +42,34 @@ pub struct Arguments {
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let name = arguments.name.clone().map_or_else(default_name, Ok)?;
+    // Subscribers get each change as it is put, so a file is checked whole first.
+    let loaded =
+        arguments.load.as_deref().map(|path| load(path).with_context(|| format!("cannot load {}", path.display())));
+    let mut first = loaded.transpose()?.unwrap_or_default();
+    for entry in &arguments.entries {
+        first.extend(Edit::parse(entry.as_bytes())?);
+    }
     let publisher = Publisher::open(config, &name)?;
-    close_after(keep(&publisher, &name, &arguments), || publisher.close())
+    close_after(keep(&publisher, &name, first, &arguments), || publisher.close())
 }
 
-fn keep(publisher: &Publisher, name: &str, arguments: &Arguments) -> Result<ExitCode> {
+fn keep(publisher: &Publisher, name: &str, first: Vec<Edit>, arguments: &Arguments) -> Result<ExitCode> {
     let topic = publisher.declare_state(&arguments.topic)?;
-    if let Some(path) = &arguments.load {
-        let file = BufReader::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?);
-        for (line, number) in file.split(b'\n').zip(1..) {
-            apply(publisher, topic, &line?).with_context(|| format!("line {number} of {}", path.display()))?;
-        }
-    }
-    arguments.entries.iter().try_for_each(|entry| apply(publisher, topic, entry.as_bytes()))?;
+    first
+        .into_iter()
+        .try_for_each(|edit| edit.apply(publisher, topic).with_context(|| format!("key {:?}", edit.key)))?;
     // Not before: an interrupted load must not pass for the whole state.
     let interrupt = Interrupt::watch()?;
     publisher.mark_complete();
     if arguments.follow {
-        let (mut input, mut line) = (BufReader::new(Input::standard(&interrupt)?), Vec::new());
-        for number in 1_u64.. {
-            line.clear();
-            // An interrupted read may have returned part of a line.
-            if input.read_until(b'\n', &mut line)? == 0 || interrupt.is_requested() {
-                break;
-            }
-            ensure!(
-                line.pop() == Some(b'\n'),
-                "line {number} has no newline, so it may be cut short, and was not applied"
-            );
-            apply(publisher, topic, &line).with_context(|| format!("line {number}"))?;
+        let mut lines = Lines::new(BufReader::new(Input::standard(&interrupt)?), MAX_MESSAGE_BYTES);
+        // An interrupted read may have returned part of a line.
+        while let Some(line) = lines.next().context("cannot read standard input")?.filter(|_| !interrupt.is_requested())
+        {
+            let number = line.number;
+            let edit = Edit::parse(line.bytes).with_context(|| format!("line {number}"))?;
+            ensure!(line.has_newline, "line {number} has no newline, so it may be cut short, and was not applied");
+            edit.iter().try_for_each(|edit| edit.apply(publisher, topic)).with_context(|| format!("line {number}"))?;
         }
     } else {
         crate::say(format_args!("# keeping {} as {name}, until Ctrl-C", arguments.topic));
@@ -78,15 +78,41 @@ fn keep(publisher: &Publisher, name: &str, arguments: &Arguments) -> Result<Exit
     Ok(ExitCode::SUCCESS)
 }
 
-fn apply(publisher: &Publisher, topic: TopicId, line: &[u8]) -> Result<()> {
-    let mut parts = line.splitn(2, |&byte| byte == b'=');
-    let key = str::from_utf8(parts.next().unwrap_or_default()).context("the key is not UTF-8")?;
-    match parts.next() {
-        Some(value) => _ = publisher.put(topic, key, value)?,
-        None if key.is_empty() => {}
-        None => _ = publisher.delete(topic, key)?,
+fn load(path: &Path) -> Result<Vec<Edit>> {
+    let (mut lines, mut edits) = (Lines::new(BufReader::new(File::open(path)?), MAX_MESSAGE_BYTES), Vec::new());
+    while let Some(line) = lines.next()? {
+        edits.extend(Edit::parse(line.bytes).with_context(|| format!("line {}", line.number))?);
     }
-    Ok(())
+    Ok(edits)
+}
+
+/// A put, or with no value a delete.
+struct Edit {
+    key: String,
+    value: Option<Vec<u8>>,
+}
+
+impl Edit {
+    /// An empty line is none.
+    fn parse(line: &[u8]) -> Result<Option<Self>> {
+        if line.is_empty() {
+            return Ok(None);
+        }
+        let mut parts = line.splitn(2, |&byte| byte == b'=');
+        let key = str::from_utf8(parts.next().unwrap_or_default()).context("the key is not UTF-8")?;
+        ensure!(!key.contains('\0'), "the key has a zero byte, as in UTF-16; save it as UTF-8");
+        ensure!((1..=MAX_KEY_BYTES).contains(&key.len()), "a key must have 1 to {MAX_KEY_BYTES} bytes");
+        ensure!(line.len() < MAX_MESSAGE_BYTES, "a key and its value must be shorter than {MAX_MESSAGE_BYTES} bytes");
+        Ok(Some(Self { key: key.to_owned(), value: parts.next().map(<[u8]>::to_vec) }))
+    }
+
+    fn apply(&self, publisher: &Publisher, topic: TopicId) -> Result<()> {
+        match &self.value {
+            Some(value) => publisher.put(topic, &self.key, value)?,
+            None => publisher.delete(topic, &self.key)?,
+        };
+        Ok(())
+    }
 }
 
 fn entry(text: &str) -> Result<String> {

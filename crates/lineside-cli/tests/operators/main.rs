@@ -2,6 +2,7 @@
 
 mod dissector;
 mod doctor;
+mod files;
 mod freshness;
 mod host_limits;
 mod logs;

@@ -1,0 +1,118 @@
+//! Files as other systems save them, and as earlier releases wrote them. Those in `stored/` must never be changed.
+
+use std::fs;
+use std::path::Path;
+
+use lineside_testnet::Namespace;
+use serde_json::Value;
+
+use crate::shell::{feed, finish, parse_lines, run, start, start_with_log};
+
+const RECORDING: &str = include_str!("../stored/recording-0.1.0.jsonl");
+
+/// Half-way through a rotation.
+const KEYS: &str = include_str!("../stored/bus-0.1.0.key");
+
+fn from_windows(text: &str) -> Vec<u8> {
+    format!("\u{feff}{}", text.replace('\n', "\r\n")).into_bytes()
+}
+
+fn utf16(text: &str) -> Vec<u8> {
+    text.encode_utf16().flat_map(u16::to_le_bytes).collect()
+}
+
+fn save(directory: &Path, name: &str, bytes: impl AsRef<[u8]>) -> String {
+    fs::write(directory.join(name), bytes).unwrap();
+    directory.join(name).display().to_string()
+}
+
+#[track_caller]
+fn assert_refused(host: &Namespace, arguments: &str, input: &[u8], words: &str) {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut process = start_with_log(host, arguments, log.reopen().unwrap());
+    feed(&mut process, input);
+    drop(process.stdin.take());
+    let (code, said) = (finish(process).0, fs::read_to_string(log.path()).unwrap());
+    assert!(code == 1 && said.contains(words), "{arguments}: {code}: {said}");
+}
+
+#[test]
+fn put_reads_a_file_and_a_pipe_from_windows_as_clean_ones() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = save(directory.path(), "state", from_windows("N17=clear\nN19=danger\n\nN21=clear\nN21\n"));
+    let mut publisher = start(&host, &format!("put a --load {file} --follow --interface lo"));
+    feed(&mut publisher, from_windows("N17\nN23=caution\n"));
+    let changes = "a N17=clear\na N19=danger\na N21=clear\na N21 deleted\na N17 deleted\na N23=caution\n";
+    assert_eq!(run(&host, "sub a --rewind 60s --count 6 --timeout 60s --interface lo"), (0, changes.into()));
+}
+
+#[test]
+fn pub_reads_lines_from_windows_as_clean_ones() {
+    let host = Namespace::new().unwrap();
+    let mut publisher = start(&host, "pub a --interface lo");
+    feed(&mut publisher, from_windows("one\n\ntwo\n"));
+    assert_eq!(
+        run(&host, "sub a --raw --rewind 60s --count 3 --timeout 60s --interface lo"),
+        (0, "one\n\ntwo\n".into())
+    );
+}
+
+#[test]
+fn put_publishes_nothing_of_a_file_that_it_refuses() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let desk = start(&host, "sub a --rewind 60s --count 1 --timeout 60s --interface lo");
+    for (bytes, words) in [
+        (utf16("\u{feff}N17=clear\r\n"), "UTF-16"),
+        (utf16("N17=clear\r\n"), "UTF-16"),
+        (b"N17=clear\rN19=danger\r".to_vec(), "CR alone"),
+        (b"N17=clear\nK\xf6ln=danger\n".to_vec(), "line 2"),
+        (b"N17=clear\n=danger\n".to_vec(), "line 2"),
+    ] {
+        let file = save(directory.path(), "state", bytes);
+        assert_refused(&host, &format!("put a --load {file} --interface lo"), b"", words);
+    }
+    assert_refused(&host, "pub a --interface lo", &utf16("\u{feff}one\r\n"), "UTF-16");
+    let _last = start(&host, "put a last=word --interface lo");
+    assert_eq!(finish(desk), (0, "a last=word\n".into()));
+}
+
+#[test]
+fn a_key_file_of_the_first_release_opens_whole_even_from_windows() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let [plain, windows] = [("plain", KEYS.into()), ("windows", from_windows(KEYS))].map(|(name, keys)| {
+        let file = save(directory.path(), name, keys);
+        assert_eq!(*lineside_seal::Keyring::read(file.as_ref()).unwrap().to_secret_text(), KEYS);
+        format!("interface = 'lo'\nkey_file = '{file}'\n")
+    });
+    let plain = save(directory.path(), "plain.toml", plain);
+    let windows = save(directory.path(), "windows.toml", from_windows(&windows));
+    let _box = start(&host, &format!("put a N17=clear --name box --config {plain}"));
+    assert_eq!(run(&host, &format!("get a N17 --expect box --timeout 60s --config {windows}")), (0, "clear\n".into()));
+}
+
+#[test]
+fn keys_and_settings_in_utf16_are_refused_for_that() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let keys = save(directory.path(), "keys", utf16(&format!("\u{feff}{KEYS}")));
+    assert_refused(&host, &format!("get a --interface lo --set key_file={keys}"), b"", "UTF-8");
+    let settings = save(directory.path(), "settings", utf16("\u{feff}interface = 'lo'\r\n"));
+    assert_refused(&host, &format!("get a --config {settings}"), b"", "UTF-8");
+}
+
+#[test]
+fn a_recording_of_the_first_release_opens_whole_even_from_windows() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let lines = parse_lines(RECORDING);
+    for bytes in [RECORDING.into(), from_windows(RECORDING), from_windows(RECORDING.trim_end())] {
+        let file = save(directory.path(), "recording", bytes);
+        let (code, text) = run(&host, &format!("replay {file} --speed max --json"));
+        let played = parse_lines(&text);
+        assert_eq!((code, played.len()), (3, lines.len() - 2), "all but the header and the end, with its losses");
+        for (line, played) in lines[1..].iter().zip(played) {
+            let is_kept = |(name, value): (&String, &Value)| name == "at_us" || played[name] == *value;
+            assert!(line.as_object().unwrap().iter().all(is_kept), "{line} was played as {played}");
+        }
+    }
+    let file = save(directory.path(), "recording", utf16(&format!("\u{feff}{RECORDING}")));
+    assert_refused(&host, &format!("replay {file}"), b"", "UTF-16");
+}
