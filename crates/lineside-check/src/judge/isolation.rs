@@ -2,9 +2,9 @@
 
 use std::collections::HashSet;
 
-use lineside_workload::{Effect, Fault, Plan, Process, seconds};
+use lineside_workload::{Effect, Fault, Plan, Process, Target, seconds};
 
-use super::score::{Scores, has_room};
+use super::score::Scores;
 use crate::path::Paths;
 use crate::periods::Phase;
 use crate::physics::Physics;
@@ -26,7 +26,7 @@ pub(super) fn judge(plan: &Plan, physics: &Physics, scores: &Scores) -> Option<I
         plan.workload.feeds.iter().all(|feed| feed.profile.iter().all(|point| point.1 == feed.profile[0].1));
     let is_bus_steady =
         is_load_steady && (0..plan.publishers.len()).all(|index| is_path_steady(plan, Process::Publisher(index)));
-    for desk in (0..plan.subscribers.len()).filter(|&desk| has_room(plan, physics, desk)) {
+    for desk in (0..plan.subscribers.len()).filter(|&desk| physics.has_lasting_room(desk)) {
         let mut score = scores.by_subscriber[desk].clone();
         score.merge(&scores.narrow[desk]);
         let [usual, during, after] =
@@ -66,6 +66,15 @@ fn is_path_steady(plan: &Plan, process: Process) -> bool {
     plan.faults_of(process).filter(is_light).all(|fault| fault.span.from <= 0 && fault.span.until >= plan.duration)
 }
 
+/// Whether catching up may fill a process's port, and its rack's uplink. It may any that is narrow throughout, either way.
+fn full_links(plan: &Plan, physics: &Physics, process: Process) -> [bool; 2] {
+    let mut are_full = physics.full_links(process);
+    for fault in plan.faults_of(process).filter(|fault| fault.narrows_throughout()) {
+        are_full[usize::from(matches!(fault.target, Target::Rack(_)))] = true;
+    }
+    are_full
+}
+
 /// Where those are who fail, or who sit behind a link too narrow for them.
 #[derive(Default)]
 struct Struck {
@@ -85,9 +94,9 @@ impl Struck {
             match process {
                 Process::Publisher(_) => {
                     struck.has_publisher |= fails;
-                    struck.is_any_publisher_link_full |= physics.full_links(process).contains(&true);
+                    struck.is_any_publisher_link_full |= full_links(plan, physics, process).contains(&true);
                 }
-                Process::Subscriber(desk) if fails || !has_room(plan, physics, desk) => {
+                Process::Subscriber(desk) if fails || !physics.has_lasting_room(desk) => {
                     struck.hosts.insert(plan.host_of(process));
                     struck.racks.insert(plan.hosts[plan.host_of(process)].rack);
                 }
@@ -98,7 +107,7 @@ impl Struck {
     }
 
     fn shares_full_link_with(&self, plan: &Plan, physics: &Physics, desk: Process) -> bool {
-        let (host, [is_port_full, is_uplink_full]) = (plan.host_of(desk), physics.full_links(desk));
+        let (host, [is_port_full, is_uplink_full]) = (plan.host_of(desk), full_links(plan, physics, desk));
         self.is_any_publisher_link_full
             || is_port_full && (self.has_publisher || self.hosts.contains(&host))
             || is_uplink_full && (self.has_publisher || self.racks.contains(&plan.hosts[host].rack))

@@ -7,7 +7,7 @@ use lineside_workload::Plan;
 use super::audit::Audit;
 use crate::histogram::Histogram;
 use crate::periods::{Periods, Phase, Score};
-use crate::physics::{FEASIBLE_FULLNESS, Physics};
+use crate::physics::Physics;
 use crate::report::{Latency, Narrow};
 
 /// Only a path that the bare load does not fit excuses the loss or delay of a healthy pair.
@@ -50,7 +50,7 @@ impl Scores {
     /// None if no link is narrow throughout.
     pub(super) fn narrow_report(&self, plan: &Plan, physics: &Physics) -> Option<Narrow> {
         let desks = (0..self.narrow.len()).filter(|&desk| self.narrow[desk].all().pairs() > 0);
-        let (with_room, too_full): (Vec<usize>, Vec<usize>) = desks.partition(|&desk| has_room(plan, physics, desk));
+        let (with_room, too_full): (Vec<usize>, Vec<usize>) = desks.partition(|&desk| physics.has_lasting_room(desk));
         let mut all = Score::default();
         with_room.iter().for_each(|&desk| all.merge(&self.narrow[desk]));
         let worst = worst(with_room.iter().map(|&desk| (desk, self.narrow[desk].timed())));
@@ -61,11 +61,6 @@ impl Scores {
             worst_subscriber: worst.map(|desk| self.narrow[desk].latency(&plan.subscribers[desk].name)),
         })
     }
-}
-
-/// Whether all of a desk's paths can carry the load with its headers and coding, even where they are narrowed for good.
-pub(super) fn has_room(plan: &Plan, physics: &Physics, desk: usize) -> bool {
-    (0..plan.publishers.len()).all(|publisher| physics.fullest_for_good_between(publisher, desk) <= FEASIBLE_FULLNESS)
 }
 
 /// The healthy pairs that were lost although their path had room for them.

@@ -10,7 +10,7 @@ mod resource;
 
 use std::collections::BTreeMap;
 
-use lineside_workload::{FOREVER, Fault, Plan, Process, Span, seconds};
+use lineside_workload::{FOREVER, Fault, Plan, Process, Span, Spans, seconds};
 use rayon::prelude::*;
 
 use self::backlog::{Backlog, Cause, Ending};
@@ -85,7 +85,9 @@ struct Fullness {
     for_good: f64,
     /// Load or a fault leaves it fuller than is feasible for good.
     stays_full: bool,
-    /// It is a link that catching up may fill: one that is narrow throughout, or fuller than [`FULL_LINK`].
+    /// The same as `for_good`, but leaving out the times when a fault that ends has narrowed it further.
+    lasting: f64,
+    /// It is a link, and its `lasting` fullness is over [`FULL_LINK`].
     is_full_link: bool,
 }
 
@@ -172,7 +174,13 @@ impl Physics {
         self.between(publisher, desk).all(|fullness| !fullness.stays_full)
     }
 
-    /// Whether a process's port, and its rack's uplink, are links that catching up may fill.
+    /// Whether all of a desk's paths have room, counting what narrows them for good but not what passes.
+    pub(crate) fn has_lasting_room(&self, desk: usize) -> bool {
+        let mut resources = (0..self.publishers.len()).flat_map(|publisher| self.between(publisher, desk));
+        resources.all(|fullness| fullness.lasting <= FEASIBLE_FULLNESS)
+    }
+
+    /// Whether the load leaves a process's port, and its rack's uplink, no room to catch up at the speed of the feeds.
     pub(crate) fn full_links(&self, process: Process) -> [bool; 2] {
         let end = match process {
             Process::Publisher(index) => self.publishers[index],
@@ -197,6 +205,10 @@ fn examine(scene: &Scene, resource: &Resource, ways_differ: bool) -> Finding {
     let narrowed_since = resource.narrowings.iter().filter(|it| it.span.until >= FOREVER).map(|it| it.span.from).min();
     let is_narrowed = |it: &&Stretch| it.throttled && narrowed_since.is_some_and(|since| it.from >= since);
     let for_good = stretches.iter().filter(is_narrowed).map(fill).fold(outside_faults, f64::max);
+    let passing = resource.narrowings.iter().filter(|it| it.span.until < FOREVER && plan.impairment_by(it).is_some());
+    let passing: Spans = passing.map(|fault| fault.span).collect();
+    let lasting = stretches.iter().filter(|it| !passing.contains(it.from) && it.from < plan.duration).map(fill);
+    let lasting = lasting.fold(0.0, f64::max);
     let is_over = |stretch: &Stretch| !stretch.throttled && fill(stretch) > FEASIBLE_FULLNESS;
     let overload = stretches.iter().position(is_over).zip(stretches.iter().rposition(is_over));
     let overload = overload
@@ -206,8 +218,8 @@ fn examine(scene: &Scene, resource: &Resource, ways_differ: bool) -> Finding {
         outside_faults,
         for_good,
         stays_full: starved || outside_faults > FEASIBLE_FULLNESS && overload.is_none(),
-        is_full_link: resource.kind != Kind::Core
-            && (for_good > FULL_LINK || resource.narrowings.iter().any(|fault| fault.narrows_throughout())),
+        lasting,
+        is_full_link: resource.kind != Kind::Core && lasting > FULL_LINK,
     };
 
     let ending =
@@ -255,6 +267,7 @@ fn path_ends(side: Side, parties: &[Party], resources: &[Resource], findings: &[
             let fullness = if resource.kind == Kind::Uplink { &mut ends[user].uplink } else { &mut ends[user].own };
             fullness.outside_faults = fullness.outside_faults.max(finding.fullness.outside_faults);
             fullness.for_good = fullness.for_good.max(finding.fullness.for_good);
+            fullness.lasting = fullness.lasting.max(finding.fullness.lasting);
             fullness.stays_full |= finding.fullness.stays_full;
             fullness.is_full_link |= finding.fullness.is_full_link;
         }

@@ -67,6 +67,8 @@ fn a_desk_that_shares_a_full_link_with_the_one_that_fails_may_have_250_ms() {
     };
     assert_eq!(later(&[NEIGHBOUR_PAUSED, NARROW_UPLINK], 245), [0, 2, 0, 0]);
     assert_eq!(later(&[NEIGHBOUR_PAUSED, NARROW_UPLINK], 255), [0, 2, 0, 1]);
+    let way_back = "{ kind = 'link', on = 'racks', pick = [0, 0], dir = 'down', gbit = 0.001 }";
+    assert_eq!(later(&[NEIGHBOUR_PAUSED, way_back], 245), [0, 2, 0, 0]);
     // Desk 0's own narrow port is not shared with desk 1.
     let own_port = "{ kind = 'link', on = 'desk', pick = [0, 0], gbit = 0.05 }";
     assert_eq!(later(&[NEIGHBOUR_PAUSED, own_port], 3), [2, 0, 0, 1]);
@@ -112,10 +114,10 @@ fn the_first_half_second_of_each_new_load_has_a_freeze_of_its_own() {
 
 #[test]
 fn desks_behind_a_link_that_is_narrow_throughout_are_timed_apart_but_for_their_own_troubles() {
-    let paused = "{ kind = 'pause', on = 'desk', pick = [0, 0], at_s = 4, for_s = 1 }";
+    let swamped = "{ kind = 'link', on = 'racks', pick = [1, 1], other_gbit = 50, at_s = 4, for_s = 1 }";
     for narrow in ["gbit = 0.05", "policer_gbit = 0.05", "other_gbit = 39.95"] {
         let narrow = NARROW_UPLINK.replace("gbit = 0.05", narrow);
-        let mut bus = bus("rate = 5000", &[&narrow, paused], "narrow_freeze_ms = 250");
+        let mut bus = bus("rate = 5000", &[&narrow, swamped], "narrow_freeze_ms = 250");
         bus.stall(4.0, 5.0);
         let report = delayed(bus, 9.0, 9.1, 300 * MILLISECOND).report();
         assert_eq!((report.healthy_pairs, report.narrow.as_ref().unwrap().desks), (0, 2));
