@@ -55,6 +55,7 @@ impl EventMaker {
             Event::Deaf(Deafness::OtherKey) => self.blank(py, "Deaf").with("cause", "other_key"),
             Event::Deaf(_) => self.blank(py, "Deaf").with("cause", "unknown"),
             Event::Hearing => self.blank(py, "Hearing"),
+            Event::Blackout(length) => self.blank(py, "Blackout").with("length", fit(length)),
             _ => return None,
         })
     }

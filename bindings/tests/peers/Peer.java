@@ -83,6 +83,9 @@ public class Peer {
         if (event instanceof Event.Current it) {
             return "Current " + it.topic();
         }
+        if (event instanceof Event.Blackout it) {
+            return "Blackout " + it.length().toMillis();
+        }
         if (event instanceof Event.Deaf it) {
             return "Deaf " + it.cause().name().toLowerCase(Locale.ROOT);
         }

@@ -71,6 +71,7 @@ static void show(const lineside_event *event) {
     case LINESIDE_CURRENT: printf("Current %.*s", TEXT(event->topic)); break;
     case LINESIDE_DEAF: printf("Deaf %s", causes[event->cause]); break;
     case LINESIDE_HEARING: printf("Hearing"); break;
+    case LINESIDE_BLACKOUT: printf("Blackout %" PRIu64, event->lag_ns / 1000000); break;
     }
     printf("\n");
 }

@@ -37,6 +37,8 @@ def show(event: lineside.Event) -> None:
             what = f"Behind {topic} {lag // MS}"
         case lineside.Current(topic):
             what = f"Current {topic}"
+        case lineside.Blackout(length):
+            what = f"Blackout {length // MS}"
         case lineside.Deaf(cause):
             what = f"Deaf {cause}"
         case _:

@@ -80,6 +80,7 @@ fn describe(event: Event<'_>) -> String {
         Event::Current(Current { topic, .. }) => format!("- Current {topic}"),
         Event::Deaf(Deafness::OtherKey) => "- Deaf other_key".to_owned(),
         Event::Deaf(Deafness::NoPublisher) => "- Deaf no_publisher".to_owned(),
+        Event::Blackout(length) => format!("- Blackout {}", length.as_millis()),
         other => format!("- {other:?}"),
     }
 }

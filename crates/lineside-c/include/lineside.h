@@ -234,7 +234,7 @@ typedef struct lineside_event {
      */
     int64_t published_ns;
     /**
-     * For LINESIDE_BEHIND.
+     * For LINESIDE_BEHIND or LINESIDE_BLACKOUT.
      */
     uint64_t lag_ns;
 } lineside_event;
@@ -336,6 +336,12 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * It is heard by multicast again, after either of those two.
  */
 #define LINESIDE_MULTICAST 14
+
+/**
+ * A spell of `lag_ns` has ended through which no known publisher lived. The bus may have been empty. But if this
+ * subscriber was cut off, a publisher that came and went meanwhile is lost, and no LINESIDE_LOSS can name it.
+ */
+#define LINESIDE_BLACKOUT 15
 
 /**
  * The event has no cause to give.
@@ -769,6 +775,7 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #undef LINESIDE_UNICAST
 #undef LINESIDE_OVER_BUDGET
 #undef LINESIDE_MULTICAST
+#undef LINESIDE_BLACKOUT
 #endif
 
 /**

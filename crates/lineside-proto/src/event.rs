@@ -42,6 +42,9 @@ pub enum Event<'a> {
     Deaf(Deafness),
     /// A deaf subscriber hears a publisher.
     Hearing,
+    /// A spell of this length has ended through which no known publisher lived. The bus may have been empty. But if this
+    /// subscriber was cut off, a publisher that came and went meanwhile is lost, and no `Loss` can name it.
+    Blackout(Duration),
 }
 
 /// One life of one publisher.

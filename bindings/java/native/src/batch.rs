@@ -10,6 +10,7 @@
 //! Current   topic: bytes
 //! Deaf      cause: bytes
 //! Hearing
+//! Blackout  length_ns: i64
 //! others    source                                                          which is publisher: bytes, epoch: i64
 //! ```
 
@@ -35,6 +36,7 @@ enum Tag {
     Unicast,
     OverBudget,
     Multicast,
+    Blackout,
 }
 
 #[derive(Default)]
@@ -77,6 +79,10 @@ impl BatchWriter {
             Event::Deaf(Deafness::OtherKey) => self.begin_with_text(Tag::Deaf, "OTHER_KEY"),
             Event::Deaf(_) => self.begin_with_text(Tag::Deaf, "UNKNOWN"),
             Event::Hearing => self.bytes.push(Tag::Hearing as u8),
+            Event::Blackout(length) => {
+                self.bytes.push(Tag::Blackout as u8);
+                self.bytes.extend(nanos(length).to_le_bytes());
+            }
             _ => {}
         }
     }

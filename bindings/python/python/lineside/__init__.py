@@ -18,6 +18,7 @@ from ._subscriber import Freshness, Subscriber
 from .events import (
     Back,
     Behind,
+    Blackout,
     Closed,
     Current,
     Deaf,
@@ -42,6 +43,7 @@ __all__ = [
     "MAX_MESSAGE_BYTES",
     "Back",
     "Behind",
+    "Blackout",
     "Closed",
     "Current",
     "Deaf",

@@ -115,5 +115,16 @@ class Hearing(Notice):
     """A deaf subscriber hears a publisher."""
 
 
+@dataclass(frozen=True, slots=True)
+class Blackout(Notice):
+    """A spell has ended through which no known publisher lived.
+
+    The bus may have been empty. But if this subscriber was cut off, a publisher that came and went meanwhile is lost,
+    and no Loss can name it.
+    """
+
+    length: timedelta
+
+
 # Not a union of the kinds, or a type checker would accept a `match` that the next version breaks.
 Event: TypeAlias = Message | Notice

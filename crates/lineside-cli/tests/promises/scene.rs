@@ -144,6 +144,7 @@ pub enum Kind {
     Current { topic: String },
     Deaf { cause: String },
     Hearing,
+    Blackout { length_us: u64 },
 }
 
 impl Kind {
@@ -157,7 +158,18 @@ impl Kind {
     /// Whether a starved machine can bring it about for a moment, at any point of any test.
     fn is_passing(&self) -> bool {
         use Kind::*;
-        matches!(self, Silent | Back | Behind { .. } | Current { .. } | Deaf { .. } | Hearing | Unicast | Multicast)
+        matches!(
+            self,
+            Silent
+                | Back
+                | Behind { .. }
+                | Current { .. }
+                | Deaf { .. }
+                | Hearing
+                | Blackout { .. }
+                | Unicast
+                | Multicast
+        )
     }
 }
 

@@ -14,7 +14,7 @@ final class Batch {
     private static final byte MESSAGE = 0, NAMES = 1, LOSS = 2, NEW_EPOCH = 3;
     private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
-    private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14;
+    private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15;
 
     /** No notice can come in the middle of a batch. After this long, the library is asked whether to end it. */
     static final long LONGEST_NANOS = 20_000_000;
@@ -92,6 +92,7 @@ final class Batch {
             case CURRENT -> new Event.Current(nextText());
             case DEAF -> new Event.Deaf(Event.Cause.named(nextText()));
             case HEARING -> new Event.Hearing();
+            case BLACKOUT -> new Event.Blackout(Duration.ofNanos(records.getLong()));
             default -> nextAboutSource(tag);
         };
     }

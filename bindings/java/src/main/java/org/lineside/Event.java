@@ -174,4 +174,12 @@ public interface Event {
 
     /** A deaf subscriber hears a publisher. */
     record Hearing() implements Event {}
+
+    /**
+     * A spell has ended through which no known publisher lived. The bus may have been empty. But if this subscriber was
+     * cut off, a publisher that came and went meanwhile is lost, and no {@link Loss} can name it.
+     *
+     * @param length how long it lasted
+     */
+    record Blackout(Duration length) implements Event {}
 }
