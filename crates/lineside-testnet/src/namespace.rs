@@ -116,7 +116,7 @@ impl Namespace {
     }
 
     /// A path by which the tools that we start can name this namespace.
-    pub(crate) fn path(&self) -> String {
+    pub fn path(&self) -> String {
         format!("/proc/{}/fd/{}", std::process::id(), std::os::fd::AsRawFd::as_raw_fd(&*self.0))
     }
 

@@ -46,6 +46,12 @@ impl FromStr for Peer {
         if host.is_empty() || host.parse().is_ok_and(|it: Ipv4Addr| it.is_multicast() || it.is_unspecified()) {
             return Err("each must begin with the name or IPv4 address of a publisher's host".to_owned());
         }
+        // The resolver would read `10.9.0.010` in octal, and `10.9.1` as 10.9.0.1. No name ends in a number (RFC 1123).
+        let last = host.trim_end_matches('.').rsplit('.').next().unwrap_or(host).to_ascii_lowercase();
+        let (digits, radix) = last.strip_prefix("0x").map_or((last.as_str(), 10), |digits| (digits, 16));
+        if digits.chars().all(|it| it.is_digit(radix)) && host.parse::<Ipv4Addr>().is_err() {
+            return Err("an IPv4 address is four decimal numbers up to 255, with no leading zeros".to_owned());
+        }
         Ok(Self { host: host.to_owned(), ports: ports.map(str::parse).transpose()? })
     }
 }
@@ -122,16 +128,27 @@ impl Resolver {
 
 /// The address of the first of these peers that has one. Names are looked up side by side.
 pub(crate) fn first_address(peers: &[Peer], look_up: LookUp) -> Option<Ipv4Addr> {
-    // A publisher may share the setting, and find itself there under a name that means the loopback interface.
-    let is_far = |host: &Ipv4Addr| !host.is_loopback();
-    let numeric = peers.iter().position(|peer| peer.address().is_some_and(|it| is_far(&it)));
-    let named = peers.iter().take(numeric.unwrap_or(usize::MAX).min(MOST_THREADS));
-    let answers = Vec::from_iter(named.map(|peer| {
+    let answers = Vec::from_iter(leading_names(peers).map(|peer| {
         let (peer, (sender, answer)) = (peer.clone(), mpsc::channel());
         _ = sys::spawn_without_signals("lineside-peers", move || _ = sender.send(look_up(&peer)));
         answer
     }));
-    answers.iter().flat_map(mpsc::Receiver::recv).flatten().flatten().find(is_far).or_else(|| peers[numeric?].address())
+    answers.iter().flat_map(mpsc::Receiver::recv).flatten().flatten().find(is_far).or_else(|| first_numeric(peers))
+}
+
+/// The peers whose names come before the first address.
+pub(crate) fn leading_names(peers: &[Peer]) -> impl Iterator<Item = &Peer> {
+    let leading = peers.iter().take_while(|peer| !peer.address().is_some_and(|it| is_far(&it)));
+    leading.filter(|peer| peer.address().is_none()).take(MOST_THREADS)
+}
+
+pub(crate) fn first_numeric(peers: &[Peer]) -> Option<Ipv4Addr> {
+    peers.iter().filter_map(Peer::address).find(is_far)
+}
+
+/// A publisher may share the setting, and find itself there under a name that means the loopback interface.
+fn is_far(host: &Ipv4Addr) -> bool {
+    !host.is_loopback()
 }
 
 pub(crate) type LookUp = fn(&Peer) -> std::io::Result<Vec<Ipv4Addr>>;
@@ -173,6 +190,14 @@ mod tests {
 
     fn peers(text: &str) -> Vec<Peer> {
         text.split(' ').map(|it| it.parse().unwrap()).collect()
+    }
+
+    #[test]
+    fn an_address_that_the_resolver_would_read_otherwise_is_refused() {
+        for text in ["10.9.0.010", "010.9.0.1:5000", "10.9.1", "168361985", "10.9.0.0xA", "10.9.0.256", "10.9.0.1."] {
+            assert!(text.parse::<Peer>().is_err_and(|it| it.contains("leading zeros")), "{text}");
+        }
+        assert_eq!(peers("10.9.0.10 feed010 10.feeds.example 3com 0xford feed1.:5000").len(), 6);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod batch;
 mod forks;
 mod memory;
+pub(crate) mod netlink;
 mod options;
 pub(crate) mod process;
 mod shared_words;
@@ -20,8 +21,8 @@ pub use self::forks::Birthplace;
 pub(crate) use self::forks::Uninherited;
 pub(crate) use self::memory::memory_limit;
 pub(crate) use self::options::{
-    exclude_sources, has_unsent, interface_index, interface_mtu, is_interface_running, is_send_buffer_half_full,
-    namespace_of, never_fragment, receive_buffer, send_multicast_through,
+    bound_interface, exclude_sources, has_unsent, interface_flags, interface_mtu, is_interface_running,
+    is_send_buffer_half_full, join_source, network_namespace, never_fragment, receive_buffer, send_multicast_through,
 };
 pub(crate) use self::shared_words::SharedWords;
 pub(crate) use self::threads::spawn_without_signals;

@@ -11,6 +11,7 @@ pub struct SocketCounters {
     pub send_calls: u64,
     pub receive_calls: u64,
     pub send_failures: u64,
+    pub neighbour_overflows: u64,
     pub join_failures: u64,
     pub dropped_oversize: u64,
     pub kernel_drops: u64,
@@ -38,6 +39,11 @@ impl SocketCounters {
             total("socket_send_calls", self.send_calls, "System calls made to send."),
             total("socket_receive_calls", self.receive_calls, "System calls made to receive."),
             total("socket_send_failures", self.send_failures, "Datagrams that the kernel refused to send."),
+            total(
+                "socket_neighbour_overflows",
+                self.neighbour_overflows,
+                "Entries that the host's neighbour table had no room for, while sends were failing.",
+            ),
             total("socket_join_failures", self.join_failures, "Attempts to join a group that the kernel refused."),
             total("socket_dropped_oversize", self.dropped_oversize, "Datagrams longer than max_datagram."),
             total(

@@ -1,14 +1,14 @@
 //! Choosing the network interface that carries the bus.
 
-use std::net::{IpAddr, Ipv4Addr, UdpSocket};
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, OnceLock};
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use lineside_proto::Group;
-use nix::net::if_::{InterfaceFlags, if_nametoindex};
+use nix::net::if_::InterfaceFlags;
+use socket2::{Domain, Socket, Type};
 
 use crate::error::Doing;
-use crate::peers::{self, LOOK_UP_EVERY, LookUp};
+use crate::peers::{self, LookUp};
+use crate::sys::netlink::{self, Address};
 use crate::{Config, Error, Peer, Result, sys};
 
 /// A network interface with an IPv4 address.
@@ -26,123 +26,171 @@ impl Interface {
     /// The interface that `config` names. If it names none: the one that the routing table gives for the first
     /// of its peers that has an address or for the bus, or else the only one there is, or else the loopback interface.
     pub fn find(config: &Config) -> Result<Self> {
-        Ok(Self::choose(config, Peer::look_up)?.0)
+        Ok(Self::of(&Host::open()?.first_choice(config, Peer::look_up)?.0))
     }
 
-    /// Also says whether that is a guess among several networks, because no peer could be found.
-    pub(super) fn choose(config: &Config, look_up: LookUp) -> Result<(Self, bool)> {
-        let (candidates, mut is_guess) = (candidates()?, false);
+    /// Whether multicast from `sender` that arrives here would pass the kernel's reverse path filter.
+    pub fn admits(&self, sender: Ipv4Addr) -> bool {
+        netlink::try_way_in(sender, self.index).is_ok()
+    }
+
+    pub(super) fn of(address: &Address) -> Self {
+        Self { name: address.device.clone(), index: address.index, address: address.ip }
+    }
+}
+
+/// The host's addresses, kept up to date.
+pub(super) struct Host {
+    watch: Socket,
+    addresses: Vec<Address>,
+    is_stale: bool,
+}
+
+/// Where a process that started now would put the bus, if `interface` is not set.
+pub(super) enum Choice {
+    /// The routing table says so.
+    Routed(Address),
+    /// There is no route, and one network.
+    Sole(Address),
+    /// There is no route, and this is one of several networks.
+    Ambiguous(Address),
+    NoNetwork,
+}
+
+impl Host {
+    pub(super) fn open() -> Result<Self> {
+        let watch = netlink::watch_addresses().doing("list the network interfaces")?;
+        Ok(Self { watch, addresses: netlink::addresses().doing("list the network interfaces")?, is_stale: false })
+    }
+
+    /// Lists the addresses again only if they have changed, since that can wait for the rest of the machine.
+    pub(super) fn refresh(&mut self) {
+        self.is_stale |= netlink::has_news(&self.watch);
+        if self.is_stale
+            && let Ok(addresses) = netlink::addresses()
+        {
+            (self.addresses, self.is_stale) = (addresses, false);
+        }
+    }
+
+    pub(super) fn addresses(&self) -> &[Address] {
+        &self.addresses
+    }
+
+    /// Also returns the address of the peer that it went by.
+    pub(super) fn first_choice(&self, config: &Config, look_up: LookUp) -> Result<(Address, Option<Ipv4Addr>)> {
+        // With one network, that spares a wait for the name service.
+        let needs_peer = config.interface.is_none() && self.networks().count() > 1;
+        let peer = needs_peer.then(|| peers::first_address(&config.peers, look_up)).flatten();
+        let absent = |wanted: &str| format!("there is no interface `{wanted}` with an IPv4 address");
         let chosen = match &config.interface {
-            Some(wanted) => named(&candidates, wanted),
-            None => {
-                let to_peers = source_for_peers(config, &candidates, look_up);
-                is_guess = to_peers.is_none() && !config.peers.is_empty() && networks(&candidates).count() > 1;
-                let source = to_peers.or_else(|| source_for(config.addresses().address(Group::CONTROL), config));
-                source.map_or_else(|| sole(&candidates), |it| named(&candidates, &it.to_string()))
-            }
-        };
-        let chosen = chosen.map_err(|problem| Error::NoInterface {
-            problem,
-            available: candidates.iter().map(|it| format!("{} ({})", it.name, it.address)).collect(),
-        })?;
-        if config.interface.is_none() && chosen.address.is_loopback() {
-            tracing::warn!(
-                "there is no network, so the bus stays on this host; set `interface` to `lo` if you mean it"
-            );
-        }
-        let index = if_nametoindex(chosen.name.as_str()).doing("look up the interface")?;
-        Ok((Self { name: chosen.name.clone(), index, address: chosen.address }, is_guess))
-    }
-
-    fn towards_peers(config: &Config, look_up: LookUp) -> Option<Self> {
-        let source = source_for(peers::first_address(&config.peers, look_up)?, config)?;
-        Self::find(&Config { interface: Some(source.to_string()), ..config.clone() }).ok()
-    }
-
-    /// Another address of this interface, if the host no longer has ours.
-    pub(super) fn new_address(&self) -> Option<Ipv4Addr> {
-        // Listing addresses can wait for a lock that the whole machine shares, and this cannot.
-        if UdpSocket::bind((self.address, 0)).and_then(|probe| probe.connect((self.address, 9))).is_ok() {
-            return None;
-        }
-        let all = candidates().ok().filter(|all| all.iter().all(|it| it.address != self.address))?;
-        all.iter().find(|it| it.name == self.name).map(|it| it.address)
-    }
-}
-
-/// Chooses again when a peer has an address, on a thread of its own, since a name service can take seconds to fail.
-pub(super) struct SecondChoice {
-    chosen: Arc<OnceLock<Interface>>,
-    /// Dropping it ends the thread.
-    _running: mpsc::Sender<()>,
-}
-
-impl SecondChoice {
-    pub(super) fn start(config: &Config, look_up: LookUp) -> Result<Self> {
-        let (config, chosen, (running, stopped)) = (config.clone(), Arc::new(OnceLock::new()), mpsc::channel());
-        let result = Arc::clone(&chosen);
-        let choose = move || {
-            while stopped.recv_timeout(LOOK_UP_EVERY) == Err(RecvTimeoutError::Timeout) {
-                if let Some(interface) = Interface::towards_peers(&config, look_up) {
-                    _ = result.set(interface);
-                    break;
+            Some(wanted) => self.named(config, wanted, None).ok_or_else(|| absent(wanted)),
+            None => match self.choose(config, peer) {
+                Choice::Routed(address) | Choice::Sole(address) => Ok(address),
+                Choice::Ambiguous(_) => Err("there are several interfaces, and no route for multicast".to_owned()),
+                Choice::NoNetwork => {
+                    tracing::warn!(
+                        "there is no network, so the bus stays on this host until there is one; \
+                         set `interface` to `lo` if you mean it"
+                    );
+                    self.named(config, "lo", None).ok_or_else(|| absent("lo"))
                 }
-            }
+            },
         };
-        sys::spawn_without_signals("lineside-peers", choose).doing("start a thread")?;
-        Ok(Self { chosen, _running: running })
+        let available = || self.addresses.iter().map(|it| format!("{} ({})", it.label, it.ip)).collect();
+        Ok((chosen.map_err(|problem| Error::NoInterface { problem, available: available() })?, peer))
     }
 
-    pub(super) fn get(&self) -> Option<&Interface> {
-        self.chosen.get()
+    pub(super) fn choose(&self, config: &Config, peer: Option<Ipv4Addr>) -> Choice {
+        if let Some(address) = peer.and_then(|peer| self.towards(peer)).or_else(|| self.towards(bus_address(config))) {
+            return Choice::Routed(address);
+        }
+        let has_multicast = |it: &Address| self.flags(it).contains(InterfaceFlags::IFF_MULTICAST);
+        let mut networks = Vec::from_iter(self.networks().filter(|it| has_multicast(it)));
+        if networks.is_empty() && !config.peers.is_empty() {
+            networks.extend(self.networks());
+        }
+        match self.best(networks.iter().copied(), None) {
+            Some(best) if networks.iter().all(|it| it.index == best.index) => Choice::Sole(best),
+            Some(best) => Choice::Ambiguous(best),
+            None => Choice::NoNetwork,
+        }
+    }
+
+    /// By an address, a label or a device's name. Of equals, it takes `current`.
+    pub(super) fn named(&self, config: &Config, wanted: &str, current: Option<&Address>) -> Option<Address> {
+        if let Ok(ip) = wanted.parse() {
+            return self.holder(config, ip, current);
+        }
+        let best_by =
+            |name: fn(&Address) -> &str| self.best(self.addresses.iter().filter(|it| name(it) == wanted), current);
+        let (by_label, by_device) = (best_by(|it| &it.label), best_by(|it| &it.device));
+        by_label.into_iter().chain(by_device).min_by_key(|it| it.is_link_local)
+    }
+
+    /// Where an address is to be used, if the host has it. It may be on several interfaces, or only on `lo` for all.
+    pub(super) fn holder(&self, config: &Config, ip: Ipv4Addr, current: Option<&Address>) -> Option<Address> {
+        let holders = || self.addresses.iter().filter(|it| it.ip == ip);
+        let best = self.best(holders(), current)?;
+        if ip.is_loopback() || (holders().count() == 1 && !self.is_off_the_wire(&best)) {
+            return Some(best);
+        }
+        let routed = self.towards(bus_address(config)).filter(|it| it.ip == ip);
+        // A service's address on `lo` stays with its interface while the route is away.
+        let kept = current.filter(|it| it.ip == ip && self.is_off_the_wire(&best) && !self.flags(it).is_empty());
+        routed.or(kept.cloned()).or(Some(best))
+    }
+
+    /// The likeliest to carry a bus. Of equals, it takes `current`, or else the first.
+    pub(super) fn best<'a>(
+        &self,
+        all: impl Iterator<Item = &'a Address>,
+        current: Option<&Address>,
+    ) -> Option<Address> {
+        let faults = |it: &&Address| {
+            let is_down = !self.flags(it).contains(InterfaceFlags::IFF_RUNNING);
+            let is_other = current.is_none_or(|current| (current.ip, current.index) != (it.ip, it.index));
+            (self.is_off_the_wire(it), is_down, it.is_link_local, is_other)
+        };
+        all.min_by_key(faults).cloned()
+    }
+
+    /// The address and the interface that the routing table gives for a destination.
+    fn towards(&self, to: Ipv4Addr) -> Option<Address> {
+        // Connecting sends nothing, but makes the kernel choose a route.
+        let probe = Socket::new(Domain::IPV4, Type::DGRAM, None).ok()?;
+        probe.connect(&SocketAddrV4::new(to, 9).into()).ok()?;
+        let source = *probe.local_addr().ok()?.as_socket_ipv4()?.ip();
+        let holders = || self.addresses.iter().filter(|it| it.ip == source);
+        let best = self.best(holders(), None)?;
+        let on_the_way = netlink::way_out(to, sys::bound_interface(&probe)).ok().and_then(|index| {
+            let borrowed = || Some(Address { index, device: netlink::device_name(index)?, ..best.clone() });
+            let holder = holders().find(|it| it.index == index).cloned();
+            holder.or_else(|| self.is_off_the_wire(&best).then(borrowed)?)
+        });
+        on_the_way.filter(|it| !self.is_loopback(it)).or(Some(best))
+    }
+
+    fn networks(&self) -> impl Iterator<Item = &Address> {
+        self.addresses.iter().filter(|it| !self.is_loopback(it))
+    }
+
+    fn is_loopback(&self, address: &Address) -> bool {
+        self.flags(address).contains(InterfaceFlags::IFF_LOOPBACK)
+    }
+
+    /// On `lo` or on a dummy interface, where hosts keep the addresses of services.
+    fn is_off_the_wire(&self, address: &Address) -> bool {
+        let flags = self.flags(address);
+        let is_wire = flags.intersects(InterfaceFlags::IFF_MULTICAST | InterfaceFlags::IFF_POINTOPOINT);
+        flags.contains(InterfaceFlags::IFF_LOOPBACK) || (flags.contains(InterfaceFlags::IFF_NOARP) && !is_wire)
+    }
+
+    fn flags(&self, address: &Address) -> InterfaceFlags {
+        sys::interface_flags(&self.watch, &address.device).unwrap_or(InterfaceFlags::empty())
     }
 }
 
-struct Candidate {
-    name: String,
-    address: Ipv4Addr,
-    flags: InterfaceFlags,
-}
-
-fn candidates() -> Result<Vec<Candidate>> {
-    let all = nix::ifaddrs::getifaddrs().doing("list the network interfaces")?;
-    let with_ipv4 = all.filter_map(|it| {
-        Some(Candidate { address: it.address?.as_sockaddr_in()?.ip(), name: it.interface_name, flags: it.flags })
-    });
-    Ok(with_ipv4.collect())
-}
-
-fn networks(candidates: &[Candidate]) -> impl Iterator<Item = Ipv4Addr> {
-    candidates.iter().map(|it| it.address).filter(|it| !it.is_loopback())
-}
-
-fn source_for_peers(config: &Config, candidates: &[Candidate], look_up: LookUp) -> Option<IpAddr> {
-    if networks(candidates).count() == 1 && !config.peers.is_empty() {
-        // That spares a wait for the name service.
-        return networks(candidates).next().map(IpAddr::from);
-    }
-    source_for(peers::first_address(&config.peers, look_up)?, config)
-}
-
-/// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
-fn source_for(host: Ipv4Addr, config: &Config) -> Option<IpAddr> {
-    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
-    probe.connect((host, config.addresses().port)).ok()?;
-    Some(probe.local_addr().ok()?.ip()).filter(|source| !source.is_unspecified())
-}
-
-fn named<'a>(candidates: &'a [Candidate], wanted: &str) -> Result<&'a Candidate, String> {
-    let found = candidates.iter().find(|it| it.name == wanted || wanted.parse() == Ok(it.address));
-    found.ok_or_else(|| format!("there is no interface `{wanted}` with an IPv4 address"))
-}
-
-fn sole(candidates: &[Candidate]) -> Result<&Candidate, String> {
-    let mut networks = candidates.iter().filter(|it| {
-        it.flags.contains(InterfaceFlags::IFF_MULTICAST) && !it.flags.contains(InterfaceFlags::IFF_LOOPBACK)
-    });
-    match networks.next() {
-        Some(first) if networks.all(|other| other.name == first.name) => Ok(first),
-        Some(_) => Err("there are several interfaces, and no route for multicast".to_owned()),
-        None => named(candidates, "lo"),
-    }
+fn bus_address(config: &Config) -> Ipv4Addr {
+    config.addresses().address(Group::CONTROL)
 }

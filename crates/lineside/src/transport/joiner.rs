@@ -27,8 +27,8 @@ pub(super) enum Change {
     Remind(Ipv4Addr, Option<Ipv4Addr>),
     /// Ask again for the groups that were refused.
     Retry,
-    /// The interface now has this index and address.
-    MoveTo(u32, Ipv4Addr),
+    /// The interface now has this index.
+    MoveTo(u32),
 }
 
 pub(super) struct Joiner {
@@ -127,7 +127,7 @@ impl Shared {
             Change::StepOut(channel) => memberships.step_out(channel),
             Change::Remind(group, source) => memberships.remind(group, source),
             Change::Retry => memberships.retry(),
-            Change::MoveTo(index, address) => memberships.move_to(index, address),
+            Change::MoveTo(index) => memberships.move_to(index),
         };
         self.held.store(memberships.held() as u64, Relaxed);
         self.failures.fetch_add(u64::from(outcome.is_err() && !matches!(change, Change::Leave(_))), Relaxed);

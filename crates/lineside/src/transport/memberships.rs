@@ -31,11 +31,11 @@ pub(super) struct Memberships {
 }
 
 impl Memberships {
-    pub(super) fn new(receiver: &Socket, interface: &Interface, sources: &[Ipv4Addr]) -> Self {
+    pub(super) fn new(interface: &Interface, sources: &[Ipv4Addr]) -> Self {
         let mut sources = sources.to_vec();
         sources.sort_unstable();
         sources.dedup();
-        let holders = Holders { interface: interface.clone(), namespace: sys::namespace_of(receiver), all: Vec::new() };
+        let holders = Holders { interface: interface.clone(), namespace: sys::network_namespace(), all: Vec::new() };
         Self { holders, sources, channels: BTreeMap::new() }
     }
 
@@ -95,8 +95,7 @@ impl Memberships {
     }
 
     /// With another index it is another interface, on which every group must be joined again.
-    pub(super) fn move_to(&mut self, interface_index: u32, address: Ipv4Addr) -> io::Result<()> {
-        self.holders.interface.address = address;
+    pub(super) fn move_to(&mut self, interface_index: u32) -> io::Result<()> {
         if std::mem::replace(&mut self.holders.interface.index, interface_index) != interface_index {
             self.holders.all.clear();
             self.channels.values_mut().for_each(Vec::clear);
@@ -107,7 +106,7 @@ impl Memberships {
 
 struct Holders {
     interface: Interface,
-    namespace: Option<[u32; 2]>,
+    namespace: Option<u64>,
     all: Vec<Holder>,
 }
 
@@ -143,12 +142,11 @@ impl Holders {
     }
 
     fn new_socket(&self) -> io::Result<Socket> {
-        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-        if sys::namespace_of(&socket) != self.namespace {
+        if sys::network_namespace() != self.namespace {
             // Here the interface's index means some other interface.
             return Err(io::Error::other("this thread is not in the network namespace where the bus was opened"));
         }
-        Ok(socket)
+        Socket::new(Domain::IPV4, Type::DGRAM, None)
     }
 }
 
@@ -159,7 +157,7 @@ impl Holder {
         if sources.is_empty() {
             self.socket.join_multicast_v4_n(&group, &by_index)?;
         }
-        let joined = sources.iter().try_for_each(|it| self.socket.join_ssm_v4(it, &group, &interface.address));
+        let joined = sources.iter().try_for_each(|&it| sys::join_source(&self.socket, group, it, interface));
         joined.inspect_err(|_| _ = self.socket.leave_multicast_v4_n(&group, &by_index))?;
         self.groups.push(group);
         Ok(())

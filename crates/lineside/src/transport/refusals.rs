@@ -97,7 +97,9 @@ fn explain(is_multicast: bool, error: &io::Error, interface: &str) -> String {
     let (which, cure) = match error.raw_os_error() {
         Some(libc::EMSGSIZE) => ("long datagram", "the MTU has been lowered, so raise it, or lower `max_datagram`"),
         Some(libc::EPERM) => ("datagram", "check this host's firewall"),
-        Some(libc::ENOBUFS | libc::EAGAIN) => ("datagram", "the interface's queue is stuck or drops them"),
+        Some(libc::ENOBUFS | libc::EAGAIN) => {
+            ("datagram", "the interface's queue is stuck or drops them, or the neighbour table is full")
+        }
         _ => ("datagram", "check the interface and its cable"),
     };
     format!("the kernel has refused every {which} for {whom} on {interface}: {error}; {cure}")

@@ -9,37 +9,42 @@ use socket2::Socket;
 
 use super::Multicast;
 use super::sockets::{open_group_sender, open_own_port, size_buffers, udp_socket, while_shared};
-use crate::log;
 use crate::sys::{self, Uninherited};
 use crate::transport::joiner::Change;
+use crate::transport::second_choice::SecondChoice;
 use crate::transport::{Interface, Transport};
+use crate::{clock, log};
 
 impl Multicast {
-    /// Memberships outlive an interface's going down and up, but not its being deleted and made again.
+    /// Moves to another interface at once if the address stays the same. A new address is for the caller to accept.
     pub(super) fn follow_interface(&mut self) {
-        let has_heard = self.counters.datagrams_received > 0;
-        self.second_choice.take_if(|it| has_heard || it.get().is_some_and(|it| it.name == self.interface.name));
-        if let Ok(index) = sys::interface_index(&self.peers, &self.interface.name)
-            && index != self.interface.index
+        if !self.is_in_own_namespace() {
+            return;
+        }
+        self.second_choice.take_if(|_| self.follower.first_heard().is_some());
+        if let Some(peer) = self.second_choice.as_ref().and_then(SecondChoice::peer) {
+            self.follower.set_peer(peer);
+        }
+        self.follower.review(clock::now());
+        if let Some(interface) = self.follower.destination().filter(|it| it.address == self.interface.address)
+            && sys::send_multicast_through(&self.to_groups, &interface).is_ok()
         {
-            let replacement = Interface { index, ..self.interface.clone() };
-            if sys::send_multicast_through(&self.to_groups, &replacement).is_ok() {
-                log::info(format!("{} was replaced; joining its groups again", replacement.name));
-                _ = self.joiner.change(Change::MoveTo(index, replacement.address));
-                self.interface = replacement;
-                self.settle();
-            }
+            self.arrive_at(interface);
+            self.announce_hardware_address();
         }
     }
 
-    pub(super) fn address_to_move_to(&self) -> Option<Ipv4Addr> {
-        let better = self.better_interface().map(|it| it.address);
-        self.is_in_own_namespace().then(|| better.or_else(|| self.interface.new_address()))?
+    /// Neighbours would send to the old card for half a minute. Any ARP request from the new one corrects them all
+    /// (RFC 826), and without privileges the way to cause one is to send something: here, nothing to the discard port.
+    fn announce_hardware_address(&self) {
+        if let Some(host) = self.follower.first_heard() {
+            _ = self.peers.send_to(&[], &SocketAddrV4::new(host, 9).into());
+        }
     }
 
     pub(super) fn move_sockets_to(&mut self, address: Ipv4Addr) -> io::Result<()> {
-        let better = self.better_interface().filter(|it| it.address == address);
-        let interface = Interface { address, ..better.unwrap_or(&self.interface).clone() };
+        let interface = self.follower.destination().filter(|it| it.address == address && self.is_in_own_namespace());
+        let interface = interface.ok_or(io::ErrorKind::AddrNotAvailable)?;
         let (peers, local_address) = open_own_port(address, 0)?;
         let shared_port = SocketAddrV4::new(self.addresses.first_group, local_address.port());
         let to_groups = open_group_sender(shared_port, self.to_groups.multicast_ttl_v4()? as u8)?;
@@ -47,27 +52,37 @@ impl Multicast {
         size_buffers([&to_groups], self.buffer_bytes)?;
         to_groups.set_tos_v4(self.to_groups.tos_v4()?)?;
         self.replace_peers(peers)?;
-        _ = self.joiner.change(Change::MoveTo(interface.index, address));
-        (self.interface, self.local_address, self.to_groups) = (interface, local_address, to_groups);
-        self.settle();
+        (self.local_address, self.to_groups) = (local_address, to_groups);
+        self.arrive_at(interface);
         Ok(())
     }
 
-    pub(super) fn better_interface(&self) -> Option<&Interface> {
-        self.second_choice.as_ref()?.get().filter(|it| it.name != self.interface.name)
+    /// Memberships outlive an interface's going down and up, but not its being deleted and made again.
+    fn arrive_at(&mut self, interface: Interface) {
+        if interface.index != self.interface.index {
+            log::info(format!("joining the bus's groups again, on {}", interface.name));
+        }
+        _ = self.joiner.change(Change::MoveTo(interface.index));
+        self.interface = interface;
+        self.follower.note_arrival();
+        self.settle();
     }
 
     /// A socket that is opened now would be on the bus's network.
     pub(super) fn is_in_own_namespace(&self) -> bool {
-        udp_socket().is_ok_and(|socket| sys::namespace_of(&socket) == sys::namespace_of(&self.peers))
+        sys::network_namespace() == self.namespace
+    }
+
+    /// The kernel shares a port only among one user's sockets, so a process that has changed its user cannot renew.
+    pub(super) fn unclog(&mut self) {
+        if self.is_in_own_namespace() && self.renew_peers().is_err() {
+            self.may_bypass = true;
+        }
     }
 
     /// Takes a fresh socket at the same address. The port is shared for a moment, so that it is never free.
     pub(super) fn renew_peers(&mut self) -> io::Result<()> {
         let fresh = udp_socket()?;
-        if sys::namespace_of(&fresh) != sys::namespace_of(&self.peers) {
-            return Ok(());
-        }
         while_shared([&fresh, &self.peers], || fresh.bind(&self.local_address.into()))?;
         self.replace_peers(fresh)
     }

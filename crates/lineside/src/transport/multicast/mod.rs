@@ -21,12 +21,14 @@ use self::sockets::{arrival_index, open_group_sender, open_known_port, open_rece
 use super::Membership;
 use super::clog::Clog;
 use super::egress::Egress;
-use super::interface::SecondChoice;
+use super::follower::Follower;
 use super::joiner::{Change, Joiner};
 use super::marking::Marking;
 use super::memberships::{Channel, Memberships};
+use super::neighbours::NeighbourWatch;
 use super::overflow::Overflow;
 use super::refusals::Refusals;
+use super::second_choice::SecondChoice;
 use super::{BATCH, Datagram, Group, Interface, SocketCounters, Transport, filter};
 use crate::error::Doing;
 use crate::peers::LookUp;
@@ -39,8 +41,10 @@ const IP_AND_UDP_HEADER_BYTES: usize = 28;
 pub struct Multicast {
     addresses: Addresses,
     interface: Interface,
-    /// Present at a subscriber while its interface is a guess, and nothing has come by it.
+    follower: Follower,
+    /// Present while the name of a peer may yet decide the interface.
     second_choice: Option<SecondChoice>,
+    namespace: Option<u64>,
     local_address: SocketAddrV4,
     /// Receives every joined group, on the bus's port.
     from_groups: Socket,
@@ -50,8 +54,8 @@ pub struct Multicast {
     /// gives up, and must not take the room of everyone else's.
     to_groups: Socket,
     clog: Clog,
-    /// It knocks at a list of addresses, of which any number may be down.
-    has_peers: bool,
+    /// It knocks at a list of addresses, of which any number may be down, or else it cannot renew `peers`.
+    may_bypass: bool,
     buffer_bytes: usize,
     readable: Epoll,
     /// Which of `from_groups` and `peers` are worth reading: both, unless `wait` has just said otherwise.
@@ -69,6 +73,7 @@ pub struct Multicast {
     counters: SocketCounters,
     egress: Egress,
     refusals: Refusals,
+    neighbours: NeighbourWatch,
     /// Without one, the kernel takes datagrams and drops them. `tend` sees it go, and `send` sees it come back.
     has_carrier: bool,
 }
@@ -76,14 +81,12 @@ pub struct Multicast {
 impl Multicast {
     /// Opens the sockets. Nothing is sent or joined yet.
     pub fn open(config: &Config) -> Result<Self> {
-        config.validate()?;
-        Self::open_with(config, Interface::find(config)?, None, config.max_datagram)
+        Self::open_with(config, Peer::look_up, None, config.max_datagram)
     }
 
     /// The same, at a port where subscribers without multicast will look.
     pub fn open_for_publisher(config: &Config) -> Result<Self> {
-        config.validate()?;
-        Self::open_with(config, Interface::find(config)?, Some(config.publisher_ports()), config.max_datagram)
+        Self::open_with(config, Peer::look_up, Some(config.publisher_ports()), config.max_datagram)
     }
 
     /// The same, for a process whose own datagrams are short, and which may therefore be at the end of a tunnel.
@@ -92,19 +95,18 @@ impl Multicast {
     }
 
     fn open_looking_up(config: &Config, look_up: LookUp) -> Result<Self> {
-        config.validate()?;
-        let (interface, is_guess) = Interface::choose(config, look_up)?;
         let longest_sent = config.max_datagram.min(BASE_DATAGRAM + lineside_seal::OVERHEAD_BYTES);
-        let mut sockets = Self::open_with(config, interface, None, longest_sent)?;
-        sockets.second_choice = is_guess.then(|| SecondChoice::start(config, look_up)).transpose()?;
+        let sockets = Self::open_with(config, look_up, None, longest_sent)?;
         for socket in [&sockets.from_groups, &sockets.peers] {
             _ = setsockopt(socket, sockopt::ReceiveTimestampns, &true);
         }
         Ok(sockets)
     }
 
-    fn open_with(config: &Config, interface: Interface, ports: Option<Ports>, longest_sent: usize) -> Result<Self> {
-        let addresses = config.addresses();
+    fn open_with(config: &Config, look_up: LookUp, ports: Option<Ports>, longest_sent: usize) -> Result<Self> {
+        config.validate()?;
+        let follower = Follower::start(config, look_up)?;
+        let (interface, addresses) = (follower.interface(), config.addresses());
         let from_groups = open_receiver(addresses.port, &interface).doing("open the bus's port")?;
         let (peers, local_address) = open_known_port(interface.address, ports, config)?;
         let shared_port = SocketAddrV4::new(addresses.first_group, local_address.port());
@@ -126,12 +128,12 @@ impl Multicast {
             readable: sys::any_readable([from_groups.as_fd(), peers.as_fd()]).doing("watch the sockets")?,
             clog: Clog::default(),
             has_carrier: sys::is_interface_running(&peers, &interface.name).unwrap_or(true),
-            has_peers: ports.is_none() && !config.peers.is_empty(),
+            may_bypass: ports.is_none() && !config.peers.is_empty(),
             buffer_bytes: config.socket_buffer_bytes,
             worth_reading: [true; 2],
             overflow: Default::default(),
             batches: [BATCH; 2],
-            joiner: Joiner::new(Memberships::new(&from_groups, &interface, &config.sources)),
+            joiner: Joiner::new(Memberships::new(&interface, &config.sources)),
             may_be_away: false,
             standby: config.protocol_settings().standby_group(),
             inbox: Inbox::new(config.max_datagram),
@@ -139,7 +141,10 @@ impl Multicast {
             marking: Marking::new(config),
             egress: Egress::default(),
             refusals: Refusals::new(config.window),
-            second_choice: None,
+            neighbours: NeighbourWatch::default(),
+            second_choice: SecondChoice::start(config, look_up)?,
+            namespace: sys::network_namespace(),
+            follower,
             addresses,
             interface,
             local_address,
@@ -237,7 +242,7 @@ impl Transport for Multicast {
     }
 
     fn new_address(&self) -> Option<Ipv4Addr> {
-        self.address_to_move_to()
+        self.follower.destination().map(|it| it.address).filter(|&it| it != self.interface.address)
     }
 
     fn move_to(&mut self, address: Ipv4Addr) -> io::Result<()> {
@@ -252,6 +257,7 @@ impl Transport for Multicast {
         SocketCounters {
             groups_joined: self.joiner.held(),
             join_failures: self.joiner.failures(),
+            neighbour_overflows: self.neighbours.overflows(),
             ..self.receive_counters()
         }
     }

@@ -23,7 +23,10 @@ impl Multicast {
             for arrival in self.inbox.receive(socket, batch)? {
                 count += 1;
                 match arrival {
-                    Some((from, bytes, waited)) => deliver(from, bytes, waited),
+                    Some((from, bytes, waited)) => {
+                        self.follower.hear(*from.ip());
+                        deliver(from, bytes, waited);
+                    }
                     None => self.counters.dropped_oversize += 1,
                 }
             }
@@ -35,7 +38,7 @@ impl Multicast {
         self.counters.datagrams_received += count as u64;
         // Here, so that the old socket takes no unread request with it.
         if peers_are_read && self.clog.is_in(&self.peers, &self.interface) {
-            _ = self.renew_peers();
+            self.unclog();
         }
         Ok(count)
     }

@@ -26,11 +26,12 @@ impl Multicast {
     /// Called about once a second.
     pub(super) fn tend_sending(&mut self) {
         self.look_for_carrier();
+        self.neighbours.tend();
         self.egress.tend(clock::now());
         self.refusals.tend(clock::now(), &self.interface.name);
     }
 
-    /// For the rest of a batch, if knocks at hosts that are down have filled the buffer. To renew the socket now would
+    /// For the rest of a batch, if datagrams for hosts that are down have filled the buffer. To renew the socket now would
     /// drop the answers that have come. This one sends from the same port, and takes none.
     fn open_bypass(&self) -> Option<Socket> {
         let is_clogged = clog::has_absent_neighbour(&self.interface) && self.is_in_own_namespace();
@@ -52,7 +53,7 @@ impl Multicast {
         // peer's ICMP errors, so the socket for peers has it only here.
         let shares_full_link =
             !multicast && self.egress.is_full(clock::now()) && setsockopt(usual, sockopt::Ipv4RecvErr, &true).is_ok();
-        let (mut may_bypass, mut bypass) = (self.has_peers && !multicast, None);
+        let (mut may_bypass, mut bypass) = (self.may_bypass && !multicast, None);
         while let Some(first) = rest.first() {
             let addressed = rest.iter().map(|datagram| match datagram.to {
                 Destination::Group(group) => (self.addresses.socket_address(group), datagram.bytes),
@@ -87,6 +88,7 @@ impl Multicast {
             let (done, later) = rest.split_at(count);
             if let Some(error) = refusal {
                 self.counters.send_failures += count as u64;
+                self.neighbours.note_refused(&error);
                 done.iter().for_each(|it| self.refusals.note_refused(now, it, &error, &self.interface.name));
             } else {
                 self.counters.datagrams_sent += count as u64;

@@ -40,7 +40,7 @@ pub(super) fn open_receiver(port: u16, interface: &Interface) -> io::Result<Sock
 
 /// The interface that a filter sees the bus's datagrams come in by. Under `ip vrf exec` that is the VRF's own.
 pub(super) fn arrival_index(receiver: &Socket, interface: &Interface) -> u32 {
-    receiver.device_index_v4().ok().flatten().map_or(interface.index, u32::from)
+    sys::bound_interface(receiver).unwrap_or(interface.index)
 }
 
 /// Takes the first of the ports that is free. If none is, any other will do, unless the operator has chosen them.

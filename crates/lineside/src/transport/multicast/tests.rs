@@ -67,32 +67,50 @@ fn a_desk_that_had_to_guess_its_network_moves_when_a_peer_is_found() {
 }
 
 #[test]
-fn but_not_if_it_has_heard_the_bus_nor_because_its_own_network_is_away() {
+fn a_desk_stays_if_it_has_heard_the_bus_or_its_own_network_is_only_away() {
+    static IS_OPEN: AtomicBool = AtomicBool::new(false);
     for is_heard in [true, false] {
         let host = host_with_two_networks();
-        let look_up: LookUp = if is_heard { |_| Ok(vec![Ipv4Addr::new(10, 2, 0, 2)]) } else { |_| Ok(Vec::new()) };
+        let late: LookUp = |_| Ok(Vec::from_iter(IS_OPEN.load(Relaxed).then_some(Ipv4Addr::new(10, 2, 0, 2))));
+        let look_up: LookUp = if is_heard { late } else { |_| Ok(Vec::new()) };
         let config = Config { peers: vec!["feed".parse().unwrap()], ..Config::default() };
-        let mut desk = host.run(|| {
-            let mut desk = Multicast::open_looking_up(&config, |_| Ok(Vec::new())).unwrap();
-            desk.second_choice = Some(SecondChoice::start(&config, look_up).unwrap());
-            desk
-        });
-        desk.counters.datagrams_received = u64::from(is_heard);
-        if !is_heard {
+        let mut desk = host.run(|| Multicast::open_looking_up(&config, look_up).unwrap());
+        IS_OPEN.store(true, Relaxed);
+        if is_heard {
+            desk.follower.hear(Ipv4Addr::new(10, 1, 0, 2));
+        } else {
             host.shell("ip addr flush dev office").unwrap();
         }
         std::thread::sleep(crate::peers::LOOK_UP_EVERY * 5 / 4);
         host.run(|| desk.tend());
-        assert_eq!(desk.better_interface(), None, "{is_heard}");
+        assert_eq!((desk.interface().name.as_str(), desk.new_address()), ("office", None), "{is_heard}");
     }
 }
 
 #[test]
-#[should_panic(expected = "it will never choose again")]
 fn a_desk_that_found_only_a_later_peer_chooses_again() {
     let config = Config { peers: ["feed", "10.1.0.2"].map(|it| it.parse().unwrap()).into(), ..Config::default() };
     let desk = host_with_two_networks().run(|| Multicast::open_looking_up(&config, |_| Ok(Vec::new())).unwrap());
     assert!(desk.second_choice.is_some(), "it will never choose again");
+}
+
+/// A desk moves to the new address, and a publisher's `publish` fails.
+#[test]
+fn the_first_peer_overrules_a_later_one_as_soon_as_its_name_is_found() {
+    static IS_KNOWN: AtomicBool = AtomicBool::new(false);
+    let look_up: LookUp = |_| Ok(Vec::from_iter(IS_KNOWN.load(Relaxed).then_some(Ipv4Addr::new(10, 2, 0, 2))));
+    let config = Config { peers: ["feed", "10.1.0.2"].map(|it| it.parse().unwrap()).into(), ..Config::default() };
+    host_with_two_networks().run(|| {
+        let mut feed = Multicast::open_with(&config, look_up, Some(config.publisher_ports()), 0).unwrap();
+        assert_eq!(feed.interface().name, "office");
+        IS_KNOWN.store(true, Relaxed);
+        let started = Instant::now();
+        while feed.new_address() != Some(Ipv4Addr::new(10, 2, 0, 1)) {
+            assert!(started.elapsed() < Duration::from_secs(30), "it stays on the wrong network");
+            std::thread::sleep(Duration::from_millis(20));
+            feed.tend();
+        }
+    });
 }
 
 /// The filter used to follow what was wanted, and so dropped the only group that the host was really in.

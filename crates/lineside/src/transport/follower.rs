@@ -1,0 +1,163 @@
+//! Deciding where a running process belongs, as addresses and routes come and go.
+//!
+//! Until it has heard another host, a process belongs where a fresh start would put it. The network on which it first
+//! hears one is its *home*, which it follows from one address or interface to the next, and prefers to any route.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use lineside_proto::Instant;
+
+use super::Interface;
+use super::interface::{Choice, Host};
+use crate::peers::LookUp;
+use crate::sys::netlink::Address;
+use crate::{Config, Result, log};
+
+/// Renewing a lease or restarting an interface takes less, and must not send a process to another network.
+const WAIT_FOR_HOME: Duration = Duration::from_secs(5);
+
+pub(super) struct Follower {
+    config: Config,
+    host: Host,
+    current: Address,
+    /// Where it belongs, if that is somewhere else.
+    destination: Option<Address>,
+    home: Option<Address>,
+    /// The other host that it heard there.
+    first_heard: Option<Ipv4Addr>,
+    home_lost_at: Option<Instant>,
+    /// The address of the first of `peers` that has one.
+    peer: Option<Ipv4Addr>,
+    /// The addresses that the host had beside ours. None of them becomes the bus's just by being the last.
+    passed_over: Vec<Ipv4Addr>,
+    /// What it last warned of.
+    trouble: Option<String>,
+}
+
+impl Follower {
+    pub(super) fn start(config: &Config, look_up: LookUp) -> Result<Self> {
+        let host = Host::open()?;
+        let (current, peer) = host.first_choice(config, look_up)?;
+        Ok(Self {
+            config: config.clone(),
+            passed_over: host.addresses().iter().map(|it| it.ip).collect(),
+            peer: peer.or_else(|| crate::peers::first_numeric(&config.peers)),
+            destination: None,
+            home: None,
+            first_heard: None,
+            home_lost_at: None,
+            trouble: None,
+            host,
+            current,
+        })
+    }
+
+    pub(super) fn interface(&self) -> Interface {
+        Interface::of(&self.current)
+    }
+
+    pub(super) fn destination(&self) -> Option<Interface> {
+        self.destination.as_ref().map(Interface::of)
+    }
+
+    pub(super) fn note_arrival(&mut self) {
+        if let Some(destination) = self.destination.take() {
+            self.current = destination;
+        }
+    }
+
+    pub(super) fn first_heard(&self) -> Option<Ipv4Addr> {
+        self.first_heard
+    }
+
+    /// Processes of this host prove nothing, since they may have made the same mistake.
+    #[inline]
+    pub(super) fn hear(&mut self, from: Ipv4Addr) {
+        if self.home.is_none() && from != self.current.ip && self.is_another_host(from) {
+            (self.home, self.first_heard) = (Some(self.current.clone()), Some(from));
+        }
+    }
+
+    fn is_another_host(&self, address: Ipv4Addr) -> bool {
+        !self.current.ip.is_loopback() && !address.is_loopback() && !self.has(address)
+    }
+
+    pub(super) fn set_peer(&mut self, peer: Ipv4Addr) {
+        self.peer = Some(peer);
+    }
+
+    /// Looks at the host, and sets the destination. It must be called in the bus's network namespace.
+    pub(super) fn review(&mut self, now: Instant) {
+        self.host.refresh();
+        let (place, mut trouble) = match &self.config.interface {
+            Some(wanted) => {
+                let named = self.host.named(&self.config, wanted, Some(&self.current));
+                (named.or_else(|| self.successor(&self.current)), None)
+            }
+            None => self.find_place(now),
+        };
+        if self.has(self.current.ip) {
+            self.passed_over = self.host.addresses().iter().map(|it| it.ip).collect();
+        } else if place.is_none() {
+            let Address { ip, device, .. } = &self.current;
+            trouble = Some(format!("{device} has lost {ip}, so the bus is out of reach; waiting for its network"));
+        }
+        self.destination = place.filter(|it| Interface::of(it) != self.interface());
+        if std::mem::replace(&mut self.trouble, trouble) != self.trouble {
+            self.trouble.clone().into_iter().for_each(log::warn);
+        }
+    }
+
+    /// Also says what stands in the way of a sure answer.
+    fn find_place(&mut self, now: Instant) -> (Option<Address>, Option<String>) {
+        if let Some(home) = &self.home {
+            let place = self.successor(home).or_else(|| self.on_subnet_of(home));
+            self.home_lost_at = self.home_lost_at.or(Some(now)).filter(|_| place.is_none());
+            if self.home_lost_at.is_none_or(|at| now - at < WAIT_FOR_HOME) {
+                return (place, None);
+            }
+        }
+        let is_adrift = self.current.ip.is_loopback();
+        let nearby = self.successor(&self.current).or_else(|| self.on_subnet_of(&self.current));
+        match self.host.choose(&self.config, self.peer) {
+            Choice::Routed(place) => (Some(place), None),
+            Choice::Sole(place) if is_adrift || !self.passed_over.contains(&place.ip) && nearby.is_none() => {
+                (Some(place), None)
+            }
+            Choice::Ambiguous(guess) => {
+                let place = if is_adrift { Some(guess) } else { nearby };
+                let device = &place.as_ref().unwrap_or(&self.current).device;
+                let trouble = format!(
+                    "nobody is heard on {device}, and this host now has several networks and no route for multicast; \
+                     set `interface`"
+                );
+                (place, Some(trouble))
+            }
+            Choice::Sole(_) | Choice::NoNetwork => (nearby, None),
+        }
+    }
+
+    /// The same address wherever it is, or else another on the same interface. A link-local one gives way to any such.
+    fn successor(&self, old: &Address) -> Option<Address> {
+        let on_device = self.host.addresses().iter().filter(|it| it.index == old.index || it.device == old.device);
+        let same = self.host.holder(&self.config, old.ip, Some(&self.current));
+        match same {
+            Some(same) if !same.is_link_local => Some(same),
+            _ => self.host.best(on_device.chain(&same), Some(&self.current)),
+        }
+    }
+
+    fn on_subnet_of(&self, old: &Address) -> Option<Address> {
+        let shares_prefix =
+            |it: &&Address| (it.ip.to_bits() ^ old.ip.to_bits()).leading_zeros() >= old.prefix_len.into();
+        self.host.best(
+            self.host.addresses().iter().filter(shares_prefix).filter(|it| !it.is_link_local),
+            Some(&self.current),
+        )
+    }
+
+    fn has(&self, ip: Ipv4Addr) -> bool {
+        self.host.addresses().iter().any(|it| it.ip == ip)
+    }
+}

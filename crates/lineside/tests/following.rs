@@ -1,0 +1,250 @@
+//! Processes that start before their network, or whose network moves while they run.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use lineside::transport::{Datagram, Destination, Interface, Multicast, Purpose, Transport};
+use lineside::{Config, Error, Event, Publisher, Subscriber};
+use lineside_testnet::Namespace;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const ADDRESS: &str = "ip address add 10.201.0.2/16 dev eth0";
+const DEFAULT_ROUTE: &str = "ip route replace default via 10.201.0.254";
+
+/// Two hosts joined by a cable. `far` is at 10.201.0.1, and `near` has an `eth0` with no address.
+struct Pair {
+    far: Namespace,
+    near: Namespace,
+}
+
+impl Pair {
+    fn new() -> Self {
+        let pair = Self { far: Namespace::new().unwrap(), near: Namespace::new().unwrap() };
+        let switch = "ip link add lan up type bridge mcast_snooping 0; ip address add 10.201.0.1/16 dev lan";
+        pair.far.shell(switch).unwrap();
+        pair.plug("eth0");
+        pair
+    }
+
+    fn plug(&self, name: &str) {
+        let near = self.near.path();
+        self.far
+            .shell(&format!("ip link add to-{name} up master lan type veth peer name {name} netns {near}"))
+            .unwrap();
+        self.near.shell(&format!("ip link set {name} up")).unwrap();
+    }
+}
+
+/// A network that leads nowhere.
+fn dead_end(name: &str, address: &str) -> String {
+    format!(
+        "ip link add {name} up type veth peer name to-{name}; ip link set to-{name} up; ip address add {address} dev {name}"
+    )
+}
+
+fn config(settings: &[(&str, &str)]) -> Config {
+    let mut config = Config { window: PATIENCE, close_linger: Some(Duration::ZERO), ..Config::default() };
+    settings.iter().for_each(|(key, value)| config.set(key, value).unwrap());
+    config
+}
+
+#[track_caller]
+fn until(what: &str, mut is_so: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_so() {
+        assert!(started.elapsed() < PATIENCE, "it never came about that {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn desk_on(host: &Namespace, config: &Config) -> Subscriber {
+    let mut desk = host.run(|| Subscriber::open(config)).unwrap();
+    desk.subscribe("signal").unwrap();
+    desk
+}
+
+/// A new publisher can be found only by multicast, and heard only if unicast works both ways.
+#[track_caller]
+fn assert_reaches(from: &Namespace, config: &Config, host: &Namespace, desk: &mut Subscriber, name: &str) {
+    let publisher = from.run(|| Publisher::open(config, name)).unwrap();
+    publisher.publish(publisher.declare("signal").unwrap(), name.as_bytes()).unwrap();
+    await_message(host, desk, name);
+}
+
+#[track_caller]
+fn await_message(host: &Namespace, desk: &mut Subscriber, payload: &str) {
+    let is_it = |event: &Event<'_>| matches!(event, Event::Message(it) if it.payload == payload.as_bytes());
+    until(&format!("`{payload}` arrived"), || {
+        host.run(|| desk.poll(Duration::ZERO).unwrap().filter(is_it).count() > 0)
+    });
+}
+
+fn starts_before_the_network(before: &str, after: &str, settings: &[(&str, &str)]) {
+    let (Pair { far, near }, early) = (Pair::new(), config(settings));
+    near.shell(before).unwrap();
+    let mut desk = desk_on(&near, &early);
+    let publisher = near.run(|| Publisher::open(&early, "early")).unwrap();
+    let topic = publisher.declare("signal").unwrap();
+    // They hear each other, which must not keep either where it is.
+    publisher.publish(topic, b"local").unwrap();
+    await_message(&near, &mut desk, "local");
+
+    near.shell(after).unwrap();
+    until("`publish` failed", || matches!(publisher.publish(topic, b"lost"), Err(Error::CannotSend { .. })));
+    assert!(publisher.close().unwrap_err().to_string().contains("to 10.201.0.2"));
+    assert_reaches(&far, &config(&[]), &near, &mut desk, "far");
+    assert_reaches(&near, &early, &far, &mut desk_on(&far, &config(&[])), "reopened");
+}
+
+#[test]
+fn processes_that_start_with_no_network_find_the_first() {
+    starts_before_the_network("", ADDRESS, &[]);
+}
+
+#[test]
+fn processes_that_start_on_a_container_bridge_find_the_routed_network() {
+    starts_before_the_network(&dead_end("docker0", "172.17.0.1/16"), &format!("{ADDRESS}; {DEFAULT_ROUTE}"), &[]);
+}
+
+#[test]
+fn processes_that_start_on_a_link_local_address_take_the_real_one() {
+    for settings in [&[][..], &[("interface", "eth0")]] {
+        starts_before_the_network("ip address add 169.254.7.7/16 dev eth0 scope link", ADDRESS, settings);
+    }
+}
+
+#[test]
+fn processes_that_start_before_the_route_to_their_peer_follow_it() {
+    let wifi = format!("{}; ip route add default via 192.168.1.1", dead_end("wlan0", "192.168.1.5/24"));
+    starts_before_the_network(&wifi, ADDRESS, &[("peers", "10.201.0.1")]);
+}
+
+fn into_a_bridge(pair: &Pair) {
+    let script =
+        "ip link add br0 up type bridge mcast_snooping 0; ip address flush dev eth0; ip link set eth0 master br0
+                  ip address add 10.201.0.2/16 dev br0";
+    pair.near.shell(script).unwrap();
+}
+
+fn replugged(pair: &Pair) {
+    pair.near.shell("ip link delete eth0").unwrap();
+    pair.plug("eth1");
+    pair.near.shell("ip address add 10.201.0.2/16 dev eth1").unwrap();
+}
+
+fn onto_wifi(pair: &Pair) {
+    pair.plug("wlan0");
+    pair.near.shell("ip address flush dev eth0; ip address add 10.201.0.77/16 dev wlan0").unwrap();
+}
+
+#[test]
+fn a_desk_follows_its_network_to_another_interface() {
+    let named_sources = [("first_group", "232.7.0.0"), ("sources", "10.201.0.1")];
+    for (change, settings) in [(into_a_bridge as fn(&Pair), &[][..]), (onto_wifi, &[]), (replugged, &named_sources)] {
+        let (pair, config) = (Pair::new(), config(settings));
+        pair.near.shell(ADDRESS).unwrap();
+        let mut desk = desk_on(&pair.near, &config);
+        assert_reaches(&pair.far, &config, &pair.near, &mut desk, "before");
+        change(&pair);
+        assert_reaches(&pair.far, &config, &pair.near, &mut desk, "after");
+    }
+}
+
+#[test]
+fn a_publisher_keeps_its_epoch_and_repairs_the_gap_when_its_address_moves_to_another_interface() {
+    for (change, settings) in [(into_a_bridge as fn(&Pair), &[("interface", "eth0")][..]), (replugged, &[])] {
+        let pair = Pair::new();
+        pair.near.shell(ADDRESS).unwrap();
+        // The desk's host would never ask again which card has the address.
+        pair.far.shell("ip ntable change name arp_cache dev lan delay_probe 600000").unwrap();
+        let mut desk = desk_on(&pair.far, &config(&[]));
+        let publisher = pair.near.run(|| Publisher::open(&config(settings), "box")).unwrap();
+        let topic = publisher.declare("signal").unwrap();
+        publisher.publish(topic, b"before").unwrap();
+        await_message(&pair.far, &mut desk, "before");
+        change(&pair);
+        publisher.publish(topic, b"meanwhile").unwrap();
+        await_message(&pair.far, &mut desk, "meanwhile");
+    }
+}
+
+#[test]
+fn publish_fails_when_the_network_has_moved_to_another_address() {
+    let unlabel = |pair: &Pair| _ = pair.near.shell("ip address delete 10.201.0.100/16 dev eth0").unwrap();
+    for (change, settings) in [(onto_wifi as fn(&Pair), &[][..]), (unlabel, &[("interface", "eth0:1")])] {
+        let pair = Pair::new();
+        pair.near.shell(&format!("{ADDRESS}; ip address add 10.201.0.100/16 dev eth0 label eth0:1")).unwrap();
+        let publisher = pair.near.run(|| Publisher::open(&config(settings), "box")).unwrap();
+        let topic = publisher.declare("signal").unwrap();
+        change(&pair);
+        until("`publish` failed", || matches!(publisher.publish(topic, b"lost"), Err(Error::CannotSend { .. })));
+    }
+}
+
+/// Sockets on `near` that have heard `far`.
+fn at_home(pair: &Pair) -> Multicast {
+    pair.near.shell(ADDRESS).unwrap();
+    let [mut feed, mut desk] = [&pair.far, &pair.near].map(|it| it.run(|| Multicast::open(&config(&[]))).unwrap());
+    until("the desk heard the feed", || {
+        feed.send(&[Datagram { to: Destination::Peer(desk.local_address()), purpose: Purpose::Control, bytes: b"a" }]);
+        desk.receive(&mut |_, _| {}).unwrap() > 0
+    });
+    desk
+}
+
+fn tend(host: &Namespace, sockets: &mut Multicast) -> Option<Ipv4Addr> {
+    host.run(|| {
+        sockets.tend();
+        sockets.new_address()
+    })
+}
+
+#[test]
+fn a_process_that_has_heard_the_bus_leaves_only_when_that_network_stays_away_and_then_returns() {
+    let pair = Pair::new();
+    let mut desk = at_home(&pair);
+    pair.near.shell(&format!("{}; ip route add default dev vpn0", dead_end("vpn0", "192.168.1.5/24"))).unwrap();
+    assert_eq!(tend(&pair.near, &mut desk), None, "a new default route is no reason to go");
+    pair.near.shell("ip address flush dev eth0").unwrap();
+    assert_eq!(tend(&pair.near, &mut desk), None, "a blink is no reason to go");
+    let vpn = Ipv4Addr::new(192, 168, 1, 5);
+    until("it gave up waiting", || tend(&pair.near, &mut desk) == Some(vpn));
+    pair.near.run(|| desk.move_to(vpn)).unwrap();
+    pair.near.shell(ADDRESS).unwrap();
+    assert_eq!(tend(&pair.near, &mut desk), Some(Ipv4Addr::new(10, 201, 0, 2)));
+}
+
+#[test]
+fn a_process_whose_network_is_away_falls_back_neither_to_loopback_nor_to_a_container_bridge() {
+    for other in [String::new(), dead_end("docker0", "172.17.0.1/16")] {
+        let Pair { near, far: _far } = Pair::new();
+        near.shell(&format!("{ADDRESS}; {DEFAULT_ROUTE}\n{other}")).unwrap();
+        let mut desk = near.run(|| Multicast::open(&config(&[]))).unwrap();
+        near.shell("ip address flush dev eth0").unwrap();
+        assert_eq!([(); 2].map(|()| tend(&near, &mut desk)), [None; 2]);
+    }
+}
+
+#[test]
+fn the_bus_goes_on_the_wire_whatever_other_addresses_come_first() {
+    let on_lo = "ip address add 10.201.0.2/32 dev lo";
+    let link_local = "ip address add 169.254.7.7/16 dev eth0 scope link";
+    let twin = dead_end("other", "10.201.0.2/32");
+    for (script, interface) in [
+        (format!("{on_lo}; {ADDRESS}; {DEFAULT_ROUTE}"), None),
+        (format!("{on_lo}; {ADDRESS}"), Some("10.201.0.2")),
+        (format!("{on_lo}; ip route add default dev eth0 src 10.201.0.2"), None),
+        (format!("{link_local}; {ADDRESS}"), None),
+        (format!("{link_local}; {ADDRESS}"), Some("eth0")),
+        (format!("{ADDRESS} label eth0:1"), Some("eth0")),
+        (format!("{twin}; {ADDRESS}; {DEFAULT_ROUTE}"), None),
+    ] {
+        let Pair { far, near } = Pair::new();
+        near.shell(&script).unwrap();
+        let config = config(&[("first_group", "232.7.0.0"), ("sources", "10.201.0.1")]);
+        let here = Config { interface: interface.map(str::to_owned), ..config.clone() };
+        let found = near.run(|| Interface::find(&here)).unwrap();
+        assert_eq!((found.name.as_str(), found.address), ("eth0", Ipv4Addr::new(10, 201, 0, 2)), "{script}");
+        assert_reaches(&far, &config, &near, &mut desk_on(&near, &here), "far");
+    }
+}
