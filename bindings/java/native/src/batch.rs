@@ -5,11 +5,12 @@
 //! ```text
 //! Message   slot: i32, seq: i64, published: i64, payload: bytes           `published` is a `Moment`
 //! Names     source, stream: bytes, topic: bytes                   fills the next slot; NewEpoch empties them all
-//! Loss      source, stream: bytes, first: i64, last: i64, cause: bytes      `last` is 0 if the loss is open-ended
+//! Loss      source, stream: bytes, first: i64, last: i64, cause: bytes, topic: bytes      `last` may be 0, and `topic` empty, for none
 //! Behind    topic: bytes, lag_ns: i64
 //! Current   topic: bytes
 //! Deaf      cause: bytes
 //! Hearing
+//! Blackout  length_ns: i64
 //! others    source                                                          which is publisher: bytes, epoch: i64
 //! ```
 
@@ -35,6 +36,7 @@ enum Tag {
     Unicast,
     OverBudget,
     Multicast,
+    Blackout,
 }
 
 #[derive(Default)]
@@ -77,6 +79,10 @@ impl BatchWriter {
             Event::Deaf(Deafness::OtherKey) => self.begin_with_text(Tag::Deaf, "OTHER_KEY"),
             Event::Deaf(_) => self.begin_with_text(Tag::Deaf, "UNKNOWN"),
             Event::Hearing => self.bytes.push(Tag::Hearing as u8),
+            Event::Blackout(length) => {
+                self.bytes.push(Tag::Blackout as u8);
+                self.bytes.extend(nanos(length).to_le_bytes());
+            }
             _ => {}
         }
     }
@@ -110,6 +116,7 @@ impl BatchWriter {
             Cause::Overtaken => b"OVERTAKEN",
             _ => b"UNKNOWN",
         });
+        self.sized(loss.topic.unwrap_or_default().as_bytes());
     }
 
     fn begin(&mut self, tag: Tag, source: Source<'_>) {

@@ -41,6 +41,8 @@ class Loss(PublisherNotice):
     cause: str
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
     rewind asked for them, or before a frozen clock was found to have hidden them. Later versions add causes."""
+    topic: str | None = None
+    """If present, only this topic's messages in the range are meant. Only "overtaken" has one."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,6 +113,17 @@ class Deaf(Notice):
 @dataclass(frozen=True, slots=True)
 class Hearing(Notice):
     """A deaf subscriber hears a publisher."""
+
+
+@dataclass(frozen=True, slots=True)
+class Blackout(Notice):
+    """A spell has ended through which no known publisher lived.
+
+    The bus may have been empty. But if this subscriber was cut off, a publisher that came and went meanwhile is lost,
+    and no Loss can name it.
+    """
+
+    length: timedelta
 
 
 # Not a union of the kinds, or a type checker would accept a `match` that the next version breaks.

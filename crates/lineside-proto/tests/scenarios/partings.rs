@@ -116,14 +116,14 @@ fn an_epoch_that_is_found_only_after_the_drop_still_pays_what_it_owed() {
 }
 
 #[test]
-fn a_topic_that_is_taken_up_again_while_it_is_owed_something_runs_on_without_a_break() {
+fn a_topic_that_is_taken_up_again_while_it_is_owed_something_gets_what_each_subscription_is_owed() {
     let (mut bus, feed, desk, id) = following();
     drop_during_a_cut(&mut bus, feed, desk, id);
     bus.subscribe(desk, "a", NOW);
     bus.publish(feed, "a", 1);
     bus.net.heal();
     bus.run(ms(1000));
-    bus.assert_got_all(desk, feed, "a");
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5), Got(feed, 8..=8)]);
 }
 
 #[test]
@@ -194,7 +194,7 @@ fn so_it_has_if_a_publisher_on_its_own_host_is_heard_throughout() {
 }
 
 #[test]
-fn so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_and_not_if_that_saw_it_die_before() {
+fn a_subscription_made_in_a_long_cut_has_one_notice_whatever_a_witness_says_later() {
     for lives_on in [true, false] {
         let (mut bus, feed, desk, _) = following();
         bus.subscribe(desk, "weather.>", NOW);
@@ -213,28 +213,35 @@ fn so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_and_not_if_that_
         bus.crash(feed);
         bus.net.heal();
         bus.run(ms(10_500));
-        assert_eq!(bus.account(desk, feed, ">"), vec![GoneFrom(feed, 1); 1 + usize::from(lives_on)]);
+        assert_eq!(bus.account(desk, feed, ">"), [GoneFrom(feed, 1), GoneFrom(feed, 1)]);
     }
 }
 
-/// The desk reads the same bytes as if the feed had died before the first notice.
 #[test]
-#[should_panic(expected = "it has no notice of its own")]
-fn and_if_publishers_on_two_hosts_are() {
+fn a_subscription_made_in_a_long_cut_has_its_own_notice_though_two_other_hosts_are_heard() {
     subscribe_in_a_long_cut_beside(2);
 }
 
 #[test]
-fn but_a_feed_that_died_in_hearing_is_not_named_to_each_new_subscription() {
+fn a_dead_feed_is_named_to_each_new_subscription_and_greys_none_until_it_has_a_successor() {
     let (mut bus, feed, desk, _) = following();
     bus.subscribe(desk, "weather.>", NOW);
     bus.start_publisher("other");
     bus.crash(feed);
-    for topic in ["b", "c", "d"] {
+    bus.run(ms(11_000));
+    let signs = bus.screen(desk).signs.len();
+    for (notices, topics) in (2..).zip([&["b"][..], &["c", "d", "e.>"], &["f"]]) {
+        topics.iter().for_each(|topic| _ = bus.subscribe(desk, topic, NOW));
+        bus.run(ms(1));
+        assert_eq!(bus.account(desk, feed, ">").len(), notices, "one notice serves those that are made together");
         bus.run(ms(11_000));
-        bus.subscribe(desk, topic, NOW);
     }
-    assert_eq!(bus.account(desk, feed, ">"), [GoneFrom(feed, 1)]);
+    assert_eq!(bus.screen(desk).signs.len(), signs);
+    bus.start_publisher("feed");
+    bus.run(ms(1000));
+    bus.subscribe(desk, "g", NOW);
+    bus.run(ms(11_000));
+    assert_eq!(bus.account(desk, feed, ">"), vec![GoneFrom(feed, 1); 4]);
 }
 
 #[test]
@@ -510,7 +517,6 @@ fn a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send() {
 }
 
 #[test]
-#[should_panic(expected = "the time between was delivered too")]
 fn a_topic_that_is_dropped_and_taken_up_again_in_a_cut_leaves_out_the_time_between() {
     let mut bus = Bus::new();
     let (desk, feed) = (bus.start_subscriber("other"), bus.start_publisher("feed"));
@@ -532,4 +538,59 @@ fn a_topic_that_is_dropped_and_taken_up_again_in_a_cut_leaves_out_the_time_betwe
     bus.run(ms(1000));
     let account = bus.account(desk, feed, "a");
     assert_ne!(account, [Got(feed, 1..=4)], "the time between was delivered too");
+    assert_eq!(account, [Got(feed, 1..=2), Got(feed, 4..=4)]);
+}
+
+/// A desk subscribes to "a" three times in a cut. One message is published in each subscription, and one between each two.
+fn subscribe_three_times_in_a_cut(is_name_known: bool) -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    let (desk, feed) = (bus.start_subscriber("other"), bus.start_publisher("feed"));
+    bus.declare(feed, "other", &["other"]);
+    if is_name_known {
+        bus.declare(feed, "a", &["a"]);
+    }
+    bus.run(ms(500));
+    bus.net.cut(desk);
+    let mut subscription = None;
+    for _ in 0..5 {
+        match subscription.take() {
+            Some(id) => bus.unsubscribe(desk, id),
+            None => subscription = Some(bus.subscribe(desk, "a", NOW)),
+        }
+        bus.run(ms(400));
+        bus.publish(feed, "a", 1);
+        bus.run(ms(400));
+    }
+    (bus, feed, desk)
+}
+
+#[test]
+fn each_break_between_subscriptions_is_left_out_even_if_the_topics_name_comes_afterwards() {
+    for is_name_known in [true, false] {
+        let (mut bus, feed, desk) = subscribe_three_times_in_a_cut(is_name_known);
+        bus.net.heal();
+        bus.run(ms(1000));
+        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=1), Got(feed, 3..=3), Got(feed, 5..=5)]);
+    }
+}
+
+#[test]
+fn a_rewind_before_the_cut_ends_brings_the_breaks_that_it_reaches() {
+    for is_name_known in [true, false] {
+        let (mut bus, feed, desk) = subscribe_three_times_in_a_cut(is_name_known);
+        bus.subscribe(desk, "a", ms(1500));
+        bus.net.heal();
+        bus.run(ms(1000));
+        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=1), Got(feed, 3..=5)]);
+    }
+}
+
+#[test]
+fn a_rewind_after_the_cut_names_the_breaks_that_were_left_out() {
+    let (mut bus, feed, desk) = subscribe_three_times_in_a_cut(true);
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.subscribe(desk, "a", ms(9000));
+    bus.run(ms(250));
+    assert_eq!(bus.account(desk, feed, "a")[3..], [Overtaken(feed, 2..=2), Overtaken(feed, 4..=4)]);
 }

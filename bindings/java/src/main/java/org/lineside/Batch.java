@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Reads the events of one native poll. {@code native/src/batch.rs} writes them, and describes the layout. */
@@ -13,7 +14,7 @@ final class Batch {
     private static final byte MESSAGE = 0, NAMES = 1, LOSS = 2, NEW_EPOCH = 3;
     private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
-    private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14;
+    private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15;
 
     /** No notice can come in the middle of a batch. After this long, the library is asked whether to end it. */
     static final long LONGEST_NANOS = 20_000_000;
@@ -91,6 +92,7 @@ final class Batch {
             case CURRENT -> new Event.Current(nextText());
             case DEAF -> new Event.Deaf(Event.Cause.named(nextText()));
             case HEARING -> new Event.Hearing();
+            case BLACKOUT -> new Event.Blackout(Duration.ofNanos(records.getLong()));
             default -> nextAboutSource(tag);
         };
     }
@@ -108,7 +110,9 @@ final class Batch {
                 long first = records.getLong();
                 long last = records.getLong();
                 OptionalLong end = last == 0 ? OptionalLong.empty() : OptionalLong.of(last);
-                yield new Event.Loss(publisher, epoch, stream, first, end, Event.Cause.named(nextText()));
+                Event.Cause cause = Event.Cause.named(nextText());
+                Optional<String> topic = Optional.of(nextText()).filter(name -> !name.isEmpty());
+                yield new Event.Loss(publisher, epoch, stream, first, end, cause, topic);
             }
             case NEW_EPOCH -> {
                 slots.clear();
