@@ -8,8 +8,12 @@ use crate::wire::Verdict;
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Symptoms {
     pub is_cheapest: bool,
-    /// The lanes fill the path, or leave too little of it to catch up in time.
-    pub lacks_room: bool,
+    /// The lanes fill the path by themselves.
+    pub is_congested: bool,
+    /// They leave too little of it to catch up in time.
+    pub is_starved: bool,
+    /// It loses much whatever it is sent.
+    pub is_lossy: bool,
     /// More is lost than any price would cure.
     pub is_hopeless: bool,
     /// What passed for a queue has turned out to be a longer route.
@@ -32,21 +36,22 @@ impl Vote {
 
     /// Says whether the publisher should hear of it now.
     pub fn review(&mut self, now: Instant, symptoms: Symptoms) -> bool {
-        let Symptoms { is_cheapest, lacks_room, is_hopeless, was_mistaken } = symptoms;
+        let Symptoms { is_cheapest, is_congested, is_starved, is_lossy, is_hopeless, was_mistaken } = symptoms;
         if !is_cheapest || !is_hopeless {
             self.had_hope_at = now;
         }
-        let is_uncured = now - self.had_hope_at >= CURED_WITHIN || (is_hopeless && now < self.uncured_until);
+        let is_uncured = is_lossy || now - self.had_hope_at >= CURED_WITHIN || (is_hopeless && now < self.uncured_until);
         if is_uncured {
             self.uncured_until = now + CURED_WITHIN;
         }
-        let verdict = match lacks_room {
+        let verdict = match is_congested {
             _ if now < self.uncured_until => Verdict::Uncured,
             true => Verdict::Congested,
+            false if is_starved => Verdict::Starved,
             false if was_mistaken => Verdict::Uncured,
             false => Verdict::Content,
         };
         let is_news = std::mem::replace(&mut self.verdict, verdict) != verdict;
-        is_news && verdict == if is_cheapest { Verdict::Uncured } else { Verdict::Congested }
+        is_news && verdict != Verdict::Content && is_cheapest == (verdict == Verdict::Uncured)
     }
 }
