@@ -12,6 +12,7 @@ pub struct Symptoms {
     pub is_congested: bool,
     /// They leave too little of it to catch up in time.
     pub is_starved: bool,
+    pub has_backlog: bool,
     /// It loses much whatever it is sent.
     pub is_lossy: bool,
     /// More is lost than any price would cure.
@@ -23,6 +24,7 @@ pub struct Symptoms {
 #[derive(Debug, Default)]
 pub struct Vote {
     verdict: Verdict,
+    needs_room: bool,
     /// When lanes were last quick, or the path not hopeless.
     had_hope_at: Instant,
     /// It has no say until then.
@@ -36,7 +38,7 @@ impl Vote {
 
     /// Says whether the publisher should hear of it now.
     pub fn review(&mut self, now: Instant, symptoms: Symptoms) -> bool {
-        let Symptoms { is_cheapest, is_congested, is_starved, is_lossy, is_hopeless, was_mistaken } = symptoms;
+        let Symptoms { is_cheapest, is_congested, is_starved, has_backlog, is_lossy, is_hopeless, was_mistaken } = symptoms;
         if !is_cheapest || !is_hopeless {
             self.had_hope_at = now;
         }
@@ -44,10 +46,12 @@ impl Vote {
         if is_uncured {
             self.uncured_until = now + CURED_WITHIN;
         }
+        // Quick lanes would take back the room that it has been given.
+        self.needs_room = has_backlog && (self.needs_room || is_starved || is_congested);
         let verdict = match is_congested {
             _ if now < self.uncured_until => Verdict::Uncured,
             true => Verdict::Congested,
-            false if is_starved => Verdict::Starved,
+            false if self.needs_room => Verdict::Starved,
             false if was_mistaken => Verdict::Uncured,
             false => Verdict::Content,
         };
