@@ -45,6 +45,7 @@ impl EventMaker {
             Event::Silent(source) => self.about(py, "Silent", source),
             Event::Back(source) => self.about(py, "Back", source),
             Event::Closed(source) => self.about(py, "Closed", source),
+            Event::OtherFormat(source) => self.about(py, "OtherFormat", source),
             Event::NameConflict(source) => self.about(py, "NameConflict", source),
             Event::Unicast(source) => self.about(py, "Unicast", source),
             Event::OverBudget(source) => self.about(py, "OverBudget", source),

@@ -344,6 +344,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_BLACKOUT 15
 
 /**
+ * The publisher speaks another wire format, so nothing of it is delivered, and ">" is behind while it is heard.
+ */
+#define LINESIDE_OTHER_FORMAT 16
+
+/**
  * The event has no cause to give.
  */
 #define LINESIDE_CAUSE_NONE 0
@@ -775,6 +780,7 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #undef LINESIDE_UNICAST
 #undef LINESIDE_OVER_BUDGET
 #undef LINESIDE_MULTICAST
+#undef LINESIDE_OTHER_FORMAT
 #undef LINESIDE_BLACKOUT
 #endif
 

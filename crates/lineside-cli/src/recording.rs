@@ -148,7 +148,7 @@ struct Line<'a> {
     payload_base64: Option<&'a str>,
     #[serde(default, alias = "first")]
     seq: Option<u64>,
-    #[serde(default, alias = "lag_us")]
+    #[serde(default, alias = "lag_us", alias = "length_us")]
     age_us: u64,
     last: Option<u64>,
     cause: Option<&'a str>,
@@ -172,6 +172,7 @@ impl Line<'_> {
             ("current", _) => Event::Current(Current::new(&self.topic)),
             ("deaf", Some("other_key")) => Event::Deaf(Deafness::OtherKey),
             ("deaf", _) => Event::Deaf(Deafness::NoPublisher),
+            ("blackout", _) => Event::Blackout(age),
             ("hearing", _) => Event::Hearing,
             _ => self.event_of_publisher(age, decoded)?,
         })
@@ -205,6 +206,7 @@ impl Line<'_> {
             ("back", _) => Event::Back(source),
             ("closed", _) => Event::Closed(source),
             ("name_conflict", _) => Event::NameConflict(source),
+            ("other_format", _) => Event::OtherFormat(source),
             ("unicast", _) => Event::Unicast(source),
             ("over_budget", _) => Event::OverBudget(source),
             ("multicast", _) => Event::Multicast(source),

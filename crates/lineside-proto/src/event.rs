@@ -42,6 +42,9 @@ pub enum Event<'a> {
     Deaf(Deafness),
     /// A deaf subscriber hears a publisher.
     Hearing,
+    /// A publisher on this bus speaks another wire format, so nothing of it is delivered, whatever its topics. Every
+    /// topic may be `Behind` until it has been unheard for a window. This too overtakes messages.
+    OtherFormat(Source<'a>),
     /// A spell of this length has ended through which no known publisher lived. The bus may have been empty. But if this
     /// subscriber was cut off, a publisher that came and went meanwhile is lost, and no `Loss` can name it.
     Blackout(Duration),

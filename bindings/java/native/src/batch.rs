@@ -37,6 +37,7 @@ enum Tag {
     OverBudget,
     Multicast,
     Blackout,
+    OtherFormat,
 }
 
 #[derive(Default)]
@@ -70,6 +71,7 @@ impl BatchWriter {
             Event::Unicast(source) => self.begin(Tag::Unicast, source),
             Event::OverBudget(source) => self.begin(Tag::OverBudget, source),
             Event::Multicast(source) => self.begin(Tag::Multicast, source),
+            Event::OtherFormat(source) => self.begin(Tag::OtherFormat, source),
             Event::Behind(behind) => {
                 self.begin_with_text(Tag::Behind, behind.topic);
                 self.bytes.extend(nanos(behind.lag).to_le_bytes());

@@ -71,6 +71,11 @@ class NameConflict(PublisherNotice):
 
 
 @dataclass(frozen=True, slots=True)
+class OtherFormat(PublisherNotice):
+    """A publisher speaks another wire format, so nothing of it is delivered, and ">" is behind while it is heard."""
+
+
+@dataclass(frozen=True, slots=True)
 class Unicast(PublisherNotice):
     """A publisher's multicast does not arrive, or its long datagrams do not, so it sends copies. This is the slow path."""
 

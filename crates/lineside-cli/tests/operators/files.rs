@@ -116,3 +116,19 @@ fn a_recording_of_the_first_release_opens_whole_even_from_windows() {
     let file = save(directory.path(), "recording", utf16(&format!("\u{feff}{RECORDING}")));
     assert_refused(&host, &format!("replay {file}"), b"", "UTF-16");
 }
+
+#[test]
+fn notices_that_the_first_release_lacked_are_replayed_as_recorded() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let notices = [
+        r#""event":"blackout","length_us":900000"#,
+        r#""event":"other_format","publisher":"box","epoch":"00000000000000ab""#,
+    ];
+    let lines =
+        String::from_iter(notices.iter().chain(&[r#""event":"end""#]).map(|it| format!("{{\"at_us\":1,{it}}}\n")));
+    let file = save(directory.path(), "recording", format!("{}\n{lines}", RECORDING.lines().next().unwrap()));
+    assert_eq!(
+        run(&host, &format!("replay {file} --json")).1,
+        String::from_iter(notices.map(|it| format!("{{{it}}}\n")))
+    );
+}

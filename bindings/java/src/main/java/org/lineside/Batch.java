@@ -14,7 +14,7 @@ final class Batch {
     private static final byte MESSAGE = 0, NAMES = 1, LOSS = 2, NEW_EPOCH = 3;
     private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
-    private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15;
+    private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15, OTHER_FORMAT = 16;
 
     /** No notice can come in the middle of a batch. After this long, the library is asked whether to end it. */
     static final long LONGEST_NANOS = 20_000_000;
@@ -125,6 +125,7 @@ final class Batch {
             case UNICAST -> new Event.Unicast(publisher, epoch);
             case OVER_BUDGET -> new Event.OverBudget(publisher, epoch);
             case MULTICAST -> new Event.Multicast(publisher, epoch);
+            case OTHER_FORMAT -> new Event.OtherFormat(publisher, epoch);
             default -> throw new LinkageError("the jar and its native library are of different versions");
         };
     }

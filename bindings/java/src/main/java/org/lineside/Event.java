@@ -151,6 +151,14 @@ public interface Event {
     record Multicast(String publisher, Epoch epoch) implements FromPublisher {}
 
     /**
+     * A publisher speaks another wire format, so nothing of it is delivered, and "&gt;" is behind while it is heard.
+     *
+     * @param publisher its name
+     * @param epoch its life
+     */
+    record OtherFormat(String publisher, Epoch epoch) implements FromPublisher {}
+
+    /**
      * The picture of a topic may be stale. This and the three kinds below overtake any messages that are waiting.
      *
      * @param topic whoever publishes it; "&gt;" stands for topics whose names have not arrived, which could be any
