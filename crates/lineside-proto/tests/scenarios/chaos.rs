@@ -189,6 +189,13 @@ fn a_slow_desks_rewind_reaches_no_further_than_it_asked() {
 }
 
 #[test]
+fn a_stream_that_starts_without_its_publishers_word_passes_over_no_topic_whose_name_is_late() {
+    for seed in [81_001_625, 81_002_527] {
+        assert_eq!(model::trial(seed), BTreeMap::new(), "seed {seed}");
+    }
+}
+
+#[test]
 fn behind_comes_before_the_notice_for_a_missed_life() {
     assert_eq!(model::trial(15_000_214), BTreeMap::new());
 }

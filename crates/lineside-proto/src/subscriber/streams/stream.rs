@@ -304,10 +304,8 @@ impl Stream {
         self.held.last_before(start).max(listed).map_or(0, |seq| seq + 1)
     }
 
-    /// For a stream that must start without the publisher's word. What it holds may have waited in a socket for any
-    /// time, or be a recording, but its stamps are true.
+    /// What it holds may have waited in a socket for any time, or be a recording, but its stamps are true.
     pub fn drop_before(&mut self, start: Stamp, hold: &mut Hold) {
-        self.bounds.set_floor(start);
         self.owed_from = self.owed_from.max(self.first_since(start));
         self.held.drop_before(self.owed_from, hold);
     }
