@@ -110,6 +110,11 @@ impl SubscriberRecord {
         self.clock_error = self.clock_error.max(error);
     }
 
+    /// Whether a holding's topic had been held before. What the earlier one was owed may then come in its visits.
+    pub(crate) fn is_renewal(&self, holding: usize) -> bool {
+        self.holdings[..holding].iter().any(|earlier| earlier.topic == self.holdings[holding].topic)
+    }
+
     /// The greatest latency of a healthy pair that was delivered.
     pub fn slowest_healthy(&self) -> Nanos {
         self.timing.healthy.iter().map(|score| score.all().greatest).max().unwrap_or(0)

@@ -298,7 +298,10 @@ impl Ledger {
         };
         if seq > visit.next {
             let (first, last, name) = (visit.next, seq - 1, stream_name(&self.plan, stream));
-            self.flag(Breach::SilentGap, now, format_args!("{first}..{last} on {name} were passed over"));
+            // Only the judge can tell whether they were published between two subscriptions.
+            if !self.record.is_renewal(holding) {
+                self.flag(Breach::SilentGap, now, format_args!("{first}..{last} on {name} were passed over"));
+            }
             self.record.holes.push(Hole { visit: index, first, last: Some(last), at: now, noticed: false });
         }
         index

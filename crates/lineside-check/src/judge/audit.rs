@@ -196,9 +196,24 @@ impl<'a> Audit<'a> {
             let lost = self.lose(debt, common(&debt.owed, &named), Some(hole.at));
             if hole.noticed {
                 self.check_notice(debt, hole, lost);
+            } else if self.record.is_renewal(visit.holding) {
+                self.check_break(debt, visit, hole, lost.is_some());
             }
         }
         if is_closed { 0..0 } else { common(&debt.owed, &(debt.index(visit.next)..u64::MAX)) }
+    }
+
+    /// A stream may pass without a word from what one subscription was owed to what the next is, and over nothing else.
+    fn check_break(&mut self, debt: &Debt, visit: &Visit, hole: &Hole, is_owed: bool) {
+        let renewed_at = self.record.holdings[visit.holding].span.from;
+        let is_between = debt.timetable.time_of(debt.index(hole.first)) < renewed_at + self.record.clock_error;
+        // An impaired publisher may have published in the break what was scheduled before it.
+        let is_excused = debt.held.until <= renewed_at
+            && self.plan().publishers_impairment()[debt.publisher].contains(debt.held.until);
+        if !is_between || (is_owed && !is_excused) {
+            let detail = format_args!("{}..{} were passed over", hole.first, hole.last.unwrap_or(hole.first));
+            self.flag(Breach::SilentGap, hole.at, debt.stream, detail);
+        }
     }
 
     /// Whether a publisher may have been unheard for the window before this time.

@@ -128,6 +128,19 @@ fn what_a_dropped_topic_was_owed_counts_though_it_comes_after_the_topic_is_taken
 }
 
 #[test]
+fn a_stream_may_pass_over_the_time_between_two_subscriptions_and_nothing_else() {
+    let gaps = [(2.0, 2.5, &[][..]), (1.0, 2.5, &[SilentGap]), (2.0, 2.95, &[SilentGap]), (2.55, 2.65, &[SilentGap])];
+    for (from_s, until_s, breaches) in gaps {
+        let mut bus = Bus::with(&[]);
+        bus.withhold(0, from_s, until_s);
+        bus.stall(0.5, 3.0);
+        bus.add(2.0, Event::Unsubscribe(0));
+        bus.add(2.5, Event::Subscribe(0));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
 fn a_notice_may_reach_back_into_an_earlier_subscription_but_not_into_the_time_between() {
     for (lost_from_s, breaches) in [(3.7, &[][..]), (4.051, &[WrongRange])] {
         let mut bus = Bus::with(&[]);
