@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lineside::Config;
+use lineside::transport::NeighbourTable;
 
-use crate::doctor::{Finding, Verdict, host, neighbours, probe, querier};
+use crate::doctor::{Finding, Verdict, arp, host, neighbours, probe, querier, routes};
 use crate::table::show;
 
 #[derive(clap::Args)]
@@ -53,15 +54,23 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     if let Some(interface) = interface {
         // From here on the choice is made, and need not be warned of again.
         let pinned = &Config { interface: Some(interface.address.to_string()), ..config.clone() };
-        tell(host::route(config, &interface))?;
-        tell(host::reverse_path_filter(&interface))?;
+        tell(routes::way_out(config, &interface))?;
+        tell(routes::reverse_path_filter(config, &interface))?;
         tell(host::buffers(config))?;
         if tell(host::sockets(pinned, &interface))? {
             tell(host::groups(config))?;
-            let findings = match arguments.probe {
+            host::flooded_groups(config).map(&mut tell).transpose()?;
+            let table = NeighbourTable::read();
+            let mut findings = match arguments.probe {
                 Some(peer) => probe::exchange(pinned, peer, patience(60))?,
                 None => neighbours::listen(pinned, patience(2))?,
             };
+            let table = arp::table(table);
+            if table.verdict == Verdict::Failure {
+                // Nothing that this host sends is sure to leave, so the path has had no fair test.
+                findings.retain(|it| matches!(it.check, "key" | "version"));
+            }
+            findings.insert(0, table);
             findings.into_iter().try_for_each(|finding| tell(finding).map(drop))?;
         }
         tell(querier::wait_for_query(&interface, arguments.querier.then(|| patience(130))))?;

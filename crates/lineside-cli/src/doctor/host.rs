@@ -1,12 +1,12 @@
 //! What this host's own settings say. Nothing here sends a packet.
 
-use std::collections::BTreeSet;
 use std::fs;
 
 use bytesize::ByteSize;
 use lineside::transport::{Group, Interface, Multicast, Transport};
 use lineside::{Config, Error};
 use nix::errno::Errno;
+use nix::ifaddrs::InterfaceAddress;
 use nix::net::if_::InterfaceFlags;
 
 use super::{Check, Finding, largest_packet};
@@ -22,53 +22,41 @@ pub fn interface(config: &Config) -> (Finding, Option<Interface>) {
         Err(Error::NoInterface { problem, available }) => {
             return (check.failure(problem, format!("set `interface` to one of: {}", available.join(", "))), None);
         }
-        Err(error) => return (check.failure(error, "see whether `ip address` works here"), None),
+        Err(error) => {
+            return (check.failure(error, "see whether `ip address` works here, under the same restrictions"), None);
+        }
     };
     let Interface { name, address, .. } = &interface;
-    let flags = networks().find(|(other, _)| other == name).map_or(InterfaceFlags::empty(), |(_, flags)| flags);
+    let flags = interfaces().find(|it| it.interface_name == *name).map_or(InterfaceFlags::empty(), |it| it.flags);
     let finding = if !flags.contains(InterfaceFlags::IFF_UP) {
         return (check.failure(format!("{name} is down"), format!("ip link set {name} up")), None);
     } else if !flags.contains(InterfaceFlags::IFF_RUNNING) {
         return (check.failure(format!("{name} has no link"), "check the cable and the switch's port"), None);
     } else if address.is_loopback() && config.interface.is_none() {
         check.warning("there is no network, so the bus stays on this host", "connect it, or set `interface` to `lo`")
+    } else if flags.contains(InterfaceFlags::IFF_LOOPBACK) && !address.is_loopback() {
+        let cure = "set `interface` to the one that leads to the bus";
+        check.warning(format!("{address} is on {name}, so the bus stays on this host"), cure)
     } else if !flags.intersects(InterfaceFlags::IFF_MULTICAST | InterfaceFlags::IFF_LOOPBACK) {
         let (problem, cure) = (format!("{name} has multicast turned off"), format!("ip link set {name} multicast on"));
         if config.peers.is_empty() { check.failure(problem, cure) } else { check.warning(problem, cure) }
+    } else if address.is_link_local() {
+        let problem = format!("{name} has only {address}, which only hosts with link-local addresses can answer");
+        check.warning(problem, "see why DHCP has given it no address")
     } else {
         check.ok(format!("{name} ({address}) is up"))
     };
     (finding, Some(interface))
 }
 
-pub fn route(config: &Config, interface: &Interface) -> Finding {
-    let (check, name) = (Check("route"), &interface.name);
-    let others = networks().filter(|(other, flags)| other != name && !flags.contains(InterfaceFlags::IFF_LOOPBACK));
-    let others = Vec::from_iter(others.map(|(other, _)| other).collect::<BTreeSet<_>>()).join(", ");
-    let has_own_route = routes().any(|route| route.interface == *name && route.is_for_multicast);
-    match &config.interface {
-        Some(_) => check.ok("the interface is named, so multicast needs no route"),
-        None if others.is_empty() || has_own_route => check.ok(format!("multicast goes out on {name}")),
-        None => check.warning(
-            format!("the bus is on {name} only because the default route is, and this host also has {others}"),
-            "set `interface` to the one that leads to the bus",
-        ),
-    }
-}
-
-/// The kernel drops a packet unless the route back to its sender is on this interface (1), or exists at all (2).
-pub fn reverse_path_filter(interface: &Interface) -> Finding {
-    let (check, name) = (Check("rp_filter"), &interface.name);
-    let mode = ["all", name].into_iter().filter_map(|scope| sysctl(&format!("ipv4/conf/{scope}/rp_filter"))).max();
-    let passes = |route: Route| route.is_default && (mode == Some(2) || route.interface == *name);
-    match mode {
-        None | Some(0) => check.ok("off"),
-        Some(_) if interface.address.is_loopback() || routes().any(passes) => check.ok("on, and senders pass it"),
-        Some(_) => check.warning(
-            format!("on, so multicast from any network with no route through {name} is dropped"),
-            format!("sysctl -w net/ipv4/conf/all/rp_filter=0 net/ipv4/conf/{name}/rp_filter=0"),
-        ),
-    }
+/// Switches flood 224.0.0.0/24, and most tell groups apart only by their low 23 bits (RFC 4541, section 2.1.2).
+pub fn flooded_groups(config: &Config) -> Option<Finding> {
+    let addresses = config.addresses();
+    let groups = (0..=config.last_group().0).map(|group| addresses.address(Group(group)));
+    let flooded = Vec::from_iter(groups.filter(|it| it.to_bits() & 0x7f_ff00 == 0));
+    let detail =
+        format!("many switches send {} to {} to every port, like 224.0.0.0/24", flooded.first()?, flooded.last()?);
+    Some(Check("groups").warning(detail, "move `first_group` so that no group is in x.0.0.0/24 or x.128.0.0/24"))
 }
 
 /// Opening the sockets is what checks the MTU.
@@ -127,29 +115,16 @@ pub fn groups(config: &Config) -> Finding {
     check.failure(format!("one process can join only {held} of {all}: {error}"), cure)
 }
 
-fn sysctl(name: &str) -> Option<u64> {
+pub(super) fn sysctl(name: &str) -> Option<u64> {
     fs::read_to_string(format!("/proc/sys/net/{name}")).ok()?.trim().parse().ok()
 }
 
-/// The interfaces that have an IPv4 address.
-fn networks() -> impl Iterator<Item = (String, InterfaceFlags)> {
-    let all = nix::ifaddrs::getifaddrs().into_iter().flatten();
-    all.filter(|it| it.address.is_some_and(|it| it.as_sockaddr_in().is_some())).map(|it| (it.interface_name, it.flags))
+/// The interfaces that have an IPv4 address, whatever its label.
+pub(super) fn networks() -> impl Iterator<Item = (String, InterfaceFlags)> {
+    let with_ipv4 = interfaces().filter(|it| it.address.is_some_and(|it| it.as_sockaddr_in().is_some()));
+    with_ipv4.map(|it| (it.interface_name.split(':').next().unwrap_or_default().to_owned(), it.flags))
 }
 
-struct Route {
-    interface: String,
-    is_default: bool,
-    is_for_multicast: bool,
-}
-
-fn routes() -> impl Iterator<Item = Route> {
-    let table = fs::read_to_string("/proc/net/route").unwrap_or_default();
-    let routes = table.lines().filter_map(|line| {
-        let [interface, destination, ..] = line.split('\t').collect::<Vec<_>>()[..] else { return None };
-        let destination = std::net::Ipv4Addr::from(u32::from_str_radix(destination, 16).ok()?.to_ne_bytes());
-        let (is_default, is_for_multicast) = (destination.is_unspecified(), destination.is_multicast());
-        Some(Route { interface: interface.to_owned(), is_default, is_for_multicast })
-    });
-    routes.collect::<Vec<_>>().into_iter()
+fn interfaces() -> impl Iterator<Item = InterfaceAddress> {
+    nix::ifaddrs::getifaddrs().into_iter().flatten()
 }

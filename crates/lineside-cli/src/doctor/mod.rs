@@ -1,10 +1,12 @@
 //! Multicast fails quietly. These checks make it say why.
 
+pub mod arp;
 pub mod host;
 pub mod neighbours;
 pub mod paths;
 pub mod probe;
 pub mod querier;
+pub mod routes;
 
 use std::fmt;
 

@@ -4,13 +4,16 @@ use std::net::{SocketAddrV4, UdpSocket};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lineside::observer::Observer;
+use lineside::observer::{Observer, Sighting};
 use lineside::{Config, Error};
 
-use super::{Check, Finding, paths};
+use super::{Check, Finding, arp, paths};
 
 /// Long enough to miss a publisher that the others name.
 const GLANCE: Duration = Duration::from_millis(1200);
+
+/// A publisher that is heard for so long has been asked three times.
+const TIME_TO_ANSWER: Duration = Duration::from_millis(250);
 
 pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
     let mut observer = match Observer::open(config) {
@@ -26,14 +29,23 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
         observer.watch(GLANCE.min(patience))?;
         observer.resolve_doubts()?;
         let mut findings = disagreements(config, &observer);
-        let unanswered = observer.publishers().find(|it| it.round_trip.is_none());
-        let is_conclusive = unanswered.is_none() && (observer.publishers().count() > 0 || !findings.is_empty());
+        let (answering, others): (Vec<_>, Vec<_>) = observer.publishers().partition(|it| it.round_trip.is_some());
+        // One that crashed before it could answer says nothing about the path.
+        let had_time = |it: &&Sighting| it.heard_at - it.first_heard_at >= TIME_TO_ANSWER;
+        let unanswered = others.iter().copied().find(had_time);
+        let is_conclusive =
+            others.iter().all(|it| it.is_silent && !had_time(it)) && !(answering.is_empty() && findings.is_empty());
         let is_probing = observer.publishers().any(|it| !it.is_silent && !it.is_path_known());
         if (!is_conclusive || is_probing) && started.elapsed() < patience {
             continue;
         }
         let check = Check("bus");
-        match (observer.publishers().count(), unanswered) {
+        match (answering.len(), unanswered) {
+            (_, Some(publisher)) => findings.push(unreachable(&publisher.name, publisher.address)),
+            (0, _) if !others.is_empty() => findings.push(check.warning(
+                format!("{} was heard too briefly to be asked anything", others[0].name),
+                "see whether it is crashing, or give a longer --wait",
+            )),
             (0, _) if !findings.is_empty() => {}
             // A publisher does not answer a knock that it cannot read.
             (0, _) if !config.peers.is_empty() => findings.push(check.failure(
@@ -42,14 +54,17 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
             )),
             (0, _) => findings.push(check.warning(
                 format!("no publisher was heard on `{}`", config.bus),
-                format!("if one is running, compare the settings above with its host's; {}", paths::NO_MULTICAST),
+                format!(
+                    "if one is running, run this on its host too, and compare the settings; {}",
+                    paths::NO_MULTICAST
+                ),
             )),
-            (_, Some(publisher)) => findings.push(unreachable(&publisher.name, publisher.address)),
             (count, None) => {
                 let key = if config.key_file.is_some() { "with this host's key" } else { "with no key" };
                 findings.push(check.ok(format!("{count} publisher(s) heard, and all answer, {key}")));
             }
         }
+        findings.extend(answering.into_iter().find_map(arp::large_audience));
         findings.extend(paths::findings(config, &observer));
         return Ok(findings);
     }
@@ -63,7 +78,10 @@ fn unreachable(name: &str, address: SocketAddrV4) -> Finding {
         let detail = format!("{name} is heard, but there is no route back to {host}");
         return check.failure(detail, format!("add one: ip route add {host} via GATEWAY"));
     }
-    let cure = format!("let UDP to port {} there through every firewall, and the answers back", address.port());
+    let cure = format!(
+        "let UDP to port {} there through every firewall, and the answers back; run this on that host too",
+        address.port()
+    );
     check.failure(format!("{name} at {address} is heard, but does not answer"), cure)
 }
 

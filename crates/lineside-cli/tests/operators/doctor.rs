@@ -279,3 +279,56 @@ fn a_ttl_too_low_for_the_router() {
     assert!(across("").expect("probe in", "failure", "no multicast").contains("`ttl` (now 1)"));
     across("--set ttl=2").expect("probe in", "ok", "150 of 150");
 }
+
+/// The default route is on the bus's interface, but the best route to some senders is not.
+#[test]
+fn rp_filter_is_judged_by_the_route_back_to_each_sender() {
+    let network = Network::with_hosts(1).unwrap();
+    let host = network.host(0);
+    add_office_network(host);
+    host.shell("ip route replace default dev eth0; echo 1 > /proc/sys/net/ipv4/conf/eth0/rp_filter").unwrap();
+    examine(host, "--interface eth0").expect("rp_filter", "ok", "senders pass it");
+    let named = "--interface eth0 --set first_group=232.7.0.0 --set sources=198.51.100.7";
+    examine(host, named).expect("rp_filter", "failure", "from 198.51.100.7");
+    host.shell("ip route add 10.77.0.0/16 via 198.51.100.1").unwrap();
+    examine(host, "--interface eth0").expect("rp_filter", "warning", "from 10.77.0.0/16");
+    host.shell("ip route prepend 10.201.0.0/16 dev office").unwrap();
+    host.shell(examine(host, "--interface eth0").expect("rp_filter", "failure", "from 10.201.0.0/16")).unwrap();
+    examine(host, "--interface eth0").expect("rp_filter", "ok", "off");
+}
+
+#[test]
+fn an_address_that_other_hosts_cannot_use_is_warned_of() {
+    let network = Network::with_hosts(1).unwrap();
+    let host = network.host(0);
+    host.shell("ip address flush dev eth0; ip address add 169.254.7.7/16 dev eth0; ip address add 10.9.0.1/32 dev lo")
+        .unwrap();
+    examine(host, "").expect("interface", "warning", "link-local");
+    examine(host, "--interface 10.9.0.1").expect("interface", "warning", "stays on this host");
+    host.shell("ip address add 10.201.0.1/16 dev eth0 label eth0:1").unwrap();
+    let findings = examine(host, "");
+    findings.expect("interface", "ok", "eth0 (10.201.0.1)");
+    findings.expect("route", "ok", "");
+}
+
+#[test]
+fn the_default_route_is_not_blamed_for_a_choice_that_a_peer_made() {
+    let network = Network::with_hosts(1).unwrap();
+    let host = network.host(0);
+    add_office_network(host);
+    examine(host, "--peers 10.201.0.9").expect("route", "ok", "puts the bus on eth0");
+    host.shell("ip route add 225.0.0.0/8 dev office").unwrap();
+    examine(host, "").expect("route", "warning", "on office only because");
+}
+
+#[test]
+fn groups_that_switches_flood_are_warned_of() {
+    let host = Namespace::new().unwrap();
+    examine(&host, "--set first_group=239.0.0.0").expect("groups", "warning", "239.0.0.0 to 239.0.0.255");
+    examine(&host, "--set first_group=239.127.250.0").expect("groups", "warning", "239.128.0.0 to 239.128.0.255");
+}
+
+#[test]
+fn the_neighbour_tables_room_is_reported() {
+    examine(&Namespace::new().unwrap(), "").expect("arp", "ok", "has 0 hosts, and room for");
+}

@@ -6,8 +6,11 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use super::Multicast;
-use crate::sys;
 use crate::transport::SocketCounters;
+use crate::{log, sys};
+
+const OVERSIZE: &str = "dropping datagrams that are longer than this process's `max_datagram`, and their messages; \
+                        give it one value on every host";
 
 impl Multicast {
     pub(super) fn receive_batch(
@@ -27,7 +30,12 @@ impl Multicast {
                         self.follower.hear(*from.ip());
                         deliver(from, bytes, waited);
                     }
-                    None => self.counters.dropped_oversize += 1,
+                    None => {
+                        self.counters.dropped_oversize += 1;
+                        if self.counters.dropped_oversize == 1 {
+                            log::warn(OVERSIZE.to_owned());
+                        }
+                    }
                 }
             }
             if count - before >= batch {
