@@ -133,7 +133,7 @@ fn a_stream_may_pass_over_the_time_between_two_subscriptions_and_nothing_else() 
     for (from_s, until_s, breaches) in gaps {
         let mut bus = Bus::with(&[]);
         bus.withhold(0, from_s, until_s);
-        bus.stall(0.5, 3.0);
+        bus.stall(-1.0, 3.0);
         bus.add(2.0, Event::Unsubscribe(0));
         bus.add(2.5, Event::Subscribe(0));
         assert_breaches(&bus, breaches);
