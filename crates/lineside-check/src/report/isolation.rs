@@ -4,8 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::summary::latency;
-
 /// How healthy desks did while others failed and caught up. `docs/lab.md` has the rule.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Isolation {
@@ -63,7 +61,8 @@ impl fmt::Display for Isolation {
             over => write!(f, "broken at {over} desks")?,
         }
         let Some(Disturbance { name, p999_ms, usual_ms, allowed_ms }) = &self.worst else { return Ok(()) };
-        write!(f, "; {name} had a p99.9 of {} ms, and was allowed {allowed_ms:.3}", latency(*p999_ms, 1))?;
+        let found = p999_ms.map_or("an infinite p99.9".to_owned(), |ms| format!("a p99.9 of {ms:.3} ms"));
+        write!(f, "; {name} had {found}, and was allowed {allowed_ms:.3} ms")?;
         usual_ms.map_or(Ok(()), |usual_ms| write!(f, " (usually {usual_ms:.3})"))
     }
 }
