@@ -59,7 +59,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         None => feed.copy_lines(arguments.count.unwrap_or(u64::MAX)),
     };
     if let Err(error) = outcome {
-        return close_after(Err(error), || publisher.close());
+        return close_after(Err(error), || publisher.close_in_background().wait());
     }
     let summary = serde_json::json!({
         "publisher": name,
@@ -67,7 +67,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         "topic": arguments.topic,
         "messages": feed.sent,
     });
-    let code = close_after(Ok(ExitCode::SUCCESS), || publisher.close())?;
+    let code = close_after(Ok(ExitCode::SUCCESS), || publisher.close_in_background().wait())?;
     if arguments.json {
         println!("{summary}");
     }

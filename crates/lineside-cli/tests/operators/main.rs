@@ -7,6 +7,7 @@ mod freshness;
 mod host_limits;
 mod logs;
 mod networks;
+mod own_link;
 mod pub_sub;
 mod recordings;
 mod routing;

@@ -1,6 +1,6 @@
 //! What `doctor`, `top` and the metrics say of a network that the bus has to work around.
 
-use lineside_testnet::{Direction, Link, Network, Process, Rate, Routed};
+use lineside_testnet::{Direction, Link, Network, Process, Routed};
 
 use crate::shell::{counter, eventually, listening, run, start};
 
@@ -165,14 +165,4 @@ fn live_messages_and_catch_up_are_marked_each_with_its_own_class() {
     let has = |name| !network.host(1).shell(&format!("nft list counter ip t {name}")).unwrap().contains("packets 0 ");
     eventually("both classes come", || (has("live") && has("replays")).then_some(()));
     assert!(!has("wrong"));
-}
-
-/// It has a megabyte to send, and its port carries 12 kB in a window.
-#[test]
-#[should_panic(expected = "it ended well")]
-fn pub_does_not_end_well_if_its_link_was_too_narrow() {
-    let network = Network::with_hosts(1).unwrap();
-    network.set_rate(Link::Host(0), Direction::Up, Some(Rate { bits_per_s: 100_000, buffer_bytes: 10_000 })).unwrap();
-    let (code, _) = run(network.host(0), &format!("pub news {} --count 1000 --set window=1s", "x".repeat(1000)));
-    assert!(code != 0, "it ended well");
 }

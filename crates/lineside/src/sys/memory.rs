@@ -7,29 +7,39 @@ use std::path::Path;
 use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::sysinfo::sysinfo;
 
-/// The tightest of the limits on this process's memory.
+/// A limit on this process's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct MemoryLimit {
     pub(crate) bytes: usize,
+    /// How much of it this process uses now.
+    pub(crate) used_bytes: usize,
     /// What sets it, for an error message.
     pub(crate) set_by: &'static str,
 }
 
-/// Reads several files, so it is for the opening of a handle.
+/// The tightest limit. It reads several files, so it is for the opening of a handle.
 pub(crate) fn memory_limit() -> MemoryLimit {
+    memory_limits().into_iter().min().expect("the list is not empty")
+}
+
+/// Each counts a different kind of use.
+pub(crate) fn memory_limits() -> [MemoryLimit; 4] {
     let soft = |resource| getrlimit(resource).ok().map(|(soft, _)| soft);
-    let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits = [
-        (sysinfo().ok().map(|it| it.ram_total()), "the host's RAM"),
-        (soft(Resource::RLIMIT_AS), "RLIMIT_AS (ulimit -v)"),
-        (soft(Resource::RLIMIT_DATA), "RLIMIT_DATA (ulimit -d)"),
-        (cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups), "its cgroup's memory limit"),
-    ];
-    let known = limits.map(|(bytes, set_by)| MemoryLimit {
+    let read = |path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+    let (cgroups, status) = (read("/proc/self/cgroup"), read("/proc/self/status"));
+    let kibibytes =
+        |label| status.lines().find_map(|it| it.strip_prefix(label)?.split_whitespace().next()?.parse().ok());
+    [
+        (sysinfo().ok().map(|it| it.ram_total()), "RssAnon:", "the host's RAM"),
+        (soft(Resource::RLIMIT_AS), "VmSize:", "RLIMIT_AS (ulimit -v)"),
+        (soft(Resource::RLIMIT_DATA), "VmData:", "RLIMIT_DATA (ulimit -d)"),
+        (cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups), "RssAnon:", "its cgroup's memory limit"),
+    ]
+    .map(|(bytes, label, set_by)| MemoryLimit {
         bytes: bytes.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX),
+        used_bytes: kibibytes(label).unwrap_or(0usize) << 10,
         set_by,
-    });
-    known.into_iter().min().expect("the list is not empty")
+    })
 }
 
 /// An ancestor's limit binds too. In a container the mount's root may be the process's own cgroup, whatever its path.

@@ -19,7 +19,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 pub(crate) use self::batch::{Inbox, Outbox};
 pub use self::forks::Birthplace;
 pub(crate) use self::forks::Uninherited;
-pub(crate) use self::memory::memory_limit;
+pub(crate) use self::memory::{MemoryLimit, memory_limit, memory_limits};
 pub(crate) use self::options::{
     bound_interface, exclude_sources, has_unsent, interface_flags, interface_mtu, is_interface_running,
     is_send_buffer_half_full, join_source, network_namespace, never_fragment, receive_buffer, send_multicast_through,

@@ -21,10 +21,16 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(2);
 /// The link counts as full for this long after a group's datagram has had to wait.
 const FULL_FOR: Duration = Duration::from_secs(1);
 
+/// A shaper may cut up a train, drop the end of it and report success. So datagrams go singly until the link has taken
+/// so many in so short a time, which shows that it can also repair such a loss at once.
+const WIDE_ENOUGH_FOR_TRAINS: (usize, Duration) = (128, Duration::from_millis(10));
+
 #[derive(Default)]
 pub(super) struct Egress {
     waiting_since: Option<Instant>,
     full_until: Instant,
+    /// How many have been sent since when, until that is enough for trains.
+    run: (usize, Instant),
     /// A wait for these was in vain, so they do not hold up the rest again until they have been sent something.
     hopeless: HashSet<Destination>,
 }
@@ -32,6 +38,10 @@ pub(super) struct Egress {
 impl Egress {
     pub(super) fn is_full(&self, now: Instant) -> bool {
         now < self.full_until
+    }
+
+    pub(super) fn may_make_trains(&self) -> bool {
+        self.run.0 >= WIDE_ENOUGH_FOR_TRAINS.0
     }
 
     /// A datagram has found no room. Says how long to sleep before another try, or to give it up.
@@ -48,13 +58,17 @@ impl Egress {
             return None;
         }
         if matches!(to, Destination::Group(_)) {
-            self.full_until = now + FULL_FOR;
+            (self.full_until, self.run) = (now + FULL_FOR, (0, now));
         }
         Some((waited / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
     }
 
-    pub(super) fn note_sent(&mut self, sent: &[Datagram<'_>]) {
+    pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {
         self.waiting_since = None;
+        if !self.may_make_trains() && !self.is_full(now) {
+            let (count, since) = if now - self.run.1 < WIDE_ENOUGH_FOR_TRAINS.1 { self.run } else { (0, now) };
+            self.run = (count + sent.len(), since);
+        }
         if !self.hopeless.is_empty() {
             sent.iter().for_each(|datagram| _ = self.hopeless.remove(&datagram.to));
         }
@@ -89,7 +103,7 @@ mod tests {
         let mut egress = Egress::default();
         assert!((PATIENCE_IF_NONE_IS_OURS..PATIENCE).contains(&wait(&mut egress, LANE, false)));
         assert_eq!(wait(&mut egress, LANE, false), Duration::ZERO);
-        egress.note_sent(&[Datagram { to: LANE, purpose: Purpose::Data, bytes: b"" }]);
+        egress.note_sent(Instant::default(), &[Datagram { to: LANE, purpose: Purpose::Data, bytes: b"" }]);
         assert!(wait(&mut egress, LANE, true) >= PATIENCE);
     }
 }

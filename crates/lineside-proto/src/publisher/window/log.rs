@@ -46,6 +46,8 @@ pub(super) struct Entry<'a> {
 struct Chunk {
     bytes: Vec<u8>,
     newest_at: Instant,
+    /// How much had been appended before it.
+    offset: usize,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +56,7 @@ pub(super) struct Log {
     first_chunk: u64,
     spare: Vec<Vec<u8>>,
     allocated_bytes: usize,
+    appended_bytes: usize,
 }
 
 impl Log {
@@ -91,7 +94,7 @@ impl Log {
             let spare = if growth == CHUNK_BYTES { self.spare.pop() } else { None };
             let bytes = spare.unwrap_or_else(|| Vec::with_capacity(growth));
             self.allocated_bytes += bytes.capacity();
-            self.chunks.push_back(Chunk { bytes, newest_at: entry.published_at });
+            self.chunks.push_back(Chunk { bytes, newest_at: entry.published_at, offset: self.appended_bytes });
         }
         let last = self.chunks.len() - 1;
         let chunk = &mut self.chunks[last];
@@ -101,6 +104,7 @@ impl Log {
             | entry.payload.len() as u128;
         chunk.bytes.extend_from_slice(&header.to_le_bytes());
         chunk.bytes.extend_from_slice(entry.payload);
+        self.appended_bytes = self.appended_bytes.wrapping_add(ENTRY_HEADER_BYTES + entry.payload.len());
         chunk.newest_at = entry.published_at;
         address
     }
@@ -117,6 +121,12 @@ impl Log {
         }
     }
 
+    /// The size of the message at such an address, and of all later ones.
+    pub fn bytes_from(&self, address: Address) -> usize {
+        let chunk = &self.chunks[(address.chunk() - self.first_chunk) as usize];
+        self.appended_bytes.wrapping_sub(chunk.offset) - address.offset()
+    }
+
     /// The oldest address still stored.
     pub fn start(&self) -> Address {
         Address::new(self.first_chunk, 0)
@@ -125,7 +135,7 @@ impl Log {
     /// Frees the chunks that hold only messages published before `edge`. Returns the time of the newest one freed.
     pub fn free_before(&mut self, edge: Instant) -> Option<Instant> {
         let mut newest_freed = None;
-        while let Some(Chunk { mut bytes, newest_at }) = self.chunks.pop_front_if(|chunk| chunk.newest_at < edge) {
+        while let Some(Chunk { mut bytes, newest_at, .. }) = self.chunks.pop_front_if(|chunk| chunk.newest_at < edge) {
             newest_freed = Some(newest_at);
             self.first_chunk += 1;
             self.allocated_bytes -= bytes.capacity();

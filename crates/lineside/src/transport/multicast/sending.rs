@@ -60,7 +60,7 @@ impl Multicast {
                 Destination::Peer(peer) => (peer, datagram.bytes),
             });
             self.counters.send_calls += 1;
-            let may_make_trains = !self.egress.is_full(clock::now());
+            let may_make_trains = self.egress.may_make_trains();
             let outcome = self.outbox.send(bypass.as_ref().unwrap_or(usual), addressed, may_make_trains);
             let now = clock::now();
             let (count, refusal) = match outcome {
@@ -92,7 +92,7 @@ impl Multicast {
                 done.iter().for_each(|it| self.refusals.note_refused(now, it, &error, &self.interface.name));
             } else {
                 self.counters.datagrams_sent += count as u64;
-                self.egress.note_sent(done);
+                self.egress.note_sent(now, done);
                 self.refusals.note_sent(now, done);
             }
             rest = later;
