@@ -97,11 +97,6 @@ fn call_for_the_rare_kinds(rig: &mut Rig) {
     let has = |rig: &Rig, is_it: fn(&Body<'_>) -> bool| {
         rig.tape.iter().any(|datagram| Packet::parse(&datagram.bytes).is_ok_and(|packet| is_it(&packet.body)))
     };
-    while !has(rig, |it| matches!(it, Body::Fragment(_))) {
-        assert!(rig.has_fuel(), "fragments would go untested");
-        rig.publish(0, 1300);
-        rig.run(Duration::from_millis(100));
-    }
     rig.resubscribe(0, 128, Duration::ZERO);
     rig.publish(128, 10);
     rig.run(Duration::from_millis(250));

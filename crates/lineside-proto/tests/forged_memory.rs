@@ -147,8 +147,6 @@ fn numbers_and_fragments_that_never_join_up() -> usize {
             epoch,
             Body::Replay(Replay {
                 sent_at: Duration::ZERO,
-                is_shared: false,
-                allowance: 0,
                 number: 0,
                 records: List::default(),
             }),

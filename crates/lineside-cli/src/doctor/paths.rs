@@ -72,7 +72,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             querier.warning(format!("a switch has lately forgotten groups of {who}"), cure)
         }),
         publishers(&|it| it.has_small_mtu, name).map(|who| {
-            mtu.warning(
+            mtu.failure(
                 format!("packets of {} bytes from {who} do not reach this host", largest_packet(config)),
                 too_long,
             )
@@ -84,8 +84,6 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
                 too_narrow,
             )
         }),
-        desks(|it| it.needs.has_tiny_mtu)
-            .map(|who| mtu.failure(format!("only short packets reach {who}, so long messages never will"), too_narrow)),
         publishers(&|it| it.datagrams_shorter_by > 0, &|it| {
             format!("{} has {}", it.name, config.max_datagram - it.datagrams_shorter_by)
         })
@@ -93,7 +91,6 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             let cure = "give `max_datagram` one value on every host: a process drops what is longer than its own";
             mtu.failure(format!("`max_datagram` is {} here, but {who}", config.max_datagram), cure)
         }),
-        desks(|it| it.needs.has_small_mtu).map(|who| mtu.warning(format!("long packets do not reach {who}"), too_long)),
     ];
     findings.into_iter().flatten().collect()
 }

@@ -61,11 +61,11 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
     let packets = dissect(&file, [
         "udp.payload", "_ws.col.Info", "lineside.malformed", "lineside.epoch", "lineside.topic",
         "lineside.seq", "lineside.payload", "lineside.missing", "lineside.newest", "lineside.address",
-        "lineside.published_ms", "lineside.lease",
+        "lineside.published_ms", "lineside.speed",
     ]);
     assert!(dissect(&file, ["lineside.desk_name"]).iter().any(|[name]| name == "d7"));
     let mut kinds = BTreeSet::new();
-    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps, lease] in &packets {
+    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps, speed] in &packets {
         let bytes: Vec<_> =
             (0..bytes.len()).step_by(2).map(|at| u8::from_str_radix(&bytes[at..][..2], 16).unwrap()).collect();
         let packet = Packet::parse(&bytes).unwrap();
@@ -82,7 +82,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
             other => {
                 match other {
                     Body::Nak(nak) => assert_eq!(*missing, commas(nak.missing)),
-                    Body::Fetch(fetch) => assert_eq!(*lease, fetch.lease.to_string()),
+                    Body::Fetch(fetch) => assert_eq!(*speed, fetch.speed.thousandths.to_string()),
                     Body::Heartbeat(beat) => assert_eq!(*newest, commas(beat.streams.map(|it| it.newest))),
                     Body::Status(status) => assert_eq!(*addresses, commas(status.listeners.map(|it| *it.address.ip()))),
                     _ => {}
@@ -155,9 +155,8 @@ fn it_reads_the_rarer_packets() {
         (packet(5, &[&[8; 8], &[5, 100], &[0, 0, 1], &[27, 29]]), "Nak group=5 missing=27 (+1)"),
         (packet(0x83, &[&[6, 30, 2, 100]]), "Probe group=6 number=30"),
         (packet(24, &[&[8; 8], &[0; 9]]), "Knock"),
-        (packet(26, &[&[8; 8], &[1, 1]]), "SizeProbe"),
+        (packet(26, &[&[8; 8]]), "SizeProbe"),
         (packet(27, &[&[1], &[0; 9]]), "Filler"),
-        (packet(28, &[&[9, 4, 1, 2], b"hi"]), "Fragment number=9"),
         (packet(23, &[&[10, 20, 2], &[0, 30, 4, 7]]), "Digest"),
     ];
     assert!(packets.iter().all(|(bytes, _)| Packet::parse(bytes).is_ok()));

@@ -1,6 +1,6 @@
 //! The beginning of a heartbeat, which is the same in every wire format, so that each can tell who speaks another.
 
-use super::{MAGIC, Reader, Tag, unicast};
+use super::{EXTENDED, MAGIC, Reader, Tag, unicast};
 use crate::{Epoch, topic};
 
 const HEARTBEAT: u8 = 16;
@@ -24,8 +24,12 @@ impl<'a> Introduction<'a> {
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let &[MAGIC, format, kind, ref rest @ ..] = bytes else { return None };
         let mut reader = Reader(rest);
-        let (Tag(epoch), bus, name) = (reader.get().ok()?, reader.get().ok()?, reader.get().ok()?);
-        let is_one = matches!(kind & !unicast::COPY, HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
+        let Tag(epoch) = reader.get().ok()?;
+        if kind & EXTENDED != 0 {
+            reader.get::<&[u8]>().ok()?;
+        }
+        let (bus, name) = (reader.get().ok()?, reader.get().ok()?);
+        let is_one = matches!(kind & !(unicast::COPY | EXTENDED), HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
         is_one.then_some(Self { format, epoch: Epoch(epoch), bus, name })
     }
 }

@@ -12,6 +12,9 @@ pub enum Malformed {
     /// It is of another version.
     #[error("protocol version {0}, where this is version {VERSION}")]
     Version(u8),
+    /// Only a later release of this version knows its kind.
+    #[error("unknown kind of packet, {0}")]
+    UnknownKind(u8),
     /// It ends in the middle of a field.
     #[error("cut short")]
     Truncated,
