@@ -42,6 +42,7 @@ impl UpdateMaker {
                 PyTuple::new(py, publishers).and_then(|names| self.blank(py, "Synced", watch).with("publishers", names))
             }
             Update::Unsynced { watch } => self.blank(py, "Unsynced", watch),
+            Update::Unreadable { watch, publisher } => self.blank(py, "Unreadable", watch).with("publisher", publisher),
             _ => return None,
         })
     }

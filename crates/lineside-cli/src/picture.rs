@@ -49,7 +49,10 @@ impl Picture {
             stale @ StateLine::Stale(_) => held.stale = Some(stale),
             StateLine::Fresh(_) => held.stale = None,
             StateLine::Removed(stream) => _ = self.streams.remove(&place_of(&stream)),
-            StateLine::Early { .. } | StateLine::Synced { .. } | StateLine::Unsynced { .. } => {}
+            StateLine::Early { .. }
+            | StateLine::Synced { .. }
+            | StateLine::Unsynced { .. }
+            | StateLine::Unreadable { .. } => {}
         }
     }
 

@@ -37,7 +37,7 @@ from .events import (
     Silent,
     Unicast,
 )
-from .updates import Delete, Fresh, InStep, OutOfDate, Put, Removed, Stale, StreamUpdate, Synced, Unsynced, Update
+from .updates import Delete, Fresh, InStep, OutOfDate, Put, Removed, Stale, StreamUpdate, Synced, Unreadable, Unsynced, Update
 
 __version__ = _native.VERSION
 __all__ = [
@@ -78,6 +78,7 @@ __all__ = [
     "Subscriber",
     "Synced",
     "Unicast",
+    "Unreadable",
     "Unsynced",
     "Update",
     "Watcher",

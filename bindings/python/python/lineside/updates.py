@@ -81,3 +81,10 @@ class Synced(Update):
 @dataclass(frozen=True, slots=True)
 class Unsynced(Update):
     """The watch is no longer complete."""
+
+
+@dataclass(frozen=True, slots=True)
+class Unreadable(Update):
+    """A publisher that the watch may need speaks another wire format, so none of its keys can be had."""
+
+    publisher: str

@@ -42,7 +42,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let expected = Vec::from_iter(arguments.expect.iter().map(String::as_str));
     let (watch, started) = (watcher.watch_expecting(&arguments.pattern, &expected)?, Instant::now());
     // A topic may have no keys, and a publisher that is expected no such topic.
-    let mut kept = HashSet::new();
+    let (mut kept, mut unreadable) = (HashSet::new(), HashSet::new());
     let is_wanted = |entry: &Entry<'_>| arguments.key.as_ref().is_none_or(|key| key == entry.key);
     let mut entries = loop {
         for update in watcher.poll(Duration::from_millis(10))? {
@@ -51,12 +51,13 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
                     _ = kept.insert((origin.publisher.to_owned(), origin.topic.to_owned()))
                 }
                 Update::Removed { origin } => _ = kept.remove(&(origin.publisher.to_owned(), origin.topic.to_owned())),
+                Update::Unreadable { publisher, .. } => _ = unreadable.insert(publisher.to_owned()),
                 _ => {}
             }
         }
         let is_kept = !kept.is_empty() || watcher.entries(&arguments.pattern).next().is_some();
         let is_late = started.elapsed() >= arguments.timeout;
-        match watcher.status(watch).and_then(|status| shortfall(&status, is_kept)) {
+        match watcher.status(watch).and_then(|status| shortfall(&status, is_kept, &unreadable)) {
             Some(why) if is_late => bail!("{}: {why}", arguments.pattern),
             Some(_) => {}
             None => {
@@ -87,9 +88,11 @@ fn first_dispute(entries: &[Entry<'_>]) -> Option<String> {
     Some(format!("publishers disagree about {key:?} of {topic}, which is kept by {holders}; choose with --expect"))
 }
 
-fn shortfall(status: &Status, is_kept: bool) -> Option<String> {
+fn shortfall(status: &Status, is_kept: bool, unreadable: &HashSet<String>) -> Option<String> {
     Some(if !status.waiting_for.is_empty() {
-        format!("the state is not complete without {}", status.waiting_for.join(", "))
+        let why = |name| if unreadable.contains(name) { " (which speaks another wire format)" } else { "" };
+        let names = Vec::from_iter(status.waiting_for.iter().map(|name| format!("{name}{}", why(name))));
+        format!("the state is not complete without {}", names.join(", "))
     } else if !is_kept {
         "no publisher that keeps such a topic is heard".to_owned()
     } else if !status.is_complete {

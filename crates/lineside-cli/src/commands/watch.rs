@@ -1,5 +1,6 @@
 //! `lineside watch`
 
+use std::collections::HashSet;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -41,19 +42,48 @@ pub struct Arguments {
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let expected = Vec::from_iter(arguments.expect.iter().map(String::as_str));
-    let mut patterns = Patterns(Vec::new());
+    let (mut patterns, mut disputes) = (Patterns(Vec::new()), Disputes::default());
     if arguments.latest {
         let map = LiveMap::open(config)?;
         for pattern in &arguments.patterns {
             patterns.0.push((map.watch_expecting(pattern, &expected)?, pattern.clone()));
         }
-        follow(&arguments, |wait| Ok(lines(&patterns, map.changes(wait).iter())))
+        follow(&arguments, |wait| {
+            let lines = lines(&patterns, map.changes(wait).iter());
+            disputes.report(&lines, |topic, key| map.get(topic, key).is_some_and(|it| it.is_disputed));
+            Ok(lines)
+        })
     } else {
         let mut watcher = Watcher::open(config)?;
         for pattern in &arguments.patterns {
             patterns.0.push((watcher.watch_expecting(pattern, &expected)?, pattern.clone()));
         }
-        follow(&arguments, |wait| Ok(lines(&patterns, watcher.poll(wait)?)))
+        follow(&arguments, |wait| {
+            let lines = lines(&patterns, watcher.poll(wait)?);
+            disputes.report(&lines, |topic, key| watcher.get(topic, key).is_some_and(|it| it.is_disputed));
+            Ok(lines)
+        })
+    }
+}
+
+/// The topics whose publishers have been said to disagree. A line of text does not say whose value it is.
+#[derive(Default)]
+struct Disputes(HashSet<String>);
+
+impl Disputes {
+    fn report(&mut self, lines: &[StateLine], is_disputed: impl Fn(&str, &str) -> bool) {
+        for line in lines {
+            if let StateLine::Put { stream, key, .. } | StateLine::Delete { stream, key, .. } = line
+                && !self.0.contains(&stream.topic)
+                && is_disputed(&stream.topic, key)
+            {
+                crate::say(format_args!(
+                    "# publishers of {} DISAGREE, first about {key:?}; choose with --expect",
+                    stream.topic
+                ));
+                self.0.insert(stream.topic.clone());
+            }
+        }
     }
 }
 

@@ -169,4 +169,7 @@ fn get_gives_only_the_value_of_an_expected_publisher_and_fails_if_two_disagree()
     let (code, lines) = eventually("both are printed", both);
     let marks = Vec::from_iter(parse_lines(&lines).iter().map(|it| it["disputed"] == true));
     assert_eq!((code, marks), (1, vec![true; 2]));
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let _watch = crate::shell::start_with_log(&host, "watch signal.north --interface lo", log.reopen().unwrap());
+    eventually("watch says so", || fs::read_to_string(log.path()).ok().filter(|it| it.contains("DISAGREE")));
 }

@@ -51,6 +51,8 @@ pub enum Update<'a> {
     Synced { watch: WatchId, publishers: &'a [String] },
     /// That no longer holds.
     Unsynced { watch: WatchId },
+    /// A publisher that the watch may need speaks another wire format, so none of its keys can be had.
+    Unreadable { watch: WatchId, publisher: &'a str },
 }
 
 /// Why a stream is out of date.

@@ -13,7 +13,7 @@ import java.util.function.Function;
 /** Reads what {@code native/src/state.rs} writes, which describes the layout. */
 final class StateReader {
     private static final byte PUT = 0, DELETE = 1, IN_STEP = 2, OUT_OF_DATE = 3, REMOVED = 4;
-    private static final byte STALE = 5, FRESH = 6, SYNCED = 7, UNSYNCED = 8;
+    private static final byte STALE = 5, FRESH = 6, SYNCED = 7, UNSYNCED = 8, UNREADABLE = 9;
 
     private final ByteBuffer records;
 
@@ -51,6 +51,7 @@ final class StateReader {
             case FRESH -> new Update.Fresh(origin(watch));
             case SYNCED -> new Update.Synced(watch, names());
             case UNSYNCED -> new Update.Unsynced(watch);
+            case UNREADABLE -> new Update.Unreadable(watch, text());
             default -> throw new LinkageError("the jar and its native library are of different versions");
         };
     }

@@ -97,4 +97,12 @@ public interface Update {
      * @param watch the watch
      */
     record Unsynced(long watch) implements Update {}
+
+    /**
+     * A publisher that the watch may need speaks another wire format, so none of its keys can be had.
+     *
+     * @param watch the watch
+     * @param publisher its name
+     */
+    record Unreadable(long watch, String publisher) implements Update {}
 }
