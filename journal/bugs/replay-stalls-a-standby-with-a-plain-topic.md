@@ -1,6 +1,6 @@
 # A standby that shares a plain topic with a dead publisher replays as stale for good
 
-Status: open
+Status: fixed
 
 **Found by:** a tester of the fixes, on real processes.
 
@@ -8,10 +8,10 @@ Status: open
 
 **Cause.** `Behind` on a plain topic puts every actor with that topic in doubt, and a doubt stalls the whole actor, with its state.
 
-**Fix.** None was tried. The line does not say whose fault it was, and an actor cannot stall one stream alone.
+**Fix.** `Behind` is of a topic, whoever publishes it. So where the actor keeps state, a stand-in that has only that topic stalls for it. To stop playing such notices would have been shorter, but late messages would then pass for current.
 
-**Test.** `nor_if_it_also_has_the_plain_topic_that_is_behind`, expected to fail. It replays a fixed file on the real clock.
+**Test.** `replayed_state_stays_fresh_while_a_plain_topic_of_its_publisher_is_behind`, and `a_replayed_plain_topic_falls_behind_and_recovers_though_its_publisher_keeps_state`.
 
-**Cost.** None.
+**Cost.** Desks see a further publisher for each such topic. There are at most 16, and after that the actor stalls as before.
 
 **Attacked by someone else:** not yet

@@ -1,0 +1,49 @@
+# Whose value a lookup gives
+
+## The problem
+
+`get` gave the value of the first publisher, by name, that was live, or else the first's. Three trials on real processes, each a few lines that a new user might write, gave a wrong value:
+
+| Trial | What the screen showed |
+|---|---|
+| A watch expects `interlocking`. A trainee runs `put` as `desk-17` | `clear`, live and fresh, where the interlocking said `danger`. `d` sorts before `i` |
+| `feed-a` dies, `feed-b` moves on, and 14 s later the desk's link blinks | `feed-a`'s old value, for as long as neither was live |
+| `feed-a` dies, and `feed-b` deletes a train | The train, for good |
+
+## Options
+
+They were weighed by argument, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| One publisher's whole picture for each topic | Publishers may divide a topic's keys between them, which was documented. When one died its keys would read as absent, and an empty berth is a worse lie than a grey one. This belongs to feeds whose members are declared |
+| The last change to arrive wins | Two feeds of one source that are 20 ms apart give 1, 2, 1, 3, 2 |
+| Stay with one publisher while it is live | A blink ends that, since publishers go stale and come back up to a heartbeat apart. A hung feed's `clear` would be live for those milliseconds |
+| Refuse any value while publishers differ | Absence reads as "no such key", and two healthy feeds differ for a moment at every change |
+| **For each key: the first to change it is shown until they agree. Another succeeds it only with a value that came later** | Chosen (`watch/arbiter.rs`) |
+
+A key on which all agree has no state, so a topic with one publisher pays one branch for each change. On a shared topic a change costs a lookup in each other publisher's keys. That was not timed.
+
+A difference clears `is_live` as well as setting `is_disputed`, so that a program written before there was such a field shows grey. The price is that two hot feeds are grey for their skew at each change. A desk that wants neither names one.
+
+A watch that names publishers could have stayed open, with the names only preferred. But a stray's other keys would still reach the screen as live, and `Watcher` has no lookup in which to prefer anything.
+
+## What each part gains
+
+| Part | Test in `scenes/shared_topics.rs` |
+|---|---|
+| Named watches | The stray is not seen at all, and its death does not unsettle the watch |
+| The first mover is shown | A count from two feeds up to 100 ms apart, with 1% loss, never falls in 24 seeds, whichever dies (fake clock) |
+| Only a later value succeeds | Neither a blink nor the mover's death brings back an overtaken value |
+| A delete is remembered while another has the key | The train stays gone, even if the desk learnt of it by a snapshot. A key that only the dead one had stays, grey |
+
+## Wrong guesses
+
+- Snapshots were first reported to the arbiter after each review. Two that were taken in one review then each looked like news against the other, and the standby lost its claim to succeed.
+- A desk that starts while two live publishers differ was expected to choose alike every time. It shows whichever snapshot came first, as disputed. Nothing that it knows says which is right.
+
+## Limits
+
+- Order is as the desk saw it. A standby that lags by more than `behind_after` can still give an older value after the leader dies, since its change came later. Only numbers from the source can cure that.
+- A desk that never saw the live publisher have a key cannot tell a delete from a divided topic. It keeps the dead one's, grey, until `forget`.
+- A hung application's values are disputed only where another's differ. Alone, it looks live.
