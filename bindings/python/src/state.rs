@@ -52,8 +52,7 @@ impl Watcher {
     }
 
     fn take_back(&self, py: Python<'_>) -> PyResult<()> {
-        let is_overdue = self.0.lock(py)?.is_overdue();
-        if is_overdue { self.end_batch(py).map(drop) } else { Ok(()) }
+        self.end_batch(py).map(drop)
     }
 
     fn forget(&self, py: Python<'_>, publisher: &str) -> PyResult<()> {
@@ -64,13 +63,14 @@ impl Watcher {
         self.0.call(py, |watcher| Ok(watcher.status(WatchId(id)).map(status_fields)))
     }
 
-    fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64) -> PyResult<()> {
+    fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64, limit: usize) -> PyResult<f64> {
         let timeout = Duration::try_from_secs_f64(timeout_s).unwrap_or_default();
         // Another reader may have begun a batch meanwhile, and only the last can be given back.
         let watcher = &mut *self.end_batch(py)?;
         self.2.get_or_init(|| queue.clone().unbind());
         py.detach(|| watcher.poll(timeout).map(drop)).map_err(exception)?;
-        self.1.extend(queue, watcher.updates())
+        let time = watcher.time_left();
+        self.1.extend(queue, watcher.updates().take(limit)).map(|()| time.as_secs_f64())
     }
 
     fn fileno(&self, py: Python<'_>) -> PyResult<i32> {

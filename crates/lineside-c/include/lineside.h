@@ -99,12 +99,12 @@ typedef struct lineside_map lineside_map;
 typedef struct lineside_publisher lineside_publisher;
 
 /**
- * A subscriber. It receives only inside lineside_poll().
+ * A subscriber. A thread of its own reads on between polls. In the child of a fork its calls fail.
  */
 typedef struct lineside_subscriber lineside_subscriber;
 
 /**
- * Gives the present state of the topics that it watches, then every change. It receives only while it is polled.
+ * Gives the present state of the topics that it watches, then every change. A thread reads on between polls.
  */
 typedef struct lineside_watcher lineside_watcher;
 
@@ -674,7 +674,7 @@ enum lineside_status lineside_poll_sized(struct lineside_subscriber *subscriber,
 
 /**
  * Says how live your picture is of a topic, or of the worst that matches a pattern. You have been given everything up
- * to `lag_ns` ago, which grows while you do not poll. `lag_ns` may be NULL. Events stay valid across this call.
+ * to `lag_ns` ago, which grows while events wait. `lag_ns` may be NULL. Events stay valid across this call.
  */
 enum lineside_status lineside_topic_freshness(const struct lineside_subscriber *subscriber,
                                               const char *pattern,
@@ -735,7 +735,6 @@ enum lineside_status lineside_watcher_forget(struct lineside_watcher *watcher, c
 /**
  * Calls `handler` with each of the next updates, waiting up to `timeout_ns` for the first (for ever, if it is
  * negative). There are none if the time ran out or a signal arrived. The handler must not use this watcher.
- * It may wait for repairs as `lineside_poll` does.
  */
 enum lineside_status lineside_watcher_poll(struct lineside_watcher *watcher,
                                            int64_t timeout_ns,
@@ -785,14 +784,23 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #endif
 
 /**
- * Stores the next events, at most `capacity`, waiting up to `timeout_ns` for the first (for ever, if it is
+ * Stores the events that wait, at most `capacity`, or waits up to `timeout_ns` for the first (for ever, if it is
  * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
- * subscriber next polls, subscribes, unsubscribes or closes. If the program keeps sleeping between polls, and has not
- * asked for the descriptor, it may wait up to 250 ms for repairs whatever the timeout.
+ * subscriber next polls, subscribes, unsubscribes or closes. Freshness is judged as the array is filled, so a program
+ * that may be slow over an event should use lineside_next().
  */
 static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lineside_event *events, size_t capacity,
                                             int64_t timeout_ns, size_t *count) {
     return lineside_poll_sized(subscriber, events, sizeof *events, LINESIDE_NEWEST_KIND, capacity, timeout_ns, count);
+}
+
+/**
+ * Like lineside_poll(), for one event. Freshness is judged at each call, so LINESIDE_BEHIND comes before the first
+ * message that is too old. It makes no system call while events wait, but to keep the sockets from filling.
+ */
+static inline lineside_status lineside_next(lineside_subscriber *subscriber, lineside_event *event, int64_t timeout_ns,
+                                            size_t *count) {
+    return lineside_poll(subscriber, event, 1, timeout_ns, count);
 }
 
 #endif  /* LINESIDE_POLL_H */

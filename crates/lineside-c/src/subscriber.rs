@@ -13,7 +13,7 @@ use crate::counters::{self, Counter};
 use crate::event::{Event, EventKind, FIRST_EVENT_SIZE, LINESIDE_NAME_CONFLICT, nanos};
 use crate::status::{Failure, Status, guard};
 
-/// A subscriber. It receives only inside lineside_poll().
+/// A subscriber. A thread of its own reads on between polls. In the child of a fork its calls fail.
 pub struct Subscriber(bus::Subscriber);
 
 /// How live the picture of a topic is.
@@ -138,7 +138,7 @@ unsafe fn poll(
 }
 
 /// Says how live your picture is of a topic, or of the worst that matches a pattern. You have been given everything up
-/// to `lag_ns` ago, which grows while you do not poll. `lag_ns` may be NULL. Events stay valid across this call.
+/// to `lag_ns` ago, which grows while events wait. `lag_ns` may be NULL. Events stay valid across this call.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_topic_freshness(
     subscriber: Option<&Subscriber>,

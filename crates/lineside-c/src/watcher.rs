@@ -11,7 +11,7 @@ use crate::config::{self, Config};
 use crate::status::{Status, guard};
 use crate::update::{UpdateHandler, WatchStatus, tell};
 
-/// Gives the present state of the topics that it watches, then every change. It receives only while it is polled.
+/// Gives the present state of the topics that it watches, then every change. A thread reads on between polls.
 pub struct Watcher(bus::Watcher);
 
 /// Joins the bus. A NULL `config` stands for lineside_config_load(NULL, ...).
@@ -64,7 +64,6 @@ pub unsafe extern "C" fn lineside_watcher_forget(watcher: Option<&mut Watcher>, 
 
 /// Calls `handler` with each of the next updates, waiting up to `timeout_ns` for the first (for ever, if it is
 /// negative). There are none if the time ran out or a signal arrived. The handler must not use this watcher.
-/// It may wait for repairs as `lineside_poll` does.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_watcher_poll(
     watcher: Option<&mut Watcher>,

@@ -51,6 +51,11 @@ impl Alarm {
         self.0.unset().expect("an open timer can be stopped");
     }
 
+    /// Makes it unreadable until it next goes off. Unlike `clear`, this cannot undo another thread's `set`.
+    pub(crate) fn acknowledge(&self) {
+        _ = self.0.wait();
+    }
+
     pub(crate) fn set(&self, at: Instant) {
         // To the kernel, zero means never.
         let at = Duration::from_nanos(nanos_since_boot(at).max(1));

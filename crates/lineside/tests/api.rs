@@ -170,7 +170,7 @@ fn two_subscribers_on_a_host_that_the_switch_has_forgotten_make_it_remember() {
 }
 
 #[test]
-fn an_application_that_dawdles_sees_true_ages_and_is_told_before_its_next_batch() {
+fn an_application_that_dawdles_sees_true_ages_and_is_told_before_its_next_message() {
     const DAWDLE: Duration = Duration::from_millis(300);
     on_two_hosts(0.0, |publisher, mut subscriber| {
         subscriber.subscribe("a").unwrap();
@@ -184,12 +184,11 @@ fn an_application_that_dawdles_sees_true_ages_and_is_told_before_its_next_batch(
         let (mut has_dawdled, mut is_behind, mut taken) = (false, false, 0);
         while taken < 2000 || is_behind {
             assert!(began.elapsed() < PATIENCE);
-            let must_know = has_dawdled;
             for event in subscriber.poll(Duration::from_secs(1)).unwrap() {
                 match event {
                     Event::Behind(_) | Event::Current(_) => is_behind = matches!(event, Event::Behind(_)),
                     Event::Message(message) if has_dawdled => {
-                        assert!(message.age >= DAWDLE && (is_behind || !must_know), "{message:?}");
+                        assert!(message.age >= DAWDLE && is_behind, "{message:?}");
                         taken += 1;
                     }
                     Event::Message(_) => {
@@ -200,12 +199,10 @@ fn an_application_that_dawdles_sees_true_ages_and_is_told_before_its_next_batch(
                 }
             }
             assert!(!has_dawdled || taken == 2000 || subscriber.freshness("a").unwrap().is_behind);
-            assert!(must_know || taken < 2000, "one batch had them all, so no notice could come in time");
         }
     });
 }
 
-/// Longer than any batch is meant to last.
 const SLOWLY: Duration = Duration::from_millis(40);
 
 /// Leaves 200 messages on their way to a subscriber whose application has been quick so far.
@@ -220,44 +217,37 @@ fn with_a_backlog(test: impl FnOnce(Subscriber) + Send) {
     });
 }
 
-#[test]
-fn a_batch_ends_when_the_application_turns_slow_and_the_next_has_the_rest() {
+/// It is slow over a few messages at random, which is no guide to the next.
+fn assert_behind_comes_before_each_old_message(limit: usize, is_whole: bool) {
     with_a_backlog(|mut subscriber| {
-        let (began, mut payloads) = (Instant::now(), Vec::new());
+        let (began, mut payloads, mut is_behind) = (Instant::now(), Vec::new(), false);
         while payloads.len() < 200 {
             assert!(began.elapsed() < PATIENCE);
-            let mut has_been_slow = false;
-            for (_, payload) in subscriber.poll(Duration::from_secs(1)).unwrap().filter_map(message_of) {
-                assert!(!has_been_slow, "no notice could have come before {payload:?}");
-                has_been_slow = payload[0] % 50 == 3;
-                thread::sleep(SLOWLY * has_been_slow.into());
-                payloads.push(payload[0]);
-            }
+            let take = |event| match event {
+                Event::Behind(_) | Event::Current(_) => is_behind = matches!(event, Event::Behind(_)),
+                Event::Message(message) => {
+                    assert!(is_behind || message.age <= Config::default().behind_after, "{message:?}");
+                    thread::sleep(SLOWLY * (message.payload[0] % 13 == 3).into());
+                    payloads.push(message.payload[0]);
+                }
+                _ => {}
+            };
+            let batch = subscriber.poll_at_most(limit, Duration::from_secs(1)).unwrap();
+            if is_whole { batch.all_at_once().for_each(take) } else { batch.for_each(take) }
         }
         assert!(payloads.into_iter().eq(0..200));
     });
 }
 
-/// As C, Python and Java do, it takes each batch whole.
 #[test]
-fn a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_time() {
-    with_a_backlog(|mut subscriber| {
-        let (began, mut has_been_slow, mut is_behind) = (Instant::now(), false, false);
-        loop {
-            assert!(began.elapsed() < PATIENCE);
-            let events: Vec<_> = subscriber.poll(Duration::from_secs(1)).unwrap().all_at_once().collect();
-            is_behind |= events.iter().any(|event| matches!(event, Event::Behind(_)));
-            let messages = events.into_iter().filter_map(message_of).count();
-            assert!(messages <= 1 || !has_been_slow, "it was handed {messages} at once");
-            if messages > 0 {
-                if is_behind && has_been_slow {
-                    break;
-                }
-                thread::sleep(SLOWLY * messages as u32);
-                has_been_slow = true;
-            }
-        }
-    });
+fn behind_is_put_into_a_batch_before_the_first_message_that_is_too_old() {
+    assert_behind_comes_before_each_old_message(usize::MAX, false);
+}
+
+/// As C's `lineside_next` does.
+#[test]
+fn an_application_that_takes_one_event_at_a_time_is_told_behind_in_time() {
+    assert_behind_comes_before_each_old_message(1, true);
 }
 
 /// Each frame cost it a batch, and each batch had shrunk to one message.
@@ -310,26 +300,11 @@ fn wait_in_each_batch(peeks: bool) {
     });
 }
 
-/// As Java and Python ask, once a batch has taken 20 ms.
-#[test]
-fn a_binding_does_not_end_the_batch_of_an_application_whose_frames_are_longer() {
-    with_a_backlog(|mut subscriber| {
-        let is_left_whole = |_| {
-            let events = subscriber.poll(Duration::from_secs(1)).unwrap().all_at_once().count();
-            thread::sleep(Duration::from_millis(25));
-            let is_left_whole = events > 1 && !subscriber.end_batch_after(events - 1);
-            thread::sleep(Duration::from_millis(300));
-            is_left_whole
-        };
-        assert!((0..40).any(is_left_whole));
-    });
-}
-
 /// As when a signal's handler raises in Python, just after the poll.
 #[test]
 fn it_can_give_back_the_whole_of_one_that_has_grown_old() {
     let next_seq = |subscriber: &mut Subscriber| loop {
-        let mut events = subscriber.poll(Duration::from_secs(1)).unwrap().all_at_once();
+        let mut events = subscriber.poll(Duration::from_secs(1)).unwrap().to_copy().0;
         if let Some(Event::Message(message)) = events.find(|it| matches!(it, Event::Message(_))) {
             break message.seq;
         }
@@ -337,7 +312,7 @@ fn it_can_give_back_the_whole_of_one_that_has_grown_old() {
     with_a_backlog(|mut subscriber| {
         let seq = next_seq(&mut subscriber);
         thread::sleep(Duration::from_millis(600));
-        assert!(subscriber.end_batch_after(0));
+        subscriber.give_back(1);
         assert_eq!(next_seq(&mut subscriber), seq);
     });
 }

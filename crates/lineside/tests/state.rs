@@ -329,7 +329,8 @@ fn stale_does_not_overtake_the_removal_of_an_earlier_stream_of_its_name() {
 
     second.mark_complete();
     sleep(Duration::from_millis(60));
-    assert_eq!(watcher.poll(Duration::ZERO).unwrap().count(), 0);
+    // The removal is left unread.
+    _ = watcher.poll(Duration::ZERO).unwrap();
     put(&second, "signal.north", "N1", "clear");
     sleep(PAUSE);
     put(&second, "signal.north", "N1", "danger");

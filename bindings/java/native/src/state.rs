@@ -120,16 +120,22 @@ extern "system" fn updates<'a>(env: EnvUnowned<'a>, _: JClass, mut open: Handle<
     guard(env, |env| {
         let (mut out, timeout) = (Writer::default(), Duration::from_nanos(ns as u64));
         match open.get() {
-            Open::Watcher(watcher) => watcher.poll(timeout)?.for_each(|update| out.update(update)),
+            Open::Watcher(watcher) => watcher.poll(timeout)?.take(PART_UPDATES).for_each(|update| out.update(update)),
             Open::Map(map) => map.changes(timeout).iter().for_each(|update| out.update(update)),
         }
         Ok(env.byte_array_from_slice(&out.0)?)
     })
 }
 
-#[unsafe(export_name = "Java_org_lineside_Native_isOverdue")]
-extern "system" fn is_overdue(env: EnvUnowned, _: JClass, mut open: Handle<Open>) -> jboolean {
-    guard(env, |_| Ok(matches!(open.get(), Open::Watcher(watcher) if watcher.is_overdue())))
+/// So many of a watcher's updates cross into Java at a time. `Watcher.java` has the same number.
+const PART_UPDATES: usize = 1024;
+
+#[unsafe(export_name = "Java_org_lineside_Native_nanosLeft")]
+extern "system" fn nanos_left(env: EnvUnowned, _: JClass, mut open: Handle<Open>) -> jlong {
+    guard(env, |_| {
+        let Open::Watcher(watcher) = open.get() else { unreachable!("only a Watcher has the method") };
+        Ok(crate::batch::nanos(watcher.time_left()))
+    })
 }
 
 #[unsafe(export_name = "Java_org_lineside_Native_giveBack")]

@@ -1,4 +1,4 @@
-//! Subscribing. Each poll crosses into Rust once, however many events it brings.
+//! Subscribing. A poll crosses into Rust once for hundreds of events.
 
 use std::time::Duration;
 
@@ -10,6 +10,9 @@ use lineside::{Moment, Subscriber, SubscriptionId};
 use crate::batch::{BatchWriter, nanos};
 use crate::boundary::{Handle, guard};
 use crate::{Strings, counters_as_text, load_config};
+
+/// About how much crosses into Java at a time.
+const PART_BYTES: usize = 128 << 10;
 
 struct Open {
     subscriber: Subscriber,
@@ -35,15 +38,30 @@ extern "system" fn unsubscribe(env: EnvUnowned, _: JClass, mut open: Handle<Open
     guard(env, |_| Ok(open.get().subscriber.unsubscribe(SubscriptionId(id as u64))?))
 }
 
-/// Returns the batch's size. One that does not fit in `into` is kept for the next call.
+/// Returns the size of a part of what waits. One that does not fit in `into` is kept for the next call. `counts` gets its
+/// events, all that waited, and the nanoseconds after which any that are left must be given back.
 #[unsafe(export_name = "Java_org_lineside_Native_poll")]
-extern "system" fn poll(env: EnvUnowned, _: JClass, mut open: Handle<Open>, ns: jlong, into: JByteArray) -> jint {
+extern "system" fn poll(
+    env: EnvUnowned,
+    _: JClass,
+    mut open: Handle<Open>,
+    ns: jlong,
+    into: JByteArray,
+    counts: JLongArray,
+) -> jint {
     let Open { subscriber, batch } = open.get();
     guard(env, |env| {
         if batch.bytes.is_empty() {
-            let events = subscriber.poll(Duration::from_nanos(ns as u64))?;
-            let now = Moment::now();
-            events.all_at_once().for_each(|event| batch.write(event, now));
+            let ((mut events, time), now) =
+                (subscriber.poll(Duration::from_nanos(ns as u64))?.to_copy(), Moment::now());
+            let (waiting, mut count) = (events.len(), 0);
+            while batch.bytes.len() < PART_BYTES
+                && let Some(event) = events.next()
+            {
+                batch.write(event, now);
+                count += 1;
+            }
+            counts.set_region(env, 0, &[count, waiting as jlong, nanos(time)])?;
         }
         let size = batch.bytes.len();
         if size <= into.len(env)? {
@@ -54,17 +72,15 @@ extern "system" fn poll(env: EnvUnowned, _: JClass, mut open: Handle<Open>, ns: 
     })
 }
 
-/// Says whether the next poll will have the rest of the batch again.
-#[unsafe(export_name = "Java_org_lineside_Native_endBatchAfter")]
-extern "system" fn end_batch_after(env: EnvUnowned, _: JClass, mut open: Handle<Open>, events: jint) -> jboolean {
+/// The next poll has the last so many events again.
+#[unsafe(export_name = "Java_org_lineside_Native_giveBackEvents")]
+extern "system" fn give_back(env: EnvUnowned, _: JClass, mut open: Handle<Open>, events: jint) {
     let Open { subscriber, batch } = open.get();
     guard(env, |_| {
-        let has_ended = subscriber.end_batch_after(events as usize);
-        if has_ended {
-            batch.forget_names();
-        }
-        Ok(has_ended)
-    })
+        subscriber.give_back(events as usize);
+        batch.forget_names();
+        Ok(())
+    });
 }
 
 /// Says whether the topic is known. If so, `into` gets its lag in nanoseconds, and 1 if that is too much.
@@ -74,11 +90,13 @@ extern "system" fn freshness(
     _: JClass,
     mut open: Handle<Open>,
     pattern: JString,
+    unread: jint,
     into: JLongArray,
 ) -> jboolean {
     guard(env, |env| {
         let pattern = pattern.try_to_string(env)?;
         lineside::check_pattern(&pattern).map_err(lineside::Error::from)?;
+        open.get().subscriber.note_handed_over(unread as usize);
         let Some(found) = open.get().subscriber.freshness(&pattern) else { return Ok(false) };
         into.set_region(env, 0, &[nanos(found.lag), found.is_behind.into()])?;
         Ok(true)

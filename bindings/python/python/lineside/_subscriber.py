@@ -23,9 +23,9 @@ class Subscriber(Receiver[Event]):
     Take them singly, with `for` or `async for`, or in batches, with `poll` or `poll_async`. These may be mixed, and
     leaving a loop or cancelling a task loses nothing. Iteration ends when the subscriber is closed.
 
-    It receives only while events are being taken. A program that stops is like a paused one: it troubles nobody else,
-    and later gets all that is still in the publishers' windows. One thread or task at a time may take events, and any
-    may subscribe, unsubscribe or close. It cannot be used in the child of a fork.
+    While the program is away, a native thread that never needs the interpreter lock reads on. Events wait for a window,
+    and after that become loss notices. One thread or task at a time may take events, and any may subscribe,
+    unsubscribe or close. It cannot be used in the child of a fork.
     """
 
     def __init__(self, *patterns: str, config: FilePath | None = None, **settings: Setting) -> None:
@@ -50,11 +50,11 @@ class Subscriber(Receiver[Event]):
         return self._native.unsubscribe(subscription)
 
     def freshness(self, pattern: str) -> Freshness | None:
-        """How live the picture is of a topic, or of the worst that matches a pattern. The lag grows between polls.
+        """How live the picture is of a topic, or of the worst that matches a pattern. The lag grows while events wait.
 
         It is None if no publisher is known to have such a topic, or none is subscribed to. Any thread may ask.
         """
-        found = self._native.freshness(pattern)
+        found = self._native.freshness(pattern, self._received)
         return None if found is None else Freshness(*found)
 
     def _give_back(self) -> None:

@@ -1,26 +1,57 @@
 //! Gives the events in the inbox their names and ages, as the application reads them.
 
 use std::collections::vec_deque;
+use std::time::Duration;
 
 use super::feed::Feed;
 use super::freshness::Notice;
-use super::streams::{Inbox, QueuedEvent};
-use crate::wire::Service;
-use crate::{Event, Instant, Loss, Message, Seq};
+use super::streams::{Entries, Inbox, QueuedEvent};
+use crate::wire::{Service, Stamp};
+use crate::{Event, Instant, Loss, Message, Seq, Source, StreamId, TopicId, TopicKind};
+
+/// What an epoch's events need in order to be read.
+pub(super) trait Names {
+    fn source(&self) -> Source<'_>;
+    /// Its name, its stream's name and its kind.
+    fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind);
+    fn stream(&self, stream: StreamId) -> &str;
+    fn age(&self, now: Instant, stamp: Stamp) -> Duration;
+}
+
+impl Names for Feed {
+    #[inline]
+    fn source(&self) -> Source<'_> {
+        self.source()
+    }
+
+    #[inline]
+    fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind) {
+        let (name, stream) = self.directory().names(topic);
+        (name, stream, self.directory().kind(topic))
+    }
+
+    fn stream(&self, stream: StreamId) -> &str {
+        self.directory().stream_name(stream)
+    }
+
+    #[inline]
+    fn age(&self, now: Instant, stamp: Stamp) -> Duration {
+        self.survey.clock.age(now, stamp.uptime())
+    }
+}
 
 /// The events that are waiting, oldest first.
 #[derive(Debug, Clone)]
 pub struct Events<'a> {
     now: Instant,
     notices: vec_deque::Iter<'a, Notice>,
-    entries: std::slice::Iter<'a, (usize, QueuedEvent)>,
-    payloads: &'a [u8],
+    entries: Entries<'a>,
     feeds: &'a [Option<Feed>],
 }
 
 impl<'a> Events<'a> {
     pub(super) fn new(now: Instant, inbox: &'a Inbox, feeds: &'a [Option<Feed>]) -> Self {
-        Self { now, notices: inbox.notices.iter(), entries: inbox.waiting().iter(), payloads: inbox.payloads(), feeds }
+        Self { now, notices: inbox.notices.iter(), entries: inbox.waiting(), feeds }
     }
 
     /// Gives the messages that follow their ages as of this time.
@@ -38,31 +69,8 @@ impl<'a> Iterator for Events<'a> {
         if let Some(notice) = self.notices.next() {
             return Some(notice.as_event());
         }
-        let (slot, event) = self.entries.next()?;
-        let feed = self.feeds[*slot].as_ref().expect("a feed outlives its events");
-        let source = feed.source();
-        Some(match *event {
-            QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
-                let (topic, stream) = feed.directory().names(topic_id);
-                let (payload, age) = (&self.payloads[payload.clone()], feed.survey.clock.age(self.now, stamp.uptime()));
-                let kind = feed.directory().kind(topic_id);
-                Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
-            }
-            QueuedEvent::Loss { stream, topic, first, last, cause } => {
-                let topic = topic.map(|topic| feed.directory().names(topic).0);
-                let stream = feed.directory().stream_name(stream);
-                Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
-            }
-            QueuedEvent::LossOfUnnamed => Event::Loss(Loss::of_unnamed(source)),
-            QueuedEvent::NewEpoch => Event::NewEpoch(source),
-            QueuedEvent::Silent => Event::Silent(source),
-            QueuedEvent::Back => Event::Back(source),
-            QueuedEvent::Closed => Event::Closed(source),
-            QueuedEvent::NameConflict => Event::NameConflict(source),
-            QueuedEvent::Served(Service::Multicast) => Event::Multicast(source),
-            QueuedEvent::Served(Service::Unicast) => Event::Unicast(source),
-            QueuedEvent::Served(Service::OverBudget) => Event::OverBudget(source),
-        })
+        let (slot, event, payloads) = self.entries.next()?;
+        Some(read(self.now, event, payloads, self.feeds[slot].as_ref().expect("a feed outlives its events")))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
@@ -72,3 +80,28 @@ impl<'a> Iterator for Events<'a> {
 }
 
 impl ExactSizeIterator for Events<'_> {}
+
+#[inline]
+pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], names: &'a impl Names) -> Event<'a> {
+    let source = names.source();
+    match *event {
+        QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
+            let (topic, stream, kind) = names.topic(topic_id);
+            let (payload, age) = (&payloads[payload.clone()], names.age(now, stamp));
+            Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
+        }
+        QueuedEvent::Loss { stream, topic, first, last, cause } => {
+            let (stream, topic) = (names.stream(stream), topic.map(|topic| names.topic(topic).0));
+            Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
+        }
+        QueuedEvent::LossOfUnnamed => Event::Loss(Loss::of_unnamed(source)),
+        QueuedEvent::NewEpoch => Event::NewEpoch(source),
+        QueuedEvent::Silent => Event::Silent(source),
+        QueuedEvent::Back => Event::Back(source),
+        QueuedEvent::Closed => Event::Closed(source),
+        QueuedEvent::NameConflict => Event::NameConflict(source),
+        QueuedEvent::Served(Service::Multicast) => Event::Multicast(source),
+        QueuedEvent::Served(Service::Unicast) => Event::Unicast(source),
+        QueuedEvent::Served(Service::OverBudget) => Event::OverBudget(source),
+    }
+}

@@ -54,7 +54,7 @@ fn a_slow_application_is_told_behind_and_its_healthy_publisher_is_not_called_sil
 #[test]
 fn a_publisher_is_called_silent_only_once_its_last_packets_have_been_read() {
     let (mut bus, feed, desk) = Bus::pair();
-    bus.slow_down(desk, ms(2));
+    bus.starve(desk, ms(2));
     bus.keep_publishing(feed, "a", 100, ms(1));
     // As a full socket would.
     bus.net.lose(|datagram| matches!(datagram.body(), Body::Heartbeat(_)));

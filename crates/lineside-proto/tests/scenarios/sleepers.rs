@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use crate::harness::{Bus, Fate, Node, ms};
+use crate::harness::{Bus, Fate, Node, Told, ms};
 
 const TOPICS: [&str; 4] = ["a", "b", "c", "d"];
 const FEED_BYTES_PER_SECOND: f64 = 12_000.0 * 240.0;
@@ -90,10 +90,8 @@ fn nor_do_they_from_afar() {
     room.assert_nothing_is_lost();
 }
 
-/// No answer comes while a poll waits, so they get only what their two sockets hold.
 #[test]
-#[should_panic(expected = "it lost messages")]
-fn nor_with_a_round_trip_that_is_longer_than_a_poll_may_wait() {
+fn sleepers_lose_nothing_with_a_round_trip_of_300_ms() {
     let mut room = Room::new(1, ms(150));
     room.sleep([500; 3]);
     room.bus.run(ms(16_000));
@@ -142,23 +140,7 @@ fn on_a_lossy_path_one_that_sleeps_for_a_second_is_no_further_behind_than_that()
 }
 
 #[test]
-fn a_poll_waits_only_so_long_for_a_publisher_that_has_died_and_not_once_it_is_silent() {
-    let mut room = Room::new(3, Duration::ZERO);
-    room.sleep([1000, 200, 3000]);
-    room.bus.run(ms(6500));
-    room.bus.crash(room.feed);
-    room.bus.run(ms(9000));
-    for (desk, most) in room.desks.into_iter().zip([250, 100, 250]) {
-        assert!(room.bus.polls_and_sleep(desk).0 <= ms(most));
-        let (subscriber, now) = room.bus.subscriber(desk);
-        assert_eq!(subscriber.patience(now), Duration::ZERO);
-    }
-}
-
-/// The price of losing nothing: its timeout is zero.
-#[test]
-#[should_panic(expected = "beyond its timeout")]
-fn a_poll_of_theirs_returns_by_its_timeout() {
+fn a_sleepers_poll_returns_by_its_timeout() {
     let mut room = Room::new(3, ms(50));
     room.sleep([500; 3]);
     room.bus.run(ms(3000));
@@ -167,16 +149,83 @@ fn a_poll_of_theirs_returns_by_its_timeout() {
 }
 
 #[test]
-fn pauses_that_are_no_habit_make_no_poll_wait() {
-    let mut room = Room::new(4, Duration::ZERO);
-    for _ in 0..3 {
-        room.bus.pause(room.desks[0]);
-        room.bus.run(ms(500));
-        room.bus.resume(room.desks[0]);
-        for _ in 0..1200 {
-            room.bus.run(ms(1));
-            let (subscriber, now) = room.bus.subscriber(room.desks[0]);
-            assert_eq!(subscriber.patience(now), Duration::ZERO);
-        }
+fn no_poll_waits_for_a_publisher_that_has_died() {
+    let mut room = Room::new(3, Duration::ZERO);
+    room.sleep([1000, 200, 3000]);
+    room.bus.run(ms(6500));
+    room.bus.crash(room.feed);
+    room.bus.run(ms(9000));
+    assert!(room.desks.into_iter().all(|desk| room.bus.polls_and_sleep(desk).0 < ms(10)));
+}
+
+#[test]
+fn an_application_that_is_away_for_five_seconds_costs_its_publisher_not_one_packet() {
+    let packets = |is_away| {
+        let (mut bus, feed, desk) = Bus::pair();
+        bus.keep_publishing(feed, "a", 240, Duration::from_micros(100));
+        bus.run(ms(3000));
+        let sent = bus.net.record(move |it| it.from == feed);
+        bus.set_away(desk, is_away);
+        bus.run(ms(5000));
+        bus.set_away(desk, false);
+        bus.stop_publishing();
+        bus.run(ms(1000));
+        bus.assert_got_all(desk, feed, "a");
+        assert!(bus.screen(desk).oldest_unwarned <= ms(250));
+        assert!(bus.subscriber(desk).0.memory_bytes() < 4 << 20, "the backlog's memory was not given back");
+        sent.borrow().len()
+    };
+    assert_eq!(packets(true), packets(false));
+}
+
+#[test]
+fn an_application_that_stays_away_gets_one_exact_notice_for_each_stream_and_the_last_window() {
+    let mut room = Room::new(5, Duration::ZERO);
+    let (bus, desk) = (&mut room.bus, room.desks[0]);
+    bus.set_away(desk, true);
+    let most_bytes = (0..50).map(|_| (bus.run(ms(1000)), bus.subscriber(desk).0.memory_bytes()).1).max().unwrap();
+    assert!((most_bytes as f64) < 21.0 * FEED_BYTES_PER_SECOND, "{most_bytes} bytes");
+    bus.set_away(desk, false);
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    for topic in TOPICS {
+        assert_eq!(bus.settled(desk, room.feed, topic), bus.published(room.feed, topic));
+        let [Told::Got(..), Told::Expired(..), Told::Got(_, kept)] = &bus.account(desk, room.feed, topic)[..] else {
+            panic!("{:?}", bus.account(desk, room.feed, topic));
+        };
+        assert!(kept.clone().count() >= 30_000, "a notice named messages that were under a window old");
     }
+    assert_eq!(bus.screen(desk).signs.len(), 2 * TOPICS.len(), "each is behind once, and then current");
+}
+
+#[test]
+fn a_desk_whose_queue_fills_its_hold_fetches_the_rest_from_the_window() {
+    let mut bus = Bus::new();
+    bus.settings.held_bytes = 1 << 20;
+    let (mut bus, feed, desk) = bus.with_pair();
+    bus.sleep_when_empty(desk, ms(1));
+    bus.keep_publishing(feed, "a", 240, Duration::from_micros(200));
+    bus.set_away(desk, true);
+    bus.run(ms(4000));
+    assert!(bus.subscriber(desk).0.memory_bytes() < 4 << 20);
+    bus.set_away(desk, false);
+    bus.run(ms(4000));
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_topic_that_falls_behind_and_recovers_while_the_application_is_away_leaves_no_notice() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.set_away(desk, true);
+    for _ in 0..10 {
+        bus.pause(feed);
+        bus.run(ms(300));
+        bus.resume(feed);
+        bus.run(ms(300));
+    }
+    bus.set_away(desk, false);
+    bus.run(ms(100));
+    assert_eq!(bus.screen(desk).signs, []);
 }

@@ -136,7 +136,7 @@ impl Process {
             self.cpu.now = self.cpu.now.max(now);
             if change <= turn {
                 self.change_condition(now, outbox);
-            } else if self.sockets.is_readable() || self.deadline <= now {
+            } else if (self.sockets.is_readable() && self.has_room()) || self.deadline <= now {
                 if was_idle && self.cpu.wake > 0 {
                     // The turn comes next time round, and finds whatever has arrived meanwhile.
                     self.cpu.charge(self.cpu.wake);
@@ -151,11 +151,18 @@ impl Process {
     fn next_turn(&self) -> Nanos {
         if self.application.is_none() || self.condition.current().is_paused {
             FOREVER
+        } else if !self.has_room() {
+            self.deadline.max(self.cpu.now)
         } else if self.sockets.is_readable() {
             self.cpu.now
         } else {
             self.deadline.min(self.sockets.arriving.next_time()).max(self.cpu.now)
         }
+    }
+
+    #[inline]
+    fn has_room(&self) -> bool {
+        !matches!(&self.application, Some(Application::Desk(desk)) if !desk.subscriber.has_room())
     }
 
     #[inline]

@@ -24,13 +24,15 @@ pub(super) struct View {
     told: Option<Version>,
     told_standing: Option<Standing>,
     told_stale: Option<bool>,
+    /// Nothing is said of its freshness until the outbox has reached this position.
+    begins_at: u64,
     /// The keys that have changed since, and whether the application has a value for each.
     changed: IndexMap<CompactString, bool>,
 }
 
 impl View {
     pub fn new(watch: WatchId) -> Self {
-        Self { watch, told: None, told_standing: None, told_stale: None, changed: IndexMap::new() }
+        Self { watch, told: None, told_standing: None, told_stale: None, begins_at: 0, changed: IndexMap::new() }
     }
 
     pub fn is_in_step(&self) -> bool {
@@ -59,8 +61,14 @@ impl View {
         outbox.push_change((self.watch, slot, epoch), change, Some(Seq(seq)));
     }
 
+    /// Whether the application, at this position of the outbox, takes it for fresh and could be told otherwise.
+    pub fn seems_fresh(&self, position: u64) -> bool {
+        self.told_stale != Some(true) && position >= self.begins_at
+    }
+
     pub fn tell_freshness(&mut self, slot: usize, replica: &Replica, is_stale: bool, outbox: &mut Outbox) {
         if let Some((epoch, _)) = replica.version()
+            && outbox.position_after(0) >= self.begins_at
             && self.told_stale.unwrap_or(false) != is_stale
         {
             self.told_stale = Some(is_stale);
@@ -69,8 +77,9 @@ impl View {
         }
     }
 
-    pub fn take_back_fresh(&mut self) {
-        self.told_stale = Some(true);
+    /// Its last `Stale` or `Fresh` has been withdrawn.
+    pub fn take_back(&mut self, was_stale: bool) {
+        self.told_stale = Some(!was_stale);
     }
 
     /// Brings the application's keys to the replica's.
@@ -80,6 +89,9 @@ impl View {
             return;
         }
         let (to, told) = ((self.watch, slot, epoch), self.told.replace((epoch, seq)));
+        if told.is_none() {
+            self.begins_at = outbox.stop_at_barrier();
+        }
         let mut tell_key = |key: &str| {
             outbox.push_change(to, Change { key, value: replica.values().get(key).map(Vec::as_slice) }, None);
         };

@@ -1,11 +1,14 @@
 //! Publishers and desks under a fake clock, on a network that loses, delays and reorders. Every update is checked.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use lineside_proto::{Destination, Error, Group, Instant, Membership, Publisher, Settings, Subscriber, TopicId};
+use lineside_proto::{
+    Destination, Error, Group, Instant, Membership, Publisher, Received, Settings, Sockets, Subscriber, TopicId,
+};
 use lineside_state::{Change, Keeper, Pace, Status, WatchId, Watches};
 
 use crate::diary::{Diaries, Diary, check_screen};
@@ -44,10 +47,7 @@ pub struct Desk {
     pub portion: usize,
     /// What it spends after each batch.
     pub frame_us: u64,
-    /// It takes in all that has come before it gives any of that, as a watcher does that fills a batch.
-    pub reads_ahead: bool,
     busy_until_us: u64,
-    lent_events: usize,
 }
 
 #[derive(Default)]
@@ -139,9 +139,7 @@ impl Bus {
             update_us: 0,
             portion: 256,
             frame_us: 0,
-            reads_ahead: false,
             busy_until_us: 0,
-            lent_events: 0,
         };
         self.nodes.push(Node { desk: Some(desk), ..Node::default() });
         self.nodes.len() - 1
@@ -213,7 +211,6 @@ impl Bus {
 
     pub fn watch(&mut self, node: usize, pattern: &str, expected: &[&str]) -> WatchId {
         let (now, desk) = (self.now(), self.desk(node));
-        desk.subscriber.consume_events(std::mem::take(&mut desk.lent_events));
         let watch = desk.watches.watch(now, &mut desk.subscriber, pattern, expected).unwrap();
         desk.patterns.insert(watch, pattern.to_owned());
         desk.expected.insert(watch, expected.iter().map(|&name| name.to_owned()).collect());
@@ -222,7 +219,6 @@ impl Bus {
 
     pub fn unwatch(&mut self, node: usize, watch: WatchId) {
         let (now, desk) = (self.now(), self.desk(node));
-        desk.subscriber.consume_events(std::mem::take(&mut desk.lent_events));
         assert!(desk.watches.unwatch(now, &mut desk.subscriber, watch));
         desk.screen.drop_watch(watch);
         desk.patterns.remove(&watch);
@@ -306,13 +302,15 @@ impl Bus {
         node.feed.take_if(|feed| feed.publisher.is_finished(now));
     }
 
-    /// As `Watcher::poll` or a `LiveMap`, for as long as the application has time in this millisecond.
+    /// As `Watcher::poll` or a `LiveMap`, for as long as the application has time in this millisecond. The
+    /// protocol runs in any case.
     fn turn_of_desk(&mut self, index: usize, sent: &mut Sent) {
         let (now, ms, node) = (self.now(), self.ms, &mut self.nodes[index]);
         let truth = (self.forgery == 0.0).then_some((&self.histories, &self.diaries));
+        while node.take_turn(now, sent) {}
         while let Some(desk) = node.desk.as_mut().filter(|it| it.busy_until_us < (ms + 1) * 1000) {
-            let has_more = desk.watches.updates().len() > 0 || node.work(now, sent);
-            while node.desk.as_ref().is_some_and(|it| it.reads_ahead) && node.work(now, sent) {}
+            let has_more = desk.watches.take_events(now, &mut desk.subscriber, usize::MAX) > 0;
+            let has_more = node.take_turn(now, sent) || has_more;
             let desk = node.desk.as_mut().unwrap();
             desk.watches.check_freshness(now, &desk.subscriber);
             let shown = if desk.pace == Pace::Every { desk.show(desk.portion, ms, truth) } else { 0 };
@@ -364,37 +362,50 @@ impl Bus {
 }
 
 impl Node {
-    /// As `Watcher::work`. Says whether there is more to do.
-    fn work(&mut self, now: Instant, sent: &mut Sent) -> bool {
-        let (Desk { subscriber, watches, portion, lent_events, reads_ahead, .. }, buffer) =
-            (self.desk.as_mut().unwrap(), &mut [0; 1472]);
-        subscriber.consume_events(std::mem::take(lent_events));
-        if watches.updates().len() == 0 {
-            watches.tend(now, subscriber);
-        }
-        if watches.updates().len() > 0 && !*reads_ahead {
-            return true;
-        }
-        if subscriber.events(now).len() == 0 {
-            let batch = self.socket.drain(..self.socket.len().min(BATCH));
-            if batch.map(|(from, bytes)| subscriber.handle_datagram(now, address(from), &bytes)).count() < BATCH {
-                subscriber.note_drained(now);
-            }
-            while let Some(transmit) = subscriber.poll_transmit(now, buffer) {
-                sent.push((transmit.to, buffer[..transmit.len].to_vec()));
-            }
-            while let Some(change) = subscriber.poll_membership() {
-                match change {
-                    Membership::Join(group) => self.groups.insert(group),
-                    Membership::Leave(group) | Membership::StepOut(group) => self.groups.remove(&group),
-                    _ => false,
-                };
-            }
-        } else {
-            subscriber.check_freshness(now);
-        }
-        *lent_events = subscriber.events(now).take(*portion).map(|event| watches.handle_event(now, event)).count();
-        *lent_events > 0 || !self.socket.is_empty()
+    /// Says whether there is more to read.
+    fn take_turn(&mut self, now: Instant, sent: &mut Sent) -> bool {
+        let Some(Desk { subscriber, .. }) = &mut self.desk else { return false };
+        let Ok(()) = subscriber.take_turn(&mut Turn { now, socket: &mut self.socket, groups: &mut self.groups, sent });
+        !self.socket.is_empty() && subscriber.has_room()
+    }
+}
+
+struct Turn<'a> {
+    now: Instant,
+    socket: &'a mut VecDeque<(usize, Vec<u8>)>,
+    groups: &'a mut BTreeSet<Group>,
+    sent: &'a mut Sent,
+}
+
+impl Sockets for Turn<'_> {
+    type Error = Infallible;
+
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn receive(&mut self, subscriber: &mut Subscriber) -> Result<Received, Infallible> {
+        let batch = self.socket.drain(..self.socket.len().min(BATCH));
+        let count = batch.map(|(from, bytes)| subscriber.handle_datagram(self.now, address(from), &bytes)).count();
+        Ok(Received { drained_at: (count < BATCH).then_some(self.now), overflowed: 0 })
+    }
+
+    fn transmit(&mut self, subscriber: &mut Subscriber) -> bool {
+        let buffer = &mut [0; 1472];
+        let transmit = subscriber.poll_transmit(self.now, buffer);
+        transmit.map(|it| self.sent.push((it.to, buffer[..it.len].to_vec()))).is_some()
+    }
+
+    fn change(&mut self, membership: Membership) {
+        match membership {
+            Membership::Join(group) => self.groups.insert(group),
+            Membership::Leave(group) | Membership::StepOut(group) => self.groups.remove(&group),
+            _ => false,
+        };
+    }
+
+    fn shares_memberships(&self) -> bool {
+        false
     }
 }
 
@@ -408,7 +419,7 @@ impl Desk {
 
     /// Shows at most so many updates, and says how many that was.
     fn show(&mut self, most: usize, ms: u64, truth: Option<(&Histories, &Diaries)>) -> usize {
-        let count = self.watches.updates().len().min(most);
+        let count = self.watches.readable().min(most);
         if let Some((histories, diaries)) = truth {
             for update in self.watches.updates().take(count) {
                 if *SHOWS_ALL {

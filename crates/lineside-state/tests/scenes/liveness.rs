@@ -400,7 +400,7 @@ fn a_stream_is_stale_while_old_changes_wait_that_the_subscriber_has_handed_over(
     let (mut bus, feed, desk, watch) = in_step("signal.>");
     bus.put(feed, "signal.0", "N1", "danger");
     bus.run(500);
-    (bus.desk(desk).update_us, bus.desk(desk).portion, bus.desk(desk).reads_ahead) = (10_000, 1, true);
+    (bus.desk(desk).update_us, bus.desk(desk).portion) = (10_000, 1);
     (0..100).for_each(|_| bus.put(feed, "signal.0", "N1", "clear"));
     bus.run(300);
     assert!(bus.pane(desk, watch, "box", "signal.0").is_stale);
@@ -408,10 +408,8 @@ fn a_stream_is_stale_while_old_changes_wait_that_the_subscriber_has_handed_over(
     assert!(!bus.pane(desk, watch, "box", "signal.0").is_stale);
 }
 
-/// A watcher lets such an application work on a batch for as long as it draws.
 #[test]
-#[should_panic(expected = "it still goes stale")]
-fn one_that_is_slow_over_notices_and_draws_long_frames_settles_too() {
+fn a_watcher_that_is_slow_over_notices_and_draws_long_frames_settles_after_a_pause() {
     let (mut bus, feed, desk, watch) = in_step("signal.>");
     (0..500).for_each(|n| bus.put(feed, &format!("signal.{n}"), "N1", "danger"));
     bus.run(2000);

@@ -2,6 +2,7 @@
 
 mod batch;
 mod forks;
+mod heap;
 mod memory;
 pub(crate) mod netlink;
 mod options;
@@ -19,6 +20,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 pub(crate) use self::batch::{Inbox, Outbox};
 pub use self::forks::Birthplace;
 pub(crate) use self::forks::Uninherited;
+pub(crate) use self::heap::give_back_free_memory;
 pub(crate) use self::memory::{MemoryLimit, memory_limit, memory_limits};
 pub(crate) use self::options::{
     bound_interface, exclude_sources, has_unsent, interface_flags, interface_mtu, is_interface_running,

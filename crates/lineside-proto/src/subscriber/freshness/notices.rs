@@ -9,7 +9,7 @@ use crate::{Behind, Current, Deafness, Epoch, Event, Loss, Source};
 
 pub type Notices = VecDeque<Notice>;
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub enum Notice {
     Behind { topic: CompactString, lag: Duration },
     Current { topic: CompactString },

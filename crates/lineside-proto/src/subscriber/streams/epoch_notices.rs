@@ -1,6 +1,7 @@
 //! Tells the application how one epoch is doing: each change once, and before the messages that follow from it.
 
-use super::inbox::{Inbox, QueuedEvent};
+use super::chunk::QueuedEvent;
+use super::inbox::Inbox;
 use crate::wire::Service;
 
 #[derive(Debug, Clone, Copy)]

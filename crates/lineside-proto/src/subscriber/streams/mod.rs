@@ -6,13 +6,15 @@
 
 mod assembly;
 mod bounds;
+mod chunk;
 mod early_starts;
 mod epoch_notices;
+mod expiry;
 mod forgotten;
+mod heads;
 mod hold;
 mod inbox;
 mod locator;
-mod release;
 mod reorder_buffer;
 mod set;
 mod sink;
@@ -23,10 +25,13 @@ mod subscriptions;
 mod survey;
 
 pub(super) use self::bounds::Clocks;
+pub(super) use self::chunk::{Chunk, Entries, QueuedEvent};
 pub(super) use self::epoch_notices::EpochNotices;
+pub(super) use self::expiry::Fate;
 pub(super) use self::forgotten::{Forgotten, Remains};
+pub(super) use self::heads::Waiting;
 pub(super) use self::hold::Hold;
-pub(super) use self::inbox::{Inbox, QueuedEvent};
+pub(super) use self::inbox::Inbox;
 pub(super) use self::locator::Locator;
 pub(super) use self::set::Streams;
 pub(super) use self::sink::Sink;

@@ -232,6 +232,17 @@ impl Bus {
         self.processes[node.0].time_per_message = time_per_message;
     }
 
+    /// The same, but its process has no time left to read on meanwhile.
+    pub fn starve(&mut self, node: Node, time_per_message: Duration) {
+        self.slow_down(node, time_per_message);
+        self.processes[node.0].is_starved = true;
+    }
+
+    /// Makes a subscriber's application stop taking events, or begin again. Its process runs on.
+    pub fn set_away(&mut self, node: Node, is_away: bool) {
+        self.processes[node.0].is_away = is_away;
+    }
+
     /// Makes a subscriber's application poll until a batch is empty, and then sleep. Its sockets have the stock size.
     pub fn sleep_when_empty(&mut self, node: Node, sleep: Duration) {
         self.processes[node.0].sleep = sleep;

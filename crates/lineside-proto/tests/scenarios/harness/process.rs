@@ -1,9 +1,12 @@
 //! A driver for one state machine, with a socket and a clock of its own.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::time::Duration;
 
-use lineside_proto::{Destination, Instant, Publisher, Repeater, Settings, Subscriber};
+use lineside_proto::{
+    Destination, Instant, Membership, Publisher, Received, Repeater, STANDBY_AFTER, Settings, Sockets, Subscriber,
+};
 
 use super::network::{Datagram, Network, Node};
 use super::story::{Ledger, Story};
@@ -27,14 +30,17 @@ pub enum Role {
 pub struct Process {
     pub role: Role,
     pub is_running: bool,
+    /// Its application takes no events. Unlike a process that is stopped, it goes on running the protocol.
+    pub is_away: bool,
+    /// Its application takes all the time that it gets, so it reads only when no event waits.
+    pub is_starved: bool,
     pub socket_datagrams: usize,
     pub time_per_message: Duration,
     /// If not zero, its application polls with no timeout, and sleeps this long after an empty batch.
     pub sleep: Duration,
     /// Until when the application is asleep, or busy with the last message. Its next poll begins then.
     busy_until: Duration,
-    /// Present while such a poll waits: until when.
-    waits_until: Option<Duration>,
+    polled_at: Duration,
     pub longest_poll: Duration,
     pub slept: Duration,
     node: Node,
@@ -57,11 +63,13 @@ impl Process {
         Self {
             role,
             is_running: true,
+            is_away: false,
+            is_starved: false,
             socket_datagrams: SOCKET_DATAGRAMS,
             time_per_message,
             sleep: Duration::ZERO,
             busy_until,
-            waits_until: None,
+            polled_at: now,
             longest_poll: Duration::ZERO,
             slept: Duration::ZERO,
             node,
@@ -109,18 +117,21 @@ impl Process {
 
     /// When it next has something to do, in the bus's time.
     pub fn wake_at(&self, now: Duration) -> Option<Duration> {
-        if !self.is_running {
-            return None;
-        }
-        let deadline = match &self.role {
-            Role::Publisher(publisher) => publisher.next_deadline(),
-            Role::Subscriber(subscriber, _) => subscriber.next_deadline(),
+        let (deadline, has_room) = match &self.role {
+            Role::Publisher(publisher) => (publisher.next_deadline(), true),
+            Role::Subscriber(subscriber, _) => (subscriber.next_turn(), subscriber.has_room()),
         };
         let nanos = ((deadline - self.origin.1).as_nanos() * MILLION).div_ceil(self.ticks_per_million);
         let due_at = self.origin.0 + Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX));
-        let due_at = if self.sleep.is_zero() { due_at } else { due_at.min(self.waits_until.unwrap_or(now)) };
-        let due_at = if self.socket.is_empty() && !self.has_events() { due_at } else { now };
-        Some(due_at.max(self.busy_until))
+        let due_at = if has_room && !self.socket.is_empty() { now } else { due_at };
+        let polls_at = if self.has_events() || !self.sleep.is_zero() { now } else { due_at };
+        let polls_at = if self.is_away { Duration::MAX } else { polls_at.max(self.busy_until) };
+        self.is_running.then_some(polls_at.min(due_at.max(self.standby_at())))
+    }
+
+    /// As late as the library's thread may take over.
+    fn standby_at(&self) -> Duration {
+        if self.is_starved { Duration::MAX } else { self.polled_at + 2 * STANDBY_AFTER }
     }
 
     fn has_events(&self) -> bool {
@@ -128,16 +139,15 @@ impl Process {
     }
 
     pub fn run(&mut self, bus_time: Duration, net: &mut Network, ledger: &Ledger) {
-        if !self.is_running || bus_time < self.busy_until {
+        let is_polling = !self.is_away && bus_time >= self.busy_until;
+        if !self.is_running || !(is_polling || bus_time >= self.standby_at()) {
             return;
         }
-        let (now, polled_at) = (self.clock(bus_time), self.clock(self.busy_until.max(self.origin.0)));
-        // As in a real driver, nothing is read until the application has taken every event.
-        let reads = if self.has_events() { 0 } else { BATCH };
-        let batch = self.socket.drain(..self.socket.len().min(reads));
+        let now = self.clock(bus_time);
         match &mut self.role {
             Role::Publisher(publisher) => {
-                batch
+                self.socket
+                    .drain(..self.socket.len().min(BATCH))
                     .for_each(|(_, datagram)| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
                 // Only when it asks, so that a deadline that comes too late shows as a delay.
                 if publisher.next_deadline() <= now {
@@ -151,42 +161,84 @@ impl Process {
                 self.is_running = !publisher.is_finished(now);
             }
             Role::Subscriber(subscriber, story) => {
-                for (came_at, Datagram { from, bytes, .. }) in batch {
-                    subscriber.handle_waiting_datagram(now, bus_time - came_at, from.address(), &bytes);
+                let (node, socket, overflowed, buffer) =
+                    (self.node, &mut self.socket, &mut self.overflowed, &mut self.buffer);
+                if !self.is_starved || subscriber.events(now).len() == 0 {
+                    let Ok(()) = subscriber.take_turn(&mut Turn {
+                        now,
+                        bus_time,
+                        node,
+                        socket,
+                        overflowed,
+                        buffer,
+                        net,
+                        is_due: false,
+                    });
                 }
-                subscriber.note_overflow(std::mem::take(&mut self.overflowed));
-                if self.socket.is_empty() {
-                    subscriber.note_drained(now);
+                if !is_polling {
+                    return;
                 }
-                if subscriber.next_deadline() <= now {
-                    while let Some(sent) = subscriber.poll_transmit(now, &mut self.buffer) {
-                        assert!(matches!(sent.to, Destination::Peer(_)), "subscribers never multicast");
-                        net.send(bus_time, self.node, sent.to, sent.purpose, &self.buffer[..sent.len]);
-                    }
-                }
-                if net.has_igmp_v2 {
-                    subscriber.mind_control_group(now);
-                }
-                while let Some(change) = subscriber.poll_membership() {
-                    net.change_membership(self.node, change);
-                }
+                subscriber.check_freshness(now);
                 let at_once = if self.time_per_message.is_zero() { usize::MAX } else { 1 };
                 let taken = subscriber.events(now).take(at_once).map(|event| story.take(event, ledger)).count();
                 subscriber.consume_events(taken);
+                self.polled_at = bus_time;
                 if self.sleep.is_zero() {
                     return self.busy_until = bus_time + self.time_per_message * taken as u32;
                 }
                 self.longest_poll = self.longest_poll.max(bus_time - self.busy_until);
-                self.waits_until = None;
-                if taken > 0 {
-                    self.busy_until = bus_time;
-                } else if self.socket.is_empty() {
-                    self.waits_until = Some(self.busy_until + subscriber.patience(polled_at));
-                    if self.waits_until.take_if(|until| *until <= bus_time).is_some() {
-                        (self.busy_until, self.slept) = (bus_time + self.sleep, self.slept + self.sleep);
-                    }
-                }
+                let sleep = if taken == 0 && self.socket.is_empty() { self.sleep } else { Duration::ZERO };
+                (self.busy_until, self.slept) = (bus_time + sleep, self.slept + sleep);
             }
         }
+    }
+}
+
+/// A subscriber's socket at one instant.
+struct Turn<'a> {
+    now: Instant,
+    bus_time: Duration,
+    node: Node,
+    socket: &'a mut VecDeque<(Duration, Datagram)>,
+    overflowed: &'a mut u64,
+    buffer: &'a mut [u8],
+    net: &'a mut Network,
+    /// It runs timers only when asked to, so that a deadline that comes too late shows as a delay.
+    is_due: bool,
+}
+
+impl Sockets for Turn<'_> {
+    type Error = Infallible;
+
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn receive(&mut self, subscriber: &mut Subscriber) -> Result<Received, Infallible> {
+        for (came_at, Datagram { from, bytes, .. }) in self.socket.drain(..self.socket.len().min(BATCH)) {
+            subscriber.handle_waiting_datagram(self.now, self.bus_time - came_at, from.address(), &bytes);
+        }
+        Ok(Received {
+            drained_at: self.socket.is_empty().then_some(self.now),
+            overflowed: std::mem::take(self.overflowed),
+        })
+    }
+
+    fn transmit(&mut self, subscriber: &mut Subscriber) -> bool {
+        self.is_due |= subscriber.next_deadline() <= self.now;
+        let Some(sent) = self.is_due.then(|| subscriber.poll_transmit(self.now, self.buffer)).flatten() else {
+            return false;
+        };
+        assert!(matches!(sent.to, Destination::Peer(_)), "subscribers never multicast");
+        self.net.send(self.bus_time, self.node, sent.to, sent.purpose, &self.buffer[..sent.len]);
+        true
+    }
+
+    fn change(&mut self, membership: Membership) {
+        self.net.change_membership(self.node, membership);
+    }
+
+    fn shares_memberships(&self) -> bool {
+        self.net.has_igmp_v2
     }
 }

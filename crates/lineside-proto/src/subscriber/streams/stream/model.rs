@@ -120,8 +120,8 @@ fn take(stream: &mut Stream, step: &Step, outlet: &mut Outlet<'_>) {
 }
 
 fn outcomes(inbox: &Inbox) -> Vec<Outcome> {
-    let each = inbox.waiting().iter().flat_map(|(_, event)| match event.clone() {
-        QueuedEvent::Message { seq, payload, .. } => vec![Outcome::Delivered(seq, inbox.payloads()[payload].to_vec())],
+    let each = inbox.waiting().flat_map(|(_, event, payloads)| match event.clone() {
+        QueuedEvent::Message { seq, payload, .. } => vec![Outcome::Delivered(seq, payloads[payload].to_vec())],
         QueuedEvent::Loss { first, last: Some(last), .. } => (first..=last).map(Outcome::Lost).collect(),
         QueuedEvent::Loss { first, last: None, .. } => vec![Outcome::MayBeLostFrom(first)],
         other => panic!("{other:?} is not a stream's to tell"),

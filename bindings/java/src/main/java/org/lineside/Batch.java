@@ -16,14 +16,9 @@ final class Batch {
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
     private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15, OTHER_FORMAT = 16;
 
-    /** No notice can come in the middle of a batch. After this long, the library is asked whether to end it. */
-    static final long LONGEST_NANOS = 20_000_000;
-
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;
     private Message message;
-    private long began;
-    private int taken;
 
     Batch() {
         reserve(256 << 10);
@@ -39,19 +34,8 @@ final class Batch {
         message = new Message(space());
     }
 
-    void begin(int size, long began) {
+    void begin(int size) {
         records.position(0).limit(size);
-        this.began = began;
-        taken = 0;
-    }
-
-    /** Whether the application has been slow over it, and some is left. */
-    boolean isLate() {
-        return taken > 0 && hasNext() && System.nanoTime() - began > LONGEST_NANOS;
-    }
-
-    int taken() {
-        return taken;
     }
 
     /** The rest will come again, with its names. */
@@ -65,11 +49,6 @@ final class Batch {
     }
 
     Event next() {
-        taken++;
-        return read();
-    }
-
-    private Event read() {
         byte tag = records.get();
         return tag == MESSAGE ? nextMessage() : nextNotice(tag);
     }

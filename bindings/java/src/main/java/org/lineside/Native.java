@@ -54,12 +54,12 @@ final class Native {
     static native boolean unsubscribe(long subscriber, long subscription);
 
     /** Returns the batch's size. One that does not fit is kept for the next call. */
-    static native int poll(long subscriber, long timeoutNanos, byte[] into) throws IOException;
+    static native int poll(long subscriber, long timeoutNanos, byte[] into, long[] counts) throws IOException;
 
-    static native boolean endBatchAfter(long subscriber, int events);
+    static native void giveBackEvents(long subscriber, int events);
 
     /** Says whether the topic is known. If so, {@code into} gets its lag in nanoseconds, and 1 if that is too much. */
-    static native boolean freshness(long subscriber, String pattern, long[] into);
+    static native boolean freshness(long subscriber, String pattern, int unread, long[] into);
 
     /** Unlike {@code System.nanoTime}, the library's clock runs on while the host sleeps. */
     static native long nanosSince(long moment);
@@ -83,7 +83,7 @@ final class Native {
 
     static native byte[] updates(long watching, long timeoutNanos) throws IOException;
 
-    static native boolean isOverdue(long watcher);
+    static native long nanosLeft(long watcher);
 
     static native void giveBack(long watcher, int updates);
 

@@ -7,20 +7,30 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /**
  * Receives one ordered sequence of messages and notices.
  *
- * <p>It receives only while it is polled. A program that stops polling, or is stopped by its collector, is like a
- * paused one: it troubles nobody else, and later gets all that is still in the publishers' windows. One thread at a
+ * <p>While the program is away, or stopped by its collector, a native thread reads on. Events wait for a window, and
+ * after that become loss notices. One thread at a
  * time may poll, and any may subscribe, unsubscribe or close, as may the handler.
  */
 public final class Subscriber implements AutoCloseable {
     private final Handle handle;
     private final AtomicBoolean isPolling = new AtomicBoolean();
     private final Batch batch = new Batch();
+
+    /** Of the last part: its events, all that waited, and for how many nanoseconds no notice can be due. */
+    private final long[] counts = new long[3];
+
+    private long holdsUntil;
+    private volatile int unread;
+
+    private static final AtomicIntegerFieldUpdater<Subscriber> UNREAD =
+            AtomicIntegerFieldUpdater.newUpdater(Subscriber.class, "unread");
 
     private Subscriber(long address) {
         // The lock is fair, or a thread that polls without pause would shut the others out.
@@ -84,12 +94,12 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
-     * Gives the next batch of events to a handler, on this thread.
+     * Gives the events that wait to a handler, on this thread.
      *
-     * <p>If the handler turns slow the batch ends early, so that {@link Event.Behind} can come, and the next has the rest.
+     * <p>If the handler turns slow, {@link Event.Behind} is put in before the first message that is too old.
      * If it throws, that event counts as handled, and the next poll begins with the one after it.
      *
-     * @param timeout how long to wait for the first event. If the application keeps staying away, repairs may add 250 ms
+     * @param timeout how long to wait for the first event
      * @param handler takes each event, and may keep it
      * @return how many there were: 0 if the time ran out, and -1 if the subscriber has been closed
      * @throws IOException if the sockets fail
@@ -104,7 +114,7 @@ public final class Subscriber implements AutoCloseable {
      * Like {@link #poll}, but allocates nothing for a message: the handler is lent the same {@link Message} object
      * every time, and must not keep it. Read its bytes with {@link Message#borrowPayload}.
      *
-     * @param timeout how long to wait for the first event. If the application keeps staying away, repairs may add 250 ms
+     * @param timeout how long to wait for the first event
      * @param handler takes each event, and may keep any but a message
      * @return as for {@link #poll}
      * @throws IOException if the sockets fail
@@ -120,9 +130,13 @@ public final class Subscriber implements AutoCloseable {
             endSlowBatch();
             awaitBatch(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
             int count = 0;
-            for (; batch.hasNext() && handle.isOpen(); count++) {
+            for (long waiting = Math.max(counts[1], unread); batch.hasNext() && handle.isOpen(); ) {
+                UNREAD.lazySet(this, unread - 1);
                 handler.accept(batch.next());
                 endSlowBatch();
+                if (++count < waiting && !batch.hasNext() && !Thread.currentThread().isInterrupted()) {
+                    receive(0);
+                }
             }
             return count > 0 || handle.isOpen() ? count : -1;
         } finally {
@@ -146,7 +160,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
-     * Says how live the picture of a topic is. The lag grows while nobody polls. Any thread may ask, as may the handler.
+     * Says how live the picture of a topic is. The lag grows while events wait. Any thread may ask, as may the handler.
      *
      * @param pattern a topic, or a pattern for the worst of those that match
      * @return empty if no publisher is known to have such a topic, or none is subscribed to
@@ -154,7 +168,7 @@ public final class Subscriber implements AutoCloseable {
     public Optional<Freshness> freshness(String pattern) {
         Objects.requireNonNull(pattern);
         long[] found = new long[2];
-        boolean isKnown = handle.call(address -> Native.freshness(address, pattern, found));
+        boolean isKnown = handle.call(address -> Native.freshness(address, pattern, unread, found));
         return isKnown ? Optional.of(new Freshness(Duration.ofNanos(found[0]), found[1] != 0)) : Optional.empty();
     }
 
@@ -170,11 +184,15 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private void endSlowBatch() {
-        try {
-            if (batch.isLate() && handle.call(address -> Native.endBatchAfter(address, batch.taken()))) {
-                batch.end();
+        if (batch.hasNext() && System.nanoTime() - holdsUntil >= 0) {
+            try {
+                handle.call(address -> {
+                    Native.giveBackEvents(address, unread);
+                    return unread = 0;
+                });
+            } catch (Handle.ClosedException closedMeanwhile) {
+                unread = 0;
             }
-        } catch (Handle.ClosedException closedMeanwhile) {
             batch.end();
         }
     }
@@ -201,12 +219,14 @@ public final class Subscriber implements AutoCloseable {
         try {
             // Before the call, since a collector's pause may hold up its return.
             long began = System.nanoTime();
-            int size = Native.poll(address, handle.partOfWait(timeoutNanos), batch.space());
+            int size = Native.poll(address, handle.partOfWait(timeoutNanos), batch.space(), counts);
             if (size > batch.space().length) {
                 batch.reserve(Math.max(size, 2 * batch.space().length));
-                Native.poll(address, 0, batch.space());
+                Native.poll(address, 0, batch.space(), counts);
             }
-            batch.begin(size, began);
+            batch.begin(size);
+            holdsUntil = began + counts[2];
+            unread = (int) counts[0];
         } finally {
             handle.releaseAfterWait();
         }

@@ -12,16 +12,22 @@ import java.util.function.Consumer;
 /**
  * Gives the present state of the topics that it watches, then {@link Update.Synced}, then every change.
  *
- * <p>Like a {@link Subscriber} it receives only while it is polled, by one thread at a time. To look things up, or to
+ * <p>Like a {@link Subscriber} it has a thread that reads on, and is polled by one thread at a time. To look things up, or to
  * skip values that are already overwritten, use a {@link LiveMap}.
  */
 public final class Watcher extends Watching {
     private final AtomicBoolean isPolling = new AtomicBoolean();
 
-    /** These two are under the handle's lock. */
+    /** As many as cross from the library at a time. */
+    private static final int PART_UPDATES = 1024;
+
+    private static final long LONGEST_POLL_NANOS = 1_000_000_000;
+
+    /** These three are under the handle's lock. */
     private final Queue<Update> received = new ArrayDeque<>();
 
-    private long receivedAt;
+    private long holdsUntil;
+    private boolean hasMore;
 
     private Watcher(Config config) throws IOException {
         super(false, config);
@@ -47,12 +53,12 @@ public final class Watcher extends Watching {
     }
 
     /**
-     * Gives the next batch of updates to a handler, on this thread.
+     * Gives the updates that wait to a handler, on this thread, for up to a second.
      *
-     * <p>If the handler turns slow the batch ends early, so that {@link Update.Stale} can come, and the next has the rest.
+     * <p>If the handler turns slow, {@link Update.Stale} is put in before the first change that is too old.
      * If it throws, that update counts as handled, and the next poll begins with the one after it.
      *
-     * @param timeout how long to wait for the first update. If the application keeps staying away, repairs may add 250 ms
+     * @param timeout how long to wait for the first update
      * @param handler takes each update, and may keep it
      * @return how many there were: 0 if the time ran out, and -1 if the watcher has been closed
      * @throws IOException if the sockets fail
@@ -66,8 +72,12 @@ public final class Watcher extends Watching {
         try {
             Update update = awaitUpdate(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
             int count = 0;
-            for (; update != null; update = next(-1), count++) {
+            for (long began = System.nanoTime(); update != null; count++) {
                 handler.accept(update);
+                update = next(-1);
+                if (update == null && hasMore && System.nanoTime() - began < LONGEST_POLL_NANOS) {
+                    update = next(0);
+                }
             }
             return count > 0 || handle.isOpen() ? count : -1;
         } finally {
@@ -119,9 +129,11 @@ public final class Watcher extends Watching {
         }
         try {
             if (timeoutNanos >= 0) {
-                receivedAt = System.nanoTime();
                 received.addAll(takeUpdates(handle.partOfWait(timeoutNanos)));
-            } else if (System.nanoTime() - receivedAt > Batch.LONGEST_NANOS && Native.isOverdue(address)) {
+                holdsUntil = System.nanoTime() + Native.nanosLeft(address);
+                hasMore = received.size() == PART_UPDATES;
+            } else if (!received.isEmpty() && System.nanoTime() - holdsUntil >= 0) {
+                hasMore = true;
                 endBatch(address);
             }
             return received.poll();

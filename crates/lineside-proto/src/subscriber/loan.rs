@@ -1,0 +1,156 @@
+//! Events in the application's hands. They borrow nothing from the subscriber, which may go on running on another thread.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use compact_str::CompactString;
+
+use super::events::{self, Names};
+use super::feed::Feed;
+use super::freshness::{Notice, PublisherClock};
+use super::streams::{Chunk, Entries, Inbox};
+use crate::wire::Stamp;
+use crate::{Epoch, Event, Instant, Source, StreamId, TopicId, TopicKind};
+
+/// What [`Subscriber::lend`](crate::Subscriber::lend) fills. Keep one for each subscriber, since it remembers names.
+#[derive(Debug, Default)]
+pub struct Loan {
+    chunks: VecDeque<Arc<Chunk>>,
+    edition: u64,
+    skip: usize,
+    len: usize,
+    /// By slot.
+    epochs: Vec<Option<NamesCopy>>,
+    feeds_forgotten: u64,
+    notices: NoticeList,
+}
+
+/// A directory only grows, so each name is copied once.
+#[derive(Debug)]
+struct NamesCopy {
+    epoch: Epoch,
+    publisher: CompactString,
+    clock: PublisherClock,
+    /// Each with its stream, if that has another name.
+    topics: Vec<(CompactString, Option<StreamId>, TopicKind)>,
+    streams: Vec<CompactString>,
+}
+
+/// It grows through a shared reference, so that notices can be added while earlier events are borrowed.
+#[derive(Debug, Default)]
+struct NoticeList(OnceLock<Box<(Notice, NoticeList)>>);
+
+/// The events of a [`Loan`], oldest first. Notices that overtake are not among them: see
+/// [`Subscriber::take_notice`](crate::Subscriber::take_notice).
+#[derive(Debug)]
+pub struct Lent<'a> {
+    entries: Entries<'a>,
+    epochs: &'a [Option<NamesCopy>],
+    last_notice: &'a NoticeList,
+}
+
+impl Loan {
+    /// From the first.
+    pub fn events(&self) -> Lent<'_> {
+        let entries = Entries::new(self.chunks.iter(), None, self.skip, self.len);
+        Lent { entries, epochs: &self.epochs, last_notice: &self.notices }
+    }
+
+    /// `feeds_forgotten` is how many the subscriber has ever dropped.
+    pub(super) fn fill(&mut self, most: usize, inbox: &mut Inbox, feeds: &[Option<Feed>], feeds_forgotten: u64) {
+        self.len = inbox.waiting().len().min(most);
+        self.skip = inbox.lend(self.len, &mut self.chunks, &mut self.edition);
+        self.epochs.resize_with(feeds.len(), || None);
+        if std::mem::replace(&mut self.feeds_forgotten, feeds_forgotten) != feeds_forgotten {
+            for (copy, feed) in self.epochs.iter_mut().zip(feeds) {
+                copy.take_if(|copy| feed.as_ref().is_none_or(|feed| feed.epoch != copy.epoch));
+            }
+        }
+        for (slot, feed) in inbox.mentioned().filter_map(|slot| Some((slot, feeds[slot].as_ref()?))) {
+            self.epochs[slot].get_or_insert_with(|| NamesCopy::new(feed)).update(feed);
+        }
+    }
+
+    /// The last so many notices go back unread.
+    pub(super) fn end(&mut self, unread_notices: usize, inbox: &mut Inbox) {
+        if unread_notices > 0 {
+            let nodes = Vec::from_iter(std::iter::successors(self.notices.0.get(), |node| node.1.0.get()));
+            nodes.iter().rev().take(unread_notices).for_each(|node| inbox.notices.push_front(node.0.clone()));
+        }
+        inbox.take_back(&mut self.chunks);
+        (self.skip, self.len, self.notices) = Default::default();
+    }
+}
+
+impl<'a> Lent<'a> {
+    /// The next, with its age as of `now`.
+    #[inline]
+    pub fn next_at(&mut self, now: Instant) -> Option<Event<'a>> {
+        let (slot, event, payloads) = self.entries.next()?;
+        Some(events::read(now, event, payloads, self.epochs[slot].as_ref().expect("its names were copied")))
+    }
+
+    /// How many are left.
+    #[inline]
+    pub fn left(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(super) fn keep(&mut self, notice: Notice) -> Event<'a> {
+        while let Some(next) = self.last_notice.0.get() {
+            self.last_notice = &next.1;
+        }
+        self.last_notice.0.get_or_init(|| Box::new((notice, NoticeList::default()))).0.as_event()
+    }
+}
+
+impl NamesCopy {
+    fn new(feed: &Feed) -> Self {
+        let (epoch, publisher, clock) = (feed.epoch, feed.name.clone(), feed.survey.clock);
+        Self { epoch, publisher, clock, topics: Vec::new(), streams: Vec::new() }
+    }
+
+    fn update(&mut self, feed: &Feed) {
+        self.clock = feed.survey.clock;
+        for id in (self.topics.len() as u32..feed.directory().topic_count()).map(TopicId) {
+            let ((name, stream_name, kind), stream) = (feed.topic(id), feed.directory().stream_of(id));
+            self.topics.push((name.into(), stream.filter(|_| name != stream_name), kind));
+            if stream.is_some_and(|stream| stream.index() == self.streams.len()) {
+                self.streams.push(stream_name.into());
+            }
+        }
+    }
+}
+
+impl Names for NamesCopy {
+    #[inline]
+    fn source(&self) -> Source<'_> {
+        Source { publisher: &self.publisher, epoch: self.epoch }
+    }
+
+    #[inline]
+    fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind) {
+        let (name, stream, kind) = &self.topics[topic.0 as usize];
+        (name, stream.map_or(name, |stream| self.stream(stream)), *kind)
+    }
+
+    fn stream(&self, stream: StreamId) -> &str {
+        &self.streams[stream.index()]
+    }
+
+    #[inline]
+    fn age(&self, now: Instant, stamp: Stamp) -> Duration {
+        self.clock.age(now, stamp.uptime())
+    }
+}
+
+/// One by one, since a long list would overflow the stack.
+impl Drop for NoticeList {
+    fn drop(&mut self) {
+        let mut next = self.0.take();
+        while let Some(mut node) = next {
+            next = node.1.0.take();
+        }
+    }
+}

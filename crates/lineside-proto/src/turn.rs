@@ -1,0 +1,71 @@
+//! One turn of a subscriber's loop, for any driver: the library, the simulator and the tests all run this.
+//!
+//! The application's own thread takes the turns while it polls. Once it has been away for [`STANDBY_AFTER`], the driver
+//! takes them for it, so a slow or sleeping application is no event on the network. Only a stopped process takes none.
+
+use std::time::Duration;
+
+use crate::{Instant, Membership, Subscriber};
+
+/// How long an application is away before its driver stands in for it. The driver may take as long again to begin.
+pub const STANDBY_AFTER: Duration = Duration::from_millis(1);
+
+/// What one read of the sockets found.
+#[derive(Debug, Clone, Copy)]
+pub struct Received {
+    /// If it emptied them, a time before which nothing is left unread.
+    pub drained_at: Option<Instant>,
+    /// How many more datagrams they have dropped for want of room.
+    pub overflowed: u64,
+}
+
+/// A subscriber's clock and sockets. No method waits.
+pub trait Sockets {
+    /// Why a read failed.
+    type Error;
+
+    /// The time.
+    fn now(&self) -> Instant;
+
+    /// Hands the subscriber a bounded batch of what has arrived.
+    fn receive(&mut self, subscriber: &mut Subscriber) -> Result<Received, Self::Error>;
+
+    /// Sends what [`Subscriber::poll_transmit`] gives, and says whether to call again.
+    fn transmit(&mut self, subscriber: &mut Subscriber) -> bool;
+
+    /// Joins or leaves a group.
+    fn change(&mut self, membership: Membership);
+
+    /// Whether to [mind the control group](Subscriber::mind_control_group).
+    fn shares_memberships(&self) -> bool;
+}
+
+impl Subscriber {
+    /// Reads a batch, runs the timers, and sends and joins what is due. With no [room](Self::has_room) it is a paused desk,
+    /// and only looks after the events that wait. The next turn is due when a datagram comes, or [by a time](Self::next_turn).
+    #[inline]
+    pub fn take_turn<S: Sockets>(&mut self, sockets: &mut S) -> Result<(), S::Error> {
+        if !self.has_room() {
+            self.expire_events(sockets.now());
+            self.check_freshness(sockets.now());
+            return Ok(());
+        }
+        // Datagrams come before timers: what looks overdue may be waiting in the socket.
+        let Received { drained_at, overflowed } = sockets.receive(self)?;
+        self.note_overflow(overflowed);
+        drained_at.into_iter().for_each(|at| self.note_drained(at));
+        while sockets.transmit(self) {}
+        if sockets.shares_memberships() {
+            self.mind_control_group(sockets.now());
+        }
+        while let Some(membership) = self.poll_membership() {
+            sockets.change(membership);
+        }
+        Ok(())
+    }
+
+    /// When the next turn is due if no datagram comes, or if there is no room for any.
+    pub fn next_turn(&self) -> Instant {
+        if self.has_room() { self.next_deadline() } else { self.freshness_holds_until() }
+    }
+}

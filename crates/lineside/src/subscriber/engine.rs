@@ -1,0 +1,254 @@
+//! The protocol with its sockets. Whichever thread holds it takes the turns.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use lineside_proto::{self as proto, Instant, Membership, Received, Sockets};
+
+use crate::counter_page::CounterPage;
+use crate::error::Doing;
+use crate::link::{Link, TEND_INTERVAL};
+use crate::load::Load;
+use crate::peers::Resolver;
+use crate::transport::{BATCH, Transport};
+use crate::{Config, Error, Result, SocketCounters, clock, log};
+
+/// While an application keeps coming back for events that wait, the sockets are read this often, for at most this long.
+const READ_EVERY: Duration = Duration::from_micros(250);
+const READ_FOR: Duration = Duration::from_millis(1);
+
+/// An application takes an empty batch to mean that nothing is waiting. So a poll that has no event yet reads on after
+/// its timeout, but only so many times, since a flood need never end.
+pub(crate) const MOST_LATE_READS: usize = 64;
+
+pub(crate) struct Engine {
+    pub(crate) protocol: proto::Subscriber,
+    link: Link,
+    /// How many events of the present loan have been consumed.
+    consumed: usize,
+    /// What went wrong on the standby thread, for the next poll to tell.
+    pub(super) failure: Option<Error>,
+    read_at: Instant,
+    /// Whether the last read emptied the sockets.
+    is_drained: bool,
+    bus: String,
+    page: CounterPage,
+    load: Load,
+    resolver: Option<Resolver>,
+}
+
+/// What a wait on the sockets needs to know of its thread.
+pub(crate) trait Waiter {
+    /// It is about to block for up to so long.
+    fn before_wait(&mut self, timeout: Duration);
+    fn after_wait(&mut self, waited: Duration);
+}
+
+impl Engine {
+    pub(super) fn new(config: &Config, transport: Box<dyn Transport>) -> Result<Self> {
+        let (mut link, settings) = Link::new(config, transport)?;
+        let mut protocol = proto::Subscriber::new(settings, clock::seed()?, clock::now())?;
+        protocol.set_publisher_ports(config.publisher_ports().iter());
+        protocol.set_sources(&config.sources);
+        // Later joins are retried, but without the control group or peers there is no bus.
+        let resolver = Resolver::start(config)?;
+        while let Some(Membership::Join(group)) = protocol.poll_membership() {
+            let outcome = link.transport.join(group).or_else(|error| resolver.as_ref().map(drop).ok_or(error));
+            outcome.doing("join the bus's control group")?;
+        }
+        link.transport.settle();
+        let counters = protocol.counters().entries().chain(link.counters().entries());
+        let page = CounterPage::new(&config.bus, None, link.transport.local_address(), counters);
+        let now = clock::now();
+        Ok(Self {
+            protocol,
+            link,
+            consumed: 0,
+            failure: None,
+            read_at: now,
+            is_drained: true,
+            bus: config.bus.clone(),
+            page,
+            load: Load::new(now),
+            resolver,
+        })
+    }
+
+    pub(super) fn sockets(&self) -> BorrowedFd<'_> {
+        self.link.transport.as_fd()
+    }
+
+    pub(super) fn socket_counters(&self) -> SocketCounters {
+        self.link.counters()
+    }
+
+    /// The application has read so many events of the present loan.
+    pub(super) fn note_taken(&mut self, taken: usize) {
+        self.protocol.consume_lent(taken.saturating_sub(self.consumed));
+        self.consumed = self.consumed.max(taken);
+    }
+
+    pub(super) fn end_loan(&mut self, now: Instant, loan: &mut proto::Loan, unread_notices: usize) {
+        self.protocol.end_loan(now, loan, unread_notices);
+        self.consumed = 0;
+    }
+
+    /// How many events wait.
+    pub(crate) fn waiting(&self) -> usize {
+        self.protocol.events(Instant::default()).len()
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        self.is_drained
+    }
+
+    pub(crate) fn next_turn(&self, now: Instant) -> Instant {
+        self.protocol.next_turn().min(now + TEND_INTERVAL)
+    }
+
+    /// How long to let datagrams gather.
+    pub(super) fn nap(&self, now: Instant) -> Duration {
+        self.load.nap(now)
+    }
+
+    /// Takes turns until an event waits, the time is up or a signal comes, and returns the time. If events wait already, it
+    /// only keeps the sockets from filling.
+    pub(crate) fn work(&mut self, start: Instant, timeout: Duration, waiter: &mut impl Waiter) -> Result<Instant> {
+        let mut now = start;
+        if self.waiting() > 0 || !self.protocol.has_room() {
+            let mut is_due = now - self.read_at >= READ_EVERY;
+            while is_due {
+                now = self.take_turn(now, now)?;
+                is_due = !self.is_drained && now - start < READ_FOR && self.protocol.has_room();
+            }
+            self.protocol.check_freshness(now);
+            // The notices that waited may have been about events that have been taken since.
+            if self.waiting() > 0 || !self.protocol.has_room() {
+                return Ok(now);
+            }
+        }
+        let mut late_reads = 0;
+        loop {
+            let patience = timeout.saturating_sub(now - start).min(self.next_turn(now) - now);
+            let nap = self.load.nap(now).min(patience);
+            waiter.before_wait(patience);
+            std::thread::sleep(nap);
+            let outcome = self.link.transport.wait(patience - nap);
+            let woke_at = clock::now();
+            waiter.after_wait(woke_at - now);
+            match outcome {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {
+                    self.protocol.check_freshness(woke_at);
+                    return Ok(woke_at);
+                }
+                outcome => outcome.doing("wait for datagrams")?,
+            }
+            now = self.take_turn(woke_at, woke_at.min(now + patience))?;
+            late_reads += usize::from(now - start >= timeout);
+            if self.waiting() > 0 || (late_reads > 0 && self.is_drained) || late_reads == MOST_LATE_READS {
+                return Ok(now);
+            }
+        }
+    }
+
+    /// The sockets were last looked at no earlier than `looked_at`. Returns the time.
+    pub(super) fn take_turn(&mut self, began_at: Instant, looked_at: Instant) -> Result<Instant> {
+        self.protocol.await_peers(self.resolver.as_ref().is_some_and(|it| !it.has_tried_all()));
+        if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
+            self.protocol.set_peers(&addresses);
+        }
+        let mut turn = Turn::new(&mut self.link, began_at, looked_at);
+        self.protocol.take_turn(&mut turn).doing("receive")?;
+        let (now, received) = turn.finish();
+        (self.read_at, self.is_drained) = (now, received < BATCH);
+        self.load.note_read(now, received, self.protocol.is_hurried());
+        if self.link.tend(now) {
+            let counters = self.protocol.counters().entries().chain(self.link.counters().entries());
+            self.page = CounterPage::new(&self.bus, None, self.link.transport.local_address(), counters);
+        }
+        self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
+        Ok(now)
+    }
+
+    /// Makes the changes that the protocol asks for, outside a turn.
+    pub(super) fn update_memberships(&mut self, now: Instant) {
+        let mut turn = Turn::new(&mut self.link, now, now);
+        std::iter::from_fn(|| self.protocol.poll_membership()).for_each(|change| turn.change(change));
+        turn.finish();
+    }
+
+    pub(super) fn say_farewell(&mut self) {
+        while self.link.queue(|slot| self.protocol.poll_farewell(slot)).is_some() {
+            self.link.send();
+        }
+    }
+}
+
+/// The link, as the protocol sees it during one turn.
+struct Turn<'a> {
+    link: &'a mut Link,
+    now: Instant,
+    looked_at: Instant,
+    received: usize,
+    has_changed_groups: bool,
+    failure: Option<io::Error>,
+}
+
+impl<'a> Turn<'a> {
+    fn new(link: &'a mut Link, now: Instant, looked_at: Instant) -> Self {
+        Self { link, now, looked_at, received: 0, has_changed_groups: false, failure: None }
+    }
+
+    /// Returns the time, and how many datagrams were read.
+    fn finish(self) -> (Instant, usize) {
+        // Joins go first, since a request may be answered on the group just joined.
+        if self.has_changed_groups {
+            self.link.transport.settle();
+        }
+        self.link.send();
+        if let Some(error) = self.failure {
+            // Heartbeats still show what is missing, so a group that is not heard costs time, never messages.
+            log::warn(format!("cannot change multicast groups: {error}; check the interface and open files"));
+        }
+        (self.now, self.received)
+    }
+}
+
+impl Sockets for Turn<'_> {
+    type Error = io::Error;
+
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn receive(&mut self, protocol: &mut proto::Subscriber) -> io::Result<Received> {
+        let (under_other_keys, overflow_drops) = (self.link.under_other_keys(), self.link.transport.overflow_drops());
+        self.received =
+            self.link.receive(|now, waited, from, bytes| protocol.handle_waiting_datagram(now, waited, from, bytes))?;
+        if self.link.under_other_keys() > under_other_keys {
+            protocol.note_other_key();
+        }
+        let began_at = std::mem::replace(&mut self.now, clock::now());
+        // An application that spins on an empty socket has time to spare.
+        protocol.note_work(if self.received > 0 { self.now - began_at } else { Duration::ZERO });
+        let overflowed = self.link.transport.overflow_drops() - overflow_drops;
+        Ok(Received { drained_at: (self.received < BATCH).then_some(self.looked_at), overflowed })
+    }
+
+    fn transmit(&mut self, protocol: &mut proto::Subscriber) -> bool {
+        if self.link.is_full() {
+            self.link.send();
+        }
+        self.link.queue(|slot| protocol.poll_transmit(self.now, slot)).is_some()
+    }
+
+    fn change(&mut self, membership: Membership) {
+        self.has_changed_groups |= !matches!(membership, Membership::Remind(..));
+        self.failure = self.failure.take().or(self.link.transport.change_soon(membership).err());
+    }
+
+    fn shares_memberships(&self) -> bool {
+        true
+    }
+}

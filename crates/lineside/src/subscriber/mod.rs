@@ -1,0 +1,200 @@
+//! The application's end of a subscriber.
+//!
+//! The `engine` is the protocol with its sockets. The application runs it while it polls, and the `standby` thread while it
+//! does not. A `batch` borrows nothing from it, and the `descriptor` serves a foreign event loop.
+
+mod batch;
+mod descriptor;
+mod engine;
+mod standby;
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use lineside_proto::{self as proto, Freshness, Instant, Loan, SubscriberCounters, SubscriptionId};
+
+pub use self::batch::Batch;
+use self::batch::Returns;
+pub(crate) use self::engine::{Engine, MOST_LATE_READS};
+pub(crate) use self::standby::Attendance;
+use self::standby::Standby;
+use crate::transport::{Multicast, Transport};
+use crate::{Config, Result, SocketCounters, clock};
+
+/// Receives one ordered sequence of messages and notices.
+///
+/// While the application polls, its own thread does all the work. Once it has been away for a millisecond or two, a
+/// thread of the library's reads on, so a slow or sleeping application costs only its own memory. Events wait for it for a
+/// window, within [`Config::held_bytes`], and after that become loss notices.
+///
+/// For a foreign event loop, wait until the descriptor from [`AsFd`] is readable, and then poll with a timeout of zero. If
+/// the loop is edge-triggered, as tokio's `AsyncFd` is, poll until a batch is empty.
+///
+/// In the child of a fork its calls fail with [`Error::Forked`](crate::Error::Forked).
+pub struct Subscriber {
+    standby: Standby,
+    loan: Loan,
+    returns: Returns,
+    counters: SubscriberCounters,
+}
+
+impl Subscriber {
+    /// Joins the bus.
+    pub fn open(config: &Config) -> Result<Self> {
+        Self::with_transport(config, Multicast::open_for_subscriber(config)?)
+    }
+
+    /// Joins a bus that runs over something other than the kernel's multicast.
+    pub fn with_transport(config: &Config, transport: impl Transport + 'static) -> Result<Self> {
+        let standby = Standby::start(Engine::new(config, Box::new(transport))?)?;
+        Ok(Self {
+            standby,
+            loan: Loan::default(),
+            returns: Returns::default(),
+            counters: SubscriberCounters::default(),
+        })
+    }
+
+    /// Asks for everything published from now on, by any publisher, on the topics that match `pattern`.
+    /// In a pattern, `*` stands for one token and a final `>` for one or more.
+    pub fn subscribe(&mut self, pattern: &str) -> Result<SubscriptionId> {
+        self.subscribe_from(pattern, Duration::ZERO)
+    }
+
+    /// Like [`subscribe`](Self::subscribe), but starts up to `rewind` ago, as far as the publishers' windows reach.
+    /// If a stream has already delivered later messages, the earlier ones are named in a notice instead, as
+    /// [overtaken](crate::Cause::Overtaken).
+    pub fn subscribe_from(&mut self, pattern: &str, rewind: Duration) -> Result<SubscriptionId> {
+        Ok(self.change(|now, protocol| protocol.subscribe(now, pattern, rewind))??)
+    }
+
+    /// Ends a subscription, and says whether it existed.
+    ///
+    /// A subscriber that is behind still gets what was published before the call, or notices for it.
+    pub fn unsubscribe(&mut self, id: SubscriptionId) -> Result<bool> {
+        let copied = self.returns.copied.saturating_sub(self.standby.shared.taken.load(Relaxed));
+        self.change(|now, protocol| {
+            // A binding may still be handing those over.
+            protocol.shorten_loan(copied);
+            protocol.unsubscribe(now, id)
+        })
+    }
+
+    /// Returns all the events that wait, or waits up to `timeout` for the first. The batch is empty if the time ran out,
+    /// or if a signal arrived.
+    pub fn poll(&mut self, timeout: Duration) -> Result<Batch<'_>> {
+        self.poll_at_most(usize::MAX, timeout)
+    }
+
+    /// Like [`poll`](Self::poll), but leaves any events beyond `limit` for the next call.
+    pub fn poll_at_most(&mut self, limit: usize, timeout: Duration) -> Result<Batch<'_>> {
+        let Self { standby, loan, returns, counters } = self;
+        let (notices, holds_until) = standby.attend(|engine, attendance| {
+            let now = clock::now();
+            let Returns { copied, unread_notices } = std::mem::take(returns);
+            engine.note_taken(copied);
+            attendance.taken().store(0, Relaxed);
+            engine.end_loan(now, loan, unread_notices);
+            let now = engine.work(now, timeout, attendance)?;
+            engine.protocol.lend(limit, loan);
+            counters.clone_from(engine.protocol.counters());
+            // The application may leave any of them unread.
+            attendance.wake_at(if engine.waiting() > 0 { Instant::default() } else { engine.next_turn(now) });
+            Ok((engine.protocol.notices(), engine.protocol.freshness_holds_until()))
+        })?;
+        let (lent, shared) = (loan.events(), &*standby.shared);
+        Ok(Batch { lent, shared, room: limit, notices, own_notices: notices, taken: 0, returns, holds_until })
+    }
+
+    /// For bindings: the next poll has the last so many [copied](Batch::to_copy) events again, behind any `Behind`.
+    #[doc(hidden)]
+    pub fn give_back(&mut self, events: usize) {
+        self.returns.unread_notices += events.saturating_sub(self.returns.copied);
+        self.returns.copied = self.returns.copied.saturating_sub(events);
+    }
+
+    /// For bindings: all that was copied has been handed over, but for so many events.
+    #[doc(hidden)]
+    pub fn note_handed_over(&mut self, unread: usize) {
+        self.standby.shared.taken.fetch_max(self.returns.copied.saturating_sub(unread), Relaxed);
+    }
+
+    /// How live the application's picture is of a topic, or of the worst that matches a pattern. It is `None` if no
+    /// publisher is known to have such a topic, or none is subscribed to. The lag grows while events wait.
+    pub fn freshness(&self, pattern: &str) -> Option<Freshness> {
+        let mut engine = self.standby.shared.lock().ok()?;
+        engine.protocol.refresh(clock::now());
+        engine.protocol.freshness(clock::now(), pattern)
+    }
+
+    /// For a command that is stopping: looks for publishers that have just begun. They count as [`lag`](Self::lag) meanwhile.
+    #[doc(hidden)]
+    pub fn look_again(&mut self) {
+        _ = self.change(|now, protocol| protocol.look_again(now));
+    }
+
+    /// For a command that is stopping: the age of the oldest message that may be owed, whether or not its topic is known.
+    #[doc(hidden)]
+    pub fn lag(&self) -> Option<Duration> {
+        // A publisher may have begun since the last read.
+        self.look(|now, protocol| protocol.lag(now).unwrap_or(now - protocol.read_until()))
+    }
+
+    /// What the protocol had done by the last poll.
+    pub fn counters(&self) -> &SubscriberCounters {
+        &self.counters
+    }
+
+    /// What the sockets have done so far.
+    pub fn socket_counters(&self) -> SocketCounters {
+        self.standby.shared.lock().map(|engine| engine.socket_counters()).unwrap_or_default()
+    }
+
+    /// The memory that the protocol holds, with the events that wait.
+    pub fn memory_bytes(&self) -> usize {
+        self.look(|_, protocol| protocol.memory_bytes()).unwrap_or_default()
+    }
+
+    /// It is `None` in the child of a fork.
+    pub(crate) fn look<T>(&self, look: impl FnOnce(Instant, &proto::Subscriber) -> T) -> Option<T> {
+        self.standby.shared.lock().ok().map(|engine| look(clock::now(), &engine.protocol))
+    }
+
+    /// Changes its subscriptions.
+    pub(crate) fn change<T>(&mut self, change: impl FnOnce(Instant, &mut proto::Subscriber) -> T) -> Result<T> {
+        let mut engine = self.standby.shared.lock()?;
+        let now = clock::now();
+        let outcome = change(now, &mut engine.protocol);
+        engine.update_memberships(now);
+        drop(engine);
+        self.standby.shared.descriptor.wake_by(now);
+        self.standby.rouse();
+        Ok(outcome)
+    }
+
+    /// For a watcher, which takes the events without a loan.
+    pub(crate) fn attend<T>(&mut self, work: impl FnOnce(&mut Engine, &mut Attendance<'_>) -> Result<T>) -> Result<T> {
+        self.standby.attend(|engine, attendance| {
+            let outcome = work(engine, attendance);
+            self.counters.clone_from(engine.protocol.counters());
+            outcome
+        })
+    }
+}
+
+impl AsFd for Subscriber {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        let shared = &self.standby.shared;
+        if shared.is_here() {
+            shared.descriptor.watch();
+        }
+        shared.descriptor.as_fd()
+    }
+}
+
+impl AsRawFd for Subscriber {
+    fn as_raw_fd(&self) -> RawFd {
+        self.as_fd().as_raw_fd()
+    }
+}
