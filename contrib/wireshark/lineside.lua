@@ -26,7 +26,8 @@ local layouts = {
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
-        "lane_cost number", "closed_at !time", "has_backlogs flag", "needs_cheap_lanes flag", "needs_right_of_way flag", "is_strained flag",
+        "lane_cost number", "closed_at !time", "has_backlogs flag", "sent_late_by !time",
+        "needs_cheap_lanes flag", "needs_right_of_way flag", "is_strained flag",
         "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag", "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },

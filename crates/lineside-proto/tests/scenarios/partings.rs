@@ -512,7 +512,9 @@ fn a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send() {
     bus.run(ms(12_000));
     bus.resume(feed);
     bus.run(ms(1000));
-    assert!(matches!(bus.account(desk, feed, "a").last(), Some(Expired(..))), "{:?}", bus.story(desk));
+    let account = bus.account(desk, feed, "a");
+    assert!(matches!(account.last(), Some(Got(_, range)) if *range.end() == 20_001), "{:?}", bus.story(desk));
+    assert!(!account.iter().any(|it| matches!(it, Expired(..))), "{:?}", bus.story(desk));
     assert_eq!(bus.settled(desk, feed, "a"), 1..=20_001);
 }
 

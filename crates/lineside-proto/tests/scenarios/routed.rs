@@ -195,9 +195,10 @@ fn nor_do_desks_without_multicast_even_if_they_are() {
     assert!(feeds.iter().all(|&feed| !bus.publisher(feed).0.is_starting_quietly()));
 }
 
-/// Their slow heartbeats alone then keep the routers busy for longer than the window.
+/// Their slow heartbeats alone then keep the routers busy for longer than the window. Nothing expires, but what was held
+/// back has yet to come at the end.
 #[test]
-#[should_panic(expected = "Expired")]
+#[should_panic(expected = "left: [Got(")]
 fn nor_if_the_routers_take_nearly_twice_as_long() {
     let mut bus = Bus::new();
     bus.net.router = Some(Router::slower_by(ms(3)));
