@@ -31,6 +31,7 @@ local layouts = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "linger time",
         "closed_at !time", "is_cheapest flag", "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag",
+        "sent_late_by ?time",
         "askers number", "replayed number", "fetch_lag time", "shadow_speed number",
         "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
