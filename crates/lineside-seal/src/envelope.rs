@@ -25,8 +25,8 @@ const MARKER: u8 = 0xE5;
 const UNICAST: u16 = u16::MAX;
 const THROUGH_NAT: u16 = u16::MAX - 1;
 
-/// The address of a subscriber that may be behind NAT. What it seals opens wherever it seems to come from, and what is
-/// sealed for it opens at any other such subscriber too. The other end is bound to its address as usual.
+/// The address of a subscriber that may be behind NAT. What it seals opens wherever it seems to come from, and
+/// answers are sealed for its [`Identity`]. The other end is bound to its address as usual.
 pub const ANYWHERE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 
 /// Whether a datagram claims to be sealed, so that a process with no key can say why it hears nothing.
@@ -39,13 +39,19 @@ pub fn is_sealed_unicast(datagram: &[u8]) -> bool {
     Header::parse(ANYWHERE, ANYWHERE, datagram).is_some_and(|(header, _)| header.is_unicast())
 }
 
+/// What stands for the address of a process that is [`ANYWHERE`]: the first half of its sender id, which it keeps for life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity(pub(crate) [u8; 4]);
+
 /// Where a datagram is going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     /// To the bus's multicast group of this number, which is below 65,534.
     Group(u16),
-    /// To one process. No other can open it.
+    /// To one process. No other can open it, unless the address is [`ANYWHERE`].
     Peer(SocketAddrV4),
+    /// To one process that is [`ANYWHERE`]. No other can open it.
+    Translated(Identity),
 }
 
 impl Route {
@@ -54,6 +60,7 @@ impl Route {
             Route::Group(number) => number,
             Route::Peer(to) if [from, to].contains(&ANYWHERE) => THROUGH_NAT,
             Route::Peer(_) => UNICAST,
+            Route::Translated(_) => THROUGH_NAT,
         }
     }
 
@@ -62,6 +69,7 @@ impl Route {
         Aad::from(match self {
             Route::Group(_) => [0; 6],
             Route::Peer(address) => address_bytes(address),
+            Route::Translated(Identity([a, b, c, d])) => [a, b, c, d, 0, 0],
         })
     }
 }
@@ -73,6 +81,13 @@ pub(crate) struct Sender {
     pub id: [u8; 8],
     /// Not in the header: a receiver takes it from the IP packet, so a copy sent from elsewhere does not open.
     pub address: SocketAddrV4,
+}
+
+impl Sender {
+    pub fn identity(&self) -> Identity {
+        let [a, b, c, d, ..] = self.id;
+        Identity([a, b, c, d])
+    }
 }
 
 pub(crate) struct Header {

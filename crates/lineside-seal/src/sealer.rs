@@ -6,7 +6,8 @@ use std::time::UNIX_EPOCH;
 use aws_lc_rs::aead::LessSafeKey;
 use rustc_hash::FxHashMap;
 
-use crate::envelope::{HEADER_BYTES, Header, OVERHEAD_BYTES, Route, Sender};
+use crate::Opener;
+use crate::envelope::{HEADER_BYTES, Header, Identity, OVERHEAD_BYTES, Route, Sender};
 use crate::keyring::{Key, Keyring};
 
 /// AES-GCM's limit for packets of up to `DATAGRAM_BYTES` (RFC 9001, appendix B.1.1). It also keeps counters far from wrapping.
@@ -31,13 +32,20 @@ pub struct Sealer {
 impl Sealer {
     /// A sealer for the socket that others see as `address`.
     pub fn new(keys: &Keyring, address: SocketAddrV4) -> Self {
-        Self::with_key(keys.sealing_key().clone(), address)
+        let mut identity = Identity([0; 4]);
+        crate::fill_random(&mut identity.0);
+        Self::with_key(keys.sealing_key().clone(), address, identity)
+    }
+
+    /// The opener for the same socket. One that is [`ANYWHERE`](crate::ANYWHERE) can open its answers with no other.
+    pub fn opener(&self, keys: &Keyring) -> Opener {
+        Opener::new(keys, self.sender.address).answered_as(self.sender.identity())
     }
 
     /// Seals with the ring's sealing key from now on.
     pub fn set_keys(&mut self, keys: &Keyring) {
         if *keys.sealing_key() != self.key {
-            *self = Self::new(keys, self.sender.address);
+            *self = Self::with_key(keys.sealing_key().clone(), self.sender.address, self.sender.identity());
         }
     }
 
@@ -55,7 +63,7 @@ impl Sealer {
     pub fn seal_in_place(&mut self, route: Route, buffer: &mut [u8], len: usize) -> usize {
         let wear = len.div_ceil(DATAGRAM_BYTES).max(1) as u32;
         if self.datagrams_left < wear {
-            *self = Self::with_key(self.key.clone(), self.sender.address);
+            *self = Self::with_key(self.key.clone(), self.sender.address, self.sender.identity());
         }
         self.datagrams_left -= wear;
         let counter = self.counters.entry(route.channel(self.sender.address)).or_default();
@@ -72,9 +80,9 @@ impl Sealer {
         len + OVERHEAD_BYTES
     }
 
-    fn with_key(key: Key, address: SocketAddrV4) -> Self {
-        let mut sender = Sender { key: key.id, id: [0; 8], address };
-        crate::fill_random(&mut sender.id);
+    fn with_key(key: Key, address: SocketAddrV4, Identity([a, b, c, d]): Identity) -> Self {
+        let mut sender = Sender { key: key.id, id: [a, b, c, d, 0, 0, 0, 0], address };
+        crate::fill_random(&mut sender.id[4..]);
         let cipher = key.cipher_for(&sender);
         Self { key, sender, cipher, counters: FxHashMap::default(), datagrams_left: DATAGRAMS_PER_CIPHER }
     }
@@ -94,7 +102,6 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::Opener;
 
     const HERE: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1);
 

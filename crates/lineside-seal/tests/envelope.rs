@@ -34,7 +34,8 @@ fn opens_a_datagram_sealed_by_another_implementation() {
 fn a_desk_behind_nat_is_heard_and_answered_but_its_publisher_stays_bound_to_its_address() {
     let keys = Keyring::generate();
     let (mut from_feed, mut at_feed) = (Sealer::new(&keys, FEED), Opener::new(&keys, FEED));
-    let (mut from_desk, mut at_desk) = (Sealer::new(&keys, ANYWHERE), Opener::new(&keys, ANYWHERE));
+    let mut from_desk = Sealer::new(&keys, ANYWHERE);
+    let mut at_desk = from_desk.opener(&keys);
     for translated in [DESK, ELSEWHERE] {
         let request = seal(&mut from_desk, Route::Peer(FEED));
         assert_eq!(open(&mut Opener::new(&keys, ELSEWHERE), translated, &request), Err(Refusal::Forged));
