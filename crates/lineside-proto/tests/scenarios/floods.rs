@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use lineside_proto::wire::{Body, List, Locate, Packet, Pressure, Since, Tag};
-use lineside_proto::{Purpose, StreamId};
+use lineside_proto::{Position, Purpose, StreamId};
 
 use crate::harness::siege::{Siege, TICK, stranger};
 use crate::harness::{Bus, Datagram, ms};
@@ -198,16 +198,36 @@ fn one_desk_that_asks_for_everything_gets_about_a_twentieth_of_the_publishers_ti
     ask_for_everything(Siege::new(1));
 }
 
-/// It cannot be told from a desk that was paused for the whole window, and that one must be served at once.
 #[test]
-#[should_panic(expected = "500 fetches in a second drew")]
-fn nor_does_it_get_more_when_the_window_is_full() {
+fn one_desk_that_keeps_asking_for_a_full_window_gets_about_a_twentieth_of_the_publishers_time() {
     let mut siege = Siege::new(1);
     siege.bus.run(ms(10_000));
     ask_for_everything(siege);
 }
 
-/// This is why it gets more: at a twentieth of the publisher's time, most of the burst would expire.
+/// The first time, it cannot be told from a desk that was paused for the whole window.
+#[test]
+fn one_desk_that_asks_for_the_window_in_order_gets_it_at_once_the_first_time_only() {
+    let mut siege = Siege::new(1);
+    let (from, token) = siege.mad[0];
+    siege.bus.run(ms(10_000));
+    let newest = *siege.bus.published(siege.feed, "a").end();
+    let packets = [(); 3].map(|()| {
+        let before = siege.bus.publisher(siege.feed).0.counters().catch_up_sent;
+        // Eight seconds of the feed, in two fifths of a second.
+        for first in (newest - 40_000..newest).step_by(1000) {
+            let hole = Position::start_of(first)..Position::start_of(first + 1000);
+            let bytes = siege.fetch(token, u32::MAX, hole).into();
+            let fetch = Datagram { from, to: siege.feed, is_multicast: false, purpose: Purpose::Fetch, bytes };
+            siege.bus.net.inject(siege.bus.now(), fetch);
+            siege.bus.run(ms(10));
+        }
+        siege.bus.publisher(siege.feed).0.counters().catch_up_sent - before
+    });
+    assert!(packets[0] >= 40_000 && packets[1] + packets[2] < 16_000, "{packets:?}");
+}
+
+/// This is why a backlog is not rationed: at a twentieth of the publisher's time, most of the burst would expire.
 #[test]
 fn a_desk_that_missed_a_burst_gets_it_all_in_the_last_second_of_the_window() {
     let (mut bus, feed, desk) = Bus::pair();

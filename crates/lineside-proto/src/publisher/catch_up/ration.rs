@@ -1,42 +1,55 @@
 //! Keeps one address from drawing far more than any desk can lack.
 //!
-//! A desk lacks at most the window, and what is published meanwhile. It may have twice that, for a path that loses half.
+//! A desk may lack the whole window, so a backlog is sent as fast as it is asked for, but only once. Whatever is sent
+//! again, and small debts, come out of a ration that is earned at twice the feed's rate, for a path that loses half.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::Instant;
+use crate::wire::Want;
+use crate::{Instant, Position, StreamId};
 
 const TIMES_OVER: f64 = 2.0;
 
 /// However thin the feed. It takes about a twentieth of a publisher's time.
 const LEAST_BYTES_PER_SECOND: f64 = 10e6;
 
+/// A ration is full with the earnings of so many seconds.
+const SAVED_SECONDS: f64 = 0.5;
+
+/// Some 10 MiB. A backlog that finds no room is paid for like a repeat.
+const MAX_MARKS: usize = 200_000;
+
 #[derive(Debug, Default)]
 pub(super) struct Rations {
-    /// The bytes left to each address that has drawn lately. It outlasts the address's sweep, by about a window.
+    /// The bytes left to each address whose ration is not full. It outlasts the address's sweep.
     left: FxHashMap<SocketAddrV4, f64>,
-    full_bytes: f64,
+    /// How far each address's backlog on each stream has been sent, and when that last moved. A sweep sends it in order.
+    marks: FxHashMap<(SocketAddrV4, StreamId), (Position, Instant)>,
     bytes_per_second: f64,
     tended_at: Instant,
 }
 
 impl Rations {
-    /// The window holds so many bytes, and spans so many seconds.
-    pub fn tend(&mut self, now: Instant, window_bytes: f64, seconds: f64) {
-        // A burst is earned as it comes, and not over the length of the window.
-        let grown = TIMES_OVER * window_bytes - self.full_bytes;
-        self.full_bytes = TIMES_OVER * window_bytes;
-        self.bytes_per_second = (self.full_bytes / seconds).max(LEAST_BYTES_PER_SECOND);
+    pub fn tend(&mut self, now: Instant, feed_bytes_per_second: f64, window: Duration) {
+        self.bytes_per_second = (TIMES_OVER * feed_bytes_per_second).max(LEAST_BYTES_PER_SECOND);
         let earned = self.bytes_per_second * (now - std::mem::replace(&mut self.tended_at, now)).as_secs_f64();
-        self.left.values_mut().for_each(|left| *left += earned.max(grown));
-        self.left.retain(|_, left| *left < self.full_bytes);
+        self.left.values_mut().for_each(|left| *left += earned);
+        self.left.retain(|_, left| *left < self.bytes_per_second * SAVED_SECONDS);
+        self.marks.retain(|_, (_, moved_at)| now - *moved_at < window);
     }
 
+    /// So many bytes of one stream have been sent to an address.
     #[inline]
-    pub fn charge(&mut self, peer: SocketAddrV4, bytes: usize) {
-        *self.left.entry(peer).or_insert(self.full_bytes) -= bytes as f64;
+    pub fn charge(&mut self, peer: SocketAddrV4, run: Want, is_backlog: bool, bytes: f64) {
+        let (key, has_room) = ((peer, run.stream), self.marks.len() < MAX_MARKS);
+        if is_backlog && self.marks.get(&key).map_or(has_room, |(mark, _)| run.from >= *mark) {
+            self.marks.insert(key, (run.until, self.tended_at));
+        } else {
+            *self.left.entry(peer).or_insert(self.bytes_per_second * SAVED_SECONDS) -= bytes;
+        }
     }
 
     /// One that has used up its ration goes only as fast as it earns more.
@@ -55,8 +68,9 @@ mod tests {
     fn a_desk_that_began_to_fetch_before_a_burst_may_have_it_at_full_speed() {
         let (mut rations, desk) = (Rations::default(), "192.0.2.1:7".parse().unwrap());
         for step in 1..=40 {
-            rations.tend(Instant::default() + ms(25 * step), 5e6 * step as f64, 10.0);
-            rations.charge(desk, 5_000_000);
+            rations.tend(Instant::default() + ms(25 * step), 5e6 * step as f64 / 10.0, ms(10_000));
+            let (from, until) = (Position::start_of(step), Position::start_of(step + 1));
+            rations.charge(desk, Want { stream: StreamId(0), from, until }, true, 5e6);
             assert_eq!(rations.limit(desk, 200e6), 200e6, "after {} MB, each fetched once", 5 * step);
         }
     }
