@@ -20,7 +20,23 @@ A lane that streams are moving to is probed first, nobody looks back on it, and 
 
 **Attacked by someone else:** Of 19 fresh draws, half with other rates, audiences or buffers, 18 drew at most 4.6 NAKs for a shared loss, and [one drew 9.6](some-shared-outages-still-draw-many-naks.md) (simulated).
 
-**Left.** The check from outside still finds P9 broken, on real processes: in `naks-outages`, with 96 desks, an outage drew 14.8 NAKs, and 23 in another run, where 10 are allowed ([runs](../outside-runs.md)). Nothing was lost.
+**Left at first.** The check from outside still finds P9 broken, on real processes: in `naks-outages`, with 96 desks, an outage drew 14.8 NAKs, and 23 in another run, where 10 are allowed ([runs](../outside-runs.md)). Nothing was lost.
 The cause there was not traced. The desks share a few cores, and a NAK can silence only those whose backoffs end after its repair has come.
 Simulated, with 96 desks and three draws each: 3 NAKs with no fault, at most 4.6 with timers up to 20 ms late, and 49 to 55 if all desks stop together for 15 ms in every 20.
-`so_does_one_among_desks_that_wait_for_a_core` shows the last, and is expected to fail. No further fix was tried: a longer backoff delays every repair.
+A longer backoff would delay every repair.
+
+**Second fix.** A desk whose backoff ended while it was stopped waits it again, less 5 ms, which is one power of e among the askers. That stands in for a clock of running time, which the protocol does not have.
+It is scaled by the square of the spread, so a desk's own losses do not wait. NAKs for each outage, simulated with 96 desks, least and most of six draws:
+
+| The desks | Before | One fresh backoff | The same backoff, less 5 ms for each stop |
+|---|---|---|---|
+| Never stop | 2.9 to 4.0 | 2.9 to 4.0 | 2.9 to 4.0 |
+| Stop for 5 ms in 10 | 3.3 to 12.2 | 3.3 to 7.0 | 2.9 to 3.4 |
+| 12 in 15 | 11.7 to 26.7 | 3.7 to 9.8 | 4.2 to 9.8 |
+| 15 in 20 | 32 to 50 | 7.3 to 11.2 | 7.3 to 11.0 |
+| 30 in 35 | 79 to 103 | 45 to 93 | 2.9 to 4.7 |
+| Have timers that tick every 4 ms | 3.2 to 9.0 | 3.6 to 5.0 | 3.5 to 5.9 |
+
+The last column was kept. With those coarse timers the worst desk's p99.9 went from 20 to 25 ms to 21 to 26. At 15 in 20, one draw of six is still over the aim of 10: the backoffs that end just after a stop are not late, and those are the densest.
+
+**Test.** `an_outage_draws_few_naks_from_desks_that_wait_for_a_core_together`.

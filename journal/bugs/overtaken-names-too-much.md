@@ -1,6 +1,6 @@
 # The notice for a rewind can name messages that were delivered
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** a review, and the check on real processes (`rewind-on-a-shared-stream`).
 
@@ -19,9 +19,9 @@ Now, once 4,096 such notices wait, a stream gets only 16 more, and the first spa
 
 At first waiting messages counted too, so a burst on another stream widened a notice for 30 skips: `messages_that_wait_do_not_make_a_rewinds_notices_wider`.
 
-**Left.** That first notice names delivered messages too. A notice is a range of a stream, and says nothing of topics. Where delivered and skipped messages alternate, each exact notice covers one message, so *n* skips take *n* notices.
+**Left at first.** That first notice names delivered messages too. A notice is a range of a stream, and says nothing of topics. Where delivered and skipped messages alternate, each exact notice covers one message, so *n* skips take *n* notices.
 They are owed at once, and were what lost live messages. To spread two million so thinly that they did no harm, at 10,000 a second, would leave gaps untold for 200 s. So with such notices no bus can be both exact and prompt.
-One that named a topic could be, and would change the interface in four languages. `those_few_notices_name_nothing_else` is expected to fail.
+One that named a topic could be, and would change the interface in four languages.
 
 **Attacked again:** real processes. Waiting messages count towards the 4,096, so during a burst on another stream a rewind past only 30 skips named 14 delivered messages.
 
@@ -29,4 +29,8 @@ One that named a topic could be, and would change the interface in four language
 
 **Checked by someone else:** the count is right: *n* skips take *n* notices that name only a range. But it proves nothing beyond the present interface, and a notice that names a topic is left to try. The wide notice errs on the safe side: it hides no loss.
 
-**Not tried.** A notice that names a topic is a new field in four languages and in recordings, and the desk would have to keep the topic of each skip. To give exact notices by degrees needs more of them than `a_rewind_brings_too_few_notices_…` allows.
+**Put off.** A notice that names a topic is a new field in four languages and in recordings, and the desk would have to keep the topic of each skip. To give exact notices by degrees needs more of them than `a_rewind_brings_too_few_notices_…` allows.
+
+**Second fix.** Beyond 4,096, [each notice names a topic](../exactly-what-was-asked-for.md#notices-by-topic). Tests: `a_rewind_past_twenty_thousand_skips_names_no_message_that_was_delivered`, `a_notice_for_a_topic_leaves_out_…` and `every_language_is_told_which_topic_…`.
+
+**Attacked by someone else:** not since the second fix

@@ -18,7 +18,7 @@ Status: partly fixed
 | 170407400032976, 1170407400007175 | 2 s | Loss that could have been saved, on a2835e8 | Not looked at | Not counted |
 | 73000000041539 | 1 s | `Behind` stands for 1.1 s with nothing late | Lives of 3 ms, through 5% loss at both ends | 1 |
 
-The random model (`MODEL_SEEDS`) has two more. In 73004785 a desk loses two messages that it had time to fetch. In 73005422 a slow desk rewinds by 1 s, and also gets messages that are 0.45 s older.
+The random model (`MODEL_SEEDS`) has two more. In 73004785 a desk loses two messages that it had time to fetch. In 73005422 a slow desk rewinds by 1 s, and also gets messages that are 0.45 s older. That one is [traced and fixed](../exactly-what-was-asked-for.md).
 
 **Fix.** Most of those whose delay steps were [a lease that climbed too slowly](a-lease-climbs-too-slowly-for-a-short-window.md). Of 20 draws, 1073000001019792, 73000000045503 and 73000000041581 now fail none, and 71000002027265 one.
 
@@ -27,7 +27,7 @@ The random model (`MODEL_SEEDS`) has two more. In 73004785 a desk loses two mess
 **Tried.** In 73000000012563 the crowd's shadows go at the speed of the slow desks, and then wait for their pleas. With no right of way at all, or at the quickest member's speed, it lost a third as much, and still failed 10 and 11 draws of 12.
 The quickest member's speed left 1 draw in 12 of 1073000001025411 and of 1073000001001259. But it floods the slower members' links: [a site](a-site-lags-after-its-publishers-are-cut-off.md) then lost messages in 12 draws of 12. Neither was kept.
 
-**Test.** `nothing_savable_is_lost_when_a_switch_forgets_beside_slow_desks` in `lineside-sim/tests/swarm.rs`, and `a_slow_desks_rewind_reaches_no_further_than_it_asked` in `scenarios/chaos.rs`, are expected to fail.
-They stand for the rest, which have no test of their own.
+**Test.** `nothing_savable_is_lost_when_a_switch_forgets_beside_slow_desks` in `lineside-sim/tests/swarm.rs` is expected to fail.
+It stands for the rest, which have no test of their own.
 
 **Attacked by someone else:** not yet

@@ -1,6 +1,6 @@
 # The documents said that the wall clock is never read, and it is
 
-Status: open
+Status: fixed
 
 **Found by:** a tester of every promise, on real processes (P57).
 
@@ -10,4 +10,7 @@ Status: open
 
 **Why it stays.** Without those stamps, desks and publishers that run in fits lose messages, which is worse. A wait that would begin before the socket was last empty is not believed, so a step of the clock errs by no more than the time between two polls.
 
-**Test,** expected to fail. `nor_any_shorter`, in `sys/batch.rs`, shows what still depends on that clock: if it is set back, a datagram that is waiting seems just to have come. docs/promises.md now says what is read, and P57 stands as broken.
+**Fix.** docs/promises.md says what is read, and P57 now asks for what matters: that wall clocks need not agree, and may be set. A stamp from the future is taken to be from before the clock was set back, so its wait is right.
+After a step that is shorter than the wait, a stamp could be from either side of it, and the wait errs short by the step, which is the safe side.
+
+**Tests.** `a_wall_clock_that_is_set_back_by_more_than_a_wait_does_not_shorten_it` and `no_series_of_steps_between_readings_makes_a_wait_seem_longer`, in `sys/batch.rs`.
