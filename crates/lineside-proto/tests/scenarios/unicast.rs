@@ -1,8 +1,6 @@
 //! Desks that multicast does not reach, or reaches only in short datagrams.
 
-use std::cell::RefCell;
 use std::net::SocketAddrV4;
-use std::rc::Rc;
 use std::time::Duration;
 
 use lineside_proto::wire::{Body, Hello, Knock, List, Needs, Report, Rest, SizeProbe, Tag};
@@ -12,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::harness::Told::*;
 use crate::harness::siege::Siege;
-use crate::harness::{Bus, Datagram, Fate, Node, Sign, Told, ms, unnamed};
+use crate::harness::{Bus, Fate, Node, Sign, Told, ms, unnamed};
 
 const TUNNEL_BYTES: usize = 1280 - 28;
 
