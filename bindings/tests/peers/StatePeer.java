@@ -57,6 +57,8 @@ public class StatePeer {
             System.out.println("stale " + it.origin().publisher());
         } else if (update instanceof Update.Fresh it) {
             System.out.println("fresh " + it.origin().publisher());
+        } else if (update instanceof Update.Unreadable it) {
+            System.out.println("unreadable " + it.publisher());
         } else if (update instanceof Update.Synced it) {
             System.out.println("synced " + String.join(" ", it.publishers()));
         }

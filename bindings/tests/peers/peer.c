@@ -64,6 +64,7 @@ static void show(const lineside_event *event) {
     case LINESIDE_BACK: printf("Back"); break;
     case LINESIDE_CLOSED: printf("Closed"); break;
     case LINESIDE_NAME_CONFLICT: printf("NameConflict"); break;
+    case LINESIDE_OTHER_FORMAT: printf("OtherFormat"); break;
     case LINESIDE_UNICAST: printf("Unicast"); break;
     case LINESIDE_OVER_BUDGET: printf("OverBudget"); break;
     case LINESIDE_MULTICAST: printf("Multicast"); break;

@@ -73,6 +73,7 @@ fn describe(event: Event<'_>) -> String {
         Event::Back(source) => about(source, "Back"),
         Event::Closed(source) => about(source, "Closed"),
         Event::NameConflict(source) => about(source, "NameConflict"),
+        Event::OtherFormat(source) => about(source, "OtherFormat"),
         Event::Unicast(source) => about(source, "Unicast"),
         Event::OverBudget(source) => about(source, "OverBudget"),
         Event::Multicast(source) => about(source, "Multicast"),

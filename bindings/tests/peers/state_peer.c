@@ -45,6 +45,9 @@ static void print(void *out, const lineside_update *it) {
     case LINESIDE_FRESH:
         fprintf(out, "%s %.*s", it->kind == LINESIDE_STALE ? "stale" : "fresh", TEXT(it->publisher));
         break;
+    case LINESIDE_UNREADABLE:
+        fprintf(out, "unreadable %.*s", TEXT(it->publisher));
+        break;
     case LINESIDE_SYNCED:
         fputs("synced", out);
         for (size_t at = 0; at < it->publisher_count; at++) fprintf(out, " %.*s", TEXT(it->publishers[at]));

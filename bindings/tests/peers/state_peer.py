@@ -26,6 +26,8 @@ else:
                 print("put", name, key, bytes_.hex(), flush=True)
             case lineside.Delete(name, _, key):
                 print("delete", name, key, flush=True)
+            case lineside.Unreadable(name):
+                print("unreadable", name, flush=True)
             case lineside.InStep(name, _, seq):
                 print("in_step", name, seq, flush=True)
             case lineside.Stale(name):

@@ -1,6 +1,7 @@
 //! Runs the programs that `make/bindings.mk` builds, each on a host of a private network.
 
 use std::io::{BufRead, BufReader, Write};
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
@@ -89,4 +90,19 @@ impl std::fmt::Display for Program {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&self.description)
     }
+}
+
+/// Sends what began a heartbeat of `old-box` in wire format 6, for a minute at most.
+pub fn beat_in_another_format(host: &lineside_testnet::Namespace) {
+    let addresses = lineside::Config::default().addresses();
+    host.spawn_thread(move || {
+        let socket = UdpSocket::bind((lineside_testnet::address_of(0), 0)).unwrap();
+        for _ in 0..1200 {
+            _ = socket.send_to(
+                b"L\x06\x10\xb2\xca\x96\x5d\x2f\x60\x3f\x14\x22\x2b\xdd\xfb\xe3\x38\x11\x4c\x07old-box",
+                (addresses.first_group, addresses.port),
+            );
+            thread::sleep(std::time::Duration::from_millis(50));
+        }
+    });
 }

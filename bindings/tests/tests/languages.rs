@@ -281,3 +281,14 @@ fn every_language_outlives_a_full_log_and_fails_a_close_that_sends_nothing() {
         assert!(!publisher.process.wait().unwrap().success(), "{publisher}");
     }
 }
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_subscriber_is_told_of_a_publisher_in_another_format() {
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let subscribers = start_subscribers(&network, &[]);
+    lineside_interop::beat_in_another_format(network.host(0));
+    for subscriber in subscribers {
+        assert!(subscriber.first_line(|line| line.ends_with("OtherFormat")).starts_with("old-box "), "{subscriber}");
+    }
+}

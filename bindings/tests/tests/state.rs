@@ -148,3 +148,14 @@ fn each_example_of_a_live_map_looks_up_what_rust_keeps() {
         program.finish();
     }
 }
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_watcher_is_told_of_a_publisher_in_another_format() {
+    let network = Network::with_hosts(2).unwrap();
+    lineside_interop::beat_in_another_format(network.host(0));
+    for (language, pace) in LANGUAGES.into_iter().flat_map(|it| [(it, "every"), (it, "latest")]) {
+        let desk = Program::start(network.host(1), peer(language).args([pace, "old-box"]));
+        assert_eq!(desk.next_line(), "unreadable old-box", "{language}");
+    }
+}

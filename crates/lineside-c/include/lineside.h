@@ -424,6 +424,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  */
 #define LINESIDE_UNSYNCED 9
 
+/**
+ * `publisher`, which the watch may need, speaks another wire format, so none of its keys can be had.
+ */
+#define LINESIDE_UNREADABLE 10
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus

@@ -26,6 +26,8 @@ pub const LINESIDE_FRESH: UpdateKind = 7;
 pub const LINESIDE_SYNCED: UpdateKind = 8;
 /// That no longer holds.
 pub const LINESIDE_UNSYNCED: UpdateKind = 9;
+/// `publisher`, which the watch may need, speaks another wire format, so none of its keys can be had.
+pub const LINESIDE_UNREADABLE: UpdateKind = 10;
 
 /// The next thing to do to a picture of the state. File keys under `publisher` and `topic`, not under `epoch`: after a
 /// restart you are told only the differences. Fields that do not apply are zero or empty; no pointer is NULL.
@@ -107,6 +109,9 @@ impl Update {
                 Self { publishers: names.as_ptr(), publisher_count: names.len(), ..Self::bare(LINESIDE_SYNCED, watch) }
             }
             bus::Update::Unsynced { watch } => Self::bare(LINESIDE_UNSYNCED, watch),
+            bus::Update::Unreadable { watch, publisher } => {
+                Self { publisher: publisher.into(), ..Self::bare(LINESIDE_UNREADABLE, watch) }
+            }
             _ => return None,
         })
     }

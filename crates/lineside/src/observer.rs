@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
+pub use lineside_proto::OtherFormat;
 pub use lineside_proto::observer::{Sighting, Strangers, Topic};
 pub use lineside_proto::wire::{Figures, ListenerState};
 use lineside_proto::{self as proto, Group};
@@ -98,6 +99,11 @@ impl Observer {
     /// Whether it has no room for more topics and streams, so that some may be missing from its sightings.
     pub fn is_full(&self) -> bool {
         self.protocol.is_full()
+    }
+
+    /// The publishers of another wire format that are being heard. Nothing more can be learnt of them.
+    pub fn other_formats(&self) -> impl Iterator<Item = &OtherFormat> {
+        self.protocol.other_formats()
     }
 
     /// What else has been heard on the bus's addresses.

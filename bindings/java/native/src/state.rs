@@ -11,6 +11,7 @@
 //!   OutOfDate  stream, cause: bytes
 //!   Synced     publishers: names
 //!   Unsynced
+//!   Unreadable publisher: bytes
 //!   others     stream                                  which is publisher: bytes, epoch: i64, topic: bytes
 //! ```
 
@@ -166,6 +167,7 @@ enum Tag {
     Fresh,
     Synced,
     Unsynced,
+    Unreadable,
 }
 
 #[derive(Default)]
@@ -193,6 +195,9 @@ impl Writer {
                 self.byte(Tag::Synced as u8).number(watch.0).sized(publishers.join(" "))
             }
             Update::Unsynced { watch } => self.byte(Tag::Unsynced as u8).number(watch.0),
+            Update::Unreadable { watch, publisher } => {
+                self.byte(Tag::Unreadable as u8).number(watch.0).sized(publisher)
+            }
             _ => self,
         };
     }

@@ -36,8 +36,9 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let mut surveyor = Surveyor::open(config)?;
     surveyor.watch(wait)?;
     surveyor.resolve_doubts()?;
-    let unlisted = if patterns.is_empty() { Vec::new() } else { surveyor.learn_topics()? };
+    let mut unlisted = if patterns.is_empty() { Vec::new() } else { surveyor.learn_topics()? };
     let mut survey = surveyor.survey();
+    unlisted.extend(survey.unreadable().map(|it| format!("{} (wire format {})", it.name, it.wire_format)));
     ensure!(!survey.publishers.is_empty(), "no publisher was heard on `{}`; `lineside doctor` may say why", config.bus);
     if patterns.is_empty() {
         show(if json { json_lines(&survey.publishers)? } else { tables::roll(&survey).to_string() })?;

@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lineside::TopicKind;
-use lineside::observer::{Figures, Observer, Sighting};
+use lineside::observer::{Figures, Observer, OtherFormat, Sighting};
 use lineside::{Addresses, Config};
+use lineside_proto::wire::VERSION;
 use serde::Serialize;
 
 use self::desk::Desk;
-use crate::doctor::{Finding, paths};
+use crate::doctor::{Finding, Verdict, paths};
 
 /// Time for a heartbeat, a greeting and a first answer, with a retry or two.
 const ACQUAINTANCE: Duration = Duration::from_millis(300);
@@ -91,7 +92,8 @@ impl Surveyor {
         let mut sightings: Vec<_> = self.observer.publishers().cloned().collect();
         sightings.sort_by(|a, b| (&a.name, is_live(a)).cmp(&(&b.name, is_live(b))));
         let findings = paths::findings(&self.config, &self.observer);
-        let survey = Survey { findings, ..Survey::of(&sightings, &self.earlier, self.config.addresses()) };
+        let mut survey = Survey { findings, ..Survey::of(&sightings, &self.earlier, self.config.addresses()) };
+        survey.add_other_formats(self.observer.other_formats());
         self.earlier.swap(0, 1);
         self.earlier[0] = sightings;
         survey
@@ -117,6 +119,7 @@ pub struct Publisher {
     pub epoch: String,
     pub address: SocketAddrV4,
     pub state: &'static str,
+    pub wire_format: u8,
     pub uptime_s: f64,
     pub window_s: f64,
     pub topics: u32,
@@ -181,6 +184,25 @@ impl Survey {
         survey.desks.sort_by(Desk::worst_first);
         survey
     }
+
+    /// Only their names and addresses are known.
+    fn add_other_formats<'a>(&mut self, others: impl Iterator<Item = &'a OtherFormat>) {
+        self.publishers.extend(others.map(Publisher::of_other_format));
+        let formats = BTreeSet::from_iter(self.unreadable().map(|it| it.wire_format.to_string()));
+        if !formats.is_empty() {
+            let formats = Vec::from_iter(formats).join(" and ");
+            let detail = format!(
+                "some publishers speak wire format {formats}, so desks of format {VERSION} get nothing of them"
+            );
+            let cure = Some("finish the upgrade, or give each format a bus of its own".to_owned());
+            self.findings.push(Finding { check: "version", verdict: Verdict::Failure, detail, cure });
+        }
+    }
+
+    /// The publishers of other wire formats.
+    pub fn unreadable(&self) -> impl Iterator<Item = &Publisher> {
+        self.publishers.iter().filter(|it| it.wire_format != VERSION)
+    }
 }
 
 /// With fewer in a publisher's window, what its desks report is mostly their first guess.
@@ -200,6 +222,26 @@ pub fn leaves_desks_out(sighting: &Sighting) -> bool {
 }
 
 impl Publisher {
+    fn of_other_format(other: &OtherFormat) -> Self {
+        Self {
+            name: other.name.clone(),
+            epoch: other.epoch.to_string(),
+            address: other.address,
+            state: "other_format",
+            wire_format: other.format,
+            uptime_s: 0.0,
+            window_s: 0.0,
+            topics: 0,
+            groups: 0,
+            typical_loss: 0.0,
+            desks: None,
+            silent_desks: 0,
+            window_bytes: None,
+            window_cap_bytes: None,
+            per_second: None,
+        }
+    }
+
     fn of(now: &Sighting, before: &[&Sighting], has_twin: bool) -> Self {
         let rates = || before.iter().find_map(|before| Rates::between(before.figures?, now.figures?));
         Self {
@@ -213,6 +255,7 @@ impl Publisher {
                 _ if has_twin => "twin",
                 _ => "live",
             },
+            wire_format: VERSION,
             uptime_s: now.uptime.as_secs_f64(),
             window_s: now.window.as_secs_f64(),
             topics: now.topic_count - now.snapshot_topics,

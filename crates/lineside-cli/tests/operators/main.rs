@@ -3,6 +3,7 @@
 mod dissector;
 mod doctor;
 mod files;
+mod formats;
 mod freshness;
 mod host_limits;
 mod logs;

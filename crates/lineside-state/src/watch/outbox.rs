@@ -35,6 +35,7 @@ pub(super) enum Queued {
     Stream(Address, News),
     Synced(WatchId, Vec<String>),
     Unsynced(WatchId),
+    Unreadable(WatchId, String),
 }
 
 #[derive(Debug, Default)]
@@ -193,7 +194,10 @@ impl Outbox {
 
     pub fn withdraw(&mut self, watch: WatchId) {
         let is_kept = |queued: &Queued| {
-            let (Queued::Stream((of, ..), _) | Queued::Synced(of, _) | Queued::Unsynced(of)) = queued;
+            let (Queued::Stream((of, ..), _)
+            | Queued::Synced(of, _)
+            | Queued::Unsynced(of)
+            | Queued::Unreadable(of, _)) = queued;
             *of != watch
         };
         self.urgent = self.queue.range(self.barred..self.barred + self.urgent).filter(|it| is_kept(it)).count();
@@ -207,6 +211,7 @@ impl Outbox {
         let (&(watch, slot, epoch), news) = match queued {
             Queued::Stream(address, news) => (address, news),
             Queued::Synced(watch, publishers) => return Update::Synced { watch: *watch, publishers },
+            Queued::Unreadable(watch, publisher) => return Update::Unreadable { watch: *watch, publisher },
             Queued::Unsynced(watch) => return Update::Unsynced { watch: *watch },
         };
         let (publisher, topic) = names(slot);

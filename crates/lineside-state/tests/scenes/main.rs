@@ -6,6 +6,7 @@ mod diary;
 mod endings;
 mod forged_names;
 mod liveness;
+mod other_formats;
 mod recordings;
 mod screen;
 mod shared_topics;

@@ -41,6 +41,7 @@ pub struct Screen {
     /// By watch, publisher and topic.
     pub panes: BTreeMap<(WatchId, String, String), Pane>,
     pub synced: BTreeMap<WatchId, Vec<String>>,
+    pub unreadable: Vec<(WatchId, String)>,
 }
 
 impl Screen {
@@ -96,6 +97,7 @@ impl Screen {
                 self.synced.insert(watch, publishers.to_vec());
             }
             Update::Unsynced { watch } => assert!(self.synced.remove(&watch).is_some()),
+            Update::Unreadable { watch, publisher } => self.unreadable.push((watch, publisher.to_owned())),
             _ => unreachable!(),
         }
     }

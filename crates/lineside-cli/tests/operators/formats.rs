@@ -1,0 +1,65 @@
+//! Two wire formats on one bus.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use lineside::Config;
+use lineside_proto::Group;
+use lineside_proto::wire::VERSION;
+use lineside_seal::{Keyring, Route, Sealer};
+use lineside_testnet::Namespace;
+
+use crate::shell::{eventually, follow, parse_lines, run, start};
+
+/// How `old-box` began each heartbeat in format 6, on the bus `lineside`.
+const OLD_HEARTBEAT: &[u8] = b"L\x06\x10\xb2\xca\x96\x5d\x2f\x60\x3f\x14\x22\x2b\xdd\xfb\xe3\x38\x11\x4c\x07old-box";
+
+/// Beats until the result is dropped.
+fn start_old_box(host: &Namespace, keys: Option<Keyring>) -> mpsc::Sender<()> {
+    let socket = host.run(|| UdpSocket::bind("127.0.0.1:0")).unwrap();
+    let Ok(SocketAddr::V4(address)) = socket.local_addr() else { unreachable!() };
+    let (running, ended) = mpsc::channel();
+    std::thread::spawn(move || {
+        let mut sealer = keys.map(|keys| Sealer::new(&keys, address));
+        while ended.recv_timeout(Duration::from_millis(20)) == Err(mpsc::RecvTimeoutError::Timeout) {
+            let sealed = sealer.as_mut().map(|it| it.seal(Route::Group(Group::CONTROL.0), OLD_HEARTBEAT));
+            let to = Config::default().addresses().socket_address(Group::CONTROL);
+            socket.send_to(sealed.as_deref().unwrap_or(OLD_HEARTBEAT), to).unwrap();
+        }
+    });
+    running
+}
+
+#[test]
+fn every_command_tells_of_a_publisher_in_another_format_with_or_without_a_key() {
+    for keys in [None, Some(Keyring::generate())] {
+        let (host, file) = (Namespace::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+        let mut options = "--interface lo".to_owned();
+        if let Some(keys) = &keys {
+            std::fs::write(file.path(), &*keys.to_secret_text()).unwrap();
+            options += &format!(" --set key_file={}", file.path().display());
+        }
+        let _old = start_old_box(&host, keys);
+        let _new = start(&host, &format!("put signal.north N17=danger --name box {options}"));
+        let get = |what| run(&host, &format!("get signal.> {what} {options}"));
+        assert_eq!(get("--expect box --timeout 60s"), (0, "signal.north N17=danger\n".into()));
+        assert_eq!(get("--timeout 1s"), (1, String::new()));
+        for (command, event) in [("sub", "other_format"), ("watch", "unreadable"), ("watch --latest", "unreadable")] {
+            let mut desk = start(&host, &format!("{command} signal.> --json --timeout 60s {options}"));
+            assert_eq!(follow(&mut desk).find(|it| it["event"] == event).expect(command)["publisher"], "old-box");
+        }
+        let row = eventually("top shows it", || {
+            let survey = parse_lines(&run(&host, &format!("top --json --count 1 {options}")).1).pop()?;
+            survey["publishers"].as_array()?.iter().find(|it| it["name"] == "old-box").cloned()
+        });
+        assert!(row["state"] == "other_format" && row["wire_format"] == 6, "{row}");
+        assert_eq!(run(&host, &format!("ls signal.> {options}")).0, 1);
+    }
+}
+
+#[test]
+fn the_version_gives_the_wire_format() {
+    let version = format!("lineside {} (wire format {VERSION})\n", env!("CARGO_PKG_VERSION"));
+    assert_eq!(run(&Namespace::new().unwrap(), "--version"), (0, version));
+}
