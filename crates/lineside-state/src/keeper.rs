@@ -35,8 +35,8 @@ struct Table {
     puts: IndexMap<CompactString, Vec<u8>>,
     /// What they count against the cap.
     bytes: usize,
-    /// The next snapshot is not begun before this.
-    rests_until: Instant,
+    /// When its last snapshot was begun.
+    written_at: Option<Instant>,
     /// While a snapshot is being written, the entries from here on are in it. It goes from the last entry to the first,
     /// because a delete moves only the last, and only towards the first: none can slip past. Nor does any get
     /// further from the end of a later snapshot, which lets a desk go on with that one where an earlier left off.
@@ -147,23 +147,28 @@ impl Keeper {
 
     fn admit(&mut self, now: Instant, publisher: &mut Publisher) {
         self.admit_at = now + ADMISSION_INTERVAL;
-        if publisher.snapshot_bytes() > self.cap_bytes.saturating_mul(2 * SNAPSHOTS_KEPT - 1).max(1 << 20) {
-            return;
+        if publisher.snapshot_bytes() >= self.cap_bytes
+            && publisher.wanted_snapshots().any(|it| !self.may_write(now, it, publisher))
+        {
+            publisher.withdraw_idle_snapshots(now);
         }
-        let topics = self.tables.len();
-        for topic in Vec::from_iter(publisher.wanted_snapshots()) {
+        for topic in Vec::from_iter(publisher.wanted_snapshots().filter(|&it| self.may_write(now, it, publisher))) {
             let table = self.tables[topic.0 as usize].as_mut().expect("only declared topics are wanted");
-            if table.written_from.is_none() && now >= table.rests_until {
-                // Topics that are far smaller than the mean rest less, and between them add at most one cap.
-                let fullness =
-                    self.bytes.min(table.bytes * topics * SNAPSHOTS_KEPT) as f64 / self.cap_bytes.max(1) as f64;
-                let rest = SNAPSHOT_INTERVAL.max(self.snapshot_life.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
-                let rest = if publisher.snapshot_bytes() < self.cap_bytes { SNAPSHOT_INTERVAL } else { rest };
-                (table.written_from, table.rests_until) = (Some(table.puts.len()), now + rest);
-                publisher.begin_snapshot(now, topic);
-                self.writing.push_back(topic);
-            }
+            (table.written_from, table.written_at) = (Some(table.puts.len()), Some(now));
+            publisher.begin_snapshot(now, topic);
+            self.writing.push_back(topic);
         }
+    }
+
+    fn may_write(&self, now: Instant, topic: TopicId, publisher: &Publisher) -> bool {
+        let table = self.tables[topic.0 as usize].as_ref().expect("only declared topics are wanted");
+        // Topics that are far smaller than the mean rest less, and between them add at most one cap.
+        let fullness =
+            self.bytes.min(table.bytes * self.tables.len() * SNAPSHOTS_KEPT) as f64 / self.cap_bytes.max(1) as f64;
+        let rest = SNAPSHOT_INTERVAL.max(self.snapshot_life.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
+        let rest = if publisher.snapshot_bytes() < self.cap_bytes { SNAPSHOT_INTERVAL } else { rest };
+        let has_room = publisher.snapshot_bytes() <= self.cap_bytes.saturating_mul(2 * SNAPSHOTS_KEPT - 1).max(1 << 20);
+        has_room && table.written_from.is_none() && table.written_at.is_none_or(|at| now >= at + rest)
     }
 
     /// Topics take turns, so that a large one does not keep the small waiting.

@@ -64,3 +64,15 @@ layout! {
         pub expires_at: Duration,
     }
 }
+
+impl Snapshot {
+    /// Says that the stream's snapshots before this message are gone, whenever they were to expire.
+    pub fn withdrawal(stream: StreamId, until: u64) -> Self {
+        Self { stream, first: until, until, since: 0, through: 0, expires_at: Duration::ZERO }
+    }
+
+    /// Whether it says only that.
+    pub fn is_withdrawal(&self) -> bool {
+        self.expires_at.is_zero()
+    }
+}

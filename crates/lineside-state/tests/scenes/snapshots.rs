@@ -204,8 +204,7 @@ fn a_large_topic_is_written_at_once_until_snapshots_take_room_and_a_small_one_ev
 }
 
 #[test]
-#[should_panic(expected = "waited for its state")]
-fn nor_does_a_desk_wait_for_snapshots_that_earlier_ones_have_done_with() {
+fn a_desk_does_not_wait_for_snapshots_that_earlier_ones_have_done_with() {
     let mut bus = Bus::with_defaults(1);
     (bus.settings.window, bus.state_bytes) = (std::time::Duration::from_secs(600), 1 << 20);
     let feed = bus.start_feed("box");
@@ -220,6 +219,56 @@ fn nor_does_a_desk_wait_for_snapshots_that_earlier_ones_have_done_with() {
         assert!(bus.shows(desk, watch, feed, "track"), "desk {n} waited for its state");
         bus.kill(desk);
     }
+}
+
+/// Nine desks, one after another, each of which needs a new snapshot of 200 kB. Five of those fill the cap.
+fn start_desks_in_turn(bus: &mut Bus, feed: usize) {
+    for n in 0..9 {
+        bus.put(feed, "track", "0", &n.to_string());
+        bus.run(300);
+        let desk = bus.start_desk(Pace::Every);
+        bus.watch(desk, "track", &["box"]);
+        bus.run(2000);
+        bus.kill(desk);
+    }
+}
+
+#[test]
+fn a_desk_whose_snapshot_was_withdrawn_while_it_was_paused_goes_on_with_the_next() {
+    let mut bus = Bus::with_defaults(1);
+    (bus.settings.window, bus.state_bytes) = (std::time::Duration::from_secs(600), 1 << 20);
+    let feed = bus.start_feed("box");
+    (0..200).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+    bus.complete(feed);
+    bus.run(1000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(60);
+    let watch = bus.watch(desk, "track", &["box"]);
+    bus.run(1500);
+    assert!(!bus.shows(desk, watch, feed, "track"));
+    (bus.nodes[desk].is_paused, bus.socket_datagrams) = (true, 100_000);
+    start_desks_in_turn(&mut bus, feed);
+    bus.heal(desk);
+    bus.run(3000);
+    bus.assert_shows(desk, watch, feed, "track");
+    assert_eq!(bus.desk(desk).subscriber.counters().loss_notices, 0);
+}
+
+#[test]
+fn a_snapshot_is_not_withdrawn_from_a_desk_that_is_slowly_fetching_it() {
+    let mut bus = Bus::with_defaults(1);
+    (bus.settings.window, bus.state_bytes) = (std::time::Duration::from_secs(600), 1 << 20);
+    let feed = bus.start_feed("box");
+    (0..200).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+    bus.put(feed, "timetable", "today", &"x".repeat(700_000));
+    bus.complete(feed);
+    bus.run(1000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.nodes[desk].bytes_per_ms = Some(60);
+    let watch = bus.watch(desk, "timetable", &["box"]);
+    start_desks_in_turn(&mut bus, feed);
+    bus.run(20_000);
+    bus.assert_shows(desk, watch, feed, "timetable");
 }
 
 #[test]
