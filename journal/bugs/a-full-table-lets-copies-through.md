@@ -1,6 +1,6 @@
 # A full table of senders lets copies through the envelope
 
-Status: partly fixed
+Status: a limit
 
 **How it showed.** Beyond 4,096 senders, or 16,384 windows of groups, a newcomer's datagrams were not checked at all. The protocol then dropped the duplicates, so no desk's events changed.
 
@@ -20,3 +20,5 @@ A brief window is for one address, so that copies cannot use up the counters of 
 
 **Checked by someone else:** the counting argument holds for an envelope that must judge each datagram at once. One that first challenged a newcomer could refuse every copy, but that is what the protocol's nonce does, one layer up.
 A larger table would pass the test and only move the bound. No fix is left that would change an event.
+
+**Closed as a limit.** The expected failure is replaced by a test of the most that is possible, `among_any_number_of_senders_every_newcomer_opens_and_no_copy_of_the_last_57_344_does`.

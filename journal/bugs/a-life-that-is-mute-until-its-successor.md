@@ -1,6 +1,6 @@
 # A life that nobody hears until its successor has begun is only named
 
-Status: open
+Status: a limit
 
 **Found by:** the random model (seeds 9421197 and 9432448).
 
@@ -12,3 +12,5 @@ After that, the old life's messages would come behind the new epoch's, which the
 **Test.** `a_life_that_is_cut_off_until_its_successor_has_begun_is_delivered` is expected to fail. `a_life_that_is_mute_until_its_successor_has_begun_is_named` runs these seeds and two in which only its heartbeats were lost.
 
 **Attacked by someone else:** 72 random worlds of restarts, failovers and cuts on real processes. No such life went unnamed.
+
+**Closed as a limit.** The expected failure is replaced by a test of the most that is possible, `an_epoch_first_heard_after_its_successor_gets_exact_notices_and_delays_nothing`.

@@ -1,6 +1,6 @@
 # Without the key, recorded heartbeats make a sound screen look stale
 
-Status: open
+Status: a limit
 
 **How it showed.** On the fake clock. While the heartbeats of dead lives are played to a desk that never heard them, a watch with a wildcard that expects nobody is not fresh,
 and a subscriber with a wildcard is `Behind` on `>`. A recording was to change no desk's events. No message is lost or forged.
@@ -16,3 +16,5 @@ The harm is the least that this allows: it ends with the playing, a watch that l
 
 **Checked by someone else:** the argument holds, as long as the bus trusts no wall clock and such a publisher must not pass for current. No fix is left within those. That the harm ends with the playing is true only under a key:
 with none, such a watch [then waits for that publisher](a-watch-ignores-a-nameless-life.md).
+
+**Closed as a limit.** Heartbeats under a key now carry a date, but it cannot end this: a deaf publisher whose clock is slow sends the same bytes, and its topics must not pass for current. The expected failure is replaced by a test of the most that is possible, `recorded_heartbeats_grey_only_a_watch_that_expects_nobody_and_only_while_they_are_played`.

@@ -1,6 +1,6 @@
 # A desk whose machine was frozen skips the start of what began meanwhile
 
-Status: partly fixed
+Status: a limit
 
 **How it showed.** On the fake clock, a desk subscribed, and half a second later stood still for 5 s with its clock, as a virtual machine can. A topic was declared meanwhile. Its first two messages were neither delivered nor named.
 
@@ -22,3 +22,5 @@ So it does at one that had been shut out, if that gets through within 150 ms of 
 
 **What no bus can mend.** A desk that heard no publisher as it froze, and never hears an older one again, cannot know. Take a desk that subscribes, is frozen for a minute before its first heartbeat, and then meets a publisher that is half a minute old.
 Its clock and its datagrams are exactly those of a desk that has simply started beside that publisher. Whatever it did for the first, every desk would do at every start: name or deliver all that was ever published. `nor_if_the_desk_heard_nobody_when_it_froze` is expected to fail.
+
+**Closed as a limit.** The expected failure is replaced by a test of the most that is possible, `a_desk_frozen_with_its_clock_while_it_heard_nobody_joins_a_new_publisher_as_of_the_thaw`.

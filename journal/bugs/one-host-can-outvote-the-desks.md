@@ -1,6 +1,6 @@
 # One desk can use up what is set aside for unicast
 
-Status: open
+Status: a limit
 
 **How it shows.** On the fake clock, a desk without multicast that takes every topic spends `unicast_budget`, and a later one that wants less is told `OverBudget`.
 
@@ -17,3 +17,5 @@ Only a fixed share for each desk makes their fates independent, and with a thous
 
 **Checked by someone else:** the sums are right (1.67 and 1.25 MB a second, the second twice), and the argument holds for desks that together pass the budget. **It does not cover those that fit:** a newcomer is refused from three quarters of the budget, though those already served are kept up to nine tenths.
 [That is now done](peers-near-the-budget.md), and does not pass this test.
+
+**Closed as a limit.** The expected failure is replaced by a test of the most that is possible, `a_desk_beyond_the_unicast_budget_is_told_so_costs_the_served_one_nothing_and_is_served_when_there_is_room`.

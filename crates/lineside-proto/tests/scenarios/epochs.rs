@@ -1499,23 +1499,35 @@ fn a_life_that_was_taken_for_dead_and_lived_on_unheard_is_named_to_a_later_subsc
     assert!(!bus.screen(desk).is_behind(">"));
 }
 
-/// Every other process gets the same datagrams as if it had died when it was cut off.
+/// While it is cut off, every other process gets the same datagrams as if it had died.
 #[test]
-#[should_panic(expected = "no notice covers the later subscription")]
-fn so_it_is_if_no_publisher_hears_it_either() {
-    let mut bus = Bus::new();
-    let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
-    bus.publish(old, "b", 1);
-    bus.run(ms(250));
-    bus.net.cut(old);
-    bus.run(ms(100));
-    start_again(&mut bus);
-    bus.run(ms(1000));
-    bus.subscribe(desk, "b", NOW);
-    bus.publish(old, "b", 1);
-    bus.run(ms(12_000));
-    let notices = [">", "b"].map(|stream| bus.account(desk, old, stream));
-    assert!(!notices.concat().is_empty(), "no notice covers the later subscription");
+fn a_replaced_epoch_that_nobody_hears_is_reported_as_crashed_and_pays_a_later_subscription_if_it_returns() {
+    let replaced = |fault: fn(&mut Bus, Node)| {
+        let mut bus = Bus::new();
+        let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
+        bus.publish(old, "b", 1);
+        bus.run(ms(250));
+        fault(&mut bus, old);
+        bus.run(ms(100));
+        start_again(&mut bus);
+        bus.run(ms(1000));
+        assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2), GoneFrom(old, 3)]);
+        bus.subscribe(desk, "b", NOW);
+        (bus, desk, old)
+    };
+    let (mut crashed, desk, _) = replaced(|bus, old| bus.crash(old));
+    crashed.run(ms(12_000));
+    for (cut_ms, fate) in [(5000, Got as fn(_, _) -> _), (12_000, Expired)] {
+        let (mut bus, _, old) = replaced(|bus, old| bus.net.cut(old));
+        bus.publish(old, "b", 1);
+        bus.run(ms(cut_ms));
+        assert_eq!(bus.story(desk), crashed.story(desk));
+        bus.net.heal();
+        bus.run(ms(2000));
+        let account = bus.account(desk, old, "b");
+        let covers_it = |first| account.contains(&fate(old, first..=2));
+        assert!(covers_it(2) || cut_ms > 10_000 && covers_it(1), "after {cut_ms} ms: {account:?}");
+    }
 }
 
 #[test]
@@ -1619,20 +1631,19 @@ fn one_that_has_closed_meanwhile_does_not_pass_for_current_as_it_returns() {
 
 /// Until the cut ends, the desk has the same datagrams as if the successor had been the first of its name.
 #[test]
-#[should_panic(expected = "the earlier life is only named")]
-fn a_life_that_is_cut_off_until_its_successor_has_begun_is_delivered() {
+fn an_epoch_first_heard_after_its_successor_gets_exact_notices_and_delays_nothing() {
     let mut bus = Bus::new();
     let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
     bus.net.cut(old);
     bus.run(ms(100));
     bus.close(old);
     bus.run(ms(100));
-    start_again(&mut bus);
+    let new = start_again(&mut bus);
     bus.run(ms(500));
+    assert_eq!(bus.story(desk), [NewEpoch(new), Got(new, 1..=2)]);
     bus.net.heal();
     bus.run(ms(1000));
-    assert_eq!(bus.settled(desk, old, "a"), 1..=2);
-    assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2)], "the earlier life is only named");
+    assert_eq!(bus.account(desk, old, "a"), [Gone(old, 1..=2)]);
 }
 
 #[test]

@@ -243,9 +243,10 @@ fn nor_if_the_older_publisher_shows_the_freeze_late() {
 
 /// The desk gets the same datagrams as if the publisher had been older than the subscription, and cut off.
 #[test]
-#[should_panic(expected = "it was joined late")]
-fn nor_if_the_desk_heard_nobody_when_it_froze() {
-    assert_misses_nothing(freeze_unseen());
+fn a_desk_frozen_with_its_clock_while_it_heard_nobody_joins_a_new_publisher_as_of_the_thaw() {
+    let (mut bus, [_, desk, publisher]) = freeze_unseen();
+    bus.run(ms(2000));
+    assert_eq!(bus.account(desk, publisher, "new"), [Got(publisher, 3..=3)]);
 }
 
 #[test]

@@ -155,9 +155,9 @@ fn desks_whose_copies_of_a_light_feed_do_not_fit_fetch_it_within_the_budget_and_
     assert!(fetches.borrow().is_empty() && desks.iter().all(|&desk| bus.worst_latency(desk) < ms(250)));
 }
 
+/// The two desks' messages, with their headers, come to more than the budget.
 #[test]
-#[should_panic(expected = "the modest desk is left out")]
-fn one_desk_that_takes_everything_does_not_keep_a_modest_one_without_copies() {
+fn a_desk_beyond_the_unicast_budget_is_told_so_costs_the_served_one_nothing_and_is_served_when_there_is_room() {
     let mut bus = Bus::new();
     bus.settings.unicast_budget = 4 << 20;
     bus.net.lose(|it| it.is_multicast);
@@ -167,10 +167,18 @@ fn one_desk_that_takes_everything_does_not_keep_a_modest_one_without_copies() {
     let greedy = start_peer(&mut bus, &[feed]);
     bus.run(ms(3000));
     assert_eq!(notices(&bus, greedy), [NewEpoch(feed), Unicast(feed)]);
-    let modest = bus.start_subscriber("b");
+    let (modest, worst_alone) = (bus.start_subscriber("b"), bus.worst_latency(greedy));
     bus.subscriber(modest).0.set_peers(&[feed.address()]);
     bus.run(ms(3000));
-    assert!(!notices(&bus, modest).contains(&OverBudget(feed)), "the modest desk is left out");
+    assert!(notices(&bus, modest).contains(&OverBudget(feed)));
+    assert_eq!(notices(&bus, greedy), [NewEpoch(feed), Unicast(feed)]);
+    assert_eq!(bus.worst_latency(greedy), worst_alone);
+    bus.crash(greedy);
+    bus.run(ms(6000));
+    bus.stop_publishing();
+    bus.run(ms(2000));
+    assert!(notices(&bus, modest).contains(&Unicast(feed)));
+    assert!(matches!(bus.account(modest, feed, "b")[..], [Got(..)]), "{:?}", bus.account(modest, feed, "b"));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Genuine heartbeats of dead publishers, played to a desk that never heard them. No key is needed for that, and the
 //! envelope lets each through once.
 
+use std::cell::Cell;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
@@ -55,8 +56,11 @@ fn time_until(
     let watch = watches.watch(now, &mut desk, "signal.>", expected).unwrap();
     (0..60_000).find(|millis| {
         now += TICK;
-        if !tapes.is_empty() && millis % 200 == 0 {
-            desk.handle_datagram(now, GONE, &tapes[millis / 200 % tapes.len()][millis / 200 / tapes.len()]);
+        if !tapes.is_empty()
+            && millis % 200 == 0
+            && let Some(heartbeat) = tapes[millis / 200 % tapes.len()].get(millis / 200 / tapes.len())
+        {
+            desk.handle_datagram(now, GONE, heartbeat);
         }
         keeper.tend(now, &mut feed);
         while let Some(sent) = feed.poll_transmit(now, buffer) {
@@ -89,21 +93,29 @@ fn recorded_heartbeats_do_not_keep_a_watch_from_being_complete() {
 
 #[test]
 fn under_a_key_that_holds_for_a_watch_that_expects_nobody_too() {
-    let (tapes, was_complete) = ([1, 2, 3].map(heartbeats_of), std::cell::Cell::new(false));
+    let (tapes, was_complete) = ([1, 2, 3].map(heartbeats_of), Cell::new(false));
     assert!(time_until(&tapes, (&[], true), |status| status.is_complete).is_some_and(|millis| millis < 2000));
     let is_undone = |status: Status| was_complete.replace(status.is_complete) && !status.is_complete;
     assert_eq!(time_until(&tapes, (&[], true), is_undone), None);
 }
 
-/// The desk reads the same bytes as from a living publisher that cannot hear it.
+/// The desk reads the same bytes as from a living publisher that cannot hear it, so it must doubt while they come.
 #[test]
-#[should_panic(expected = "the recording has disturbed the desk")]
-fn nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh() {
+fn recorded_heartbeats_grey_only_a_watch_that_expects_nobody_and_only_while_they_are_played() {
     let is_stale = |status: Status| status.is_complete && !status.is_fresh;
     assert_eq!(time_until(&[], (&[], true), is_stale), None);
-    assert_eq!(
-        time_until(&[1, 2, 3].map(heartbeats_of), (&[], true), is_stale),
-        None,
-        "the recording has disturbed the desk"
-    );
+    let mut tapes = [1, 2, 3].map(heartbeats_of);
+    assert_eq!(time_until(&tapes, (&["box"], true), is_stale), None);
+
+    // These last for six seconds.
+    tapes.iter_mut().for_each(|tape| tape.truncate(10));
+    let (millis, last_stale) = (Cell::new(0), Cell::new(None));
+    time_until(&tapes, (&[], true), |status| {
+        millis.set(millis.get() + 1);
+        if !(status.is_complete && status.is_fresh) {
+            last_stale.set(Some(millis.get()));
+        }
+        false
+    });
+    assert!(last_stale.get().is_some_and(|millis| (5800..=6500).contains(&millis)), "{last_stale:?}");
 }
