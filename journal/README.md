@@ -27,7 +27,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 [source-specific multicast](source-specific-multicast.md) · [forgotten groups](forgotten-groups.md) · [routers](routers.md) · [classes](classes.md) · [counters](counters-from-outside.md) ·
 [finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md) · [state for clients](state-for-clients.md)
 
-**The evidence.** [The checker](checker.md) · [the simulator](simulator.md) and [its memory](simulator-memory.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
+**The evidence.** [The checker](checker.md) · [the simulator](simulator.md) and [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [what the lab could not see](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
 [real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·
 [the runs from outside](outside-runs.md) · [the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
 [measurements up to `round-1`](first-measurements.md)

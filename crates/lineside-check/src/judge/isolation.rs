@@ -18,6 +18,8 @@ const ABOVE_USUAL_MS: f64 = 2.0;
 const SHARED_MS: f64 = 250.0;
 /// With fewer, a p99.9 rests on under ten pairs, and two of them cannot be compared.
 const FEWEST_PAIRS: u64 = 10_000;
+/// The slowest of so many is above the p99.9 nineteen times in twenty, so it can stand for the usual one.
+const FEWEST_USUAL_PAIRS: u64 = 3_000;
 
 /// None if nobody is healthy while another is in trouble, or afterwards.
 pub(super) fn judge(plan: &Plan, physics: &Physics, scores: &Scores) -> Option<Isolation> {
@@ -36,8 +38,9 @@ pub(super) fn judge(plan: &Plan, physics: &Physics, scores: &Scores) -> Option<I
         }
         let process = Process::Subscriber(desk);
         let shares_full_link = struck.shares_full_link_with(plan, physics, process);
-        let is_comparable = is_bus_steady && usual.pairs() >= FEWEST_PAIRS && is_path_steady(plan, process);
-        let usual_ms = usual.quantile_ms(0.999).filter(|_| is_comparable && !shares_full_link);
+        let is_comparable = is_bus_steady && usual.pairs() >= FEWEST_USUAL_PAIRS && is_path_steady(plan, process);
+        let usual_ms = usual.quantile_ms(if usual.pairs() >= FEWEST_PAIRS { 0.999 } else { 1.0 });
+        let usual_ms = usual_ms.filter(|_| is_comparable && !shares_full_link);
         let path = paths.worst_of(process);
         let tails = [during, after].into_iter().filter(|pairs| pairs.pairs() > 0).map(|pairs| {
             let usual_ms = usual_ms.filter(|_| pairs.pairs() >= FEWEST_PAIRS);

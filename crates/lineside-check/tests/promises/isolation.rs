@@ -61,6 +61,16 @@ fn a_desk_whose_usual_tail_is_long_may_have_twice_that() {
 }
 
 #[test]
+fn with_few_calm_messages_the_slowest_stands_for_the_usual_tail() {
+    let over = |ms: Nanos| {
+        let mut bus = bus("rate = 3000", &[NEIGHBOUR_PAUSED], "");
+        *bus.message_after(2.0).0 += MILLISECOND / 2;
+        counts(&delayed(bus, 5.0, 5.1, ms * MILLISECOND / 10).report())
+    };
+    assert_eq!([over(24), over(26)], [[2, 0, 0, 0], [2, 0, 0, 1]]);
+}
+
+#[test]
 fn a_desk_that_shares_a_full_link_with_the_one_that_fails_may_have_250_ms() {
     let later = |faults: &[&str], ms: Nanos| {
         counts(&delayed(bus("rate = 5000", faults, ""), 5.0, 5.1, ms * MILLISECOND).report())
