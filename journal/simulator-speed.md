@@ -1,4 +1,4 @@
-# The simulator cannot be made several times quicker from outside the protocol
+# Why the simulator is no quicker
 
 **The problem.** The whole of `peak` at full size takes ten minutes of 32 cores, which sets how many designs can be tried in a day. We wanted it
 several times quicker, with no check lost and the same report for a seed. **We did not get there, and changed nothing.**
