@@ -26,6 +26,8 @@
 - Desks were left untimed if their link was ever too full, so two seconds of other traffic hid a whole site for the whole run. Only what lasts counts now.
 - A narrow way back was not a full link, because physics looks only in the direction that data takes.
 - We asked for 10,000 usual messages. `bad-day` has one calm second, so at a hundredth of its rate no desk had a usual tail. The slowest of 3,000 now stands for it.
+- **The rule fired with nothing wrong.** With 150 desks at 1% loss, and one of them harmlessly down, 6 to 10 others went from 1.1 ms to 13 or more on each of three seeds. Among some 15,000 messages, one slow repair
+  is a thousandth. A desk with under 200,000 is now let off a tail no longer than the slowest calm message among its neighbours, if together they keep the rule. That world now passes on five seeds of five, and `narrow-site` still fails.
 
 ## What they show of the recovery of f6e956b
 
@@ -34,6 +36,12 @@ Simulated.
 | Workload | Found |
 |---|---|
 | `narrow-site` | Its 40 narrow desks have a p99.9 of 14.6 ms. The 10 at the centre, which share no narrow link, all break isolation: 15.1 ms at the worst, from a usual 1.1 |
-| `congested-port`, `--rate-div 100 --desk-div 20` | A desk apart goes from 1.6 ms to 24.8. The longest freeze is in the start, at 87 ms, against 76 later |
-| `swarm`, seeds 0 to 1,499 | Isolation is kept in all 704 that try it. Such small worlds seldom have enough messages for more than the 250 ms |
-| `swarm --narrow`, seeds 0 to 29 | It is broken in 2 of the 20 that pass |
+| `congested-port`, `--rate-div 100 --desk-div 20` | The longest freeze is in the start, at 87 ms, against 76 later |
+| `swarm`, seeds 0 to 1,499 | Isolation is kept in all 706 that try it. Such small worlds seldom have enough messages for more than the 250 ms |
+| `swarm --narrow`, seeds 0 to 29 | It is broken in 5 of the 20 that pass |
+
+## Still hidden
+
+- Physics does not weigh the way back, so it calls a workload feasible however thin that is.
+- Where a publisher's link is narrow throughout, `catch_up_s` leaves that publisher out, and can read 0. The narrow pairs' freeze still shows the wait of bystanders.
+- A fault that narrows an already narrow link beyond the bare load, however briefly, excuses every loss behind it from `needless_loss`. `narrow` still counts those outside the fault.

@@ -1,10 +1,11 @@
 //! The rule that one desk's trouble is not another's: each healthy desk's tail while others fail and catch up.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use lineside_workload::{Effect, Fault, Plan, Process, Target, seconds};
 
 use super::score::Scores;
+use crate::histogram::Histogram;
 use crate::path::Paths;
 use crate::periods::Phase;
 use crate::physics::Physics;
@@ -20,47 +21,102 @@ const SHARED_MS: f64 = 250.0;
 const FEWEST_PAIRS: u64 = 10_000;
 /// The slowest of so many is above the p99.9 nineteen times in twenty, so it can stand for the usual one.
 const FEWEST_USUAL_PAIRS: u64 = 3_000;
+/// With fewer, one repair that is slow by chance can hold up a thousandth of them.
+const MANY_PAIRS: u64 = 200_000;
+
+/// The healthy and narrow pairs of a desk, or of several.
+#[derive(Default)]
+struct Tails {
+    usual: Histogram,
+    /// During the others' trouble, and after it.
+    judged: [Histogram; 2],
+}
+
+struct Desk {
+    process: Process,
+    /// Its group and rack.
+    neighbourhood: (usize, usize),
+    shares_full_link: bool,
+    is_held_to_usual: bool,
+    tails: Tails,
+}
 
 /// None if nobody is healthy while another is in trouble, or afterwards.
 pub(super) fn judge(plan: &Plan, physics: &Physics, scores: &Scores) -> Option<Isolation> {
-    let (paths, struck, mut isolation) = (Paths::new(plan), Struck::new(plan, physics), Isolation::default());
+    let (desks, paths, mut isolation) = (desks(plan, physics, scores), Paths::new(plan), Isolation::default());
+    let mut neighbourhoods: HashMap<(usize, usize), Tails> = HashMap::new();
+    for desk in desks.iter().filter(|desk| desk.is_held_to_usual) {
+        let all = neighbourhoods.entry(desk.neighbourhood).or_default();
+        all.usual.merge(&desk.tails.usual);
+        all.judged.iter_mut().zip(&desk.tails.judged).for_each(|(all, own)| all.merge(own));
+    }
+    for desk in &desks {
+        let path = paths.worst_of(desk.process);
+        let judged = desk.tails.judged.iter().enumerate().filter(|(_, pairs)| pairs.pairs() > 0);
+        let disturbances = Vec::from_iter(judged.map(|(phase, pairs)| {
+            let usual_ms = desk.tails.usual_ms().filter(|_| desk.is_held_to_usual && pairs.pairs() >= FEWEST_PAIRS);
+            let allowed_ms = match usual_ms {
+                None => SHARED_MS + seconds(path.round_trip + path.outage) * 1e3,
+                Some(usual_ms) if pairs.pairs() >= MANY_PAIRS => bound_ms(usual_ms),
+                Some(usual_ms) => bound_ms(usual_ms).max(neighbourhoods[&desk.neighbourhood].by_chance_ms(phase)),
+            };
+            let name = plan.name_of(desk.process).to_owned();
+            Disturbance { name, p999_ms: pairs.quantile_ms(0.999), usual_ms, allowed_ms }
+        }));
+        *match disturbances.iter().any(|it| it.usual_ms.is_some()) {
+            true => &mut isolation.desks_apart,
+            false if desk.shares_full_link => &mut isolation.desks_sharing,
+            false => &mut isolation.desks_with_no_usual,
+        } += 1;
+        isolation.desks_over += usize::from(disturbances.iter().any(|it| it.share_of_allowed() > 1.0));
+        let all = isolation.worst.take().into_iter().chain(disturbances);
+        isolation.worst = all.max_by(|a, b| a.share_of_allowed().total_cmp(&b.share_of_allowed()));
+    }
+    isolation.worst.is_some().then_some(isolation)
+}
+
+/// Those that have room, and anything to be judged by.
+fn desks(plan: &Plan, physics: &Physics, scores: &Scores) -> Vec<Desk> {
+    let struck = Struck::new(plan, physics);
     let is_load_steady =
         plan.workload.feeds.iter().all(|feed| feed.profile.iter().all(|point| point.1 == feed.profile[0].1));
     let is_bus_steady =
         is_load_steady && (0..plan.publishers.len()).all(|index| is_path_steady(plan, Process::Publisher(index)));
-    for desk in (0..plan.subscribers.len()).filter(|&desk| physics.has_lasting_room(desk)) {
-        let mut score = scores.by_subscriber[desk].clone();
-        score.merge(&scores.narrow[desk]);
+    let desk = |index: usize| {
+        let (process, mut score) = (Process::Subscriber(index), scores.by_subscriber[index].clone());
+        score.merge(&scores.narrow[index]);
         let [usual, during, after] =
             [Phase::Usual, Phase::Trouble, Phase::Aftermath].map(|phase| score.during(|period| period.phase == phase));
-        if during.pairs() + after.pairs() == 0 {
-            continue;
-        }
-        let process = Process::Subscriber(desk);
-        let shares_full_link = struck.shares_full_link_with(plan, physics, process);
-        let is_comparable = is_bus_steady && usual.pairs() >= FEWEST_USUAL_PAIRS && is_path_steady(plan, process);
-        let usual_ms = usual.quantile_ms(if usual.pairs() >= FEWEST_PAIRS { 0.999 } else { 1.0 });
-        let usual_ms = usual_ms.filter(|_| is_comparable && !shares_full_link);
-        let path = paths.worst_of(process);
-        let tails = [during, after].into_iter().filter(|pairs| pairs.pairs() > 0).map(|pairs| {
-            let usual_ms = usual_ms.filter(|_| pairs.pairs() >= FEWEST_PAIRS);
-            let allowed_ms = usual_ms.map_or(SHARED_MS + seconds(path.round_trip + path.outage) * 1e3, |usual_ms| {
-                (TIMES_USUAL * usual_ms).max(usual_ms + ABOVE_USUAL_MS)
-            });
-            let name = plan.name_of(process).to_owned();
-            Disturbance { name, p999_ms: pairs.quantile_ms(0.999), usual_ms, allowed_ms }
-        });
-        let tails: Vec<Disturbance> = tails.collect();
-        *match tails.iter().any(|tail| tail.usual_ms.is_some()) {
-            true => &mut isolation.desks_apart,
-            false if shares_full_link => &mut isolation.desks_sharing,
-            false => &mut isolation.desks_with_no_usual,
-        } += 1;
-        isolation.desks_over += usize::from(tails.iter().any(|tail| tail.share_of_allowed() > 1.0));
-        let so_far = isolation.worst.take().into_iter();
-        isolation.worst = so_far.chain(tails).max_by(|a, b| a.share_of_allowed().total_cmp(&b.share_of_allowed()));
+        (during.pairs() + after.pairs() > 0).then(|| {
+            let shares_full_link = struck.shares_full_link_with(plan, physics, process);
+            let has_usual = is_bus_steady && usual.pairs() >= FEWEST_USUAL_PAIRS && is_path_steady(plan, process);
+            Desk {
+                process,
+                neighbourhood: (plan.subscribers[index].group, plan.hosts[plan.host_of(process)].rack),
+                shares_full_link,
+                is_held_to_usual: has_usual && !shares_full_link,
+                tails: Tails { usual, judged: [during, after] },
+            }
+        })
+    };
+    (0..plan.subscribers.len()).filter(|&index| physics.has_lasting_room(index)).filter_map(desk).collect()
+}
+
+fn bound_ms(usual_ms: f64) -> f64 {
+    (TIMES_USUAL * usual_ms).max(usual_ms + ABOVE_USUAL_MS)
+}
+
+impl Tails {
+    fn usual_ms(&self) -> Option<f64> {
+        self.usual.quantile_ms(if self.usual.pairs() >= FEWEST_PAIRS { 0.999 } else { 1.0 })
     }
-    isolation.worst.is_some().then_some(isolation)
+
+    /// The tail that one of these desks may have by chance: their slowest usual pair, unless together they are over.
+    fn by_chance_ms(&self, phase: usize) -> f64 {
+        let tails = self.judged[phase].quantile_ms(0.999).zip(self.usual_ms());
+        let are_within = tails.is_some_and(|(found_ms, usual_ms)| found_ms <= bound_ms(usual_ms));
+        self.usual.quantile_ms(1.0).filter(|_| are_within).unwrap_or(0.0)
+    }
 }
 
 /// Whether no fault too light to impair, such as a longer route, begins or ends on a process's links while the feeds run.

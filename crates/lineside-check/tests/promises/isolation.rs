@@ -71,6 +71,22 @@ fn with_few_calm_messages_the_slowest_stands_for_the_usual_tail() {
 }
 
 #[test]
+fn one_stall_no_longer_than_the_slowest_in_calm_is_chance_unless_the_neighbours_are_over_together() {
+    let over = |stall_ms: Nanos, for_s: f64| {
+        let mut bus = bus("rate = 5000", &[NEIGHBOUR_PAUSED], "");
+        // One stream stalls in calm, which is too few messages to set the usual tail.
+        let from = *bus.message_after(3.0).0;
+        for (at, event) in bus.events.iter_mut().filter(|(at, _)| *at >= from) {
+            if matches!(event, Event::Message(message) if message.stream == 0) {
+                *at = (*at).max(from + 9 * MILLISECOND);
+            }
+        }
+        counts(&delayed(bus, 10.0, 10.0 + for_s, stall_ms * MILLISECOND).report())[3]
+    };
+    assert_eq!([over(6, 0.002), over(12, 0.002), over(6, 0.1)], [0, 1, 1]);
+}
+
+#[test]
 fn a_desk_that_shares_a_full_link_with_the_one_that_fails_may_have_250_ms() {
     let later = |faults: &[&str], ms: Nanos| {
         counts(&delayed(bus("rate = 5000", faults, ""), 5.0, 5.1, ms * MILLISECOND).report())
