@@ -25,18 +25,23 @@ The cause there was not traced. The desks share a few cores, and a NAK can silen
 Simulated, with 96 desks and three draws each: 3 NAKs with no fault, at most 4.6 with timers up to 20 ms late, and 49 to 55 if all desks stop together for 15 ms in every 20.
 A longer backoff would delay every repair.
 
-**Second fix.** A desk whose backoff ended while it was stopped waits it again, less 5 ms, which is one power of e among the askers. That stands in for a clock of running time, which the protocol does not have.
-It is scaled by the square of the spread, so a desk's own losses do not wait. NAKs for each outage, simulated with 96 desks, least and most of six draws:
+**Second fix.** A backoff is waited out in steps of 2.5 ms, so a stop uses up only one. That is a clock of running time, made of timers alone.
+Steps lengthen as the spread falls, so a desk's own losses cost no more wake-ups. NAKs for each outage, simulated with 96 desks, least and most of six draws:
 
-| The desks | Before | One fresh backoff | The same backoff, less 5 ms for each stop |
-|---|---|---|---|
-| Never stop | 2.9 to 4.0 | 2.9 to 4.0 | 2.9 to 4.0 |
-| Stop for 5 ms in 10 | 3.3 to 12.2 | 3.3 to 7.0 | 2.9 to 3.4 |
-| 12 in 15 | 11.7 to 26.7 | 3.7 to 9.8 | 4.2 to 9.8 |
-| 15 in 20 | 32 to 50 | 7.3 to 11.2 | 7.3 to 11.0 |
-| 30 in 35 | 79 to 103 | 45 to 93 | 2.9 to 4.7 |
-| Have timers that tick every 4 ms | 3.2 to 9.0 | 3.6 to 5.0 | 3.5 to 5.9 |
+| The desks | Before | One fresh backoff, if late | The same backoff less 5 ms, if late | Steps |
+|---|---|---|---|---|
+| Never stop | 2.9 to 4.0 | 2.9 to 4.0 | 2.9 to 4.0 | 2.9 to 4.0 |
+| Stop for 5 ms in 10 | 3.3 to 12.2 | 3.3 to 7.0 | 2.9 to 3.4 | 3.0 to 3.9 |
+| 12 in 15 | 11.7 to 26.7 | 3.7 to 9.8 | 4.2 to 9.8 | 3.0 to 5.2 |
+| 15 in 20 | 32 to 50 | 7.3 to 11.2 | 7.3 to 11.0 | 2.9 to 11.8 |
+| 30 in 35 | 79 to 103 | 45 to 93 | 2.9 to 4.7 | 3.0 to 3.6 |
+| Have timers that tick every 4 ms | 3.2 to 9.0 | 3.6 to 5.0 | 3.5 to 5.9 | 3.3 to 3.9 |
 
-The last column was kept. With those coarse timers the worst desk's p99.9 went from 20 to 25 ms to 21 to 26. At 15 in 20, one draw of six is still over the aim of 10: the backoffs that end just after a stop are not late, and those are the densest.
+The two that act on a late timer miss the backoffs that end just after a stop, which are not late and are the densest. The second of them failed the test.
+With steps, five draws at 15 in 20 are under 3.5, and the sixth, which was not traced, is over the aim of 10.
+
+**Cost.** With those coarse timers the worst desk's p99.9 went from between 20 and 25 ms to between 18 and 27.
+
+**Left.** `naks-outages` has not been run again on real processes.
 
 **Test.** `an_outage_draws_few_naks_from_desks_that_wait_for_a_core_together`.
