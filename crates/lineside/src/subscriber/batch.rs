@@ -87,6 +87,7 @@ impl<'a> Batch<'a> {
             return None;
         };
         engine.protocol.check_freshness(now);
+        engine.update_page(now);
         let notice = engine.protocol.take_notice(&mut self.lent);
         (self.notices, self.holds_until) = (engine.protocol.notices(), engine.protocol.freshness_holds_until());
         if notice.is_some() {

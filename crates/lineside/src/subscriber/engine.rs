@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use lineside_proto::{self as proto, Instant, Membership, Received, Sockets};
 
+use crate::config::DEFAULT_HELD_BYTES;
 use crate::counter_page::CounterPage;
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
 use crate::peers::Resolver;
 use crate::transport::{BATCH, Transport};
-use crate::{Config, Error, Result, SocketCounters, clock, log};
+use crate::{Config, Error, Result, SocketCounters, clock, log, sys};
 
 /// While an application keeps coming back for events that wait, the sockets are read this often, for at most this long.
 const READ_EVERY: Duration = Duration::from_micros(250);
@@ -47,7 +48,10 @@ pub(crate) trait Waiter {
 
 impl Engine {
     pub(super) fn new(config: &Config, transport: Box<dyn Transport>) -> Result<Self> {
-        let (mut link, settings) = Link::new(config, transport)?;
+        let (mut link, mut settings) = Link::new(config, transport)?;
+        if settings.held_bytes == DEFAULT_HELD_BYTES {
+            settings.held_bytes = DEFAULT_HELD_BYTES.min(sys::memory_limit().bytes / 4);
+        }
         let mut protocol = proto::Subscriber::new(settings, clock::seed()?, clock::now())?;
         protocol.set_publisher_ports(config.publisher_ports().iter());
         protocol.set_sources(&config.sources);
@@ -123,6 +127,7 @@ impl Engine {
                 is_due = !self.is_drained && now - start < READ_FOR && self.protocol.has_room();
             }
             self.protocol.check_freshness(now);
+            self.update_page(now);
             // The notices that waited may have been about events that have been taken since.
             if self.waiting() > 0 || !self.protocol.has_room() {
                 return Ok(now);
@@ -145,6 +150,7 @@ impl Engine {
                 outcome => outcome.doing("wait for datagrams")?,
             }
             now = self.take_turn(woke_at, woke_at.min(now + patience))?;
+            self.update_page(now);
             late_reads += usize::from(now - start >= timeout);
             if self.waiting() > 0 || (late_reads > 0 && self.is_drained) || late_reads == MOST_LATE_READS {
                 return Ok(now);
@@ -167,8 +173,12 @@ impl Engine {
             let counters = self.protocol.counters().entries().chain(self.link.counters().entries());
             self.page = CounterPage::new(&self.bus, None, self.link.transport.local_address(), counters);
         }
-        self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
         Ok(now)
+    }
+
+    /// Only the application's own calls do this, so the page's age shows for how long it has been away.
+    pub(super) fn update_page(&mut self, now: Instant) {
+        self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
     }
 
     /// Makes the changes that the protocol asks for, outside a turn.

@@ -29,7 +29,7 @@ use super::neighbours::NeighbourWatch;
 use super::overflow::Overflow;
 use super::refusals::Refusals;
 use super::second_choice::SecondChoice;
-use super::{BATCH, Datagram, Group, Interface, SocketCounters, Transport, filter};
+use super::{Datagram, Group, Interface, SocketCounters, Transport, filter};
 use crate::error::Doing;
 use crate::peers::LookUp;
 use crate::sys::{self, Inbox, Outbox, Uninherited};
@@ -60,9 +60,8 @@ pub struct Multicast {
     readable: Epoll,
     /// Which of `from_groups` and `peers` are worth reading: both, unless `wait` has just said otherwise.
     worth_reading: [bool; 2],
-    /// Of the same two, as is the next.
+    /// Of the same two.
     overflow: [Overflow; 2],
-    batches: [usize; 2],
     joiner: Joiner,
     /// It has left the control group for the standby one, and the kernel may not have let it back yet.
     may_be_away: bool,
@@ -132,7 +131,6 @@ impl Multicast {
             buffer_bytes: config.socket_buffer_bytes,
             worth_reading: [true; 2],
             overflow: Default::default(),
-            batches: [BATCH; 2],
             joiner: Joiner::new(Memberships::new(&interface, &config.sources)),
             may_be_away: false,
             standby: config.protocol_settings().standby_group(),
@@ -183,10 +181,6 @@ impl Transport for Multicast {
 
     fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
         self.receive_batch(deliver)
-    }
-
-    fn limit_batches(&mut self, most: usize) {
-        self.batches[0] = most.clamp(1, BATCH);
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {

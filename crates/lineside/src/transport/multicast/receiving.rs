@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use super::Multicast;
-use crate::transport::SocketCounters;
+use crate::transport::{BATCH, SocketCounters};
 use crate::{log, sys};
 
 const OVERSIZE: &str = "dropping datagrams that are longer than this process's `max_datagram`, and their messages; \
@@ -19,11 +19,11 @@ impl Multicast {
     ) -> io::Result<usize> {
         let worth_reading = std::mem::replace(&mut self.worth_reading, [true; 2]);
         let (mut count, mut peers_are_read) = (0, true);
-        let sockets = [&self.from_groups, &self.peers].into_iter().zip(&mut self.overflow).zip(self.batches);
-        for (((socket, overflow), batch), _) in sockets.zip(worth_reading).filter(|it| it.1) {
+        let sockets = [&self.from_groups, &self.peers].into_iter().zip(&mut self.overflow);
+        for ((socket, overflow), _) in sockets.zip(worth_reading).filter(|it| it.1) {
             let before = count;
             self.counters.receive_calls += 1;
-            for arrival in self.inbox.receive(socket, batch)? {
+            for arrival in self.inbox.receive(socket, BATCH)? {
                 count += 1;
                 match arrival {
                     Some((from, bytes, waited)) => {
@@ -38,7 +38,7 @@ impl Multicast {
                     }
                 }
             }
-            if count - before >= batch {
+            if count - before >= BATCH {
                 overflow.sample(socket);
                 peers_are_read &= !std::ptr::eq(socket, &*self.peers);
             }
