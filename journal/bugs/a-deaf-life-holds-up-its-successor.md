@@ -1,6 +1,6 @@
 # A closed publisher that can send and not receive freezes its successor's topics for 10 s
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** a tester of the core, on real processes.
 
@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Fix.** It also does once it has answered nothing, not even a hello, for a third of a window after its successor answered something that was sent while it too was asked in vain. A desk whose own requests are lost still waits for it.
 
-**Test.** `a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successor_for_a_window`, and the three after it, in `scenarios/epochs.rs`. `nor_for_a_second` is expected to fail.
+**Test.** `a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successor_for_a_window`, and the three after it, in `scenarios/epochs.rs`. `nor_for_a_second` (an expected failure at the time).
 
 **Cost.** The successor still waits for about 5 s of a window of 10, with `Behind`, and loses nothing. The first form of this fix waited only 350 ms. A tester showed that a desk whose cable had been out then gave up a healthy life while its kernel retried ARP (7 desks of 156, real), and loss outranks delay. What the old life holds is then named, though it might have been had if its fault had ended within the window, as when it is cut off both ways.
 
@@ -21,3 +21,5 @@ Status: partly fixed
 **Then.** It is a third of the shorter of the two windows (`nor_for_its_own_window_if_that_is_the_longer`).
 
 **Attacked by someone else:** On a2835e8, on real processes, the successor lost nothing in 21 runs of 21. Twelve had the two cases that had lost: it waited 3.7 s with a window of 10 s after one of 60, and 1.0 s with 2 after 10. The rest had 10, 60 and 1 s after 10, and waited 3.7, 3.7 and 0.7 s. What the desk lacked of the deaf life was named: up to 18 messages, or 362 at 20% loss. With no deafness nothing was lost (three runs). **Not tried:** a desk whose cable is out while a healthy life hands over to one with a short window, where the wait can now be shorter than ARP's retry.
+
+**In the end.** The rest is a limit ([why](../unseen-lives.md)), stated in docs/promises.md. `a_successor_that_waits_for_a_deaf_life_is_behind_and_comes_whole_a_third_of_a_window_later` replaces `nor_for_a_second`.

@@ -1,6 +1,6 @@
 # A subscription made in a long cut loses messages of a new topic with no notice of its own
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** a tester of the core, on real processes.
 
@@ -23,8 +23,10 @@ That costs more: where only one other host publishes, a dead feed brings each su
 `so_it_has_if_a_publisher_beyond_the_cut_saw_the_feed_live_on_…`. It costs one request to each witness.
 
 **What no bus can mend.** If no publisher that heard the feed's last moments is ever heard again, everything that is left reads the same bytes as if the feed had died at the cut. Only a notice to every new subscription, for every feed that has ever died, would name it.
-The open notice for `>` that the desk had before still stands. `and_if_publishers_on_two_hosts_are` is expected to fail.
+The open notice for `>` that the desk had before still stands. `and_if_publishers_on_two_hosts_are` (an expected failure at the time).
 
 **Attacked by someone else:** On real processes, with one publisher on the desk's own host and no successor, the later subscription had `Behind` and its notice (one run).
 
 **Attacked by someone else:** With a witness, on real processes, the later subscription had its notice when the feed crashed or closed after it, also after a cut of 27 s, a pause of the desk, or other crashes. It had none when the feed died before it, or came back (one run each). The build before gave none.
+
+**In the end.** Each new subscription that could match gets the notice at once, until the feed is heard or has a successor ([why](../unseen-lives.md)). Counting hosts and asking witnesses have gone. `a_subscription_made_in_a_long_cut_has_its_own_notice_though_two_other_hosts_are_heard` and `a_dead_feed_is_named_to_each_new_subscription_and_greys_none_until_it_has_a_successor` show it.

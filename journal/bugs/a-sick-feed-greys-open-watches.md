@@ -1,6 +1,6 @@
 # One sick publisher of other topics keeps every open watch from being fresh
 
-Status: open
+Status: fixed
 
 **Found by:** a tester of the latest fixes, on real processes. [The fix for a watch after a cut](fresh-just-after-a-cut.md) caused it.
 
@@ -14,4 +14,6 @@ It errs on the safe side. Keys stay live, no stream is `Stale`, and `watch_expec
 **Left to try.** To doubt nothing while most hosts are heard would spare a large bus. But it brings the wrong answer back for a desk on the larger side of a cut, and does nothing with two hosts.
 A heartbeat could instead say that its sender was stopped, or is asking after no life, which would end the doubt after a pause. It would not help after a crash.
 
-**Test.** `nor_between_the_pauses_of_one_that_keeps_pausing` in `scenarios/epochs.rs` is expected to fail.
+**Test.** `nor_between_the_pauses_of_one_that_keeps_pausing` in `scenarios/epochs.rs` (an expected failure at the time).
+
+**In the end.** The first heartbeat after a stop says how long that was, and that time is no sign of a cut ([why](../unseen-lives.md)): `a_publisher_that_keeps_pausing_leaves_no_doubt_of_a_cut_between_its_pauses`. While a host is silent, or after a crash, the doubt is real, and stays. That limit is in docs/promises.md.

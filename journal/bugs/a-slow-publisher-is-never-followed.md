@@ -1,6 +1,6 @@
 # A desk never follows a publisher that takes over a second to answer
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** In the audit, a restarted desk took 14 s to follow a live publisher that was starved of its core, and lost what expired meanwhile. Simulated, with requests delayed by 1.1 s,
 desks got no message and no notice, only `Behind` of `>`. With 0.9 s they got everything. That the real publisher's answers were so late is inferred: nothing counts them.
@@ -25,7 +25,7 @@ It costs such a desk's link half a feed more, for up to one answer's time if tha
 
 **What no bus can mend.** A new desk lacks what was published before it joined the lanes, and any packet that it loses. Only the publisher has those, and it must be asked. The first request cannot show that its sender receives at its address, or is not a recording.
 If that were answered with messages, by unicast or on a group, one forged datagram could aim a window of them at a bystander or at every desk. So messages answer only a request that depends on an earlier answer. At over half a window each, that one comes too late.
-`nor_does_one_that_takes_six` is expected to fail.
+`nor_does_one_that_takes_six` (an expected failure at the time).
 
 **Attacked by someone else:** real processes, with round trips of 1 to 3 s, 6 and 120 topics, staggered subscriptions and rewinds, and a desk that could not send for its first 3 s. Nothing was lost or missed.
 
@@ -35,3 +35,5 @@ If that were answered with messages, by unicast or on a group, one forged datagr
 It could be answered with messages at once, except for a desk with `peers`. Nor does the argument cover the losses under "Left" with answers of less than half a window.
 
 **Attacked by someone else:** The whole rate, on real processes: six desks behind a link with 1.3 or 1.9 times the room and round trips of 1.2 s fared much as before. On a wide link with round trips of 2.8 s they lost 37,400 messages, where they had lost 66,526 (one run each, on busy cores). So with the delay in both directions, and 3,000 messages a second, a new desk still loses some.
+
+**In the end.** The rest is a limit ([why](../unseen-lives.md)), stated in docs/promises.md. `a_publisher_that_takes_six_seconds_to_answer_costs_only_what_expires_in_two_round_trips` replaces the test. The extra round trips under "Left", and the one that a key could save, were not worked on: what they cost is named in a notice.

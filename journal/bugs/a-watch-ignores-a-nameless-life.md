@@ -1,6 +1,6 @@
 # A watch stays complete without a publisher that left before naming its topics
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** a review. It was then shown under a fake clock.
 
@@ -16,7 +16,7 @@ That covers one that began and left within a cut, and one that was known and dec
 A recording of them gives every process the same bytes at the same times. If the watch waited, whoever lacks the key could undo every watch for good, and a recording may have an effect only while it is played.
 `watch_expecting` covers it. So it does [a life that no living publisher heard](heard-and-never-admitted.md).
 
-**Test.** In `scenes/endings.rs`, from `a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_…` on. `and_for_such_a_one_under_a_key` is expected to fail.
+**Test.** In `scenes/endings.rs`, from `a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_…` on. `and_for_such_a_one_under_a_key` (an expected failure at the time).
 
 **Cost.** The wire changed: a heartbeat that tells of an end, and each end in an answer, is a byte longer. Such a watch also waits for a publisher whose topics it would not have selected. On a bus with no key, a recording or a forgery has that effect too.
 After a cut the watch may be complete for up to a second, until the other publishers have been asked. It is [not fresh](fresh-just-after-a-cut.md) meanwhile.
@@ -24,3 +24,5 @@ After a cut the watch may be complete for up to a second, until the other publis
 **Attacked by someone else:** real processes. A job with no watched topic ran twice during a desk's pause or cut of 13 s, and the second run lingered and was complete. The watch then waited for that job for as long as it was observed, 8 s: 7 of 8 after a pause, and 4 of 4 after a cut. With only the second run it was complete.
 
 **Checked by someone else:** the argument holds for a life that answered nobody. It does not cover one that answered a witness which [then died too](the-last-witness-dies.md). On the fake clock the subscriber had the notice for `>`, and the watch was complete and fresh without that life's keys. That has since been mended.
+
+**In the end.** The same date lets a watch wait under a key too ([why](../unseen-lives.md)): `under_a_key_a_watch_waits_for_a_publisher_that_crashed_without_ever_answering`.

@@ -1,6 +1,6 @@
 # A new desk is alarmed for a life that died before it began
 
-Status: open
+Status: fixed
 
 **Found by:** the swarm (seed 1073000001033128), in the simulator.
 
@@ -9,6 +9,8 @@ Status: open
 **Cause.** A witness names a life for 300 ms after it last heard it, so the desk heard of this one. The witness later counted its end, and crashed 0.1 s afterwards, before the desk had asked when that was.
 The desk cannot then know that it was owed nothing, and [says so](the-last-witness-dies.md). No mend was tried.
 
-**Test.** `a_life_that_died_before_a_desk_began_raises_no_alarm_though_its_witness_crashes`, in `lineside-sim/tests/swarm.rs`, is expected to fail.
+**Test.** `a_life_that_died_before_a_desk_began_raises_no_alarm_though_its_witness_crashes`, in `lineside-sim/tests/swarm.rs` (an expected failure at the time).
 
 **Attacked by someone else:** not yet
+
+**In the end.** A heartbeat now says when its last end was, so a desk that began later need not ask. The test passes, on all its draws.

@@ -1,6 +1,6 @@
 # A successor that publishes nothing and closes during a desk's pause leaves a dead publisher's topic behind
 
-Status: open
+Status: fixed
 
 **Found by:** a tester of the fixes, on real processes.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** Not traced. On the fake clock the desk never weighs the second life as the first's successor. No fix was tried.
 
-**Test,** expected to fail. `a_successor_that_comes_and_goes_within_a_pause_ends_the_wait_for_a_dead_publisher`, in `scenarios/freshness.rs`.
+**Test.** `a_successor_that_comes_and_goes_within_a_pause_ends_the_wait_for_a_dead_publisher`, in `scenarios/freshness.rs`.
+
+**In the end.** It lingers for half a second only, so it never answered, and only lives that had answered were weighed. One that closed now replaces an elder which has been unheard for a window, unless it is an old recording. The test passes.

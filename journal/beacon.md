@@ -1,0 +1,18 @@
+# The beacon
+
+**The problem.** A desk that its switch has forgotten, and that knows no publisher, has nobody to ask. It reports its group ever more rarely, and a paused neighbour can stop it reporting at all.
+So it missed [a short life](bugs/a-life-between-two-reminders.md), or [heard nobody for two minutes](bugs/forgotten-beside-a-paused-desk.md). The proofs that nothing could be done assumed a group that switches snoop.
+
+| Option | Verdict |
+|---|---|
+| More reports, or more standby groups | A life fits between any two reports, and a neighbour can hold any group |
+| Desks knock on the control group | A million deliveries a second while a thousand wait |
+| Subnet broadcast | It needs a third kind of destination in every driver, `SO_BROADCAST` and a netmask, and it bypasses `sources` |
+| **All hosts, 224.0.0.1** | Switches flood it, hosts send no report for it, and routers never forward it. To the drivers it is one more group |
+
+Only the first option had been built. The rest were weighed on paper.
+
+A beacon is a heartbeat with no lists, under a kind of its own. As a Greeting it would have told a desk that unicast works, and a pause of the publisher just after it would have passed for a failure of multicast.
+
+**Cost.** Nine datagrams in a publisher's first second, and then one a second, to every host on its network: 40 a second beside 800 heartbeats. A desk that knows the epoch drops it after parsing.
+A firewall that refuses it is not reported, since no message depends on it. The simulator and the fabric do not carry it.
