@@ -208,7 +208,7 @@ fn a_key_file_that_hangs_stops_nobody_and_is_reported() {
 }
 
 #[test]
-fn a_recording_means_nothing_to_the_desk_that_heard_it_or_to_a_new_one() {
+fn a_young_recording_means_nothing_to_the_desk_that_heard_it_and_brings_a_new_one_only_a_notice() {
     let (scene, key) = (scene(2), KeyFile::new());
     let tap = scene.network.tap(1).unwrap();
     let tape = record(&tap);
@@ -222,11 +222,13 @@ fn a_recording_means_nothing_to_the_desk_that_heard_it_or_to_a_new_one() {
     let mut newcomer = scene.desk_with(1, &key.environment());
     let mut feed = scene.feed_with(0, "north", &key.environment());
     meet(&feed, &[&desk, &newcomer]);
-    for _ in 0..2 {
+    for is_first in [true, false] {
         for packet in &tape {
             tap.inject(packet);
             thread::sleep(Duration::from_millis(2));
         }
+        // It cannot be told from a life that has just crashed without answering.
+        _ = is_first.then(|| newcomer.expect(&old, Kind::unnamed()));
         exchange(&mut feed, 10, &[&desk, &newcomer]);
     }
     _ = [&mut desk, &mut newcomer].map(|desk| Log::of(&mut desk.process).expect("a copy of an earlier datagram"));
