@@ -89,7 +89,7 @@ local kinds = {
     [16] = { "Heartbeat" }, [17] = { "Hello" }, [18] = { "Welcome" }, [19] = { "Lookup" }, [20] = { "Catalog" },
     [21] = { "Locate" }, [22] = { "Located" }, [23] = { "Digest" },
     [24] = { "Knock" }, [25] = { "Greeting", "Heartbeat" }, [26] = { "SizeProbe" }, [27] = { "Filler" },
-    [28] = { "Fragment" }, [29] = { "Recall" }, [30] = { "Ends" },
+    [28] = { "Fragment" }, [29] = { "Recall" }, [30] = { "Ends" }, [31] = { "Beacon", "Heartbeat" },
     [32] = { "Fetch" }, [33] = { "Replay" }, [40] = { "SnapshotRequest" }, [41] = { "SnapshotOffer" },
     [48] = { "Inquiry" }, [49] = { "Status" },
 }

@@ -198,6 +198,10 @@ fn every_language_is_told_of_an_empty_bus_and_of_another_key() {
 
     let _plain = start_publisher(&network, 1, "rust", "5m");
     subscribers.iter().for_each(|it| drop(it.first_line(|line| line == "- Hearing")));
+    for subscriber in &subscribers {
+        let blackout = subscriber.first_line(|line| line.starts_with("- Blackout"));
+        assert!((500..60_000).contains(&last_number(&blackout)), "{blackout}");
+    }
 }
 
 #[test]

@@ -177,6 +177,9 @@ pub enum Fact<'a> {
         topic: &'a str,
         sum: u64,
     },
+    Blackout {
+        length: Micros,
+    },
 }
 
 /// An update to one stream of keyed state.

@@ -635,16 +635,12 @@ fn a_life_that_never_answered_is_told_of_again_only_if_it_fell_silent_again() {
     }
 }
 
-/// The desk starts at 20 s, and has the notice half a second later. The other life is a witness, of another name.
+/// The desk starts at 20 s, and has the notice half a second later.
 #[test]
-fn under_a_key_a_living_publisher_that_never_answered_is_told_of_only_if_another_saw_it_fall_silent() {
+fn a_living_publisher_that_never_answered_is_told_of_only_after_a_fault() {
     const TOLD: Micros = 20_500 * MS;
-    let is_exact = |node: &str, harm, from, until, witness_from| {
+    let is_exact = |node: &str, harm, from, until| {
         let mut records = Records::honest();
-        let witness = Source { publisher: "witness", ..NEW };
-        records.new = feed(witness, witness_from, 0);
-        let new = &mut records.run.lives[1];
-        (new.node, new.started) = ("witness".into(), witness_from);
         records.run.faults =
             vec![Fault { nodes: vec![node.into()], harm, at_most: (from, until), at_least: (from, until) }];
         records.desk = vec![
@@ -657,14 +653,9 @@ fn under_a_key_a_living_publisher_that_never_answered_is_told_of_only_if_another
     };
     let (from, until) = (19 * SECOND, 22 * SECOND);
     for harm in [Harm::Mute, Harm::Pause, Harm::Cut] {
-        assert!(is_exact("feed", harm, from, until, 0), "{harm:?}");
-        assert!(!is_exact("desk", harm, from, until, 0), "the desk's own trouble is no cause");
-        assert!(!is_exact("feed", harm, TOLD - 700 * MS, until, 0), "it was too brief");
-        assert!(!is_exact("feed", harm, 10 * SECOND, TOLD - 900 * MS, 0), "it was back");
-        assert!(!is_exact("feed", harm, from, until, from + MS), "nobody had heard it");
-    }
-    for harm in [Harm::Lossy, Harm::Congested, Harm::Deaf] {
-        assert!(!is_exact("feed", harm, from, until, 0), "{harm:?} lets heartbeats through");
+        assert!(is_exact("feed", harm, from, until), "{harm:?}");
+        assert!(!is_exact("feed", harm, TOLD - 100 * MS, until), "it was too brief");
+        assert!(!is_exact("feed", harm, 10 * SECOND, TOLD - 900 * MS), "it was back");
     }
 }
 

@@ -96,6 +96,8 @@ pub struct SubscriberRecord {
     pub(crate) unnamed: Vec<Tiding>,
     /// The epoch and time of each more, that had only an address for its publisher.
     pub(crate) nameless: Vec<(u64, Nanos)>,
+    /// When each `Blackout` was told, and its length.
+    pub(crate) blackouts: Vec<(Nanos, Nanos)>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,

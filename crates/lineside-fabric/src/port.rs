@@ -44,6 +44,10 @@ impl Port {
     }
 
     fn set_membership(&mut self, group: Group, is_member: bool) -> io::Result<()> {
+        // Its switches forget nobody, so they carry no beacons.
+        if group == Group::BEACON {
+            return Ok(());
+        }
         self.groups.grow(usize::from(group.0) + 1);
         self.groups.set(group.0.into(), is_member);
         self.groups_changed = true;
@@ -60,6 +64,7 @@ impl Transport for Port {
         let sent_us = Some(wrapping_micros(clock::monotonic()));
         for datagram in batch {
             let to = match datagram.to {
+                Destination::Group(Group::BEACON) => None,
                 Destination::Group(group) => Some(Recipient::Group(group.0)),
                 Destination::Peer(address) => Endpoint::from_address(address).map(Recipient::Process),
             };

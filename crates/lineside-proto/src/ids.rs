@@ -36,6 +36,9 @@ impl Group {
     /// The group that everyone joins. It carries heartbeats and the names of new topics.
     pub const CONTROL: Self = Self(0);
 
+    /// All hosts on the sender's own network. Switches flood it, so they cannot forget who wants it. It is above any shadow.
+    pub const BEACON: Self = Self(0xFFFE);
+
     /// Where this lane's streams are sent to subscribers that catch up together, on a bus of so many groups.
     /// Shadows follow the bus's own groups, and a switch has to track one only while it is in use.
     pub fn shadow(self, groups: u16) -> Self {

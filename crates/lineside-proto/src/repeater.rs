@@ -3,12 +3,15 @@
 //! Routed publishers listen on [a group of their own](Settings::publishers_group). A subscriber that doubts the control
 //! group, or has left it for a moment, listens on [the standby group](Settings::standby_group). Its kernel may keep it
 //! out for longer than a publisher lives, so a new one repeats its names and first messages there too, if it is unrouted.
+//!
+//! A switch may forget both groups, and a subscriber that knows no publisher has nobody to ask. So now and then a beacon
+//! goes to [all hosts](Group::BEACON).
 
 use std::time::Duration;
 
 use crate::settings::STANDBY_FROM;
 use crate::time::ms;
-use crate::wire::{Body, Packet};
+use crate::wire::{Body, Heartbeat, List, Packet};
 use crate::{Destination, Group, Instant, Publisher, Purpose, Settings, Transmit};
 
 /// Once a subscriber has met an epoch, it tells of whatever it misses of it.
@@ -16,6 +19,10 @@ const NEW_FOR: Duration = ms(3000);
 
 /// Between copies in a quiet start, which routers may have to handle in software. This does not yet pass for silence.
 const RARE_INTERVAL: Duration = ms(350);
+
+/// Beacons come as far apart as the publisher is old, within these bounds.
+const SHORTEST_BEACON_INTERVAL: Duration = ms(8);
+const LONGEST_BEACON_INTERVAL: Duration = ms(1000);
 
 /// What a driver polls in place of its [`Publisher`], on a network whose switches and routers are real.
 #[derive(Debug)]
@@ -26,6 +33,7 @@ pub struct Repeater {
     /// Where routed publishers listen.
     routed_group: Group,
     rare_copy_at: Instant,
+    beacon_at: Instant,
     copy: Vec<u8>,
     /// Where the copy has yet to go.
     due: Vec<Group>,
@@ -40,6 +48,7 @@ impl Repeater {
             standby_group: settings.standby_group(),
             routed_group: Settings { ttl: 2, ..settings.clone() }.publishers_group(),
             rare_copy_at: now,
+            beacon_at: now,
             copy: Vec::new(),
             due: Vec::new(),
         }
@@ -49,6 +58,9 @@ impl Repeater {
     #[inline]
     pub fn poll_transmit(&mut self, now: Instant, publisher: &mut Publisher, buffer: &mut [u8]) -> Option<Transmit> {
         if let Some(group) = self.due.pop() {
+            if group == Group::BEACON {
+                return self.write_beacon(buffer);
+            }
             buffer[..self.copy.len()].copy_from_slice(&self.copy);
             return Some(Transmit::multicast(group, self.copy.len(), Purpose::Control));
         }
@@ -64,7 +76,17 @@ impl Repeater {
         Some(transmit)
     }
 
+    fn write_beacon(&self, buffer: &mut [u8]) -> Option<Transmit> {
+        let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&self.copy) else { return None };
+        let beacon = Heartbeat { neighbour: None, sighting: None, last_end: None, streams: List::default(), ..beat };
+        Some(Transmit::multicast(Group::BEACON, Body::Beacon(beacon).start(epoch, buffer).finish(), Purpose::Control))
+    }
+
     fn repeat_heartbeat(&mut self, now: Instant, publisher: &Publisher) {
+        if now >= self.beacon_at {
+            self.beacon_at = now + (now - self.born_at).clamp(SHORTEST_BEACON_INTERVAL, LONGEST_BEACON_INTERVAL);
+            self.due.push(Group::BEACON);
+        }
         let is_due = now >= self.rare_copy_at || !publisher.is_starting_quietly();
         let is_first = self.rare_copy_at == self.born_at;
         if is_due {

@@ -35,6 +35,9 @@ impl Addresses {
 
     /// A group's multicast address.
     pub fn address(&self, group: Group) -> Ipv4Addr {
+        if group == Group::BEACON {
+            return Ipv4Addr::new(224, 0, 0, 1);
+        }
         Ipv4Addr::from_bits(self.first_group.to_bits().saturating_add(group.0.into()))
     }
 

@@ -95,6 +95,7 @@ fn fact_of(event: Event<'_>) -> Option<Fact<'_>> {
         Event::Current(current) => Fact::Current { topic: current.topic },
         Event::Deaf(cause) => Fact::Deaf { is_other_key: cause == Deafness::OtherKey },
         Event::Hearing => Fact::Hearing,
+        Event::Blackout(length) => Fact::Blackout { length: length.as_micros() as Micros },
         _ => return None,
     })
 }

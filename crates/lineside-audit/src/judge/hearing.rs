@@ -47,6 +47,21 @@ pub(super) fn check(pairs: &[Pair<'_, '_>], screen: &Screen<'_>, began: Micros, 
         });
     }
 
+    for &(at, length) in &screen.blackouts {
+        let is_true =
+            surely_heard.gaps(began - SECOND, at).iter().any(|(from, until)| until - from + TIME_TO_NOTICE >= length);
+        verdict
+            .check(Rule::DeafTrue, is_true, || format!("{}: Blackout at {} with no cause", desk.record, seconds(at)));
+    }
+    let alive: Spans = audible.iter().map(|pair| (pair.epoch.life.started, pair.epoch.life.ended)).collect();
+    for (from, until) in alive.gaps(began, any.desk_end) {
+        let length = until - from - TIME_TO_NOTICE;
+        if length > DEAF_AFTER && surely_heard.within(until, any.desk_end) > 2 * TIME_TO_NOTICE {
+            let is_told = screen.blackouts.iter().any(|&(at, told)| at > until && told >= length);
+            verdict.check(Rule::DeafTold, is_told, || format!("{}: no Blackout for {}", desk.record, seconds(from)));
+        }
+    }
+
     let is_locked_out = any.run.is_keyed && desk.is_stranger;
     for &at in &screen.other_key {
         let hears_retired_key = any.run.hear_retired_key.iter().any(|(node, from)| *node == desk.node && *from <= at);

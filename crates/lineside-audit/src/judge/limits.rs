@@ -16,5 +16,3 @@ pub(super) const TIME_TO_WARN: Micros = 50 * MS;
 pub(super) const CAUSE_FOR_SILENCE: Micros = 200 * MS;
 /// A desk that was held up may still be reading old heartbeats for this long.
 pub(super) const TIME_TO_DRAIN: Micros = SECOND;
-/// A publisher asks another for at least this long before it says that it has seen that one end.
-pub(super) const TIME_TO_GIVE_UP: Micros = 800 * MS;

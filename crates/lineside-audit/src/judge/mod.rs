@@ -114,7 +114,7 @@ fn judge_desk<'a>(
     let mut reader = Reader {
         desk,
         hardship: &hardship,
-        is_keyed: run.is_keyed,
+        subscribed_at: 0,
         epochs,
         verdict,
         stories: BTreeMap::new(),

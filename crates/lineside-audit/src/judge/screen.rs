@@ -17,6 +17,8 @@ pub(super) struct Screen<'a> {
     pub deaf: Vec<(Micros, Micros)>,
     /// Each time that the cause was said to be another key.
     pub other_key: Vec<Micros>,
+    /// When each `Blackout` was told, and its length.
+    pub blackouts: Vec<(Micros, Micros)>,
     /// The longest that the application worked on one message, and so could be told nothing.
     pub longest_work: Micros,
 }
@@ -56,6 +58,7 @@ impl<'a> Screen<'a> {
                     verdict.check(Rule::Alternating, is_deaf, event);
                     screen.deaf.last_mut().filter(|_| is_deaf).into_iter().for_each(|(_, until)| *until = at);
                 }
+                Fact::Blackout { length } => screen.blackouts.push((at, length)),
                 Fact::Worked { since } => screen.longest_work = screen.longest_work.max(at - since),
                 _ => {}
             }

@@ -7,7 +7,7 @@ use lineside::Loss;
 use super::epoch::Epoch;
 use super::hardship::Hardship;
 use super::interest::matches;
-use super::limits::{CAUSE_FOR_SILENCE, TIME_TO_DRAIN, TIME_TO_GIVE_UP};
+use super::limits::CAUSE_FOR_SILENCE;
 use super::spans::Spans;
 use super::verdict::{Rule, Verdict, seconds};
 use crate::record::{Fact, Life, Line, Micros, News, SECOND, WINDOW};
@@ -79,18 +79,20 @@ impl Story<'_> {
 pub(super) struct Reader<'a, 'b> {
     pub desk: &'a Life,
     pub hardship: &'b Hardship,
-    pub is_keyed: bool,
     pub epochs: &'b BTreeMap<u64, Epoch<'a>>,
     pub verdict: &'b mut Verdict,
     pub stories: BTreeMap<u64, Story<'a>>,
     /// When each pattern was last dropped.
     pub unsubscribed: HashMap<&'a str, Micros>,
+    pub subscribed_at: Micros,
 }
 
 impl<'a> Reader<'a, '_> {
     pub fn read(&mut self, line: Line<'a>) {
-        if let Fact::Unsubscribed { pattern } = line.fact {
-            self.unsubscribed.insert(pattern, line.at);
+        match line.fact {
+            Fact::Unsubscribed { pattern } => _ = self.unsubscribed.insert(pattern, line.at),
+            Fact::Subscribing { .. } => self.subscribed_at = line.at,
+            _ => {}
         }
         let (Fact::Message { source, .. }
         | Fact::Loss { source, .. }
@@ -134,7 +136,9 @@ impl<'a> Reader<'a, '_> {
         };
         let may_follow_unnamed = match line.fact {
             Fact::Loss { stream: Loss::UNNAMED, .. } => {
-                story.announced.is_none() && story.unnamed.last().is_some_and(fell_silent_again)
+                let is_for_later_subscription = story.unnamed.last().is_some_and(|it| it.1 <= self.subscribed_at);
+                is_for_later_subscription
+                    || (story.announced.is_none() && story.unnamed.last().is_some_and(fell_silent_again))
             }
             Fact::Loss { stream, last: None, .. } => story.streams.get(stream).is_none_or(|it| is_dropped(stream, it)),
             fact => matches!(fact, Fact::Told(..)),
@@ -182,26 +186,9 @@ impl<'a> Reader<'a, '_> {
         epoch.may_be_taken_for_gone(at) || (severed.within(since, at) >= SECOND && unheard.within(since, at) >= WINDOW)
     }
 
-    /// Under a key only another publisher's word shows that a life was no recording. That one must have had an answer
-    /// from it, and then none for a while, up to about now.
-    fn may_be_seen_to_end(&self, epoch: &Epoch<'a>, at: Micros) -> bool {
-        let hushed: Spans = epoch.hardship.maybe_severed.iter().chain(epoch.hardship.stopped.iter()).collect();
-        let is_witness = |other: &Epoch<'a>| {
-            let met_by = at - TIME_TO_GIVE_UP;
-            other.source != epoch.source
-                && !other.life.is_stranger
-                && hushed.outside(epoch.opened.max(other.opened), met_by) > 0
-                && at - TIME_TO_DRAIN < other.life.ended
-        };
-        hushed.within(at - SECOND, at) >= CAUSE_FOR_SILENCE
-            && hushed.within(at - TIME_TO_GIVE_UP - TIME_TO_DRAIN, at) >= TIME_TO_GIVE_UP
-            && self.epochs.values().any(is_witness)
-    }
-
     /// It names no stream, so it settles no message, and stands in for no other notice.
     fn read_unnamed(&mut self, epoch: &Epoch<'a>, at: Micros, event: impl Fn() -> String) {
-        let may_be_unanswered = self.trouble(epoch, SECOND, at) >= CAUSE_FOR_SILENCE
-            && (!self.is_keyed || self.may_be_seen_to_end(epoch, at));
+        let may_be_unanswered = self.trouble(epoch, SECOND, at) >= CAUSE_FOR_SILENCE;
         let is_due = self.may_get_open_notices(epoch, at);
         let story = self.stories.entry(epoch.source.epoch).or_default();
         let untold = epoch.streams.iter().filter(|(name, _)| !story.streams.contains_key(*name));

@@ -100,6 +100,10 @@ impl Ledger {
         }
     }
 
+    pub(super) fn note_blackout(&mut self, at: Nanos, length: Nanos) {
+        self.record.blackouts.push((at, length));
+    }
+
     pub(super) fn note_nameless(&mut self, at: Nanos, epoch: u64) {
         self.record.nameless.push((epoch, at));
     }

@@ -79,6 +79,11 @@ impl Checker {
         self.ledger.note(now, publisher, epoch, |record| &mut record.silences);
     }
 
+    /// The application has been told of a spell of this length that no known publisher lived through.
+    pub fn blackout(&mut self, now: Nanos, length: Nanos) {
+        self.ledger.note_blackout(now, length);
+    }
+
     /// The application has a loss notice.
     pub fn loss(&mut self, now: Nanos, notice: Notice) {
         let is_nameless = || {

@@ -139,6 +139,7 @@ impl<'a> Audit<'a> {
             }
         }
         audit.check_overdue();
+        audit.check_blackouts();
         record.unnamed.iter().for_each(|notice| audit.check_unnamed(notice));
         record.nameless.iter().for_each(|&(epoch, at)| audit.check_nameless(epoch, at));
         audit
@@ -375,6 +376,46 @@ impl<'a> Audit<'a> {
                 self.violations.add(Breach::WrongRange, name, at, format_args!("a notice for > named no life"));
             }
             None => {}
+        }
+    }
+
+    /// A `Blackout` is no longer than a spell in which no life could be heard. One must follow each spell with no life at
+    /// all, once the life that ended it has been announced. It excuses no other notice.
+    fn check_blackouts(&mut self) {
+        let (record, slack) = (self.record, MARGIN + self.record.clock_error);
+        let name = &self.plan().subscribers[record.subscriber].name;
+        let lives =
+            || (0..).zip(&self.world.lives).flat_map(|(publisher, all)| all.iter().map(move |it| (publisher, it)));
+        let audible: Spans =
+            lives().flat_map(|(publisher, it): (usize, &Life)| self.impaired[publisher].gaps_in(it.span)).collect();
+        for &(at, length) in &record.blackouts {
+            let mut spells = audible.gaps_in(Span { from: record.from - slack, until: at }).into_iter();
+            if !spells.any(|spell| spell.until - spell.from + 2 * slack >= length) {
+                let detail =
+                    format_args!("a blackout of {:.3} s was told, but publishers could be heard", seconds(length));
+                self.violations.add(Breach::FalseAlarm, name, at, detail);
+            }
+        }
+        let alive: Spans = lives().map(|(_, it)| Span { from: it.span.from, until: it.dead_by }).collect();
+        let first_born = lives().map(|(_, it)| it.span.from).min().unwrap_or(FOREVER);
+        for spell in alive.gaps_in(Span { from: record.from.max(first_born), until: record.until }) {
+            let length = spell.until - spell.from - slack;
+            let is_met = |(publisher, life): (usize, &Life)| {
+                let settling = Span { from: record.until - SECOND, until: record.until };
+                life.span.from == spell.until
+                    && spell.until < record.until - 2 * SECOND
+                    && record.epochs.contains(&(publisher, life.epoch))
+                    && self.impaired[publisher].gaps_in(settling) == [settling]
+            };
+            if length > SECOND / 2
+                && self.world.has_every_life.iter().all(|&it| it)
+                && record.holdings.iter().any(|holding| holding.span.contains(spell.from + length))
+                && lives().any(is_met)
+                && !record.blackouts.iter().any(|&(at, told)| at > spell.from + length && told >= length)
+            {
+                let detail = format_args!("no publisher lived for {:.3} s, and no blackout was told", seconds(length));
+                self.violations.add(Breach::Unsettled, name, spell.until, detail);
+            }
         }
     }
 

@@ -67,6 +67,7 @@ fn a_desk_with_the_wrong_key_or_none_is_told_so_until_it_hears_a_publisher() {
         let mut friend = start(&host, &format!("pub a --name friend --interface lo {desks_key}"));
         feed(&mut friend, "clear\n");
         assert!(events.any(|event| event["event"] == "hearing"));
+        assert!(events.any(|event| event["event"] == "blackout" && event["length_us"].as_u64() >= Some(500_000)));
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Everything goes through the public interface and is deterministic. Each test is named for the rule it states.
 
+mod blackouts;
 mod chaos;
 mod crowds;
 mod delivery;

@@ -413,8 +413,7 @@ fn so_does_one_that_starts_beside_a_paused_desk_that_is_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "it hears nobody")]
-fn so_does_one_whose_neighbour_was_paused_while_it_stood_by() {
+fn a_forgotten_desk_finds_a_publisher_though_a_paused_neighbour_holds_the_standby_group_too() {
     let mut bus = Bus::new();
     bus.net.has_igmp_v2 = true;
     let neighbour = bus.start_subscriber(">");

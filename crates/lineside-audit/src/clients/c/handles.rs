@@ -156,6 +156,7 @@ unsafe fn fact_of(event: &Event) -> Fact<'_> {
         event::LINESIDE_CURRENT => Fact::Current { topic },
         event::LINESIDE_DEAF => Fact::Deaf { is_other_key: event.cause == event::LINESIDE_CAUSE_OTHER_KEY },
         event::LINESIDE_HEARING => Fact::Hearing,
+        event::LINESIDE_BLACKOUT => Fact::Blackout { length: event.lag_ns as Micros / 1_000 },
         _ => Fact::Counter { name: "unknown_events", value: 1 },
     }
 }

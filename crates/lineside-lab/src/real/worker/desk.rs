@@ -108,11 +108,15 @@ impl Desk<'_> {
             self.checker.polled(began);
         }
         for event in events {
-            if !matches!(event, Event::Behind(_) | Event::Current(_) | Event::Deaf(_) | Event::Hearing) {
+            if !matches!(
+                event,
+                Event::Behind(_) | Event::Current(_) | Event::Deaf(_) | Event::Hearing | Event::Blackout(_)
+            ) {
                 self.checker.polled(began);
             }
             match event {
                 Event::Behind(it) => self.checker.freshness(now, named(it.topic), true),
+                Event::Blackout(length) => self.checker.blackout(now, length.as_nanos() as Nanos),
                 Event::Current(it) => self.checker.freshness(now, named(it.topic), false),
                 Event::Message(message) => {
                     let (publisher, epoch) = (message.source.publisher, message.source.epoch.0);

@@ -15,6 +15,7 @@ pub enum Notice {
     Current { topic: CompactString },
     Deaf(Deafness),
     Hearing,
+    Blackout(Duration),
     OtherFormat { publisher: CompactString, epoch: Epoch },
     Missed { publisher: CompactString, epoch: Epoch },
 }
@@ -23,7 +24,7 @@ impl Notice {
     pub fn topic(&self) -> Option<&str> {
         match self {
             Self::Behind { topic, .. } | Self::Current { topic } => Some(topic),
-            Self::Deaf(_) | Self::Hearing | Self::Missed { .. } | Self::OtherFormat { .. } => None,
+            Self::Deaf(_) | Self::Hearing | Self::Blackout(_) | Self::Missed { .. } | Self::OtherFormat { .. } => None,
         }
     }
 
@@ -33,6 +34,7 @@ impl Notice {
             Self::Current { topic } => Event::Current(Current::new(topic)),
             Self::Deaf(why) => Event::Deaf(*why),
             Self::Hearing => Event::Hearing,
+            Self::Blackout(length) => Event::Blackout(*length),
             Self::OtherFormat { publisher, epoch } => Event::OtherFormat(Source { publisher, epoch: *epoch }),
             Self::Missed { publisher, epoch } => Event::Loss(Loss::of_unnamed(Source { publisher, epoch: *epoch })),
         }

@@ -184,6 +184,7 @@ impl Network {
     pub(super) fn send(&mut self, now: Duration, from: Node, destination: Destination, purpose: Purpose, bytes: &[u8]) {
         let (bytes, is_multicast) = (Rc::<[u8]>::from(bytes), matches!(destination, Destination::Group(_)));
         let held_up = match (destination, &mut self.router) {
+            (Destination::Group(Group::BEACON), Some(_)) => None,
             (Destination::Group(group), Some(router)) => {
                 let has_members_near = self.nodes.iter().any(|it| it.1 < FAR && self.groups[it.0].contains(&group));
                 router.forward(now, from.1, group, has_members_near)
@@ -194,6 +195,8 @@ impl Network {
             let to = self.nodes[index];
             let Some(held_up) = (if to.1 < FAR { Some(Duration::ZERO) } else { held_up }) else { continue };
             let hears = match destination {
+                // Switches flood it.
+                Destination::Group(Group::BEACON) => self.groups[to.0].contains(&Group::BEACON),
                 Destination::Group(group) => {
                     let is_looped_back = self.has_igmp_v2 && to.1 == from.1;
                     self.groups[to.0].contains(&group) && (is_looped_back || !self.forgotten.contains(&(to, group)))

@@ -16,6 +16,8 @@ pub enum Sign {
 #[derive(Default)]
 pub struct Screen {
     pub signs: Vec<Sign>,
+    /// The length of each.
+    pub blackouts: Vec<Duration>,
     /// The most by which a message's stated age was above its true one.
     pub worst_excess_age: Duration,
     /// The true age of the oldest message that came while its topic was called current.
@@ -36,6 +38,7 @@ impl Screen {
             }
             Event::Deaf(why) => Sign::Deaf(why),
             Event::Hearing => Sign::Hearing,
+            Event::Blackout(length) => return self.blackouts.push(length),
             _ => panic!("{event:?} is new to the tests"),
         };
         self.signs.push(sign);

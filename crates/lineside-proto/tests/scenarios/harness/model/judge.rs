@@ -78,6 +78,7 @@ impl World {
                 match other {
                     Event::Behind(it) => _ = self.desk_mut(index).behind.insert(it.topic.to_owned()),
                     Event::Current(it) => _ = self.desk_mut(index).behind.remove(it.topic),
+                    Event::Blackout(length) => self.take_blackout(index, length),
                     _ => {}
                 }
                 return;
@@ -251,6 +252,28 @@ impl World {
         }
     }
 
+    /// It ends at a birth, and no life that the desk was told of can have been calmly heard in it.
+    fn take_blackout(&mut self, index: usize, length: Duration) {
+        let is_unheard_before = |end: Duration| {
+            let mut announced = self.desk(index).lives.iter().filter(|(_, known)| known.is_announced);
+            announced.all(|(&it, _)| {
+                !self.was_ever_calm([index, it], self.life(it).born.max(end.saturating_sub(length)), end)
+            })
+        };
+        if length < ms(500) || !self.epochs.values().any(|&it| is_unheard_before(self.life(it).born)) {
+            self.breach("false Blackout", format!("desk {index}: {length:?}"));
+        }
+        let now = self.now;
+        self.desk_mut(index).blackouts.push((now, length));
+    }
+
+    /// For how long the desk had been subscribed with no publisher alive, when this life was born.
+    fn emptiness_before(&self, index: usize, life: &Life) -> Duration {
+        let earlier = self.epochs.values().map(|&it| self.life(it)).filter(|it| it.born < life.born);
+        let held = self.desk(index).subscriptions.iter().filter(|it| it.until > life.born).map(|it| it.since).min();
+        life.born.saturating_sub(earlier.map(|it| it.died).fold(held.unwrap_or(NEVER), Duration::max))
+    }
+
     /// No topic may pass for current while it lacks an old message, and no gap may hold a stream for long.
     pub fn check_screen(&mut self, index: usize) {
         let (now, mut found, mut progress) = (self.now, Vec::new(), Vec::new());
@@ -302,6 +325,11 @@ impl World {
             has_lost_life |= !is_alive && known.is_none_or(|it| !it.is_closed && !it.is_left_open);
             if is_alive && known.is_some_and(|it| it.is_silent) {
                 found.push(("Silent for good", format!("desk {index}, life {from}")));
+            }
+            let empty_for = self.emptiness_before(index, life).saturating_sub(ms(10));
+            let is_told = desk.blackouts.iter().any(|&(at, length)| at > life.born && length >= empty_for);
+            if known.is_some_and(|it| it.is_announced) && empty_for > ms(500) && !is_told {
+                found.push(("no Blackout", format!("desk {index}, before life {from}")));
             }
             let has_heir =
                 self.epochs.values().any(|&it| self.life(it).name == life.name && self.life(it).died == NEVER);

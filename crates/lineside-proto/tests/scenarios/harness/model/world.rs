@@ -48,6 +48,8 @@ pub struct Desk {
     pub subscriber: Subscriber,
     pub subscriptions: Vec<Subscription>,
     pub lives: BTreeMap<usize, Acquaintance>,
+    /// When each `Blackout` was told, and its length.
+    pub blackouts: Vec<(Duration, Duration)>,
     pub behind: BTreeSet<String>,
     pub time_per_message: Duration,
     /// It polls only this often.
@@ -151,6 +153,7 @@ impl World {
                 subscriber: Subscriber::new(self.settings.clone(), seed, now).unwrap(),
                 subscriptions: Vec::new(),
                 lives: BTreeMap::new(),
+                blackouts: Vec::new(),
                 behind: BTreeSet::new(),
                 time_per_message: Duration::ZERO,
                 frame: Duration::ZERO,
@@ -355,7 +358,10 @@ impl World {
         let (time_per_message, frame, mut taken, mut spent) = (desk.time_per_message, desk.frame, 0, Duration::ZERO);
         let mut has_checked = false;
         for event in subscriber.events(now) {
-            let is_sign = matches!(event, Event::Behind(_) | Event::Current(_) | Event::Deaf(_) | Event::Hearing);
+            let is_sign = matches!(
+                event,
+                Event::Behind(_) | Event::Current(_) | Event::Deaf(_) | Event::Hearing | Event::Blackout(_)
+            );
             if !is_sign && !std::mem::replace(&mut has_checked, true) {
                 self.check_screen(index);
             }

@@ -1,0 +1,54 @@
+//! Spells that no known publisher lived through. Only publishers can tell of a life that a desk did not hear, so one that
+//! began and ended in such a spell is lost to everyone. A cut and an empty bus look the same from inside.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::time::ms;
+
+/// Ten heartbeats, as for `Deaf`. A quick restart of a lone publisher leaves a shorter one.
+const SHORTEST: Duration = ms(500);
+
+/// After a cut, the first life to answer may not be the eldest.
+const ELDERS_ANSWER_WITHIN: Duration = ms(300);
+
+/// A life that has answered, by our clock.
+#[derive(Debug, Clone, Copy)]
+pub struct Lifetime {
+    pub born_by: Instant,
+    pub alive_until: Instant,
+    pub answered_at: Instant,
+}
+
+#[derive(Debug)]
+pub struct Blackouts {
+    /// Up to this time, some known life was there or the spell has been told.
+    covered_until: Instant,
+}
+
+impl Blackouts {
+    pub fn new(now: Instant) -> Self {
+        Self { covered_until: now }
+    }
+
+    /// The beginning and end of the next spell that has ended, given that all has been read up to `read_until`.
+    pub fn next(
+        &mut self,
+        read_until: Instant,
+        lives: impl Iterator<Item = Lifetime> + Clone,
+    ) -> Option<(Instant, Instant)> {
+        loop {
+            let from = self.covered_until;
+            let later = lives.clone().filter(|life| life.alive_until > from);
+            match later.clone().filter(|life| life.born_by - from < SHORTEST).map(|life| life.alive_until).max() {
+                Some(until) => self.covered_until = until,
+                None => {
+                    let eldest = later.min_by_key(|life| life.born_by);
+                    self.covered_until =
+                        eldest.filter(|it| read_until - it.answered_at > ELDERS_ANSWER_WITHIN)?.born_by;
+                    return Some((from, self.covered_until));
+                }
+            }
+        }
+    }
+}
