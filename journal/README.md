@@ -21,13 +21,13 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 ## The rest
 
 **The protocol.** [Desks behind one link](behind-one-link.md) · [the baseline](baseline.md) · [the erasure code](erasure-codec.md) · [herds](herds.md) · [unicast copies](unicast-copies.md) · [a small MTU](path-mtu.md) · [a saturated publisher](saturated-publisher.md) ·
-[restarts and dropped topics](restarts-and-dropped-topics.md) · [hostile networks](hostile-networks.md)
+[restarts and dropped topics](restarts-and-dropped-topics.md) · [exactly what was asked for](exactly-what-was-asked-for.md) · [hostile networks](hostile-networks.md)
 
 **The library.** [Keyed state](keyed-state.md) · [sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
 [source-specific multicast](source-specific-multicast.md) · [forgotten groups](forgotten-groups.md) · [routers](routers.md) · [classes](classes.md) · [counters](counters-from-outside.md) ·
 [finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md) · [state for clients](state-for-clients.md)
 
-**The evidence.** [The checker](checker.md) · [the simulator](simulator.md) and [its memory](simulator-memory.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
+**The evidence.** [The checker](checker.md) · [the simulator](simulator.md) and [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [what the lab could not see](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
 [real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·
 [the runs from outside](outside-runs.md) · [the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
 [measurements up to `round-1`](first-measurements.md)

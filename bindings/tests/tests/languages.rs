@@ -198,6 +198,10 @@ fn every_language_is_told_of_an_empty_bus_and_of_another_key() {
 
     let _plain = start_publisher(&network, 1, "rust", "5m");
     subscribers.iter().for_each(|it| drop(it.first_line(|line| line == "- Hearing")));
+    for subscriber in &subscribers {
+        let blackout = subscriber.first_line(|line| line.starts_with("- Blackout"));
+        assert!((500..60_000).contains(&last_number(&blackout)), "{blackout}");
+    }
 }
 
 #[test]
@@ -279,5 +283,16 @@ fn every_language_outlives_a_full_log_and_fails_a_close_that_sends_nothing() {
     network.host(0).shell(&format!("nft '{chain}; add rule ip t c ip protocol udp drop'")).unwrap();
     for mut publisher in publishers {
         assert!(!publisher.process.wait().unwrap().success(), "{publisher}");
+    }
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_subscriber_is_told_of_a_publisher_in_another_format() {
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let subscribers = start_subscribers(&network, &[]);
+    lineside_interop::beat_in_another_format(network.host(0));
+    for subscriber in subscribers {
+        assert!(subscriber.first_line(|line| line.ends_with("OtherFormat")).starts_with("old-box "), "{subscriber}");
     }
 }
