@@ -37,7 +37,7 @@ impl Publisher {
         })
     }
 
-    /// It keeps the interpreter lock, since getting that back would cost more than the copy.
+    /// It keeps the interpreter lock, since getting that back would cost more than the copy. So it never waits.
     fn publish(&self, py: Python<'_>, topic: &str, payload: &Bound<'_, PyAny>) -> PyResult<u64> {
         let payload = bytes_of(payload)?;
         self.0.lock(py)?.publish(topic, &payload).map_err(exception)
@@ -50,12 +50,12 @@ impl Publisher {
     fn put(&self, py: Python<'_>, topic: &str, key: &str, value: &Bound<'_, PyAny>) -> PyResult<u64> {
         let value = bytes_of(value)?;
         let open = &mut *self.0.lock(py)?;
-        Ok(open.state_topic(topic).and_then(|id| open.publisher.put(id, key, &value)).map_err(exception)?.0)
+        Ok(open.state_topic(topic).and_then(|id| open.publisher.try_put(id, key, &value)).map_err(exception)?.0)
     }
 
     fn delete(&self, py: Python<'_>, topic: &str, key: &str) -> PyResult<u64> {
         let open = &mut *self.0.lock(py)?;
-        Ok(open.state_topic(topic).and_then(|id| open.publisher.delete(id, key)).map_err(exception)?.0)
+        Ok(open.state_topic(topic).and_then(|id| open.publisher.try_delete(id, key)).map_err(exception)?.0)
     }
 
     fn mark_complete(&self, py: Python<'_>) -> PyResult<()> {
@@ -117,6 +117,6 @@ impl Open {
             Some(&id) => id,
             None => *self.topics.entry(topic.to_owned()).or_insert(self.publisher.declare(topic)?),
         };
-        Ok(self.publisher.publish(id, payload)?.0)
+        Ok(self.publisher.try_publish(id, payload)?.0)
     }
 }

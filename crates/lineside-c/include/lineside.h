@@ -4,7 +4,8 @@
  *            NULL is refused with LINESIDE_BAD_ARGUMENT, except where a function allows it.
  * Ownership  The library copies what it is given. Each handle is released by its own _free or _close function.
  * Threads    Threads may share a publisher or a map. A subscriber, a watcher or a config is for one thread at a time.
- *            A handle must not be used after fork(), nor while or after it is released.
+ *            A handle must not be used while or after it is released. In the child of a fork(), open another:
+ *            an inherited publisher gives LINESIDE_SYSTEM_ERROR.
  * Events     Define LINESIDE_ALL_EVENTS before including this, and pass over any kind of event that you do not know.
  *            Without it you get only the first seven kinds, and so are never told that you are behind or deaf.
  * Warnings   go to standard error, unless lineside_on_warning() says otherwise. */
@@ -47,11 +48,11 @@ typedef enum lineside_status {
      */
     LINESIDE_TOO_LARGE = -3,
     /**
-     * The window has reached `window_bytes`. There will be room again as old messages leave it.
+     * The window has reached `window_bytes` or a memory limit. There will be room again as old messages leave it.
      */
     LINESIDE_WINDOW_FULL = -4,
     /**
-     * A system call failed, or a publisher cannot send: close it, and open another.
+     * A system call failed, a publisher cannot send, or the handle is from before a fork: close it, and open another.
      */
     LINESIDE_SYSTEM_ERROR = -5,
     /**
@@ -66,6 +67,10 @@ typedef enum lineside_status {
      * The key has no value.
      */
     LINESIDE_NOT_FOUND = -8,
+    /**
+     * The publisher has yet to send its earlier messages, and the call was not to wait. Try again shortly.
+     */
+    LINESIDE_BUSY = -9,
 } lineside_status;
 
 /**
@@ -557,14 +562,26 @@ enum lineside_status lineside_declare_stream(const struct lineside_publisher *pu
                                              uint32_t *topic_ids);
 
 /**
- * Copies a message into the window. It never waits for a subscriber or for the network, and a refused message uses
- * up no number. `seq` may be NULL, and so may the payload of an empty message.
+ * Copies a message into the window. A refused message uses up no number. `seq` may be NULL, and so may the payload of
+ * an empty message.
+ *
+ * It never waits for a subscriber. It waits while 4 MiB of earlier messages are waiting for this host's own link, the
+ * publisher's thread or `max_rate`, and a signal does not end that.
  */
 enum lineside_status lineside_publish(const struct lineside_publisher *publisher,
                                       uint32_t topic_id,
                                       const void *payload,
                                       size_t payload_size,
                                       uint64_t *seq);
+
+/**
+ * Like lineside_publish(), but where that would wait, it gives LINESIDE_BUSY.
+ */
+enum lineside_status lineside_try_publish(const struct lineside_publisher *publisher,
+                                          uint32_t topic_id,
+                                          const void *payload,
+                                          size_t payload_size,
+                                          uint64_t *seq);
 
 /**
  * Publishes messages in order, up to the first that is refused. `accepted`, which may be NULL, says how many went.
@@ -583,7 +600,7 @@ enum lineside_status lineside_declare_state(const struct lineside_publisher *pub
                                             uint32_t *topic_id);
 
 /**
- * Gives a key of 1 to 255 bytes a value. It never waits for a subscriber, and if it fails, nothing has changed.
+ * Gives a key of 1 to 255 bytes a value. It waits as lineside_publish() does, and if it fails, nothing has changed.
  * `seq` may be NULL, and so may an empty value.
  */
 enum lineside_status lineside_put(const struct lineside_publisher *publisher,
@@ -594,12 +611,30 @@ enum lineside_status lineside_put(const struct lineside_publisher *publisher,
                                   uint64_t *seq);
 
 /**
+ * Like lineside_put(), but where that would wait, it gives LINESIDE_BUSY.
+ */
+enum lineside_status lineside_try_put(const struct lineside_publisher *publisher,
+                                      uint32_t topic_id,
+                                      const char *key,
+                                      const void *value,
+                                      size_t value_size,
+                                      uint64_t *seq);
+
+/**
  * Deletes a key, whether or not it has a value. `seq` may be NULL.
  */
 enum lineside_status lineside_delete(const struct lineside_publisher *publisher,
                                      uint32_t topic_id,
                                      const char *key,
                                      uint64_t *seq);
+
+/**
+ * Like lineside_delete(), but where that would wait, it gives LINESIDE_BUSY.
+ */
+enum lineside_status lineside_try_delete(const struct lineside_publisher *publisher,
+                                         uint32_t topic_id,
+                                         const char *key,
+                                         uint64_t *seq);
 
 /**
  * Says that what has been put so far is the whole state. Call it once, and at once if there is nothing to load.
@@ -636,7 +671,7 @@ enum lineside_status lineside_publisher_counters(const struct lineside_publisher
  * `close_linger`, and releases the publisher.
  * NULL is allowed.
  *
- * It is released even if the call fails, which means that nothing left this host, so the last messages may be lost.
+ * It is released even if the call fails, which means that messages may never have left this host.
  */
 enum lineside_status lineside_publisher_close(struct lineside_publisher *publisher);
 

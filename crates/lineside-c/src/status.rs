@@ -18,9 +18,9 @@ pub enum Status {
     LINESIDE_BAD_SETTING = -2,
     /// The message is longer than LINESIDE_MAX_MESSAGE_BYTES, or a value longer than the room for it.
     LINESIDE_TOO_LARGE = -3,
-    /// The window has reached `window_bytes`. There will be room again as old messages leave it.
+    /// The window has reached `window_bytes` or a memory limit. There will be room again as old messages leave it.
     LINESIDE_WINDOW_FULL = -4,
-    /// A system call failed, or a publisher cannot send: close it, and open another.
+    /// A system call failed, a publisher cannot send, or the handle is from before a fork: close it, and open another.
     LINESIDE_SYSTEM_ERROR = -5,
     /// A bug in the library. Release the handle.
     LINESIDE_INTERNAL_ERROR = -6,
@@ -28,6 +28,8 @@ pub enum Status {
     LINESIDE_STATE_FULL = -7,
     /// The key has no value.
     LINESIDE_NOT_FOUND = -8,
+    /// The publisher has yet to send its earlier messages, and the call was not to wait. Try again shortly.
+    LINESIDE_BUSY = -9,
 }
 
 /// A status other than success, with its explanation.
@@ -47,11 +49,14 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let status = match error {
             Error::Protocol(ProtocolError::MessageTooLarge { .. }) => Status::LINESIDE_TOO_LARGE,
-            Error::Protocol(ProtocolError::WindowFull { .. }) => Status::LINESIDE_WINDOW_FULL,
+            Error::Protocol(ProtocolError::WindowFull { .. }) | Error::MemoryLimit { .. } => {
+                Status::LINESIDE_WINDOW_FULL
+            }
             Error::Protocol(ProtocolError::StateFull { .. }) => Status::LINESIDE_STATE_FULL,
             Error::Protocol(ProtocolError::BadSetting { .. }) => Status::LINESIDE_BAD_SETTING,
+            Error::Busy => Status::LINESIDE_BUSY,
             Error::Protocol(_) => Status::LINESIDE_BAD_ARGUMENT,
-            Error::Io { .. } | Error::CannotSend { .. } => Status::LINESIDE_SYSTEM_ERROR,
+            Error::Io { .. } | Error::CannotSend { .. } | Error::Forked => Status::LINESIDE_SYSTEM_ERROR,
             _ => Status::LINESIDE_BAD_SETTING,
         };
         Self(status, error.to_string())

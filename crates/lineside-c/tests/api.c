@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 static int checks;
@@ -260,6 +261,51 @@ static void state_refuses_what_it_cannot_do(void) {
     lineside_publisher_close(publisher);
 }
 
+static void a_publisher_that_cannot_keep_up_waits_or_says_so(void) {
+    static char message[100000];
+    lineside_config *config;
+    lineside_publisher *publisher;
+    lineside_status status;
+    uint32_t topic, state;
+    uint64_t seq = 0, next;
+    OK(lineside_config_load(NULL, &config));
+    OK(lineside_config_set(config, "max_rate", "4MB"));
+    OK(lineside_publisher_open(config, "bulk", &publisher));
+    lineside_config_free(config);
+    OK(lineside_declare(publisher, "bulk.file", &topic));
+    OK(lineside_declare_state(publisher, "bulk.state", &state));
+    while (!(status = lineside_try_publish(publisher, topic, message, sizeof message, &seq))) CHECK(seq < 1000);
+    CHECK(status == LINESIDE_BUSY);
+    OK(lineside_publish(publisher, topic, message, sizeof message, &next));
+    CHECK(next == seq + 1);
+    while (!(status = lineside_try_put(publisher, state, "k", message, sizeof message, &seq))) CHECK(seq < 1000);
+    CHECK(status == LINESIDE_BUSY);
+    while ((status = lineside_try_delete(publisher, state, "k", NULL))) CHECK(status == LINESIDE_BUSY && !poll(NULL, 0, 1));
+    OK(lineside_publisher_close(publisher));
+}
+
+static void a_forked_child_gets_errors_and_can_open_its_own_publisher(void) {
+    lineside_publisher *publisher;
+    uint32_t topic;
+    int status;
+    OK(lineside_publisher_open(NULL, "parent", &publisher));
+    OK(lineside_declare(publisher, "fork.a", &topic));
+    if (!fork()) {
+        alarm(30);
+        CHECK(lineside_publish(publisher, topic, "x", 1, NULL) == LINESIDE_SYSTEM_ERROR);
+        CHECK(strstr(lineside_last_error(), "before a fork"));
+        CHECK(lineside_flush(publisher) == LINESIDE_SYSTEM_ERROR);
+        CHECK(lineside_publisher_close(publisher) == LINESIDE_SYSTEM_ERROR);
+        OK(lineside_publisher_open(NULL, "child", &publisher));
+        OK(lineside_declare(publisher, "fork.b", &topic));
+        OK(lineside_publish(publisher, topic, "x", 1, NULL));
+        _exit(0);
+    }
+    CHECK(wait(&status) > 0 && status == 0);
+    OK(lineside_publish(publisher, topic, "x", 1, NULL));
+    OK(lineside_publisher_close(publisher));
+}
+
 int main(void) {
     lineside_config *config;
     lineside_publisher *publisher;
@@ -288,5 +334,7 @@ int main(void) {
     lineside_subscriber_close(subscriber);
     state_refuses_what_it_cannot_do();
     a_stray_publisher_is_left_out_or_disputed();
+    a_publisher_that_cannot_keep_up_waits_or_says_so();
+    a_forked_child_gets_errors_and_can_open_its_own_publisher();
     printf("C API %s: %d checks passed\n", lineside_version(), checks);
 }

@@ -28,7 +28,16 @@ impl Interrupt {
     /// The same signal again within this time is the same request: `timeout` sends it to its child, and then to its group.
     const ECHO: Duration = Duration::from_millis(200);
 
-    pub fn watch() -> io::Result<Self> {
+    pub fn watch() -> lineside::Result<Self> {
+        // As the library's error, which names the limit that was met. Only a thread fails in this way.
+        let is_of_thread = |cause: &io::Error| cause.kind() == io::ErrorKind::WouldBlock;
+        Self::start().map_err(|cause| {
+            let action = if is_of_thread(&cause) { "start a thread" } else { "watch for signals" };
+            lineside::Error::Io { action, cause }
+        })
+    }
+
+    fn start() -> io::Result<Self> {
         let (is_requested, (bell, ringer)) = (Arc::default(), UnixStream::pair()?);
         let is_fatal = [Arc::<AtomicBool>::default(), Arc::default()];
         for (index, signal) in [SIGINT, SIGTERM].into_iter().enumerate() {

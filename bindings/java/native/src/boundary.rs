@@ -68,10 +68,12 @@ impl<T: Default> ErrorPolicy<T, Failure> for Throw {
             Failure::Jvm(error) => return ThrowRuntimeExAndDefault::on_error(env, &mut (), error),
         };
         let class = match error {
-            Error::Protocol(ProtocolError::WindowFull { .. }) => jni_str!("org/lineside/WindowFullException"),
+            Error::Protocol(ProtocolError::WindowFull { .. }) | Error::MemoryLimit { .. } => {
+                jni_str!("org/lineside/WindowFullException")
+            }
             Error::Protocol(ProtocolError::StateFull { .. }) => jni_str!("org/lineside/StateFullException"),
             Error::Io { .. } => jni_str!("java/io/IOException"),
-            Error::CannotSend { .. } => jni_str!("java/lang/IllegalStateException"),
+            Error::CannotSend { .. } | Error::Forked => jni_str!("java/lang/IllegalStateException"),
             _ => jni_str!("java/lang/IllegalArgumentException"),
         };
         let _exception_is_pending = env.throw_new(class, JNIString::new(error.to_string()));

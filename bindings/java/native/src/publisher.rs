@@ -3,15 +3,23 @@
 use jni::EnvUnowned;
 use jni::objects::{JByteArray, JClass, JIntArray, JString};
 use jni::sys::{jboolean, jint, jlong};
-use lineside::{Publisher, TopicId};
+use lineside::{Error, Publisher, Seq, TopicId};
 
-use crate::boundary::{Handle, guard};
+use crate::boundary::{Handle, Result, guard};
 use crate::{Strings, counters_as_text, load_config, read_strings};
 
 struct Open {
     publisher: Publisher,
     /// A payload is copied out of its array, since pinning the array would hold up the collector.
     payload: Vec<u8>,
+}
+
+/// No message has the number 0. Java does the waiting, so that its thread can be interrupted and others can call.
+fn number_unless_busy(outcome: lineside::Result<Seq>) -> Result<jlong> {
+    match outcome {
+        Err(Error::Busy) => Ok(0),
+        outcome => Ok(outcome?.0 as jlong),
+    }
 }
 
 #[unsafe(export_name = "Java_org_lineside_Native_openPublisher")]
@@ -58,7 +66,7 @@ extern "system" fn publish(
     guard(env, |env| {
         payload.resize(length as usize, 0);
         bytes.get_region(env, offset, bytemuck::cast_slice_mut(payload))?;
-        Ok(publisher.publish(TopicId(topic as u32), payload)?.0 as jlong)
+        number_unless_busy(publisher.try_publish(TopicId(topic as u32), payload))
     })
 }
 
@@ -80,11 +88,11 @@ extern "system" fn change(
     guard(env, |env| {
         let (topic, key) = (TopicId(topic as u32), key.try_to_string(env)?);
         if value.is_null() {
-            return Ok(publisher.delete(topic, &key)?.0 as jlong);
+            return number_unless_busy(publisher.try_delete(topic, &key));
         }
         payload.resize(value.len(env)?, 0);
         value.get_region(env, 0, bytemuck::cast_slice_mut(payload))?;
-        Ok(publisher.put(topic, &key, payload)?.0 as jlong)
+        number_unless_busy(publisher.try_put(topic, &key, payload))
     })
 }
 

@@ -8,8 +8,6 @@ A bad topic, name or setting raises ValueError, and a failed system call OSError
 are events. Warnings, such as a socket buffer that is too small, go to standard error.
 """
 
-import os
-
 from . import _native
 from ._native import MAX_MESSAGE_BYTES
 from ._publisher import Publisher, StateFullError, WindowFullError
@@ -84,5 +82,3 @@ __all__ = [
     "Watcher",
     "WindowFullError",
 ]
-
-os.register_at_fork(after_in_child=_native.note_fork)

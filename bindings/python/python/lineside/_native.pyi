@@ -7,12 +7,10 @@ from ._settings import FilePath
 from .events import Epoch, Event
 from .updates import Update
 
-__all__ = ["VERSION", "MAX_MESSAGE_BYTES", "Message", "Publisher", "Subscriber", "Watcher", "LiveMap", "note_fork"]
+__all__ = ["VERSION", "MAX_MESSAGE_BYTES", "Message", "Publisher", "Subscriber", "Watcher", "LiveMap"]
 
 VERSION: str
 MAX_MESSAGE_BYTES: int
-
-def note_fork() -> None: ...
 
 @final
 class Message:

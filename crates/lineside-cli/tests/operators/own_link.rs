@@ -50,7 +50,7 @@ fn pub_ends_well_only_once_every_message_has_left_a_very_narrow_link() {
     let network = Network::with_hosts(1).unwrap();
     network.set_rate(Link::Host(0), Direction::Up, Some(Rate { bits_per_s: 100_000, buffer_bytes: 10_000 })).unwrap();
     let started = Instant::now();
-    let arguments = format!("pub news {} --count 100", "x".repeat(1000));
+    let arguments = format!("pub news {} --count 100 --set window=1s", "x".repeat(1000));
     let (code, log) = code_and_log(start_with_log(network.host(0), &arguments, Stdio::piped()));
     assert_eq!(code, Some(0), "{log}");
     let sent: u64 = network
@@ -116,6 +116,16 @@ fn a_limit_on_descriptors_is_named_wherever_it_is_met() {
     let failures = (4..40).map(|limit| pub_within(&format!("--nofile={limit}"), &["danger"]));
     let failures: Vec<_> = failures.take_while(|(code, _)| *code != Some(0)).collect();
     assert!((3..36).contains(&failures.len()), "{failures:?}");
-    assert!(failures.iter().all(|(code, log)| *code == Some(1) && log.contains("open files")), "{failures:?}");
-    assert!(failures.iter().any(|(_, log)| log.contains("ulimit -n")), "{failures:?}");
+    assert!(failures.iter().all(|(code, log)| *code == Some(1) && log.contains("ulimit -n")), "{failures:?}");
+}
+
+/// Two threads' stacks are more than the address space allowed.
+#[test]
+fn a_thread_that_cannot_be_started_gives_an_error_that_names_the_limits() {
+    let (host, mut command) = (Namespace::new().unwrap(), mortal("prlimit"));
+    command.args(["--as=2000000000", LINESIDE, "pub", "--interface=lo", "news", "danger"]);
+    // The command's own thread for signals fits, and the library's does not.
+    command.env("RUST_MIN_STACK", "1200000000").stderr(Stdio::piped());
+    let (code, log) = code_and_log(host.spawn(&mut command).unwrap());
+    assert!(code == Some(1) && log.contains("start a thread") && log.contains("ulimit -u"), "{code:?}: {log}");
 }

@@ -1,10 +1,13 @@
 package org.lineside;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 
@@ -17,6 +20,11 @@ import java.util.stream.IntStream;
 public final class Publisher implements AutoCloseable {
     /** The longest message, in bytes. */
     public static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+    /** What a call that does not wait returns in place of a number, when it would have had to. */
+    public static final long BUSY = 0;
+
+    private static final long PAUSE_NANOS = 500_000;
 
     private final Handle handle;
     private final Epoch epoch;
@@ -127,11 +135,19 @@ public final class Publisher implements AutoCloseable {
      * Ends every stream exactly, and stays to repair the last messages until they have left the window, or for
      * {@code close_linger}. It may be repeated.
      *
-     * @throws IllegalStateException if nothing left this host meanwhile, so that the last messages may be lost
+     * @throws IllegalStateException if the kernel refused to send, so that messages may never have left this host
      */
     @Override
     public void close() {
         handle.close();
+    }
+
+    /** Waits a moment before a call that was {@link #BUSY} is made again. */
+    static void pause() {
+        LockSupport.parkNanos(PAUSE_NANOS);
+        if (Thread.currentThread().isInterrupted()) {
+            throw new UncheckedIOException(new InterruptedIOException("interrupted while waiting for the link"));
+        }
     }
 
     long publish(int topic, byte[] bytes, int offset, int length) {

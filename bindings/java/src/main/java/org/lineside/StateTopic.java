@@ -5,7 +5,7 @@ import java.util.Objects;
 /**
  * A topic of which its {@link Publisher} keeps the last value of each key, for desks that start later.
  *
- * <p>A change never waits for a subscriber or for the network. It throws {@link IllegalArgumentException} for a key
+ * <p>A change waits as {@linkplain Topic publishing} does. It throws {@link IllegalArgumentException} for a key
  * that is not 1 to 255 bytes of UTF-8 or a value that is too long, and {@link StateFullException} or
  * {@link WindowFullException} if there is no room. A refused change changes nothing.
  */
@@ -33,6 +33,17 @@ public final class StateTopic {
      * @return the change's number, from 1
      */
     public long put(String key, byte[] value) {
+        return change(text(key), Objects.requireNonNull(value));
+    }
+
+    /**
+     * Gives a key a value, unless it would have to wait.
+     *
+     * @param key any text
+     * @param value which is copied, and may be empty
+     * @return the change's number, or {@link Publisher#BUSY} if nothing has changed
+     */
+    public long tryPut(String key, byte[] value) {
         return publisher.change(id, text(key), Objects.requireNonNull(value));
     }
 
@@ -43,7 +54,25 @@ public final class StateTopic {
      * @return the change's number
      */
     public long delete(String key) {
+        return change(text(key), null);
+    }
+
+    /**
+     * Deletes a key, unless it would have to wait.
+     *
+     * @param key which need not have a value
+     * @return the change's number, or {@link Publisher#BUSY} if nothing has changed
+     */
+    public long tryDelete(String key) {
         return publisher.change(id, text(key), null);
+    }
+
+    private long change(String key, byte[] value) {
+        long seq;
+        while ((seq = publisher.change(id, key, value)) == Publisher.BUSY) {
+            Publisher.pause();
+        }
+        return seq;
     }
 
     /** Half a surrogate pair has no UTF-8, so keys that differ only in one would become the same. */

@@ -6,9 +6,12 @@ import java.util.Objects;
 /**
  * A topic that a {@link Publisher} has declared.
  *
- * <p>Publishing copies the message, allocates nothing, and never waits for a subscriber or for the network. It throws
+ * <p>Publishing copies the message, allocates nothing, and never waits for a subscriber. It throws
  * {@link IllegalArgumentException} if the message is longer than {@link Publisher#MAX_MESSAGE_BYTES}, and
  * {@link WindowFullException} if there is no room for it yet. A refused message uses up no number.
+ *
+ * <p>It waits while 4 MiB of earlier messages are waiting for this host's own link, the publisher's thread or
+ * {@code max_rate}. An interrupt ends that with an {@link java.io.UncheckedIOException}, and stays set.
  */
 public final class Topic {
     private final Publisher publisher;
@@ -45,8 +48,11 @@ public final class Topic {
      * @return its number in its stream, from 1
      */
     public long publish(byte[] bytes, int offset, int length) {
-        Objects.checkFromIndexSize(offset, length, bytes.length);
-        return publisher.publish(id, bytes, offset, length);
+        long seq;
+        while ((seq = tryPublish(bytes, offset, length)) == Publisher.BUSY) {
+            Publisher.pause();
+        }
+        return seq;
     }
 
     /**
@@ -56,10 +62,39 @@ public final class Topic {
      * @return its number in its stream, from 1
      */
     public long publish(ByteBuffer payload) {
+        long seq;
+        while ((seq = tryPublish(payload)) == Publisher.BUSY) {
+            Publisher.pause();
+        }
+        return seq;
+    }
+
+    /**
+     * Publishes part of an array, unless it would have to wait.
+     *
+     * @param bytes holds the message
+     * @param offset where it starts
+     * @param length its size
+     * @return its number in its stream, or {@link Publisher#BUSY} if it was not published
+     */
+    public long tryPublish(byte[] bytes, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+        return publisher.publish(id, bytes, offset, length);
+    }
+
+    /**
+     * Publishes a buffer's remaining bytes, unless it would have to wait. Its position moves only if they are published.
+     *
+     * @param payload the message
+     * @return its number in its stream, or {@link Publisher#BUSY} if it was not published
+     */
+    public long tryPublish(ByteBuffer payload) {
         long seq = payload.hasArray()
-                ? publish(payload.array(), payload.arrayOffset() + payload.position(), payload.remaining())
+                ? tryPublish(payload.array(), payload.arrayOffset() + payload.position(), payload.remaining())
                 : publisher.publishThroughScratch(id, payload);
-        payload.position(payload.limit());
+        if (seq != Publisher.BUSY) {
+            payload.position(payload.limit());
+        }
         return seq;
     }
 
