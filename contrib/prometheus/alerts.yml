@@ -98,6 +98,10 @@ groups:
         expr: increase(lineside_publisher_window_full_total[5m]) > 0
         labels: { severity: page }
         annotations: { summary: "the window of {{ $labels.name }} is at its cap" }
+      - alert: NeighbourTableFull
+        expr: increase(lineside_publisher_socket_neighbour_overflows_total[1m]) > 0
+        labels: { severity: page }
+        annotations: { summary: "the neighbour table is full at {{ $labels.name }}, so its multicast stops" }
       - alert: PublisherCannotSend
         expr: >
           rate(lineside_publisher_socket_send_failures_total[1m]) > 0

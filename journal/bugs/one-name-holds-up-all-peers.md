@@ -1,6 +1,6 @@
 # One name in `peers` that cannot be looked up keeps a desk from the others
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** a tester of the core, on real processes.
 
@@ -12,9 +12,9 @@ Status: partly fixed
 
 A host with several networks, a name first in `peers` and no `interface` still waits for the name service as it opens. If no peer has an address it takes the route for multicast.
 
-**Then.** It used to keep that for good. Now a desk that has had to guess chooses again every 2 s, on a thread, and moves when a peer has an address: `a_desk_that_had_to_guess_its_network_moves_when_a_peer_is_found`. On real processes, with a name that appeared after the desk had begun to open, it was current 2 s after it had opened, where it had stayed deaf (one run each). An attack on real processes then moved desks that had guessed right, for good: when their interface lacked its address for 3 s, or the name led to the other network. Now only a peer's address moves a desk, and only one that has heard nothing: `but_not_if_it_has_heard_the_bus_…`. That has not been attacked yet.
+**Then.** It used to keep that for good. Now a desk that has had to guess chooses again every 2 s, on a thread, and moves when a peer has an address: `a_desk_that_had_to_guess_its_network_moves_when_a_peer_is_found`. On real processes, with a name that appeared after the desk had begun to open, it was current 2 s after it had opened, where it had stayed deaf (one run each). An attack on real processes then moved desks that had guessed right, for good: when their interface lacked its address for 3 s, or the name led to the other network. Now only a peer's address moves a desk, and only one that has heard nothing: `a_desk_stays_if_it_has_heard_the_bus_…`. That has not been attacked yet.
 
-**Left.** A publisher that shares such a setting keeps its guess, since its epoch is bound to its address. So does a desk that found only a later peer, on another network. Both need `interface`. `a_desk_that_found_only_a_later_peer_…` is expected to fail.
+**Last.** A publisher kept its guess, and so did a desk that had found only a later peer. Now every process [chooses again](../following-the-network.md) until it has heard another host. A desk moves, and a publisher fails: `a_desk_that_found_only_a_later_peer_…`, `the_first_peer_overrules_a_later_one_…`.
 
 **Test.** `a_name_that_hangs_holds_up_no_other_peer`, `the_first_peer_that_has_an_address_chooses_the_interface`.
 
