@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use lineside_proto::wire::VERSION;
 
 use super::desk::DeskState;
 use super::{Publisher, Rates, Survey, Topic};
@@ -59,15 +60,16 @@ pub fn desks(survey: &Survey) -> Table {
 /// Who is there.
 pub fn roll(survey: &Survey) -> Table {
     let rows = survey.publishers.iter().map(|it| {
+        let if_known = |figure: String| or_dash((it.wire_format == VERSION).then_some(figure));
         vec![
             it.name.clone(),
             it.epoch.clone(),
             it.address.to_string(),
             state(it.state),
-            seconds(it.uptime_s),
-            seconds(it.window_s),
-            it.topics.to_string(),
-            it.groups.to_string(),
+            if_known(seconds(it.uptime_s)),
+            if_known(seconds(it.window_s)),
+            if_known(it.topics.to_string()),
+            if_known(it.groups.to_string()),
             desk_count(it),
             rate(it, |it| it.messages),
         ]

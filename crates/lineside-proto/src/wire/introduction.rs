@@ -1,6 +1,7 @@
 //! The beginning of a heartbeat, which is the same in every wire format, so that each can tell who speaks another.
 
-use super::{MAGIC, Reader, Tag, unicast};
+use super::malformed::MAGIC;
+use super::{Reader, Tag, unicast};
 use crate::{Epoch, topic};
 
 const HEARTBEAT: u8 = 16;

@@ -1,5 +1,8 @@
 //! What stops a datagram from being parsed.
 
+/// The first byte of every datagram, in every version.
+pub(super) const MAGIC: u8 = b'L';
+
 /// The version of the protocol. Processes of different versions count each other's datagrams and ignore them.
 pub const VERSION: u8 = 7;
 
