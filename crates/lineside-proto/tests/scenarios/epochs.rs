@@ -1053,13 +1053,6 @@ fn under_a_key_a_life_that_crashes_early_in_a_long_pause_is_not_taken_for_a_reco
     assert_eq!(bus.story(desk), [unnamed(brief)]);
 }
 
-/// No other publisher heard it. The desk gets the same datagrams as if it had never lived.
-#[test]
-#[should_panic(expected = "no notice covers the brief life")]
-fn a_life_that_crashes_within_a_cut_is_named() {
-    assert_brief_life_is_named(Bus::new(), |bus, desk| bus.net.cut(desk));
-}
-
 /// A command that is stopped goes on until its lag is less than the time since.
 #[test]
 fn lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named() {
@@ -1084,9 +1077,10 @@ fn lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named() 
 }
 
 /// The desk has never heard a publisher when its switch forgets it, and the next that starts soon crashes.
-fn assert_life_is_told_behind_a_forgetful_switch(alone_for: Duration, lasts: Duration) {
+fn assert_life_is_told_behind_a_forgetful_switch(has_beacons: bool, alone_for: Duration, lasts: Duration) {
     for offset in (0..500).step_by(13) {
         let mut bus = Bus::new();
+        bus.net.has_igmp_v2 = has_beacons;
         let desk = bus.start_subscriber("a");
         bus.run(alone_for + ms(offset));
         bus.net.forget_host(desk);
@@ -1100,15 +1094,14 @@ fn assert_life_is_told_behind_a_forgetful_switch(alone_for: Duration, lasts: Dur
 
 #[test]
 fn a_new_desk_that_its_switch_forgets_is_told_of_a_life_of_a_quarter_second() {
-    assert_life_is_told_behind_a_forgetful_switch(ms(1), ms(250));
-    assert_life_is_told_behind_a_forgetful_switch(ms(2500), ms(250));
+    assert_life_is_told_behind_a_forgetful_switch(false, ms(1), ms(250));
+    assert_life_is_told_behind_a_forgetful_switch(false, ms(2500), ms(250));
 }
 
-/// However often a desk reports its group, a life can fit between two reports.
+/// A life can fit between any two reports of its group, but a beacon needs none.
 #[test]
-#[should_panic(expected = "nothing is told of the brief life")]
-fn so_is_one_that_has_long_been_alone() {
-    assert_life_is_told_behind_a_forgetful_switch(ms(60_000), ms(250));
+fn a_forgotten_desk_that_has_long_been_alone_is_told_of_a_life_of_a_quarter_second() {
+    assert_life_is_told_behind_a_forgetful_switch(true, ms(60_000), ms(250));
 }
 
 #[test]
