@@ -42,7 +42,8 @@ The review proposed one list of doubts for all of presence. Each cure here was s
 
 ## False alarms
 
-Each is one change, and ends one test's failure by itself. A heartbeat gives the time of its last end (up to 6 bytes more), so a new desk no longer asks about a single old one.
+A heartbeat gives the time of its last end (up to 6 bytes more), so a new desk no longer asks about a single old one. We guessed that this was enough, and the test's third draw still failed.
+So a sighting also gives its age (3 bytes), and all twelve pass. Each of the next two ends one test's failure by itself.
 The first after a stop gives the stop's length. If that one is lost, the doubt is as before. A life that closed without answering replaces an elder that has been unheard for a window.
 
 ## Two tests that asked for too much

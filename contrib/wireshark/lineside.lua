@@ -31,7 +31,7 @@ local layouts = {
         "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag", "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
-    Sighting = { "other_epoch tag", "other_address address", "other_port number", "other_state !KeptState", "has_answered flag" },
+    Sighting = { "other_epoch tag", "other_address address", "other_port number", "unheard_for time", "other_state !KeptState", "has_answered flag" },
     LastEnd = { "ends number", "other_epoch tag", "gone_by time", "other_state ?KeptState" },
     KeptState = { "other_name text", "state_topics number" },
     Recall = { "token tag", "first_end number", "ended_since time" },

@@ -14,6 +14,8 @@ layout! {
         pub epoch: Tag,
         /// Where it takes requests.
         pub address: SocketAddrV4,
+        /// How long it is since the sender last heard it.
+        pub unheard_for: Duration,
         /// Present if it has answered, and has topics of state.
         pub state: Rare<KeptState<'a>>,
         /// Whether it has answered the sender's nonce. Otherwise it could be a recording.

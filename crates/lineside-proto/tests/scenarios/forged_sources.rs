@@ -166,7 +166,13 @@ fn a_few_heartbeats_that_name_a_bystander_draw_only_a_few_knocks() {
     let Packet { epoch, body: Body::Heartbeat(beat) } = Packet::parse(&scene.genuine).unwrap() else { panic!() };
     let mut bytes = [0; 200];
     let address = SocketAddrV4::new(BYSTANDER, 4000);
-    let sighting = Some(Sighting { epoch: Tag(1), address, state: Default::default(), has_answered: true });
+    let sighting = Some(Sighting {
+        unheard_for: Duration::ZERO,
+        epoch: Tag(1),
+        address,
+        state: Default::default(),
+        has_answered: true,
+    });
     let len =
         Body::Heartbeat(Heartbeat { neighbour: Some(BYSTANDER), sighting, ..beat }).start(epoch, &mut bytes).finish();
     for _ in 0..3 {

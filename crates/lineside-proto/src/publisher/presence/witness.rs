@@ -184,10 +184,16 @@ impl Witness {
         Some(epoch)
     }
 
-    pub fn sighting(&self, epoch: Epoch) -> Option<Sighting<'_>> {
+    pub fn sighting(&self, now: Instant, epoch: Epoch) -> Option<Sighting<'_>> {
         let life = self.lives.get(&epoch)?;
         let state = Rare(life.proof.and(kept_state(&life.name, life.state_topics)));
-        Some(Sighting { epoch: Tag(epoch.0), address: life.address, state, has_answered: life.proof.is_some() })
+        Some(Sighting {
+            epoch: Tag(epoch.0),
+            address: life.address,
+            unheard_for: now - life.alive_at,
+            state,
+            has_answered: life.proof.is_some(),
+        })
     }
 
     pub fn has_answered(&self, epoch: Epoch) -> bool {
