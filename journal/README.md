@@ -25,7 +25,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 
 **The library.** [Keyed state](keyed-state.md) · [sockets](sockets.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
 [source-specific multicast](source-specific-multicast.md) · [forgotten groups](forgotten-groups.md) · [routers](routers.md) · [classes](classes.md) · [counters](counters-from-outside.md) ·
-[finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md) · [state for clients](state-for-clients.md)
+[finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md) · [state for clients](state-for-clients.md) · [shared topics](shared-topics.md) · [two formats](two-formats.md)
 
 **The evidence.** [The checker](checker.md) · [the simulator](simulator.md) and [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [what the lab could not see](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
 [real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·

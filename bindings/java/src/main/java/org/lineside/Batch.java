@@ -82,7 +82,7 @@ final class Batch {
         return switch (tag) {
             case NAMES -> {
                 slots.add(new Message.Names(publisher, epoch, nextText(), nextText()));
-                yield read();
+                yield next();
             }
             case LOSS -> {
                 String stream = nextText();
