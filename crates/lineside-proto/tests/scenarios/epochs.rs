@@ -1299,6 +1299,15 @@ fn a_rewind_into_a_life_that_a_late_desk_passed_over_is_named_exactly_unless_it_
 
 /// Each life has so many messages, and none may be lost. Returns the worst latency.
 fn follow_quick_restarts(messages: u64) -> Duration {
+    follow_quick_restarts_with(messages, |bus, desk, is_away| bus.set_away(desk, is_away))
+}
+
+/// The whole process is stopped between its polls.
+fn follow_quick_restarts_in_fits(messages: u64) -> Duration {
+    follow_quick_restarts_with(messages, |bus, desk, is_away| if is_away { bus.pause(desk) } else { bus.resume(desk) })
+}
+
+fn follow_quick_restarts_with(messages: u64, set_away: fn(&mut Bus, Node, bool)) -> Duration {
     let mut worst = Duration::ZERO;
     for (seed, lives) in [(0, 10), (1, 10), (2, 30), (3, 30)] {
         let mut bus = Bus::seeded(seed);
@@ -1311,10 +1320,10 @@ fn follow_quick_restarts(messages: u64) -> Duration {
                 story.extend([NewEpoch(feed), Got(feed, 1..=messages), Closed(feed)]);
             }
             if tick % 10 == seed {
-                bus.resume(desk);
+                set_away(&mut bus, desk, false);
                 bus.run(NOW);
             }
-            bus.pause(desk);
+            set_away(&mut bus, desk, true);
             bus.run(ms(5));
             life = (tick < lives).then(|| start_again(&mut bus));
             life.into_iter().for_each(|feed| bus.publish(feed, "a", messages as usize - 2));
@@ -1342,11 +1351,21 @@ fn or_more_than_a_first_lease_brings_in_a_window() {
     assert!(follow_quick_restarts(8000) < ms(5000));
 }
 
-/// Thirty of these are three times what it holds ahead of their turns.
 #[test]
-#[should_panic(expected = "the desk fell too far behind")]
-fn and_if_they_say_more_than_it_can_hold() {
+fn a_desk_that_polls_twice_a_second_keeps_up_with_thirty_lives_of_30_000_messages() {
     follow_quick_restarts(30_000);
+}
+
+#[test]
+fn a_process_that_runs_twice_a_second_keeps_up_with_quick_restarts() {
+    assert!(follow_quick_restarts_in_fits(2) < ms(2600));
+    [1500, 3000, 8000].into_iter().for_each(|messages| _ = follow_quick_restarts_in_fits(messages));
+}
+
+#[test]
+#[should_panic(expected = "over five seconds late")]
+fn a_process_that_runs_twice_a_second_is_under_five_seconds_late_with_large_restarts() {
+    assert!(follow_quick_restarts_in_fits(8000) < ms(5000), "over five seconds late");
 }
 
 #[test]

@@ -126,7 +126,12 @@ fn a_backlog_that_cannot_be_fetched_takes_none_of_the_pace() {
 
 /// A desk has been cut off from a feed of 3,000 messages a second for 4 s. From then on, the publisher and the desk
 /// each run for a millisecond in so many, on average. It has a window's time to get everything. Returns how many messages it lags.
-fn loses_nothing_in_fits(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64) -> u64 {
+fn loses_nothing_in_fits(seed: u64, every: [u64; 2], loss: f64) -> u64 {
+    lag_after_a_cut(seed, every, loss, false)
+}
+
+/// If the desk `runs_on`, it is only its application that works in fits.
+fn lag_after_a_cut(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64, runs_on: bool) -> u64 {
     let (mut bus, feed, desk) = Bus::seeded(seed).with_pair();
     if desk_every > 200 {
         bus.enlarge_socket(desk);
@@ -143,11 +148,14 @@ fn loses_nothing_in_fits(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f6
     for tick in 0..12_000 {
         unpublished += 3;
         for ((node, every), turn) in [(feed, feed_every), (desk, desk_every)].into_iter().zip(&mut turns) {
+            match (runs_on && node == desk, tick < *turn) {
+                (true, is_away) => bus.set_away(node, is_away),
+                (false, true) => bus.pause(node),
+                (false, false) => bus.resume(node),
+            }
             if tick < *turn {
-                bus.pause(node);
                 continue;
             }
-            bus.resume(node);
             *turn = tick + rng.random_range(every * 3 / 4..=every * 5 / 4);
             if node == feed {
                 (0..std::mem::take(&mut unpublished)).for_each(|_| _ = bus.try_publish(feed, "b", 300).unwrap());
@@ -193,6 +201,16 @@ fn a_desk_that_polls_once_or_twice_a_second_loses_nothing() {
 #[should_panic(expected = ", with seed")]
 fn a_desk_that_polls_once_a_second_catches_up() {
     (10..40).for_each(|seed| catches_up_in_fits(seed, [1, 1000], 0.02));
+}
+
+#[test]
+fn an_application_that_polls_seldom_is_one_poll_behind_after_a_cut() {
+    for (seed, every, loss) in
+        (10..40).map(|seed| (seed, 1000, 0.02)).chain([(10, 500, 0.02), (0, 200, 0.02), (11, 160, 0.1)])
+    {
+        let lag = lag_after_a_cut(seed, [1, every], loss, true);
+        assert!(lag <= 3 * (every * 5 / 4 + 50), "it is still {lag} messages behind, with seed {seed}");
+    }
 }
 
 /// Each of its stops is long enough to throttle its lanes.
