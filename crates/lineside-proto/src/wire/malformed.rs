@@ -1,5 +1,12 @@
 //! What stops a datagram from being parsed.
 
+/// The first byte of every datagram, in every version.
+pub(super) const MAGIC: u8 = b'L';
+
+/// Set in the kind of a packet whose epoch is followed by a length, and so many bytes of fields from a later release.
+/// This one skips them, as it ignores whole packets of kinds that it does not know.
+pub(super) const EXTENDED: u8 = 0x40;
+
 /// The version of the protocol. Processes of different versions count each other's datagrams and ignore them.
 pub const VERSION: u8 = 7;
 

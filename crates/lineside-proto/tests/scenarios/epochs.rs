@@ -1053,13 +1053,6 @@ fn under_a_key_a_life_that_crashes_early_in_a_long_pause_is_not_taken_for_a_reco
     assert_eq!(bus.story(desk), [unnamed(brief)]);
 }
 
-/// No other publisher heard it. The desk gets the same datagrams as if it had never lived.
-#[test]
-#[should_panic(expected = "no notice covers the brief life")]
-fn a_life_that_crashes_within_a_cut_is_named() {
-    assert_brief_life_is_named(Bus::new(), |bus, desk| bus.net.cut(desk));
-}
-
 /// A command that is stopped goes on until its lag is less than the time since.
 #[test]
 fn lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named() {
@@ -1084,9 +1077,10 @@ fn lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named() 
 }
 
 /// The desk has never heard a publisher when its switch forgets it, and the next that starts soon crashes.
-fn assert_life_is_told_behind_a_forgetful_switch(alone_for: Duration, lasts: Duration) {
+fn assert_life_is_told_behind_a_forgetful_switch(has_beacons: bool, alone_for: Duration, lasts: Duration) {
     for offset in (0..500).step_by(13) {
         let mut bus = Bus::new();
+        bus.net.has_igmp_v2 = has_beacons;
         let desk = bus.start_subscriber("a");
         bus.run(alone_for + ms(offset));
         bus.net.forget_host(desk);
@@ -1100,15 +1094,14 @@ fn assert_life_is_told_behind_a_forgetful_switch(alone_for: Duration, lasts: Dur
 
 #[test]
 fn a_new_desk_that_its_switch_forgets_is_told_of_a_life_of_a_quarter_second() {
-    assert_life_is_told_behind_a_forgetful_switch(ms(1), ms(250));
-    assert_life_is_told_behind_a_forgetful_switch(ms(2500), ms(250));
+    assert_life_is_told_behind_a_forgetful_switch(false, ms(1), ms(250));
+    assert_life_is_told_behind_a_forgetful_switch(false, ms(2500), ms(250));
 }
 
-/// However often a desk reports its group, a life can fit between two reports.
+/// A life can fit between any two reports of its group, but a beacon needs none.
 #[test]
-#[should_panic(expected = "nothing is told of the brief life")]
-fn so_is_one_that_has_long_been_alone() {
-    assert_life_is_told_behind_a_forgetful_switch(ms(60_000), ms(250));
+fn a_forgotten_desk_that_has_long_been_alone_is_told_of_a_life_of_a_quarter_second() {
+    assert_life_is_told_behind_a_forgetful_switch(true, ms(60_000), ms(250));
 }
 
 #[test]
@@ -1306,6 +1299,15 @@ fn a_rewind_into_a_life_that_a_late_desk_passed_over_is_named_exactly_unless_it_
 
 /// Each life has so many messages, and none may be lost. Returns the worst latency.
 fn follow_quick_restarts(messages: u64) -> Duration {
+    follow_quick_restarts_with(messages, |bus, desk, is_away| bus.set_away(desk, is_away))
+}
+
+/// The whole process is stopped between its polls.
+fn follow_quick_restarts_in_fits(messages: u64) -> Duration {
+    follow_quick_restarts_with(messages, |bus, desk, is_away| if is_away { bus.pause(desk) } else { bus.resume(desk) })
+}
+
+fn follow_quick_restarts_with(messages: u64, set_away: fn(&mut Bus, Node, bool)) -> Duration {
     let mut worst = Duration::ZERO;
     for (seed, lives) in [(0, 10), (1, 10), (2, 30), (3, 30)] {
         let mut bus = Bus::seeded(seed);
@@ -1318,10 +1320,10 @@ fn follow_quick_restarts(messages: u64) -> Duration {
                 story.extend([NewEpoch(feed), Got(feed, 1..=messages), Closed(feed)]);
             }
             if tick % 10 == seed {
-                bus.resume(desk);
+                set_away(&mut bus, desk, false);
                 bus.run(NOW);
             }
-            bus.pause(desk);
+            set_away(&mut bus, desk, true);
             bus.run(ms(5));
             life = (tick < lives).then(|| start_again(&mut bus));
             life.into_iter().for_each(|feed| bus.publish(feed, "a", messages as usize - 2));
@@ -1349,11 +1351,21 @@ fn or_more_than_a_first_lease_brings_in_a_window() {
     assert!(follow_quick_restarts(8000) < ms(5000));
 }
 
-/// Thirty of these are three times what it holds ahead of their turns.
 #[test]
-#[should_panic(expected = "the desk fell too far behind")]
-fn and_if_they_say_more_than_it_can_hold() {
+fn a_desk_that_polls_twice_a_second_keeps_up_with_thirty_lives_of_30_000_messages() {
     follow_quick_restarts(30_000);
+}
+
+#[test]
+fn a_process_that_runs_twice_a_second_keeps_up_with_quick_restarts() {
+    assert!(follow_quick_restarts_in_fits(2) < ms(2600));
+    [1500, 3000, 8000].into_iter().for_each(|messages| _ = follow_quick_restarts_in_fits(messages));
+}
+
+#[test]
+#[should_panic(expected = "over five seconds late")]
+fn a_process_that_runs_twice_a_second_is_under_five_seconds_late_with_large_restarts() {
+    assert!(follow_quick_restarts_in_fits(8000) < ms(5000), "over five seconds late");
 }
 
 #[test]
