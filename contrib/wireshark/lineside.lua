@@ -27,7 +27,7 @@ local layouts = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
         "lane_cost number", "closed_at !time", "has_backlogs flag", "sent_late_by !time",
-        "needs_cheap_lanes flag", "needs_right_of_way flag", "is_strained flag",
+        "needs_cheap_lanes flag", "neighbour_uptime !time", "needs_right_of_way flag", "is_strained flag",
         "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag", "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
@@ -77,7 +77,7 @@ local layouts = {
     Figures = {
         "uptime time", "messages number", "refused number", "bytes_sent number", "data number", "parity number",
         "repairs number", "catch_up number", "naks number", "naks_refused number", "window_bytes number",
-        "window_cap_bytes number", "listeners number", "over_budget number",
+        "window_cap_bytes number", "listeners number", "over_budget number", "max_datagram number",
     },
     ListenerState = { "address address", "port number", "quiet_for time", "report Report", "needs Needs", "naks_per_second number" },
     Status = { "nonce tag", "figures Figures", "listener *ListenerState" },

@@ -212,7 +212,6 @@ fn a_peer_whose_publisher_crashed_between_two_knocks_is_not_called_unreached() {
 }
 
 #[test]
-#[should_panic(expected = "it blames the path")]
-fn nor_is_one_where_that_keeps_happening() {
+fn a_peer_whose_publisher_keeps_crashing_between_knocks_is_not_called_unreached() {
     assert!(!blames_the_path(|at| at % 450 < 90), "it blames the path");
 }

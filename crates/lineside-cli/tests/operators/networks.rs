@@ -97,6 +97,28 @@ fn a_publisher_with_a_smaller_max_datagram() {
 }
 
 #[test]
+fn a_desk_with_a_smaller_max_datagram_is_told_so_and_the_network_is_not_blamed() {
+    let (host, log) = (lineside_testnet::Namespace::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let jumbo = "--interface lo --set max_datagram=8972";
+    let _publisher = start(&host, &format!("pub news {} --name box --rate 50 --count 6000 {jumbo}", "x".repeat(8000)));
+    let desk = crate::shell::start_with_log(&host, "sub news --interface lo", log.reopen().unwrap());
+    eventually("the desk logs it", || {
+        std::fs::read_to_string(log.path()).unwrap().contains("longer than this process's `max_datagram`").then_some(())
+    });
+    eventually("it has given up on long packets", || (counter(&desk, "small_mtu") > 0).then_some(()));
+    for (arguments, words) in
+        [("--interface lo", "is 1472 here, but box has 8972"), (jumbo, "may be below the publishers'")]
+    {
+        let said =
+            eventually(words, || Some(run(&host, &format!("doctor {arguments}")).1).filter(|it| it.contains(words)));
+        assert!(
+            ["only short packets from", "switch has", "router's table"].iter().all(|blame| !said.contains(blame)),
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn one_publisher_of_two_that_does_not_arrive() {
     let network = Network::with_hosts(4).unwrap();
     network.drop_matching(Link::Host(1), Direction::Down, "ip saddr 10.201.0.4").unwrap();

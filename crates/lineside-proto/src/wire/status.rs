@@ -60,6 +60,8 @@ layout! {
         pub listeners: u32,
         /// How many of them have no multicast, and no room in its budget for unicast.
         pub over_budget: u32,
+        /// The longest packet that its settings allow, before it is sealed.
+        pub max_datagram: u32,
     }
 }
 

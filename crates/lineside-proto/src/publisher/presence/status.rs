@@ -56,6 +56,7 @@ pub fn figures(uptime: Duration, counters: &PublisherCounters, settings: &Settin
         window_cap_bytes: settings.window_bytes as u64,
         listeners: counters.subscribers as u32,
         over_budget: counters.over_budget as u32,
+        max_datagram: settings.max_datagram as u32,
     }
 }
 
