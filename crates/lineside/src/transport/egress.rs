@@ -25,6 +25,9 @@ const FULL_FOR: Duration = Duration::from_secs(1);
 /// so many in so short a time, which shows that it can also repair such a loss at once.
 const WIDE_ENOUGH_FOR_TRAINS: (usize, Duration) = (128, Duration::from_millis(10));
 
+/// Nor does a train join a queue that is building up. Once that is full, it would take the first datagram of each.
+const MOST_QUEUED_BEFORE_A_TRAIN: u32 = 64 << 10;
+
 #[derive(Default)]
 pub(super) struct Egress {
     waiting_since: Option<Instant>,
@@ -40,7 +43,11 @@ impl Egress {
         now < self.full_until
     }
 
-    pub(super) fn may_make_trains(&self) -> bool {
+    pub(super) fn may_make_trains(&self, queued_bytes: impl FnOnce() -> u32) -> bool {
+        self.is_wide() && queued_bytes() < MOST_QUEUED_BEFORE_A_TRAIN
+    }
+
+    fn is_wide(&self) -> bool {
         self.run.0 >= WIDE_ENOUGH_FOR_TRAINS.0
     }
 
@@ -65,7 +72,7 @@ impl Egress {
 
     pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {
         self.waiting_since = None;
-        if !self.may_make_trains() && !self.is_full(now) {
+        if !self.is_wide() && !self.is_full(now) {
             let (count, since) = if now - self.run.1 < WIDE_ENOUGH_FOR_TRAINS.1 { self.run } else { (0, now) };
             self.run = (count + sent.len(), since);
         }

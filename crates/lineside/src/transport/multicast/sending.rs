@@ -60,7 +60,7 @@ impl Multicast {
                 Destination::Peer(peer) => (peer, datagram.bytes),
             });
             self.counters.send_calls += 1;
-            let may_make_trains = self.egress.may_make_trains();
+            let may_make_trains = rest.len() > 1 && self.egress.may_make_trains(|| sys::unsent_bytes(&self.to_groups));
             let outcome = self.outbox.send(bypass.as_ref().unwrap_or(usual), addressed, may_make_trains);
             let now = clock::now();
             let (count, refusal) = match outcome {
@@ -77,7 +77,7 @@ impl Multicast {
                         code => code == Some(libc::EAGAIN) && multicast,
                     };
                     if is_for_want_of_room
-                        && let Some(pause) = self.egress.pause(now, first.to, sys::has_unsent(&self.to_groups))
+                        && let Some(pause) = self.egress.pause(now, first.to, sys::unsent_bytes(&self.to_groups) > 0)
                     {
                         std::thread::sleep(pause);
                         continue;
