@@ -1,6 +1,6 @@
 //! The pace at which the lanes make up for a stop of the publisher. Nobody leases it, so it follows the listeners' votes.
 //!
-//! A message that waits here is safe for a window, and one that a full link or socket drops needs the same room again.
+//! A message that waits here is safe, since its window has yet to begin, and one that a full link or socket drops needs the same room again.
 //! So the speed rises by degrees, and hardly at all beyond what has strained anybody.
 
 use std::ops::RangeInclusive;
@@ -28,12 +28,6 @@ const LEAST_RATE_IF_HELD: f64 = 100.0;
 /// What strain leaves of the speed: the first time, when it was rising quickly, and later.
 const CUTS: [f64; 2] = [0.5, 0.8];
 
-/// Unless desks are swamped, no message waits for more than this part of the window.
-const LONGEST_WAIT: f64 = 0.9;
-
-/// Nor is room made at the cost of a message's last moments. Its repair may have to wait out a stop, and be lost too.
-const TIME_TO_REPAIR: Duration = Duration::from_millis(400);
-
 /// What the listeners say.
 #[derive(Debug, Clone, Copy)]
 pub struct Pressures {
@@ -53,8 +47,6 @@ pub(super) struct Throttle {
     former_rate: f64,
     quiet_rate: f64,
     sent: usize,
-    /// The most messages that have waited at once, and when, until they must have gone.
-    most_waiting: (usize, Instant),
     speed: f64,
     /// As far as the last strain showed.
     safe_speed: Option<f64>,
@@ -74,7 +66,6 @@ impl Throttle {
             former_rate: usual_per_second.max(QUIET_RATE / 200.0),
             quiet_rate: QUIET_RATE,
             sent: 0,
-            most_waiting: (0, now),
             speed: FIRST_SPEED,
             safe_speed: None,
             is_strained: false,
@@ -103,17 +94,9 @@ impl Throttle {
 
     /// A message that was due at `due_at` has gone, and so many wait. Says when the next is due.
     #[inline]
-    pub fn next_at(&mut self, now: Instant, due_at: Instant, waiting: usize, window: Duration) -> Instant {
+    pub fn next_at(&mut self, now: Instant, due_at: Instant, waiting: usize) -> Instant {
         self.sent += 1;
-        let longest_wait = window.mul_f64(LONGEST_WAIT);
-        if waiting >= self.most_waiting.0 || now - self.most_waiting.1 > longest_wait {
-            self.most_waiting = (waiting, now);
-        }
-        // Fewer wait as it goes on, but they have less time left. To hurry them would cost swamped desks even more.
-        let [needed, least] = [waiting, self.most_waiting.0].map(|count| count as f64 / longest_wait.as_secs_f64());
-        let usual = self.usual(now, waiting);
-        let rate =
-            (usual.max(needed) * self.speed).max(if least > usual && !self.has_swamped_some { least } else { 0.0 });
+        let rate = self.usual(now, waiting) * self.speed;
         due_at.max(now - LATE_WAKE_UP) + self.fits.shorten(Duration::from_secs_f64(1.0 / rate))
     }
 
@@ -141,11 +124,7 @@ impl Throttle {
             (Pressure::Busy, _) => 1.003,
         };
         let (usual, (ended_at, stop)) = (self.usual(now, waiting), self.first_stop);
-        // What was published for the stop itself came all at once, so the last of that waits the longest.
-        let longest_wait =
-            age.as_secs_f64() + (stop.as_secs_f64() - self.sent as f64 / usual).max(0.0) / SPEEDS.start();
-        let allowed = window.mul_f64(LONGEST_WAIT).min(window.saturating_sub(TIME_TO_REPAIR));
-        let has_time = now - ended_at < stop * 2 && longest_wait < allowed.as_secs_f64();
+        let has_time = now - ended_at < stop * 2;
         let least = if votes.median == Pressure::Strained && has_time { MAKING_ROOM } else { *SPEEDS.start() };
         let mut speeds = (least, SPEEDS.end().max(self.quiet_rate / usual));
         if let Some(share) = self.fits.share(now) {
