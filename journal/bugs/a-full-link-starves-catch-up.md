@@ -1,0 +1,14 @@
+# A desk does not catch up while its publisher keeps its own link full
+
+Status: open
+
+**How it shows.** Real, one desk: a publisher in a tight loop fills its link of 100 Mbit/s for 16 s. A desk that is cut off for 0.3 s fetches about 400 messages a second, and loses 9,156 of 717,305, with notices.
+At 1% loss a desk lost nothing, and was up to 5.3 s late. With `max_rate` at 0.9 of the link, a desk fetched 2,650 a second, and got over the same cut in 5.3 s. One run each, the last before the final rule for trains.
+
+**Cause.** Two, told apart by the run with `max_rate`. Lanes that are never idle give a backlog one packet in sixteen (`publisher/scheduler.rs`). And, by reading, the desk takes the publisher's full queue for congestion, and asks for still less.
+
+**Fix.** None. A publisher that is [held back](../back-pressure.md) could give catch-up a larger share, or leave a part of its link idle. Either slows the feed. `max_rate` or `--rate` below the link helps.
+
+**Test.** None yet.
+
+**Attacked by someone else:** not yet
