@@ -1,6 +1,6 @@
 # A publisher that runs in fits after a long pause sends its backlog faster than desks can take it
 
-Status: partly fixed
+Status: fixed
 
 **How it shows.** Simulated: a publisher of 50,000 messages a second pauses for 1.4 s of a window of 2, and then runs for 15 ms in every 100. Two desks behind a link of 0.8 Gbit/s lose 82,000 to 98,000 messages
 between them, with notices, in each of 7 draws. With a window of 10 s, a pause of 7 s and a link with 1.7 times the room, two lose 39,000 to 66,000. On wide links, two desks that can take 1.3 times the feed lose 7,000 to 33,000.
@@ -57,3 +57,8 @@ Simulated, of 120 fresh worlds with a pause and fits, 21 lost 234,000 messages b
 **Left.** Leases see a queue in every fit, and mend next to nothing until the fits are over. If those last for most of a window, holes expire: `nor_do_fits_for_most_of_a_window_behind_a_short_queue` is expected to fail.
 
 **Attacked by someone else:** Simulated, 97 fresh draws of a pause and fits beside narrow desks, before and after: wide desks lost nothing that they had not. In one world they were 0.8 s late where they had been 0.3 s, in 7 seeds of 8. On real processes that world showed no clear change: up to 0.74 s against 0.68 s, in three runs each. The scenes `fits-*` were not run again.
+
+## The window begins at first sending
+
+Both expected failures pass since [no message can expire unsent](../back-pressure.md), as `a_publishers_pause_of_a_whole_window_loses_nothing_behind_a_narrow_link` and `fits_for_most_of_a_window_behind_a_short_queue_lose_nothing`.
+The random worlds and real scenes above were not run again.

@@ -1,6 +1,6 @@
 # `pub` gives 0 when its link could not carry its messages within the window
 
-Status: open
+Status: fixed
 
 **Found by:** a tester of the operator's tools, on real processes.
 
@@ -8,12 +8,12 @@ Status: open
 
 **Cause.** Nothing expired unsent. The kernel accepted all 50,001 packets within a second, and the port's queue then dropped 42,306, which a sender is not told. In 10 s that port carries 25 MB.
 
-**Fix.** None. `--rate` keeps a file within its link.
+**Fix.** [Back-pressure](../back-pressure.md): a datagram that the host's queue refuses is tried again, and `publish` waits. A narrow port in a switch gives no signal, and needs `max_rate`.
 
-**Tried.** Only the counters were read, and no fix was built. `pub` has no backlog to wait for. If the queue is in a switch, only the desks know, and their reports are those of a slow desk, which must affect only itself. If it is in this host, `IP_RECVERR` would show the drops. But most drops are repaired, and that option changes how every publisher sends.
+**Thought at first.** `pub` has no backlog to wait for. If the queue is in a switch, only the desks know, and their reports are those of a slow desk, which must affect only itself. If it is in this host, `IP_RECVERR` would show the drops. But most drops are repaired, and that option changes how every publisher sends.
 
-**Test.** `pub_does_not_end_well_if_its_link_was_too_narrow`, which is expected to fail.
+**Test.** `own_link.rs` among the operator's tests. It replaces `pub_does_not_end_well_if_its_link_was_too_narrow`, since `pub` now sends everything and rightly gives 0.
 
-**Cost.** None.
+**Cost.** `publish` can block.
 
 **Attacked by someone else:** not yet

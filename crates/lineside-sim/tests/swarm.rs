@@ -176,7 +176,6 @@ fn and_that_of_one_whose_path_reorders() {
 }
 
 #[test]
-#[should_panic(expected = "could have been saved")]
 fn nothing_savable_is_lost_when_a_switch_forgets_beside_slow_desks() {
     try_draws(include_str!("found/slow_desks_behind_a_forgetful_switch.toml"), 10);
 }

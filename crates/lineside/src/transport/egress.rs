@@ -43,8 +43,10 @@ impl Egress {
         now < self.full_until
     }
 
-    pub(super) fn may_make_trains(&self, queued_bytes: impl FnOnce() -> u32) -> bool {
-        self.is_wide() && queued_bytes() < MOST_QUEUED_BEFORE_A_TRAIN
+    /// The loopback interface is taken to be wide until it shows otherwise.
+    pub(super) fn may_make_trains(&self, is_loopback: bool, queued_bytes: impl FnOnce() -> u32) -> bool {
+        (self.is_wide() || (is_loopback && self.full_until == Instant::default()))
+            && queued_bytes() < MOST_QUEUED_BEFORE_A_TRAIN
     }
 
     fn is_wide(&self) -> bool {

@@ -60,7 +60,10 @@ impl Multicast {
                 Destination::Peer(peer) => (peer, datagram.bytes),
             });
             self.counters.send_calls += 1;
-            let may_make_trains = rest.len() > 1 && self.egress.may_make_trains(|| sys::unsent_bytes(&self.to_groups));
+            let may_make_trains = rest.len() > 1
+                && self
+                    .egress
+                    .may_make_trains(self.interface.address.is_loopback(), || sys::unsent_bytes(&self.to_groups));
             let outcome = self.outbox.send(bypass.as_ref().unwrap_or(usual), addressed, may_make_trains);
             let now = clock::now();
             let (count, refusal) = match outcome {
