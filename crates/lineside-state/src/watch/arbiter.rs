@@ -22,15 +22,17 @@ pub(super) enum Arrival {
     Change,
     /// A put of a key that its publisher did not have, so it moves on from nothing that the others said.
     FirstPut,
-    /// It may be of any age.
+    /// A change that a snapshot of the same epoch shows. It is later than the value before, but of any age since.
+    Missed,
+    /// Part of an epoch's first state, which may be of any age.
     Snapshot,
 }
 
 /// A key on which the members differ. To have deleted it is to differ, but never to have had it is not.
 #[derive(Debug)]
 struct Contest {
-    /// The member whose value, or delete, is given.
-    shown: usize,
+    /// The member whose value, or delete, is given. None if that has left and taken the key with it.
+    shown: Option<usize>,
     /// The members that have changed the key since that one did.
     heirs: Vec<usize>,
 }
@@ -61,6 +63,18 @@ impl Arbiter {
         }
     }
 
+    /// A member's stream is about to be removed. The values that it had overtaken stay so.
+    pub fn withdraw(&mut self, slot: usize, streams: &Slab<Stream>) {
+        for (key, contest) in self.contests.iter_mut().filter(|(_, it)| it.shown == Some(slot)) {
+            let agrees = |it: &Stream| it.value(key).is_some() && it.value(key) == streams[slot].value(key);
+            contest.shown = self.members.iter().copied().find(|&other| other != slot && agrees(&streams[other]));
+        }
+    }
+
+    pub fn has_contests(&self) -> bool {
+        !self.contests.is_empty()
+    }
+
     /// A member's key has just changed.
     pub fn note(&mut self, slot: usize, key: &str, arrival: Arrival, streams: &Slab<Stream>) {
         let Self { members, contests, live, .. } = self;
@@ -74,13 +88,14 @@ impl Arbiter {
                 let differs =
                     |&&other: &&usize| has_value(other) && streams[other].value(key) != streams[slot].value(key);
                 let Some(&other) = members.iter().find(differs) else { return };
-                let shown = if arrival == Arrival::Change { slot } else { other };
+                let shown = Some(if matches!(arrival, Arrival::Change | Arrival::Missed) { slot } else { other });
                 contests.insert_full(key.into(), Contest { shown, heirs: Vec::new() }).0
             }
         };
         let contest = &mut contests[index];
-        if contest.shown == slot || (arrival != Arrival::Snapshot && !has_value(contest.shown)) {
-            contest.shown = slot;
+        let is_recent = matches!(arrival, Arrival::Change | Arrival::FirstPut);
+        if contest.shown == Some(slot) || (is_recent && !contest.shown.is_some_and(has_value)) {
+            contest.shown = Some(slot);
             contest.heirs.clear();
         } else if !contest.heirs.contains(&slot) {
             contest.heirs.push(slot);
@@ -104,8 +119,8 @@ impl Arbiter {
     /// The stream whose value a lookup gives.
     pub fn choose(&self, key: &str, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) -> Option<usize> {
         let mut holders = self.members.iter().copied().filter(|&slot| streams[slot].value(key).is_some());
-        let shown = self.contests.get(key).map(|it| it.shown).or_else(|| holders.clone().next())?;
-        let Some(value) = streams[shown].value(key) else {
+        let shown = self.contests.get(key).map_or_else(|| holders.clone().next(), |it| it.shown);
+        let Some((shown, value)) = shown.and_then(|slot| Some((slot, streams[slot].value(key)?))) else {
             // One publisher's delete cannot hide what another still vouches for.
             return holders.find(|&slot| is_live(&streams[slot]));
         };
@@ -118,7 +133,7 @@ impl Arbiter {
         let (contest, value) = (self.contests.get(key), streams[slot].value(key));
         self.members.iter().filter(|&&other| streams[other].value(key) != value).any(|&other| {
             let has_spoken = streams[other].value(key).is_some() || contest.is_some_and(|it| it.heirs.contains(&other));
-            contest.is_some_and(|it| it.shown == other) || (has_spoken && is_live(&streams[other]))
+            contest.is_some_and(|it| it.shown == Some(other)) || (has_spoken && is_live(&streams[other]))
         })
     }
 
@@ -134,19 +149,22 @@ impl Contest {
         let value = |slot: usize| streams[slot].value(key);
         let holders = || members.iter().copied().filter(|&slot| value(slot).is_some());
         self.heirs.retain(|slot| members.contains(slot));
-        let Some(holder) = holders().next() else { return false };
-        if !members.contains(&self.shown) {
-            let known = self.heirs.iter().rev().copied().chain(holders());
-            self.shown = known.min_by_key(|slot| !live.contains(slot)).unwrap_or(holder);
-        } else if !live.contains(&self.shown) {
-            let agreeing = holders().filter(|&slot| value(slot) == value(self.shown));
-            let mut successors = agreeing.chain(self.heirs.iter().rev().copied());
-            self.shown = successors.find(|slot| live.contains(slot)).unwrap_or(self.shown);
+        if holders().next().is_none() {
+            return false;
         }
+        let (heirs, is_live) = (self.heirs.iter().rev().copied(), |slot: &usize| live.contains(slot));
+        self.shown = match self.shown {
+            None => heirs.chain(holders().filter(is_live)).min_by_key(|slot| !is_live(slot)),
+            Some(shown) if !members.contains(&shown) => heirs.chain(holders()).min_by_key(|slot| !is_live(slot)),
+            Some(shown) if !is_live(&shown) => {
+                holders().filter(|&slot| value(slot) == value(shown)).chain(heirs).find(is_live).or(self.shown)
+            }
+            shown => shown,
+        };
         // Those that spoke before the new one cannot succeed it.
-        if let Some(place) = self.heirs.iter().position(|&slot| slot == self.shown) {
+        if let Some(place) = self.heirs.iter().position(|&slot| Some(slot) == self.shown) {
             self.heirs.drain(..=place);
         }
-        holders().chain(self.heirs.iter().copied()).any(|slot| value(slot) != value(self.shown))
+        holders().chain(self.heirs.iter().copied()).any(|slot| value(slot) != self.shown.and_then(value))
     }
 }

@@ -202,3 +202,107 @@ fn a_count_from_two_feeds_that_are_out_of_phase_never_falls_whichever_dies() {
         assert_eq!(look(&bus, desk), "2490 live", "seed {seed}");
     }
 }
+
+#[test]
+fn a_change_that_the_desk_learns_from_a_snapshot_overtakes_a_hung_publishers_value() {
+    for names in NAMES {
+        let (mut bus, [moving, _hung], desk) = pair(1, names);
+        bus.nodes[desk].is_cut = true;
+        bus.put(moving, TOPIC, "N17", "danger");
+        bus.run(5000);
+        bus.heal(desk);
+        bus.run(2000);
+        let healed = look(&bus, desk);
+        bus.kill(moving);
+        assert_eq!((healed.as_str(), looks(&mut bus, desk, 3000)), ("danger disputed", vec!["danger disputed".into()]));
+    }
+}
+
+#[test]
+fn a_restarted_publisher_replaces_a_dead_ones_value_with_the_one_that_it_had_before() {
+    for (names, is_deleted) in NAMES.into_iter().flat_map(|names| [(names, false), (names, true)]) {
+        let (mut bus, [primary, standby], desk) = pair(1, names);
+        bus.kill(primary);
+        bus.run(1000);
+        bus.try_change(standby, TOPIC, "N17", (!is_deleted).then_some(b"danger")).unwrap();
+        bus.run(500);
+        bus.kill(standby);
+        bus.run(1000);
+        start_feed(&mut bus, names[0], "clear");
+        assert_eq!(looks(&mut bus, desk, 2000).last().unwrap(), "clear live");
+    }
+}
+
+#[test]
+fn a_value_that_was_overtaken_does_not_return_when_the_live_publisher_restarts_without_the_topic() {
+    for names in NAMES {
+        let (mut bus, [dead, live], desk) = pair(1, names);
+        bus.kill(dead);
+        bus.put(live, TOPIC, "N17", "danger");
+        bus.run(1000);
+        bus.kill(live);
+        let empty = bus.start_feed(names[1]);
+        bus.complete(empty);
+        assert_eq!(looks(&mut bus, desk, 2000), ["danger live", "none"]);
+        bus.put(empty, TOPIC, "N17", "caution");
+        assert_eq!(looks(&mut bus, desk, 1000), ["none", "caution live"]);
+    }
+}
+
+#[test]
+fn forgetting_a_dead_publisher_ends_its_dispute_with_a_live_one() {
+    for names in NAMES {
+        let (mut bus, [dead, _live], desk) = pair(1, names);
+        bus.put(dead, TOPIC, "N17", "danger");
+        bus.run(500);
+        bus.kill(dead);
+        bus.run(1000);
+        bus.desk(desk).watches.forget(names[0]);
+        assert_eq!(looks(&mut bus, desk, 500).last().unwrap(), "clear live");
+    }
+}
+
+/// Feeds of one source hang, die and restart with its present count, and the desk is cut off for up to two windows.
+fn follow_a_count_through_faults(seed: u64) {
+    let (mut bus, names) = (Bus::new(seed), &["feed-b", "feed-a", "feed-c"][..2 + seed as usize % 2]);
+    let mut feeds = Vec::from_iter(names.iter().map(|name| Some(start_feed(&mut bus, name, "0"))));
+    let (desk, mut is_hung) = (bus.start_desk(Pace::Every), [false; 3]);
+    bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    let (mut count, mut highest, mut story) = (0, 0, Vec::new());
+    for _ in 0..25 {
+        let (which, action) = (bus.dice.usize(..names.len()), bus.dice.u8(..8));
+        match (action, feeds[which]) {
+            (0..2, None) => {
+                (feeds[which], is_hung[which]) = (Some(start_feed(&mut bus, names[which], &count.to_string())), false)
+            }
+            (0, Some(feed)) => (_, feeds[which]) = (bus.kill(feed), None),
+            (1, Some(_)) => is_hung[which] = true,
+            (2, _) => bus.nodes[desk].is_cut = true,
+            (3..5, _) => bus.heal(desk),
+            _ => {
+                count += 1;
+                let running = feeds.iter().zip(is_hung).filter_map(|(feed, is_hung)| feed.filter(|_| !is_hung));
+                running.for_each(|feed| bus.put(feed, TOPIC, "N17", &count.to_string()));
+            }
+        }
+        let millis = [5, 100, 700, 4000][bus.dice.usize(..4)];
+        story.push((action, which, count, millis));
+        for _ in 0..millis / 5 {
+            bus.run(5);
+            let shown = bus.get(desk, TOPIC, "N17").unwrap().0.parse().unwrap();
+            assert!(shown >= highest, "seed {seed}: {} after {highest}: {story:?}", look(&bus, desk));
+            highest = shown;
+        }
+    }
+    bus.heal(desk);
+    feeds.into_iter().flatten().for_each(|feed| bus.kill(feed));
+    start_feed(&mut bus, names[0], &count.to_string());
+    bus.run(3000);
+    assert_eq!(look(&bus, desk), format!("{count} live"), "seed {seed}: {story:?}");
+}
+
+#[test]
+fn a_count_never_falls_though_its_feeds_hang_die_and_restart_and_the_desk_is_cut_off() {
+    (0..40).for_each(follow_a_count_through_faults);
+}
