@@ -32,14 +32,17 @@ impl<R: BufRead> Lines<R> {
 
     pub fn next(&mut self) -> Result<Option<Line<'_>>> {
         self.line.clear();
-        let limit = self.most_bytes.saturating_add(MARK.len() + "\r\n".len() + 1);
+        let limit = self.most_bytes.saturating_add(MARK.len() + "\r\r\n".len() + 1);
         self.input.by_ref().take(limit as u64).read_until(b'\n', &mut self.line)?;
         self.number += 1;
         // Files that were joined end to end each bring a mark.
         let whole = self.line.strip_prefix(MARK).unwrap_or(&self.line);
-        let bytes = whole.strip_suffix(b"\n").unwrap_or(whole);
+        let mut bytes = whole.strip_suffix(b"\n").unwrap_or(whole);
         let has_newline = bytes.len() < whole.len();
-        let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
+        // CRLF that is written through a text stream on Windows gains a second CR.
+        while let [rest @ .., b'\r'] = bytes {
+            bytes = rest;
+        }
         if self.number == 1 {
             ensure!(!WIDE_MARKS.iter().any(|mark| bytes.starts_with(mark)), "it is UTF-16 or UTF-32; save it as UTF-8");
             ensure!(has_newline || !bytes.contains(&b'\r'), "its lines end in CR alone; save it with LF or CRLF");

@@ -1,5 +1,6 @@
 //! `lineside put`
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
@@ -78,10 +79,20 @@ fn keep(publisher: &Publisher, name: &str, first: Vec<Edit>, arguments: &Argumen
     Ok(ExitCode::SUCCESS)
 }
 
+/// The state begins empty, so a delete of a key that was not put is a mistyped put, or misses the key that it is for.
 fn load(path: &Path) -> Result<Vec<Edit>> {
     let (mut lines, mut edits) = (Lines::new(BufReader::new(File::open(path)?), MAX_MESSAGE_BYTES), Vec::new());
+    let mut keys = HashSet::new();
     while let Some(line) = lines.next()? {
-        edits.extend(Edit::parse(line.bytes).with_context(|| format!("line {}", line.number))?);
+        let number = line.number;
+        let Some(edit) = Edit::parse(line.bytes).with_context(|| format!("line {number}"))? else { continue };
+        let is_new = keys.insert(edit.key.clone());
+        ensure!(
+            edit.value.is_some() || !is_new,
+            "line {number} has no `=`, and no earlier line puts {:?} for it to delete; write KEY=VALUE",
+            edit.key
+        );
+        edits.push(edit);
     }
     Ok(edits)
 }

@@ -47,6 +47,14 @@ fn put_reads_a_file_and_a_pipe_from_windows_as_clean_ones() {
 }
 
 #[test]
+fn put_reads_lines_that_end_in_two_crs_as_clean_ones() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = save(directory.path(), "state", "N17=clear\r\r\nN21=clear\r\r\nN21\r\r\n");
+    let _publisher = start(&host, &format!("put a --load {file} --interface lo"));
+    assert_eq!(run(&host, "get a --timeout 60s --interface lo"), (0, "a N17=clear\n".into()));
+}
+
+#[test]
 fn pub_reads_lines_from_windows_as_clean_ones() {
     let host = Namespace::new().unwrap();
     let mut publisher = start(&host, "pub a --interface lo");
@@ -67,6 +75,9 @@ fn put_publishes_nothing_of_a_file_that_it_refuses() {
         (b"N17=clear\rN19=danger\r".to_vec(), "CR alone"),
         (b"N17=clear\nK\xf6ln=danger\n".to_vec(), "line 2"),
         (b"N17=clear\n=danger\n".to_vec(), "line 2"),
+        (b"N17;clear\r\nN19;danger\r\n".to_vec(), "line 1 has no `=`"),
+        (b"N17=clear\nN19 danger\n".to_vec(), "line 2 has no `=`"),
+        (b"N17=clear\r\nN17 \r\n".to_vec(), "line 2 has no `=`"),
     ] {
         let file = save(directory.path(), "state", bytes);
         assert_refused(&host, &format!("put a --load {file} --interface lo"), b"", words);
