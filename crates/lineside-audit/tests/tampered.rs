@@ -635,10 +635,10 @@ fn a_life_that_never_answered_is_told_of_again_only_if_it_fell_silent_again() {
     }
 }
 
-/// The desk starts at 20 s, and has the notice half a second later.
+/// The desk starts at 20 s, and has the notice a second and a half later.
 #[test]
 fn a_living_publisher_that_never_answered_is_told_of_only_after_a_fault() {
-    const TOLD: Micros = 20_500 * MS;
+    const TOLD: Micros = 21_500 * MS;
     let is_exact = |node: &str, harm, from, until| {
         let mut records = Records::honest();
         records.run.faults =

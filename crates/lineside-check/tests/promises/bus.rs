@@ -31,6 +31,7 @@ pub enum Event {
         first: u64,
         last: Option<u64>,
     },
+    Blackout(Nanos),
     /// Both are of publisher 0.
     Unnamed {
         epoch: u64,
@@ -226,6 +227,7 @@ impl Bus {
                     checker.loss(now, Notice { publisher: names(0).0, epoch, stream: ">", first: 1, last: None });
                 }
                 Event::Silent => checker.silent(now, names(0).0, epoch_of(0, 0)),
+                Event::Blackout(length) => checker.blackout(now, length),
                 Event::Poll => checker.polled(now),
                 Event::Told { topic, is_behind } => checker.freshness(now, Some(&plan.topics[topic].name), is_behind),
                 Event::ToldOfAll { is_behind } => checker.freshness(now, None, is_behind),

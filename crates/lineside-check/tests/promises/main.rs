@@ -321,6 +321,18 @@ fn what_dies_with_a_publisher_needs_an_open_notice() {
 }
 
 #[test]
+fn a_spell_with_no_publisher_needs_a_blackout_and_no_other_spell_may_have_one() {
+    let mut bus = Bus::with(&["kind = 'crash', on = 'feed', at_s = 5, for_s = 1"]);
+    assert!(format!("{:?}", bus.report()).contains("no blackout was told"));
+    bus.add(6.3, Event::Blackout(SECOND));
+    assert_eq!(format!("{:?}", bus.report()).matches("no blackout was told").count(), 1, "the other desk has none");
+
+    let mut bus = Bus::with(&[]);
+    bus.add(6.3, Event::Blackout(SECOND));
+    assert_breaches(&bus, &[FalseAlarm]);
+}
+
+#[test]
 fn a_straggler_of_a_dead_epoch() {
     let mut bus = Bus::with(&[PUBLISHER_CRASH]);
     let stragglers = bus.withhold(0, 4.8, 5.0);

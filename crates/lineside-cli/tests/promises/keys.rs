@@ -161,7 +161,11 @@ fn keys_rotate_on_a_running_bus_with_nothing_lost() {
         for (host, log) in logs.iter().enumerate() {
             hand_out(host);
             let give_up = Instant::now() + PATIENCE;
-            while !log.0.try_iter().inspect(|line| assert!(!line.contains("dropped"))).any(|it| it.contains("changed"))
+            while !log
+                .0
+                .try_iter()
+                .inspect(|line| assert!(!line.contains("dropped"), "{line}"))
+                .any(|it| it.contains("changed"))
             {
                 assert!(Instant::now() < give_up, "the file was not read again");
                 exchange(&mut feed, 10, &[&desk]);

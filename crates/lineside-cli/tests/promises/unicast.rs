@@ -130,3 +130,19 @@ fn a_whole_bus_runs_without_multicast_through_loss() {
         finish(feed, &desks);
     }
 }
+
+#[test]
+fn a_desk_whose_switch_never_hears_its_reports_finds_a_publisher_by_its_beacon() {
+    let (scene, directory) = (Scene::new(2), tempfile::tempdir().unwrap());
+    let mute = "nft 'add table ip mute; add chain ip mute out { type filter hook output priority 0; }'
+                nft add rule ip mute out ip protocol igmp drop";
+    scene.network.host(1).shell(mute).unwrap();
+    let key_file = directory.path().join("bus.key");
+    std::fs::write(&key_file, Keyring::generate().to_secret_text().as_bytes()).unwrap();
+    for environment in [&[][..], &[("LINESIDE_KEY_FILE", key_file.to_str().unwrap())]] {
+        let (mut feed, desk) = (scene.feed_with(0, "box", environment), scene.desk_with(1, environment));
+        meet_by_unicast(&feed, &desk);
+        exchange(&mut feed, 100, &[&desk]);
+        finish(&mut feed, &[&desk]);
+    }
+}
