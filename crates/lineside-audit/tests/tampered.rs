@@ -655,7 +655,7 @@ fn a_living_publisher_that_never_answered_is_told_of_only_after_a_fault() {
     for harm in [Harm::Mute, Harm::Pause, Harm::Cut] {
         assert!(is_exact("feed", harm, from, until), "{harm:?}");
         assert!(!is_exact("feed", harm, TOLD - 100 * MS, until), "it was too brief");
-        assert!(!is_exact("feed", harm, 10 * SECOND, TOLD - 900 * MS), "it was back");
+        assert!(!is_exact("feed", harm, from, TOLD - 900 * MS), "it was back");
     }
 }
 

@@ -226,6 +226,8 @@ fn a_young_recording_means_nothing_to_the_desk_that_heard_it_and_brings_a_new_on
     let mut newcomer = scene.desk_with(1, &key.environment());
     let mut feed = scene.feed_with(0, "north", &key.environment());
     meet(&feed, &[&desk, &newcomer]);
+    // Played quickly, the recorded close must still seem to come after the newcomer subscribed.
+    thread::sleep(Duration::from_secs(2));
     for is_first in [true, false] {
         for packet in &tape {
             tap.inject(packet);
