@@ -30,6 +30,9 @@ publisher failed. A desk had 700 of 700, by multicast again, after each of three
 old card's hardware address, and the gap expired before its ARP entry did. Linux announces nothing by default. The publisher now sends one empty datagram
 to a host that it has heard, so that its ARP request corrects every neighbour: 700 of 700.
 
+**A race.** In one of the first three runs a publisher stayed on Wi-Fi, and gave 0. Its list of addresses could be a second old, so a desk beside it that had moved first
+could pass for another host. A test reproduces that. A sender is now judged only after the list has been read again.
+
 **Left.**
 - A process that has heard no other host follows a new default route, even away from the right network. So would a fresh start. `interface` is the cure.
 - A cable that is pulled while its address and routes stay is an outage, and not a move.

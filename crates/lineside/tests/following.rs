@@ -214,6 +214,18 @@ fn a_process_that_has_heard_the_bus_leaves_only_when_that_network_stays_away_and
     assert_eq!(tend(&pair.near, &mut desk), Some(Ipv4Addr::new(10, 201, 0, 2)));
 }
 
+/// A desk may move first, and then speak to a publisher beside it that has yet to learn of the new address.
+#[test]
+fn a_new_address_of_this_host_is_not_taken_for_another_host() {
+    let Pair { near, far: _far } = Pair::new();
+    near.shell(&dead_end("docker0", "172.17.0.1/16")).unwrap();
+    let mut feed = near.run(|| Multicast::open(&config(&[]))).unwrap();
+    near.shell(&format!("{ADDRESS}; {DEFAULT_ROUTE}")).unwrap();
+    near.run(|| std::net::UdpSocket::bind("10.201.0.2:0")).unwrap().send_to(b"hello", feed.local_address()).unwrap();
+    until("it arrived", || feed.receive(&mut |_, _| {}).unwrap() > 0);
+    assert_eq!(tend(&near, &mut feed), Some(Ipv4Addr::new(10, 201, 0, 2)));
+}
+
 #[test]
 fn a_process_whose_network_is_away_falls_back_neither_to_loopback_nor_to_a_container_bridge() {
     for other in [String::new(), dead_end("docker0", "172.17.0.1/16")] {

@@ -17,6 +17,9 @@ use crate::{Config, Result, log};
 /// Renewing a lease or restarting an interface takes less, and must not send a process to another network.
 const WAIT_FOR_HOME: Duration = Duration::from_secs(5);
 
+/// More than a host is given new addresses between two reviews.
+const MOST_SENDERS: usize = 8;
+
 pub(super) struct Follower {
     config: Config,
     host: Host,
@@ -26,6 +29,8 @@ pub(super) struct Follower {
     home: Option<Address>,
     /// The other host that it heard there.
     first_heard: Option<Ipv4Addr>,
+    /// Heard since the last review, while it has no home. Any may be an address that this host has just been given.
+    senders: Vec<Ipv4Addr>,
     home_lost_at: Option<Instant>,
     /// The address of the first of `peers` that has one.
     peer: Option<Ipv4Addr>,
@@ -45,6 +50,7 @@ impl Follower {
             peer: peer.or_else(|| crate::peers::first_numeric(&config.peers)),
             destination: None,
             home: None,
+            senders: Vec::new(),
             first_heard: None,
             home_lost_at: None,
             trouble: None,
@@ -74,8 +80,9 @@ impl Follower {
     /// Processes of this host prove nothing, since they may have made the same mistake.
     #[inline]
     pub(super) fn hear(&mut self, from: Ipv4Addr) {
-        if self.home.is_none() && from != self.current.ip && self.is_another_host(from) {
-            (self.home, self.first_heard) = (Some(self.current.clone()), Some(from));
+        let has_room = self.home.is_none() && self.senders.len() < MOST_SENDERS;
+        if has_room && from != self.current.ip && !self.senders.contains(&from) && self.is_another_host(from) {
+            self.senders.push(from);
         }
     }
 
@@ -90,6 +97,9 @@ impl Follower {
     /// Looks at the host, and sets the destination. It must be called in the bus's network namespace.
     pub(super) fn review(&mut self, now: Instant) {
         self.host.refresh();
+        if let Some(host) = std::mem::take(&mut self.senders).into_iter().find(|&it| self.is_another_host(it)) {
+            (self.home, self.first_heard) = (Some(self.current.clone()), Some(host));
+        }
         let (place, mut trouble) = match &self.config.interface {
             Some(wanted) => {
                 let named = self.host.named(&self.config, wanted, Some(&self.current));
