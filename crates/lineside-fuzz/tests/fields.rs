@@ -22,7 +22,7 @@ fn layout(kind: u8) -> &'static str {
         3 => "nnnn",
         4 => "nnnnnn.",
         5 => "tnnnnn*(n)",
-        16 | 25 => "tbnnn!(n?(n))?(n)nnnnnn!(n)nnnnnnnn?(a)?(tan!(bn)n)?(nt?(bn))n*(nnn?(n)n)",
+        16 | 25 | 31 => "tbnnn!(n?(n))?(n)nnnnnn!(n)n!(n)n!(n)nn!(n)n!(n)nnn?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)",
         17 => "tttnnnnnnn?(n)nnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",
@@ -41,7 +41,7 @@ fn layout(kind: u8) -> &'static str {
         40 => "t*(nn)",
         41 => "*(nnnnnn)",
         48 => "tt",
-        49 => "tnnnnnnnnnnnnnn*(annnnnnnnn?(n)nnnn!(b)nnn)",
+        49 => "tnnnnnnnnnnnnnnn*(annnnnnnnn?(n)nnnn!(b)nnn)",
         _ => unreachable!("a new kind of packet needs a layout here"),
     }
 }
