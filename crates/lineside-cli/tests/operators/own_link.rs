@@ -13,6 +13,10 @@ fn code_and_log(mut publisher: Process) -> (Option<i32>, String) {
     (publisher.wait().unwrap().code(), log)
 }
 
+fn bytes_sent(network: &Network) -> u64 {
+    network.host(0).shell("tc -s qdisc show dev eth0 | awk '/Sent/ { print $2; exit }'").unwrap().trim().parse().unwrap()
+}
+
 /// Pipes so many lines of a kilobyte from one host to another.
 fn assert_file_arrives(network: &Network, lines: usize, settings: &str) {
     let file: String = (0..lines).map(|n| format!("{n:0999}\n")).collect();
@@ -53,14 +57,32 @@ fn pub_ends_well_only_once_every_message_has_left_a_very_narrow_link() {
     let arguments = format!("pub news {} --count 100 --set window=1s", "x".repeat(1000));
     let (code, log) = code_and_log(start_with_log(network.host(0), &arguments, Stdio::piped()));
     assert_eq!(code, Some(0), "{log}");
-    let sent: u64 = network
-        .host(0)
-        .shell("tc -s qdisc show dev eth0 | awk '/Sent/ { print $2; exit }'")
-        .unwrap()
-        .trim()
-        .parse()
-        .unwrap();
+    let sent = bytes_sent(&network);
     assert!(sent > 100_000 && started.elapsed().as_secs() >= 6, "it ended after {sent} bytes");
+}
+
+/// It has 3 MB to send at 4 Mbit/s. Returns how it ended, and the bytes that left.
+fn pub_through_outage(seconds: u64, window: &str) -> (Option<i32>, String, u64) {
+    let network = Network::with_hosts(1).unwrap();
+    network.set_rate(Link::Host(0), Direction::Up, Some(Rate { bits_per_s: 4_000_000, buffer_bytes: 30_000 })).unwrap();
+    let arguments = format!("pub news {} --count 3000 --set window={window} --set close_linger=2s", "x".repeat(1000));
+    let publisher = start_with_log(network.host(0), &arguments, Stdio::piped());
+    eventually("the link is full", || (bytes_sent(&network) > 300_000).then_some(()));
+    network.host(0).shell(&format!("ip link set eth0 down; sleep {seconds}; ip link set eth0 up")).unwrap();
+    let (code, log) = code_and_log(publisher);
+    (code, log, bytes_sent(&network))
+}
+
+#[test]
+fn pub_sends_the_rest_of_a_file_after_its_full_link_has_blinked() {
+    let (code, log, sent) = pub_through_outage(1, "30s");
+    assert!(code == Some(0) && sent > 3_000_000, "{code:?} after {sent} bytes: {log}");
+}
+
+#[test]
+fn pub_fails_if_its_full_link_is_down_for_longer_than_the_window() {
+    let (code, log, _) = pub_through_outage(3, "1s");
+    assert!(code == Some(1) && log.contains("cable"), "{code:?}: {log}");
 }
 
 #[test]

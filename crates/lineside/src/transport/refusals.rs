@@ -15,8 +15,10 @@ const TIME_TO_ASK: Duration = Duration::from_secs(1);
 /// A spell is over, for the log, once nothing has been refused for this long.
 const QUIET: Duration = Duration::from_secs(1);
 
+pub(super) const NO_CARRIER: &str = "it is down or has no carrier";
+
 pub(super) struct Refusals {
-    window: Duration,
+    pub(super) window: Duration,
     /// For single peers, and for groups. A firewall may refuse either alone.
     standing: [Option<Refusal>; 2],
     /// When each was last refused, while that is in the log.
@@ -64,6 +66,11 @@ impl Refusals {
         if self.logged[kind].replace(now).is_none() {
             log::warn(format!("{}; will keep trying", refusal.problem));
         }
+    }
+
+    /// Messages have waited a window for the interface, and are now let go.
+    pub(super) fn note_long_outage(&mut self, interface: &str) {
+        self.expired = Some(format!("for a whole window, {}", explain(true, &io::Error::other(NO_CARRIER), interface)));
     }
 
     /// These are all for groups, or all for peers.

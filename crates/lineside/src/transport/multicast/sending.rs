@@ -2,21 +2,25 @@
 
 use std::io;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
 use super::Multicast;
 use super::sockets::open_group_sender;
-use crate::transport::refusals::is_multicast;
-use crate::transport::{Datagram, Destination, clog};
+use crate::transport::refusals::{NO_CARRIER, is_multicast};
+use crate::transport::{Datagram, Destination, Purpose, clog};
 use crate::{clock, sys};
+
+const CARRIER_LOOK_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Multicast {
     pub(super) fn send_batch(&mut self, batch: &[Datagram<'_>]) {
         if !self.has_carrier {
             self.look_for_carrier();
         }
+        self.wait_out_blink(batch);
         let classes = self.marking.classes;
         for alike in batch.chunk_by(|a, b| is_multicast(a) == is_multicast(b) && classes.dscp(a) == classes.dscp(b)) {
             self.send_alike(alike);
@@ -44,6 +48,23 @@ impl Multicast {
         self.has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
     }
 
+    /// A full link goes on holding its sender back while it is down, for up to a window. Otherwise all that the
+    /// application has left to publish would be dropped at once, and the link could never repair so much in time.
+    fn wait_out_blink(&mut self, batch: &[Datagram<'_>]) {
+        let began = clock::now();
+        if !self.egress.is_full(began) || !batch.iter().any(|it| it.purpose == Purpose::Data) {
+            return;
+        }
+        self.look_for_carrier();
+        while !self.has_carrier {
+            if clock::now() - began >= self.refusals.window {
+                return self.refusals.note_long_outage(&self.interface.name);
+            }
+            std::thread::sleep(CARRIER_LOOK_INTERVAL);
+            self.look_for_carrier();
+        }
+    }
+
     /// Sends datagrams of one class that are all for groups, or all for peers.
     fn send_alike(&mut self, mut rest: &[Datagram<'_>]) {
         let multicast = is_multicast(&rest[0]);
@@ -67,7 +88,7 @@ impl Multicast {
             let outcome = self.outbox.send(bypass.as_ref().unwrap_or(usual), addressed, may_make_trains);
             let now = clock::now();
             let (count, refusal) = match outcome {
-                Ok(count) if !self.has_carrier => (count, Some(io::Error::other("it is down or has no carrier"))),
+                Ok(count) if !self.has_carrier => (count, Some(io::Error::other(NO_CARRIER))),
                 Ok(count) => (count, None),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock && may_bypass => {
                     (may_bypass, bypass) = (false, self.open_bypass());
