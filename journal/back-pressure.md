@@ -18,7 +18,12 @@ It also makes the thread send before it stores more, with no second mechanism.
 **A datagram that finds no room is tried again** (`transport/egress.rs`). That needs `IP_RECVERR`, or `ENOBUFS` is hidden. Unicast has it only while multicast keeps the queue full, since it also brings peers' ICMP errors.
 `ENOBUFS` can be for good, so a wait ends after 50 ms, or 500 if datagrams of ours are queued, and that destination is not waited for again. Batches shrink to 5 ms, so that heartbeats keep their time.
 
-**`max_rate` is beneath every other pace** (`publisher/max_rate.rs`), and is shared as a link would be. Heartbeats are outside it, or a publisher of many streams could spend all of a small rate on them.
+**`max_rate` paces first sendings only** (`publisher/max_rate.rs`), as if the application had kept to it. At first it capped all but heartbeats, as in PGM and NORM, and a tester showed that to break promise 4.
+With a feed at 0.83 of it, one desk that lost 40% held `publish` to 0.86 of the feed, and one that was paused for 5 s made the healthy desk `Behind`, and lost 6,518 messages itself (real, quiet cores).
+A fixed reserve for answers would also have kept desks out of it, but would idle that share for good. Catch-up already finds a narrow link's room by its leases.
+
+**A full link that goes down still holds its sender back,** for up to a window (`wait_out_blink`). It used to refuse the rest of a file at the speed of memory: after a blink of 1 s, `pub` gave 0 with 0.73 of 3 MB sent.
+A link that was not full holds nobody back when it is down, since a feed that fits it can be fetched afterwards.
 
 **The window begins at first sending** (`publisher/window/late_sends.rs`). Each heartbeat notes the oldest unsent message, if that has waited 50 ms. A time for each message would have cost 8 bytes each.
 Desks took all that was a window old for settled, which would have let a dropped topic end early and in silence. So heartbeats give `sent_late_by`, which takes no room when it is absent.

@@ -14,7 +14,13 @@ fn code_and_log(mut publisher: Process) -> (Option<i32>, String) {
 }
 
 fn bytes_sent(network: &Network) -> u64 {
-    network.host(0).shell("tc -s qdisc show dev eth0 | awk '/Sent/ { print $2; exit }'").unwrap().trim().parse().unwrap()
+    network
+        .host(0)
+        .shell("tc -s qdisc show dev eth0 | awk '/Sent/ { print $2; exit }'")
+        .unwrap()
+        .trim()
+        .parse()
+        .unwrap()
 }
 
 /// Pipes so many lines of a kilobyte from one host to another.

@@ -1,11 +1,11 @@
-//! The `max_rate` setting: a cap on all that a publisher sends but its heartbeats, as in PGM and NORM.
+//! The `max_rate` setting: the pace of first sendings, as if the application had kept to it.
 //!
-//! It is beneath every other pace, so that live data, repair and catch-up share it as they would share a link.
+//! Parity, repairs, catch-up and copies are outside it. Desks cause those, and `publish` must not wait for a desk.
 
 use std::time::Duration;
 
-use crate::Instant;
 use crate::budget::LATE_WAKE_UP;
+use crate::{Instant, Purpose, Transmit};
 
 /// What a datagram takes on Ethernet besides its payload: UDP, IP, the frame, the preamble and the gap.
 const WIRE_OVERHEAD_BYTES: usize = 8 + 20 + 18 + 20;
@@ -21,17 +21,19 @@ impl MaxRate {
         Self { bytes_per_second, ready_at: Instant::default() }
     }
 
-    /// When the next datagram may go.
+    /// When the lanes may send again.
     pub fn ready_at(&self) -> Instant {
         self.ready_at
     }
 
-    /// Time that was not used is saved up only as far as a driver may wake late.
+    /// Polls the lanes, if it is time. Time that was not used is saved up only as far as a driver may wake late.
     #[inline]
-    pub fn spend(&mut self, now: Instant, payload_bytes: usize) {
-        if let Some(rate) = self.bytes_per_second {
-            let time = Duration::from_secs_f64((payload_bytes + WIRE_OVERHEAD_BYTES) as f64 / rate as f64);
+    pub fn admit(&mut self, now: Instant, poll: impl FnOnce() -> Option<Transmit>) -> Option<Transmit> {
+        let transmit = (now >= self.ready_at).then(poll)??;
+        if let Some(rate) = self.bytes_per_second.filter(|_| transmit.purpose == Purpose::Data) {
+            let time = Duration::from_secs_f64((transmit.len + WIRE_OVERHEAD_BYTES) as f64 / rate as f64);
             self.ready_at = self.ready_at.max(now - LATE_WAKE_UP) + time;
         }
+        Some(transmit)
     }
 }
