@@ -31,7 +31,7 @@ local layouts = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "linger time",
         "closed_at !time", "is_cheapest flag", "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag",
-        "sent_late_by ?time",
+        "sent_late_by ?time", "neighbour_uptime ?time",
         "askers number", "replayed number", "fetch_lag time", "shadow_speed number",
         "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
@@ -79,7 +79,7 @@ local layouts = {
     Figures = {
         "uptime time", "messages number", "refused number", "bytes_sent number", "data number", "parity number",
         "repairs number", "catch_up number", "naks number", "naks_refused number", "window_bytes number",
-        "window_cap_bytes number", "listeners number", "over_budget number",
+        "window_cap_bytes number", "listeners number", "over_budget number", "max_datagram number",
     },
     ListenerState = { "address address", "port number", "quiet_for time", "report Report", "needs Needs", "naks_per_second number" },
     Status = { "nonce tag", "figures Figures", "listener *ListenerState" },

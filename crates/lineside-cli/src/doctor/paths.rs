@@ -30,10 +30,17 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             live().any(leaves_desks_out),
         )
     };
+    let seal_bytes = if config.key_file.is_some() { lineside_seal::OVERHEAD_BYTES } else { 0 };
+    let max_datagram =
+        |it: &Sighting| it.figures.map_or(config.max_datagram, |it| it.max_datagram as usize + seal_bytes);
+    // To a process that drops long datagrams itself, a sound path looks narrow, and sound groups look silent.
+    let drops_long = observer.socket_counters().dropped_oversize > 0
+        || observer.publishers().any(|it| max_datagram(it) > config.max_datagram);
+    let other_lengths = observer.publishers().filter(|it| max_datagram(it) != config.max_datagram);
     let name = &|it: &Sighting| it.name.clone();
     let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);
     let one_value = "give `groups` one value on every host";
-    let too_long = "nothing is lost, but each long packet goes twice; lower `max_datagram` to the path's MTU less 28";
+    let too_long = "lower `max_datagram` on every host to the path's MTU less 28";
     let too_narrow = "give the path an MTU of 1,280 or more, or lower `max_datagram` on every host to its MTU less 28";
     let starved = format!("raise `unicast_budget` there, or mend the desks' multicast: {NO_MULTICAST}");
     let unheard = format!("{NO_MULTICAST}. Behind a Linux router, use `sources`");
@@ -71,23 +78,19 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             let cure = "see that the VLAN has an IGMP querier (`doctor --querier`), and whether a switch has restarted";
             querier.warning(format!("a switch has lately forgotten groups of {who}"), cure)
         }),
-        publishers(&|it| it.has_small_mtu, name).map(|who| {
+        publishers(&|it| it.has_small_mtu && !drops_long, name).map(|who| {
             mtu.failure(
                 format!("packets of {} bytes from {who} do not reach this host", largest_packet(config)),
                 too_long,
             )
         }),
-        // Datagrams that are too long for this host's setting have a finding of their own.
-        publishers(&|it| it.has_tiny_mtu && observer.socket_counters().dropped_oversize == 0, name).map(|who| {
+        publishers(&|it| it.has_tiny_mtu && !drops_long, name).map(|who| {
             mtu.failure(
                 format!("only short packets from {who} reach this host, so long messages never will"),
                 too_narrow,
             )
         }),
-        publishers(&|it| it.datagrams_shorter_by > 0, &|it| {
-            format!("{} has {}", it.name, config.max_datagram - it.datagrams_shorter_by)
-        })
-        .map(|who| {
+        some_of(other_lengths.map(|it| format!("{} has {}", it.name, max_datagram(it))), false).map(|who| {
             let cure = "give `max_datagram` one value on every host: a process drops what is longer than its own";
             mtu.failure(format!("`max_datagram` is {} here, but {who}", config.max_datagram), cure)
         }),

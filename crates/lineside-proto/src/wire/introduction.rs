@@ -30,7 +30,8 @@ impl<'a> Introduction<'a> {
             reader.get::<&[u8]>().ok()?;
         }
         let (bus, name) = (reader.get().ok()?, reader.get().ok()?);
-        let is_one = matches!(kind & !(unicast::COPY | EXTENDED), HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
+        let is_one =
+            matches!(kind & !(unicast::COPY | EXTENDED), HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
         is_one.then_some(Self { format, epoch: Epoch(epoch), bus, name })
     }
 }

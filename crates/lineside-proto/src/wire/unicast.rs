@@ -44,7 +44,6 @@ impl Needs {
     }
 }
 
-
 /// How a publisher serves a subscriber.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Service {
@@ -99,4 +98,3 @@ layout! {
         pub padding: Rest<'a>,
     }
 }
-

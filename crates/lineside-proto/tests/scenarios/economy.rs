@@ -29,7 +29,6 @@ fn a_desk_for_each(topics: usize) -> (Bus, Node, Vec<Node>) {
     (bus, feed, desks)
 }
 
-
 #[test]
 fn a_hard_pressed_publisher_merges_flushed_packets() {
     let (mut bus, feed, desks) = a_desk_for_each(50);

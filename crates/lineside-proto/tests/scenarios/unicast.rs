@@ -353,11 +353,6 @@ fn the_names_and_heartbeats_of_thousands_of_topics_reach_a_peer_through_the_smal
     assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0);
 }
 
-
-
-
-
-
 fn busy_pair(has_copies: bool) -> (Bus, Node, Node) {
     let mut bus = Bus::new();
     bus.settings.unicast_budget *= usize::from(has_copies);
@@ -799,8 +794,6 @@ fn a_tunnel_is_found_though_the_backlog_shrinks_by_expiring() {
     let account = bus.account(desk, feed, "a");
     assert!(matches!(account.last(), Some(Got(_, last)) if *last.start() <= 50), "{account:?}");
 }
-
-
 
 /// A desk that polls once a second has 72 peers of 16 ports. All are down but the last, whose publisher is at this one.
 fn seldom_desk_finds_the_last_of_many_peers(port: u16, mut lost_knocks: u32) {

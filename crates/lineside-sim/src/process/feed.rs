@@ -1,6 +1,5 @@
 //! One life of a publishing application, and the thread that sends for it. They share a core.
 
-
 use lineside_check::PublisherRecord;
 use lineside_proto::{Group, Membership, Publisher, Settings, TopicId};
 use lineside_state::{Change, DEFAULT_STATE_BYTES, Keeper};

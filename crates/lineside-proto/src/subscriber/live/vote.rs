@@ -51,7 +51,8 @@ impl Vote {
 
     /// Says whether the publisher should hear of it now.
     pub fn review(&mut self, now: Instant, symptoms: Symptoms) -> bool {
-        let Symptoms { is_cheapest, is_congested, is_starved, has_backlog, loss, is_lossy, is_hopeless, was_mistaken } = symptoms;
+        let Symptoms { is_cheapest, is_congested, is_starved, has_backlog, loss, is_lossy, is_hopeless, was_mistaken } =
+            symptoms;
         if !is_cheapest || !is_hopeless {
             self.had_hope_at = now;
         }
