@@ -1,0 +1,37 @@
+# Two prices and one latch
+
+Everything here is simulated, in one draw. *Old* is f6e956b.
+
+## The problem
+
+[Quick lanes](quick-lanes.md) send small packets, and do not fit every link that full ones would. A trial at one fixed price lost messages behind narrow links that the old
+design had saved. But the old dial, with its votes, surges and distress, let two sick desks put everybody at 70 ms.
+
+## What was chosen
+
+Lanes are quick or cheapest, and feedback can do nothing else to them. Two hosts that report lasting congestion latch the cheapest price. So does a publisher's only host.
+
+| With the latch, and without | Lost | Longest freeze with no fault, ms |
+|---|---|---|
+| `shallow-site` | 0; 40,406 | 206; 230 |
+| `stopped-publishers` | 0; 0 | 146; 231 |
+| `surge` | 0; 0 | 459; 344 |
+| `longer-route` | 0; 0 | 58; 4 |
+
+So it saves messages, and costs delay where it is set without need. Commit 6608ecb3 has the switches: this is `LATCH=0`.
+
+## How long it holds
+
+| Option | Result |
+|---|---|
+| Always a minute, doubling | Any passing trouble slows the bus for a minute. 12 of 30 `narrow` worlds passed, against the old design's 20 |
+| Until desks withdraw their reports | It flaps, since the cheapest price removes its own evidence, and each flap overflows the link |
+| **1.5 s past the last report if quick lanes had carried the load, and otherwise a minute, doubling** | 19 of 30 pass, against 16 (both with the lab's rule of isolation, which the first row lacked) |
+
+A desk that is *starved* (the lanes fit, but leave too little to catch up in time) keeps the price until its debt is paid. Otherwise quick lanes took back the room as soon as it had been given.
+
+A desk that goes on losing a quarter of its packets says *uncured*, and has no say for 30 s. That ends a latch only in its first 2.4 s, since later on others may depend on it.
+
+## Not done
+
+The latch is for a whole publisher, and not only for the lanes that those hosts hear. `top` does not yet say for whom it is set.
