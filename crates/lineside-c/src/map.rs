@@ -31,6 +31,12 @@ pub struct Entry {
 /// The entry, and what it points to, last until the handler returns.
 pub type EntryHandler = Option<unsafe extern "C" fn(context: *mut c_void, entry: *const Entry)>;
 
+fn usable(map: Option<&Map>) -> Result<&bus::LiveMap, Failure> {
+    let map = &required("map", map)?.0;
+    map.birthplace().check()?;
+    Ok(map)
+}
+
 /// Joins the bus, and starts the thread. A NULL `config` stands for lineside_config_load(NULL, ...).
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_map_open(config: Option<&Config>, map: Option<&mut MaybeUninit<*mut Map>>) -> Status {
@@ -53,7 +59,7 @@ pub unsafe extern "C" fn lineside_map_watch(
     guard(|| {
         // SAFETY: the header's contract.
         let (pattern, expected) = unsafe { (text("pattern", pattern)?, texts("expected", expected, expected_count)?) };
-        give(watch_id, required("map", map)?.0.watch_expecting(pattern, &expected)?.0);
+        give(watch_id, usable(map)?.watch_expecting(pattern, &expected)?.0);
         Ok(())
     })
 }
@@ -61,7 +67,7 @@ pub unsafe extern "C" fn lineside_map_watch(
 /// As lineside_unwatch().
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_map_unwatch(map: Option<&Map>, watch_id: u64) -> Status {
-    guard(|| watch_exists(watch_id, required("map", map)?.0.unwatch(WatchId(watch_id)).then_some(())))
+    guard(|| watch_exists(watch_id, usable(map)?.unwatch(WatchId(watch_id)).then_some(())))
 }
 
 /// As lineside_watcher_forget().
@@ -69,7 +75,7 @@ pub unsafe extern "C" fn lineside_map_unwatch(map: Option<&Map>, watch_id: u64) 
 pub unsafe extern "C" fn lineside_map_forget(map: Option<&Map>, publisher: *const c_char) -> Status {
     guard(|| {
         // SAFETY: the header's contract.
-        required("map", map)?.0.forget(unsafe { text("publisher", publisher) }?);
+        usable(map)?.forget(unsafe { text("publisher", publisher) }?);
         Ok(())
     })
 }
@@ -84,7 +90,7 @@ pub unsafe extern "C" fn lineside_map_status(
     status: Option<&mut MaybeUninit<WatchStatus>>,
 ) -> Status {
     guard(|| {
-        let (map, status, watch) = (&required("map", map)?.0, required("status", status)?, WatchId(watch_id));
+        let (map, status, watch) = (usable(map)?, required("status", status)?, WatchId(watch_id));
         if !watch_exists(watch_id, map.status(watch))?.is_complete {
             map.wait_until_complete(watch, timeout(timeout_ns));
         }
@@ -113,7 +119,7 @@ pub unsafe extern "C" fn lineside_map_get(
             unsafe { (text("topic", topic)?, text("key", key)?, room("value", value.cast::<u8>(), capacity)?) };
         bus::check_topic(topic).map_err(bus::Error::from)?;
         let missing = || Failure::new(Status::LINESIDE_NOT_FOUND, format!("{topic} has no key `{key}`"));
-        let record = required("map", map)?.0.get(topic, key).ok_or_else(missing)?;
+        let record = usable(map)?.get(topic, key).ok_or_else(missing)?;
         (*size, *is_live) = (record.value.len(), record.is_live);
         let too_large = || Failure::new(Status::LINESIDE_TOO_LARGE, format!("the value has {size} bytes"));
         place.get_mut(..*size).ok_or_else(too_large)?.write_copy_of_slice(&record.value);
@@ -134,7 +140,7 @@ pub unsafe extern "C" fn lineside_map_entries(
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
         bus::check_pattern(pattern).map_err(bus::Error::from)?;
-        for record in required("map", map)?.0.entries(pattern) {
+        for record in usable(map)?.entries(pattern) {
             let entry = Entry {
                 publisher: record.publisher.as_str().into(),
                 topic: record.topic.as_str().into(),
@@ -162,7 +168,7 @@ pub unsafe extern "C" fn lineside_map_changes(
 ) -> Status {
     guard(|| {
         let handler = required("handler", handler)?;
-        let changes = required("map", map)?.0.changes(timeout(timeout_ns));
+        let changes = usable(map)?.changes(timeout(timeout_ns));
         // SAFETY: the header's contract.
         unsafe { tell(changes.iter(), handler, context) };
         Ok(())

@@ -4,7 +4,7 @@ use std::os::fd::AsFd;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use lineside::{Cause, Config, Error, Event, Publisher, Subscriber, Update, Watcher};
+use lineside::{Cause, Config, Error, Event, LiveMap, Publisher, Subscriber, Update, Watcher};
 use lineside_testnet::Namespace;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::wait::{WaitStatus, waitpid};
@@ -167,5 +167,26 @@ fn a_forked_child_gets_an_error_and_leaves_its_parent_undisturbed() {
         }
         publish(2000);
         until(|| desk.memory_bytes() > 2000 * 500);
+    });
+}
+
+#[test]
+fn a_live_map_in_a_forked_child_fails_at_once_and_can_be_dropped() {
+    Namespace::new().unwrap().run(|| {
+        let map = LiveMap::open(&config()).unwrap();
+        let (watch, began) = (map.watch(">").unwrap(), Instant::now());
+        // SAFETY: as above.
+        match unsafe { fork() }.unwrap() {
+            ForkResult::Child => {
+                let has_failed = std::panic::catch_unwind(std::panic::AssertUnwindSafe(move || {
+                    map.changes(PATIENCE);
+                    map.status(watch).is_none() && matches!(map.watch("b"), Err(Error::Forked))
+                }));
+                // SAFETY: as above.
+                unsafe { libc::_exit(i32::from(!has_failed.unwrap_or(false))) }
+            }
+            ForkResult::Parent { child } => assert_eq!(waitpid(child, None), Ok(WaitStatus::Exited(child, 0))),
+        }
+        assert!(began.elapsed() < PATIENCE, "the child waited for changes");
     });
 }
