@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lineside_proto::{self as proto, Instant, Membership, Received, Sockets};
 
+use super::allowance::Allowance;
 use crate::config::DEFAULT_HELD_BYTES;
 use crate::counter_page::CounterPage;
 use crate::error::Doing;
@@ -13,7 +14,7 @@ use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
 use crate::peers::Resolver;
 use crate::transport::{BATCH, Transport};
-use crate::{Config, Error, Result, SocketCounters, clock, log, sys};
+use crate::{Config, Error, Result, SocketCounters, clock, log};
 
 /// While an application keeps coming back for events that wait, the sockets are read this often, for at most this long.
 const READ_EVERY: Duration = Duration::from_micros(250);
@@ -26,6 +27,8 @@ pub(crate) const MOST_LATE_READS: usize = 64;
 pub(crate) struct Engine {
     pub(crate) protocol: proto::Subscriber,
     link: Link,
+    /// Unless `held_bytes` is set.
+    allowance: Option<Allowance>,
     /// How many events of the present loan have been consumed.
     consumed: usize,
     /// What went wrong on the standby thread, for the next poll to tell.
@@ -49,9 +52,8 @@ pub(crate) trait Waiter {
 impl Engine {
     pub(super) fn new(config: &Config, transport: Box<dyn Transport>) -> Result<Self> {
         let (mut link, mut settings) = Link::new(config, transport)?;
-        if settings.held_bytes == DEFAULT_HELD_BYTES {
-            settings.held_bytes = DEFAULT_HELD_BYTES.min(sys::memory_limit().bytes / 4);
-        }
+        let allowance = (settings.held_bytes == DEFAULT_HELD_BYTES).then(Allowance::new);
+        settings.held_bytes = allowance.as_ref().map_or(settings.held_bytes, Allowance::bytes);
         let mut protocol = proto::Subscriber::new(settings, clock::seed()?, clock::now())?;
         protocol.set_publisher_ports(config.publisher_ports().iter());
         protocol.set_sources(&config.sources);
@@ -68,6 +70,7 @@ impl Engine {
         Ok(Self {
             protocol,
             link,
+            allowance,
             consumed: 0,
             failure: None,
             read_at: now,
@@ -163,6 +166,9 @@ impl Engine {
         self.protocol.await_peers(self.resolver.as_ref().is_some_and(|it| !it.has_tried_all()));
         if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
             self.protocol.set_peers(&addresses);
+        }
+        if let Some(allowance) = &self.allowance {
+            self.protocol.set_held_bytes(allowance.bytes());
         }
         let mut turn = Turn::new(&mut self.link, began_at, looked_at);
         self.protocol.take_turn(&mut turn).doing("receive")?;

@@ -3,6 +3,7 @@
 //! The `engine` is the protocol with its sockets. The application runs it while it polls, and the `standby` thread while it
 //! does not. A `batch` borrows nothing from it, and the `descriptor` serves a foreign event loop.
 
+mod allowance;
 mod batch;
 mod descriptor;
 mod engine;

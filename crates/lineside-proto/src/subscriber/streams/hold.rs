@@ -98,6 +98,10 @@ impl Hold {
         }
     }
 
+    pub fn set_limit(&mut self, bytes: usize) {
+        self.limit_bytes = bytes;
+    }
+
     pub fn bytes(&self) -> usize {
         self.held_bytes + self.assembling_bytes
     }
