@@ -207,10 +207,11 @@ impl<'a> Audit<'a> {
     /// A stream may pass without a word from what one subscription was owed to what the next is, and over nothing else.
     fn check_break(&mut self, debt: &Debt, visit: &Visit, hole: &Hole, is_owed: bool) {
         let renewed_at = self.record.holdings[visit.holding].span.from;
-        let is_between = debt.timetable.time_of(debt.index(hole.first)) < renewed_at + self.record.clock_error;
-        // An impaired publisher may have published in the break what was scheduled before it.
-        let is_excused = debt.held.until <= renewed_at
-            && self.plan().publishers_impairment()[debt.publisher].contains(debt.held.until);
+        let scheduled = debt.timetable.time_of(debt.index(hole.first));
+        let is_between = scheduled < renewed_at + self.record.clock_error;
+        // An impaired publisher may have published in the break what was scheduled since its fault began.
+        let fault = self.plan().publishers_impairment()[debt.publisher].around(debt.held.until);
+        let is_excused = debt.held.until <= renewed_at && fault.is_some_and(|it| it.from - MARGIN <= scheduled);
         if !is_between || (is_owed && !is_excused) {
             let detail = format_args!("{}..{} were passed over", hole.first, hole.last.unwrap_or(hole.first));
             self.flag(Breach::SilentGap, hole.at, debt.stream, detail);

@@ -141,6 +141,18 @@ fn a_stream_may_pass_over_the_time_between_two_subscriptions_and_nothing_else() 
 }
 
 #[test]
+fn a_publishers_pause_across_a_break_excuses_no_gap_from_before_the_pause() {
+    for (from_s, breaches) in [(1.5, &[][..]), (0.5, &[SilentGap])] {
+        let mut bus = Bus::with(&["kind = 'pause', on = 'feed', at_s = 1.5, for_s = 0.8"]);
+        bus.withhold(0, from_s, 2.5);
+        bus.stall(-1.0, 3.0);
+        bus.add(2.0, Event::Unsubscribe(0));
+        bus.add(2.5, Event::Subscribe(0));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
 fn a_notice_may_reach_back_into_an_earlier_subscription_but_not_into_the_time_between() {
     for (lost_from_s, breaches) in [(3.7, &[][..]), (4.051, &[WrongRange])] {
         let mut bus = Bus::with(&[]);

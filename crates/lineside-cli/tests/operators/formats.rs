@@ -8,7 +8,7 @@ use lineside::Config;
 use lineside_proto::Group;
 use lineside_proto::wire::VERSION;
 use lineside_seal::{Keyring, Route, Sealer};
-use lineside_testnet::Namespace;
+use lineside_testnet::{Direction, Link, Namespace, Network};
 
 use crate::shell::{eventually, follow, parse_lines, run, start};
 
@@ -16,8 +16,8 @@ use crate::shell::{eventually, follow, parse_lines, run, start};
 const OLD_HEARTBEAT: &[u8] = b"L\x06\x10\xb2\xca\x96\x5d\x2f\x60\x3f\x14\x22\x2b\xdd\xfb\xe3\x38\x11\x4c\x07old-box";
 
 /// Beats until the result is dropped.
-fn start_old_box(host: &Namespace, keys: Option<Keyring>) -> mpsc::Sender<()> {
-    let socket = host.run(|| UdpSocket::bind("127.0.0.1:0")).unwrap();
+fn start_old_box(host: &Namespace, address: &str, keys: Option<Keyring>) -> mpsc::Sender<()> {
+    let socket = host.run(|| UdpSocket::bind((address, 0))).unwrap();
     let Ok(SocketAddr::V4(address)) = socket.local_addr() else { unreachable!() };
     let (running, ended) = mpsc::channel();
     std::thread::spawn(move || {
@@ -40,7 +40,7 @@ fn every_command_tells_of_a_publisher_in_another_format_with_or_without_a_key() 
             std::fs::write(file.path(), &*keys.to_secret_text()).unwrap();
             options += &format!(" --set key_file={}", file.path().display());
         }
-        let _old = start_old_box(&host, keys);
+        let _old = start_old_box(&host, "127.0.0.1", keys);
         let _new = start(&host, &format!("put signal.north N17=danger --name box {options}"));
         let get = |what| run(&host, &format!("get signal.> {what} {options}"));
         assert_eq!(get("--expect box --timeout 60s"), (0, "signal.north N17=danger\n".into()));
@@ -56,6 +56,20 @@ fn every_command_tells_of_a_publisher_in_another_format_with_or_without_a_key() 
         assert!(row["state"] == "other_format" && row["wire_format"] == 6, "{row}");
         assert_eq!(run(&host, &format!("ls signal.> {options}")).0, 1);
     }
+}
+
+/// `box` hears the other, and does not pass that on: journal/bugs/peers-miss-another-format.md.
+#[test]
+#[should_panic(expected = "half the state passes for the whole")]
+fn a_desk_without_multicast_is_told_of_a_publisher_in_another_format() {
+    let network = Network::with_hosts(3).unwrap();
+    network.drop_matching(Link::Host(2), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let _old = start_old_box(network.host(0), "10.201.0.1", None);
+    let _new = start(network.host(1), "put signal.north N17=danger --name box");
+    let get = |what| run(network.host(2), &format!("get signal.> {what} --peers 10.201.0.1,10.201.0.2"));
+    assert_eq!(get("--expect box --timeout 60s"), (0, "signal.north N17=danger\n".into()));
+    assert_eq!(run(network.host(1), "get signal.> --timeout 1s").0, 1, "the other format is heard by multicast");
+    assert_eq!(get("--timeout 10s"), (1, String::new()), "half the state passes for the whole");
 }
 
 #[test]

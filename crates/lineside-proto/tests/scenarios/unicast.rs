@@ -168,6 +168,7 @@ fn a_desk_beyond_the_unicast_budget_is_told_so_costs_the_served_one_nothing_and_
     bus.run(ms(3000));
     assert_eq!(notices(&bus, greedy), [NewEpoch(feed), Unicast(feed)]);
     let (modest, worst_alone) = (bus.start_subscriber("b"), bus.worst_latency(greedy));
+    let first_owed = bus.published(feed, "b").end() + 1;
     bus.subscriber(modest).0.set_peers(&[feed.address()]);
     bus.run(ms(3000));
     assert!(notices(&bus, modest).contains(&OverBudget(feed)));
@@ -178,7 +179,8 @@ fn a_desk_beyond_the_unicast_budget_is_told_so_costs_the_served_one_nothing_and_
     bus.stop_publishing();
     bus.run(ms(2000));
     assert!(notices(&bus, modest).contains(&Unicast(feed)));
-    assert!(matches!(bus.account(modest, feed, "b")[..], [Got(..)]), "{:?}", bus.account(modest, feed, "b"));
+    let (account, last) = (bus.account(modest, feed, "b"), *bus.published(feed, "b").end());
+    assert!(matches!(&account[..], [Got(_, got)] if got.contains(&first_owed) && got.contains(&last)), "{account:?}");
 }
 
 #[test]
