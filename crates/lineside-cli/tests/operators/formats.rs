@@ -10,7 +10,7 @@ use lineside_proto::wire::VERSION;
 use lineside_seal::{Keyring, Route, Sealer};
 use lineside_testnet::{Direction, Link, Namespace, Network};
 
-use crate::shell::{eventually, follow, parse_lines, run, start};
+use crate::shell::{eventually, follow, parse_lines, run, start, start_with_log};
 
 /// How `old-box` began each heartbeat in format 6, on the bus `lineside`.
 const OLD_HEARTBEAT: &[u8] = b"L\x06\x10\xb2\xca\x96\x5d\x2f\x60\x3f\x14\x22\x2b\xdd\xfb\xe3\x38\x11\x4c\x07old-box";
@@ -56,6 +56,15 @@ fn every_command_tells_of_a_publisher_in_another_format_with_or_without_a_key() 
         assert!(row["state"] == "other_format" && row["wire_format"] == 6, "{row}");
         assert_eq!(run(&host, &format!("ls signal.> {options}")).0, 1);
     }
+}
+
+#[test]
+fn the_library_logs_a_publisher_in_another_format() {
+    let (host, log) = (Namespace::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let _old = start_old_box(&host, "127.0.0.1", None);
+    let _desk = start_with_log(&host, "sub a --json --timeout 60s --interface lo", log.reopen().unwrap());
+    let is_logged = |said: &String| said.contains("WARN `old-box` speaks wire format 6");
+    eventually("it is logged", || std::fs::read_to_string(log.path()).ok().filter(is_logged));
 }
 
 /// `box` hears the other, and does not pass that on: journal/bugs/peers-miss-another-format.md.

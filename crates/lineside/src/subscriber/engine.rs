@@ -36,6 +36,7 @@ pub(crate) struct Engine {
     read_at: Instant,
     /// Whether the last read emptied the sockets.
     is_drained: bool,
+    hears_other_format: bool,
     bus: String,
     page: CounterPage,
     load: Load,
@@ -75,6 +76,7 @@ impl Engine {
             failure: None,
             read_at: now,
             is_drained: true,
+            hears_other_format: false,
             bus: config.bus.clone(),
             page,
             load: Load::new(now),
@@ -175,11 +177,23 @@ impl Engine {
         let (now, received) = turn.finish();
         (self.read_at, self.is_drained) = (now, received < BATCH);
         self.load.note_read(now, received, self.protocol.is_hurried());
+        self.log_other_format();
         if self.link.tend(now) {
             let counters = self.protocol.counters().entries().chain(self.link.counters().entries());
             self.page = CounterPage::new(&self.bus, None, self.link.transport.local_address(), counters);
         }
         Ok(now)
+    }
+
+    /// An application may pass over the notice, and in C gets it only by asking for all kinds.
+    fn log_other_format(&mut self) {
+        let other = self.protocol.other_formats().next();
+        let was_heard = std::mem::replace(&mut self.hears_other_format, other.is_some());
+        if let Some(proto::OtherFormat { name, format, .. }) = other.filter(|_| !was_heard) {
+            log::warn(format!(
+                "`{name}` speaks wire format {format}, so nothing of it is delivered; finish the upgrade"
+            ));
+        }
     }
 
     /// Only the application's own calls do this, so the page's age shows for how long it has been away.
