@@ -173,3 +173,11 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `forty_start_with`, in `routed.rs` | It first checks that no desk lost a message, and then all that it did before | In `nor_with_that_window_…`, which is expected to fail, the first stream that it looked at was now late and not lost | Stricter: it only adds an assertion. That says "Expired" only if a desk counted a loss, so lateness alone cannot pass for the expected failure |
 | `test_a_publisher_that_is_opened_in_a_worker_is_closed_at_its_exit`, and `api.c` | A third case, which imports the library late. Two more calls that must be refused | [The late import](bugs/a-terminated-worker-closes-nothing.md), [and bad patterns](bugs/look-ups-accept-bad-patterns.md) | Stricter. The two old cases do what they did, and no assertion changed. With the old `_exit.py` only the new case fails, and with the old library `api.c` fails at its first new call. Both pass now |
 | `a_closed_life_that_is_heard_and_answers_nothing_…`, `or_if_the_successor_answers_nothing_either` | The first now allows 5 s and not 2, and a limit of under a second is a new expected failure. The second is renamed, and its cuts last up to 8 s and not 4 | [Giving up within 2 s lost savable messages](bugs/a-deaf-life-holds-up-its-successor.md), which a new test shows | **Looser, both.** The first allows 5 s for 2, so no passing test holds the old limit. The reason is sound, since no bus can both go on within 2 s and save what answers after 3, and the expected failure and the README keep the delay in view. The second also steps by 330 ms and not 130, so it tries 10 cuts under 4 s where it tried 24. It passes with 130 up to 8 s, and should have that again. Neither gives the two lives different windows, where the change lost messages The step of 130 ms has been put back |
+| `two_publishers_of_a_topic_have_their_own_keys_…` | While the two differ it wants a value that is not live, where it wanted `danger`, live | The name's place in the alphabet had decided | Right. It takes either value, since both snapshots come together. `a_newcomer_that_disagrees_…` pins which is shown otherwise |
+| `chaos`, `storms` and `endings` in `scenes`; `diary::check_lookups` | A watch that names publishers must lack the others' streams. Liveness is judged by key | Such a watch takes nothing from others, and a disputed key is not live | As strict, with the same seeds. Stricter in that no two live entries may differ. A stream whose keys are all disputed is judged only under a complete and fresh watch, and then none of it is called live |
+| `a_topic_that_is_taken_up_again_while_it_is_owed_something_…`; the model's judge; `outside/`'s `limit:joined` | The time between two subscriptions must not be delivered | The test asserted the bug | Stricter. On real processes, 80 desks subscribed, dropped and rewound at random through cuts and pauses, and none had a message unasked, out of order, both named and delivered, or owed and untold |
+| The checker's `SilentGap` in a renewed holding | A hole that begins before the renewal and holds nothing owed is no breach | That is the time between | **Was looser than it need be:** a publisher's fault at the drop excused any earlier gap, however old. It now excuses only what was scheduled since 250 ms before that fault. Still looser than before in one way: a hole within the last 250 ms of the earlier subscription passes, and that is not owed |
+| `a_rewind_past_twenty_thousand_skips_…`, its sibling, and `harness/story.rs` | A notice with a topic is written down as the messages that it names, and notices are counted by the counter | Notices can name a topic | Stricter: all 20,000 are compared |
+| `answered_though_outrun` and the other tests of `lineside-seal`; `nor_any_shorter` and its sibling in `sys/batch.rs`; `nor_does_it_get_more_when_the_window_is_full` | A desk's opener comes from its sealer. One wait is 50 ms and not 0. Expected failures pass | Mended | As strict: the same requests, and the first is now judged too. The wait was truly 50 ms |
+| `nor_does_a_desk_wait_for_snapshots_…`, `nor_if_it_also_has_the_plain_topic_…`, `test_such_a_thread_can_wait_…` | Renamed, and no longer expected to fail | Mended | As strict: their bodies are unchanged |
+| The expected failures of eight limits: [a replaced epoch](bugs/taken-for-dead-and-lives-on.md), [a mute one](bugs/a-life-that-is-mute-until-its-successor.md), [the budget](bugs/one-host-can-outvote-the-desks.md), [a frozen desk](bugs/frozen-machine-joins-late.md), [recorded heartbeats](bugs/a-recording-greys-a-screen.md), [a full table](bugs/a-full-table-lets-copies-through.md), [an outrun desk](bugs/copies-cut-off-a-desk-with-peers.md), [a terminated worker](bugs/a-terminated-worker-closes-nothing.md) | Each is replaced by a test of the most that is possible | They asked for the impossible | Seven are sound, and the budget's test was tightened. **The worker's is a choice, and not impossible.** Each file has its verdict |

@@ -42,6 +42,19 @@ A watch that names publishers could have stayed open, with the names only prefer
 - Snapshots were first reported to the arbiter after each review. Two that were taken in one review then each looked like news against the other, and the standby lost its claim to succeed.
 - A desk that starts while two live publishers differ was expected to choose alike every time. It shows whichever snapshot came first, as disputed. Nothing that it knows says which is right.
 
+## Attacked by someone else
+
+Three neighbours of the mended cases gave a wrong value, on the fake clock. Each is mended, and has a test in `scenes/shared_topics.rs`.
+
+| Case | What a lookup gave | Mend |
+|---|---|---|
+| One feed hangs at `clear`. The other says `danger` while the desk is cut off for over a window, and later dies | `clear`, and live after the death | A snapshot of the same epoch shows a change, so it overtakes as a live one does. Being of any age, it still cannot undo another's delete |
+| The primary dies at `clear`. The standby says `danger` and dies. The primary restarts, and says `clear` again | The dead standby's `danger`, not live, until the key next changed | A new epoch has put all its keys, and not only those that differ from the last's |
+| One feed dies at `clear`. The other says `danger`, and restarts without the topic | The dead one's `clear`, not live | A stream that is removed takes its keys with it. Only a later or a live value succeeds them |
+
+A count from two or three feeds that hang, die and restart at random, at a desk that is cut off, never fell in 400 seeds, before or after. The test runs 40.
+After a long cut, a hung feed that is back in step first is live until the other is too: 0.2 s in one real run. The watch is not complete meanwhile.
+
 ## Limits
 
 - Order is as the desk saw it. A standby that lags by more than `behind_after` can still give an older value after the leader dies, since its change came later. Only numbers from the source can cure that.

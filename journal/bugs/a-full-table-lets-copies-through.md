@@ -22,3 +22,5 @@ A brief window is for one address, so that copies cannot use up the counters of 
 A larger table would pass the test and only move the bound. No fix is left that would change an event.
 
 **Closed as a limit.** The expected failure is replaced by a test of the most that is possible, `among_any_number_of_senders_every_newcomer_opens_and_no_copy_of_the_last_57_344_does`.
+
+**The argument and the new test, checked by someone who wrote neither.** Sound, by the counting argument. The new test wants all 120,000 newcomers opened and each of the last 57,344 copies refused, which is all that docs/security.md claims, and it states the limit.

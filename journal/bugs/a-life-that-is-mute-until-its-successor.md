@@ -14,3 +14,6 @@ After that, the old life's messages would come behind the new epoch's, which the
 **Attacked by someone else:** 72 random worlds of restarts, failovers and cuts on real processes. No such life went unnamed.
 
 **Closed as a limit.** The expected failure is replaced by a test of the most that is possible, `an_epoch_first_heard_after_its_successor_gets_exact_notices_and_delays_nothing`.
+
+**The argument and the new test, checked by someone who wrote neither.** Sound, given that an epoch which has closed ends before its successor begins. A twin's messages do come after a younger one's, but behind `NameConflict`, and these two were never alive together.
+The new test wants exact notices and no delay, which is the most. The limit is the last of the fifth promise's.

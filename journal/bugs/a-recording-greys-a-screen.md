@@ -18,3 +18,6 @@ The harm is the least that this allows: it ends with the playing, a watch that l
 with none, such a watch [then waits for that publisher](a-watch-ignores-a-nameless-life.md).
 
 **Closed as a limit.** Heartbeats under a key now carry a date, but it cannot end this: a deaf publisher whose clock is slow sends the same bytes, and its topics must not pass for current. The expected failure is replaced by a test of the most that is possible, `recorded_heartbeats_grey_only_a_watch_that_expects_nobody_and_only_while_they_are_played`.
+
+**The argument and the new test, checked by someone who wrote neither.** Sound. The new test wants a watch that names its publisher never stale, and any other fresh again within half a second of the last heartbeat. It also fails if that one is fresh too soon. That is the most.
+docs/security.md states the limit, and no longer calls it a bug.

@@ -21,3 +21,7 @@ Status: a limit
 A second attack found that the fix can hang a worker: if the thread that imports late then joins the other threads, it and `lineside-close` wait for each other, even with the publisher closed (12 of 12 real workers; none before the fix). The same join after an early import hung before too (3 of 3). And if a worker has imported the library, a process forked from a thread that outlives its target still closes nothing: 6 messages of 6 were lost, 3 with no notice, and all were before the fix too.
 
 **Closed as a limit.** A process that a signal ends runs nothing, so it is a crash, and the fifth promise allows for those. The expected failure is replaced by a test of the most that is possible, `test_a_worker_that_its_pool_terminates_is_reported_as_a_crash`.
+
+**The argument and the new test, checked by someone who wrote neither.** **This is a choice, and not an impossibility.** SIGTERM can be caught, and a library that caught it could pass the old test. It would take the signal from the application, and make `terminate()` wait for a window. The choice not to is reasonable, and the promises allow a crash its loss.
+The cost is high in one idiom. Of 40 real workers under `with Pool()` whose only job published once and returned, no message arrived: 38 had a notice, and 2 had none (one run, on busy cores).
+The new test waits for the message before it terminates the worker, so it shows that a crash is told, and not that loss. The limit was only in the Python README, and is now under the third promise.

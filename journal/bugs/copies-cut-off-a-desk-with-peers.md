@@ -31,3 +31,7 @@ Tests: `what_is_sealed_for_one_desk_with_peers_opens_at_no_other` and `a_desk_wi
 To serve the desk in both cases the publisher must open the copy, and against *k* copies it must open *k* + 1. So any bound on copies is a way to cut the desk off, and with no bound a recording opens at every address that it is played from.
 A challenge would confine that to fresh requests, and the same attacker would then spend the budget for challenges. One who sees and beats every request is in effect in the path, and docs/security.md says so.
 The test is now `a_desk_with_peers_that_was_outrun_from_the_first_is_answered_as_soon_as_a_request_comes_first`.
+
+**The argument and the new test, checked by someone who wrote neither.** Sound for any envelope that bounds copies. The new test wants the desk answered from the first request that is not outrun, which is the most, and docs/security.md states the limit.
+On real processes, five desks behind NAT lost nothing through a key rotation, restarts and a pause. One cost of the second fix: a desk that restarts on its predecessor's address and port is sent a few answers that were sealed for that one.
+It counts them as `dropped_forged`, and logs that once. Two restarts of three did so, with the desks confined to two ports.

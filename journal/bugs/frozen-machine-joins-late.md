@@ -24,3 +24,6 @@ So it does at one that had been shut out, if that gets through within 150 ms of 
 Its clock and its datagrams are exactly those of a desk that has simply started beside that publisher. Whatever it did for the first, every desk would do at every start: name or deliver all that was ever published. `nor_if_the_desk_heard_nobody_when_it_froze` is expected to fail.
 
 **Closed as a limit.** The expected failure is replaced by a test of the most that is possible, `a_desk_frozen_with_its_clock_while_it_heard_nobody_joins_a_new_publisher_as_of_the_thaw`.
+
+**The argument and the new test, checked by someone who wrote neither.** Sound while no wall clock is trusted. A step of the wall clock on resuming would often show the freeze, but would also follow any setting of the time, and that may change no event.
+The new test pins the join to the thaw, which is the most. The first two messages are still neither delivered nor named. The limit is the last of the second promise's.

@@ -19,3 +19,6 @@ Only a fixed share for each desk makes their fates independent, and with a thous
 [That is now done](peers-near-the-budget.md), and does not pass this test.
 
 **Closed as a limit.** The expected failure is replaced by a test of the most that is possible, `a_desk_beyond_the_unicast_budget_is_told_so_costs_the_served_one_nothing_and_is_served_when_there_is_room`.
+
+**The argument and the new test, checked by someone who wrote neither.** Sound. The new test took any one range for the latecomer's account, so it would have passed with both ends missing. It now wants every message since the subscription, and passes.
+The limit is in docs/promises.md, under copies, and docs/security.md has its use by an attacker.
