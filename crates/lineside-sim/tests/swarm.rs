@@ -47,6 +47,7 @@ macro_rules! found {
 }
 
 found! {
+    notices_for_old_holes_leave_no_number_out,
     a_small_hold_keeps_up_with_a_path_that_reorders,
     bursts_that_overflow_a_small_hold_are_fetched_in_time,
     reordered_answers_do_not_slow_a_fetch,

@@ -16,6 +16,7 @@ use super::sink::Outlet;
 use super::skips::Skips;
 use super::{Hold, JoinPoint, QueuedEvent};
 use crate::subscriber::freshness::{Progress, PublisherClock};
+use crate::subscriber::presence::Contact;
 use crate::wire::{Record, Stamp};
 use crate::{Cause, Instant, Position, StreamId, TopicId};
 
@@ -304,10 +305,17 @@ impl Stream {
         self.held.last_before(start).max(listed).map_or(0, |seq| seq + 1)
     }
 
-    /// What it holds may have waited in a socket for any time, or be a recording, but its stamps are true.
-    pub fn drop_before(&mut self, start: Stamp, hold: &mut Hold) {
-        self.owed_from = self.owed_from.max(self.first_since(start));
-        self.held.drop_before(self.owed_from, hold);
+    /// For a stream that must start without the publisher's word. What it holds may have waited in a socket for any
+    /// time, or be a recording, but its stamps are true.
+    ///
+    /// Holes from `unnamed_from` on stay owed, though they precede the stream's subscription. The unwanted messages
+    /// between them go too, so that one notice covers them all and the numbers do not skip.
+    pub fn drop_history(&mut self, unnamed_from: Stamp, contact: &Contact, hold: &mut Hold) {
+        let Interest::Locating(join) = self.interest else { return };
+        let start = join.start(contact);
+        self.bounds.set_floor(start);
+        self.owed_from = self.owed_from.max(self.first_since(start.min(unnamed_from)));
+        self.held.drop_before(self.owed_from.max(self.first_since(start)), hold);
     }
 
     /// A wanted topic has been added. However old its subscription, it has no message among those passed over.
