@@ -172,11 +172,6 @@ impl<'a> Reader<'a, '_> {
         later.any(|other| self.stories.get(&other.source.epoch).is_some_and(|story| story.announced.is_some()))
     }
 
-    /// How long something stood between the desk and an epoch, of so long before `at`.
-    fn trouble(&self, epoch: &Epoch<'a>, time: Micros, at: Micros) -> Micros {
-        self.hardship.hindered.iter().chain(epoch.hardship.hindered.iter()).collect::<Spans>().within(at - time, at)
-    }
-
     fn may_get_open_notices(&self, epoch: &Epoch<'a>, at: Micros) -> bool {
         let severed = self.hardship.maybe_severed.iter().chain(epoch.hardship.maybe_severed.iter());
         // A desk that was stopped next to a cut cannot tell what it would have heard.
@@ -188,7 +183,10 @@ impl<'a> Reader<'a, '_> {
 
     /// It names no stream, so it settles no message, and stands in for no other notice.
     fn read_unnamed(&mut self, epoch: &Epoch<'a>, at: Micros, event: impl Fn() -> String) {
-        let may_be_unanswered = self.trouble(epoch, SECOND, at) >= CAUSE_FOR_SILENCE;
+        // The time before the desk began is no cause: it must have heard the epoch, and then lost it.
+        let at_desk = self.hardship.stopped.iter().chain(self.hardship.faulted.iter());
+        let trouble: Spans = at_desk.chain(epoch.hardship.hindered.iter()).collect();
+        let may_be_unanswered = trouble.within(at - SECOND, at) >= CAUSE_FOR_SILENCE;
         let is_due = self.may_get_open_notices(epoch, at);
         let story = self.stories.entry(epoch.source.epoch).or_default();
         let untold = epoch.streams.iter().filter(|(name, _)| !story.streams.contains_key(*name));

@@ -59,6 +59,8 @@ pub struct Message {
 
 #[derive(Clone)]
 pub struct Bus {
+    /// What the other desk is told, beyond the messages and epochs.
+    pub neighbours_notices: Vec<(Nanos, Event)>,
     pub plan: Arc<Plan>,
     pub publishers: Vec<PublisherRecord>,
     /// What happens at desk 0, which is the one that tests meddle with. Events of one instant keep their order.
@@ -96,7 +98,14 @@ impl Bus {
                 publishers.push(record);
             }
         }
-        let mut bus = Bus { plan, publishers, events: Vec::new(), clock_error: 0, oldest_age: FOREVER };
+        let mut bus = Bus {
+            plan,
+            publishers,
+            events: Vec::new(),
+            neighbours_notices: Vec::new(),
+            clock_error: 0,
+            oldest_age: FOREVER,
+        };
         bus.events = bus.faultless(0);
         bus
     }
@@ -196,7 +205,8 @@ impl Bus {
     }
 
     pub fn run(&self) -> Run {
-        let subscribers = vec![self.record(self.plan.end), self.play(1, self.faultless(1), self.plan.end)];
+        let neighbours = [self.faultless(1), self.neighbours_notices.clone()].concat();
+        let subscribers = vec![self.record(self.plan.end), self.play(1, neighbours, self.plan.end)];
         Run { ended: self.plan.end, subscribers, publishers: self.publishers.clone(), ..Run::default() }
     }
 

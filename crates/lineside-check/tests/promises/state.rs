@@ -4,7 +4,7 @@ use lineside_check::Breach::{self, *};
 use lineside_check::{About, MapChecker, Told, judge};
 use lineside_workload::{MILLISECOND, Nanos, Scheduled, Workload, nanos};
 
-use crate::bus::{Bus, epoch_of};
+use crate::bus::{Bus, Event, epoch_of};
 
 /// The second life is born at 6 s, and complete at 7 s.
 const WORKLOAD: &str = "
@@ -33,6 +33,9 @@ impl Watcher {
     fn joined() -> Self {
         let mut bus = Bus::on(&Workload::parse(WORKLOAD).unwrap());
         bus.publishers[1].published(nanos(12.0), nanos(12.0), nanos(12.0));
+        // The only publisher is down for a second.
+        bus.add(6.3, Event::Blackout(nanos(1.0)));
+        bus.neighbours_notices.push((nanos(6.3), Event::Blackout(nanos(1.0))));
         let mut checker = MapChecker::new(bus.plan.clone(), 0, 0);
         checker.watched(0, 0);
         let mut watcher = Self { bus, checker, map: vec![None; 40], life: 0, seq: 0, now: 0 };
