@@ -32,6 +32,8 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 [the runs from outside](outside-runs.md) · [the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
 [measurements up to `round-1`](first-measurements.md)
 
+**The driver.** [A standby thread for each subscriber](standby-thread.md)
+
 **The recovery that was replaced.** [Catch-up](catch-up.md) and [its collapse](catch-up-collapse.md) · [the repair storm](repair-storm.md) · [the pace](pace.md) ·
 [the rerun](rerun.md) · [the jam](jam.md) · [narrow links](narrow-links.md) · [the mass start](mass-start.md) · [thrift](thrift.md) ·
 [fetching when hard pressed](hard-pressed.md)

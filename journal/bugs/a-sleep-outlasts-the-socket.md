@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Since [the standby thread](../standby-thread.md),** this is true only of a process that is stopped as a whole, and no longer of an application that sleeps.
+
 **Found by:** a tester of the promises, on real processes
 
 **How it showed.** No fault: 12,000 messages a second, 1% loss, a socket buffer of 212,992 bytes. Four desks took what was waiting, and then slept for 0.5 or 1 s, as the guide allows.

@@ -1,6 +1,8 @@
 # On a lossy path, a desk that polls six times a second is now and then over a second behind
 
-Status: partly fixed
+Status: fixed
+
+**Ended by** [the standby thread](../standby-thread.md). What follows is from before it.
 
 **Found by:** `a_desk_that_polls_five_times_a_second_catches_up`, when a change to the lease gave it another draw.
 

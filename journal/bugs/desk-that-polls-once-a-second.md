@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Since [the standby thread](../standby-thread.md),** this is true only of a process that is stopped as a whole, and no longer of an application that sleeps.
+
 **How it shows.** On the fake clock, a desk is cut off for 4 s from a feed of 3,000 messages a second, and then polls once a second. It gets loss notices, though its link and core had room. At two polls a second it did in one run of four, and at three in none of four. A real desk that ran for 2 ms in every 300 had 2,500 messages of 33,000 after 8 s.
 
 **Cause.** It fetches, and its lease grows, only when it is polled. Each fetch has credit for 75 ms. The window's edge reaches the debt before the lease is large enough.

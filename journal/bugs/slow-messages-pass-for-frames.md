@@ -1,6 +1,8 @@
 # An application that is slow over a few messages gets long batches, and in C grows old within them
 
-Status: open
+Status: fixed
+
+**Ended by** [the standby thread](../standby-thread.md). What follows is from before it.
 
 **Found by:** a tester who attacked [the fix for uneven frames](uneven-frames-get-one-message.md), on real processes.
 

@@ -1,6 +1,8 @@
 # A watcher that is slow over notices goes stale and fresh for good after one pause
 
-Status: partly fixed
+Status: fixed
+
+**Ended by** [the standby thread](../standby-thread.md). What follows is from before it.
 
 **Found by:** a tester of [the fix for frames](watcher-judges-before-it-reads.md), on real processes.
 

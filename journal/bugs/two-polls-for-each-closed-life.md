@@ -1,6 +1,8 @@
 # After quick restarts, a desk that seldom polls falls a window behind
 
-Status: partly fixed
+Status: fixed
+
+**Ended by** [the standby thread](../standby-thread.md). What follows is from before it.
 
 **Found by:** a tester of the fixes for closes and restarts, on real processes
 

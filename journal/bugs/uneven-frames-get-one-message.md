@@ -1,6 +1,8 @@
 # An application whose frames are uneven gets a message or two for each, and loses the rest
 
-Status: partly fixed
+Status: fixed
+
+**Ended by** [the standby thread](../standby-thread.md). What follows is from before it.
 
 **Found by:** a tester of the clients, on real processes.
 

@@ -17,6 +17,7 @@ def test_ages_and_lags_grow_between_polls(subscriber: Subscriber, publisher: Pub
     message = next(event for event in subscriber if isinstance(event, Message))
     age, pickled = message.age, pickle.dumps(message)
     assert 50 * MS <= age < 60_000 * MS
+    publisher.publish("signal.17", b"unread")
     time.sleep(0.3)
     assert message.age >= age + 300 * MS and pickle.loads(pickled).age >= age + 300 * MS
 
@@ -85,6 +86,7 @@ def test_the_limit_is_a_setting(publisher: Publisher) -> None:
     with Subscriber("signal.>", behind_after=timedelta(hours=1)) as patient:
         publisher.publish("signal.17", b"clear")
         next(event for event in patient if isinstance(event, Message))
+        publisher.publish("signal.17", b"unread")
         time.sleep(0.3)
         freshness = patient.freshness("signal.17")
         assert freshness and not freshness.is_behind and freshness.lag >= 300 * MS

@@ -25,6 +25,8 @@ class FreshnessTest extends OnPrivateBus {
         Message message = receive(1).get(0);
         Duration age = message.age();
         assertTrue(age.toMillis() >= 50 && age.compareTo(LONG) < 0, age::toString);
+        // This one waits unread.
+        signal.publish(new byte[0]);
         Thread.sleep(300);
         assertTrue(message.age().minus(age).toMillis() >= 300);
 

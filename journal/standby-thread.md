@@ -1,0 +1,53 @@
+# A standby thread for each subscriber
+
+## The problem
+
+The protocol ran only inside `poll`. An application that slept, or drew uneven frames, overflowed its socket, and its publishers had to send everything again.
+Seven bug files had this cause. Each had bred a patch: guessed batch sizes, polls that outstayed their timeouts, and three detectors of a sleeping application.
+
+## The design
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who reads | The application while it polls, and a thread after 1 to 2 ms away | A thread that always reads: an estimated 0.19 of a core in wake-ups at a full desk |
+| How the thread knows | A timer that the application puts off, once a millisecond | A thread that ticks: at 40 µs a nap, an estimated tenth of a desk's time |
+| How events are lent | Sealed chunks behind `Arc`, and a copy of each name, made once | Copying a batch under the lock: after a stall that is a gigabyte |
+| Freshness of a deep queue | The first waiting stamp of each topic, noted once for each event | Scanning the queue every 25 ms, as before |
+| An application that stays too slow | What has waited over a window becomes one notice for each stream, in bouts every half window | Expiry at every review: an application that is slow over notices would get nothing else |
+| A full queue | Stop reading, and fetch later | Dropping the oldest, which loses what is still repairable |
+| A watcher's map | Changed only within `poll` | On the thread: `get` lends from the map, so the API would break |
+
+The rejected options in this table were reasoned about, and not built.
+
+## Measured
+
+Real processes and kernel multicast, on one otherwise idle 32-core virtual machine, old and new in turn. A full desk is 423,000 msg/s on 304 topics from 8 publishers, with no loss.
+
+| | Before | After |
+|---|---|---|
+| Cores of a full desk that polls steadily, 6 runs: median (range) | 0.388 (0.362 to 0.408) | 0.379 (0.357 to 0.407) |
+| Its memory | 10 MiB | 10 MiB |
+| Its peak after a stall of 8 s, 3 runs | | 1,103 to 1,225 MiB |
+| A stall of 80 s, 1 run: peak, and afterwards | | 1,860 MiB, and 48 MiB. 304 notices, one for each stream |
+
+So the thread's cost is inside the noise, which is about 6%. These runs cannot resolve 3%.
+
+## A stock socket buffer is still not enough
+
+| With 208 kB, 3 runs | Before | One socket | Four sockets |
+|---|---|---|---|
+| Delivered of 800,000 msg/s from four publishers | 431,000 to 741,000 | 329,000 to 566,000 | 29,000 to 43,000 |
+| Longest wait when two feeds tick 30,000 messages together | | 382 to 691 ms | 474 to 588 ms |
+
+The four sockets divided the senders by address and port in their filters, which keeps each publisher's packets in order. They did nothing for the ticks, and ruined the ceiling
+even with large buffers. The cause was not traced. The kernel clones and filters each packet once for every socket, and that is the first suspect. The trial was dropped.
+
+The thread cannot help here, since the application never leaves. A tick is fifteen times the buffer, and needs a pacer at the publisher.
+
+## Wrong guesses
+
+- **That all three detectors could go.** Without the last, a process that runs for 1 ms in 500 made its healthy neighbour 86 ms late, against under 10, and one that runs five times a second lost messages.
+  So `CatchUp` still notices a *process* that keeps being stopped. Dropping the other two cost one thing: such a process is over 5 s late after restarts of 8,000 messages each, though it loses nothing.
+- **That `fetch_ahead` served only sleepers.** A healthy desk that rewinds into thirty closed epochs needs it.
+- **Expiry at nine eighths of a window** took messages from an application that was 13 s behind and about to catch up. It is now three halves.
+- **That the thread should renew the counter page.** Its age is how `stat` and `DeskStalled` see an application that is away.
