@@ -10,7 +10,7 @@ import org.lineside.*;
  * handler throws after one event in 100. It must lose nothing by either. Java's clock is the records' if the machine has never slept. */
 public class Client {
     static final int ID = 0, LIFE = 8, EPOCH = 16, BEGAN = 24, OPENED = 32, ENDING = 40, DONE = 48, COUNT = 56;
-    static final List<String> KINDS = List.of("Message Loss NewEpoch Silent Back Closed NameConflict Behind Current Deaf Hearing Unicast OverBudget Multicast Blackout".split(" "));
+    static final List<String> KINDS = List.of("Message Loss NewEpoch Silent Back Closed NameConflict Behind Current Deaf Hearing Unicast OverBudget Multicast Blackout OtherFormat".split(" "));
     static final List<Event.Cause> CAUSES = List.of(Event.Cause.EXPIRED, Event.Cause.PUBLISHER_GONE, Event.Cause.NO_PUBLISHER, Event.Cause.OTHER_KEY);
     static final Map<String, Long> plan = new HashMap<>(); static final List<String[]> ops = new ArrayList<>();
     static ByteBuffer file; static int lastKind; static long events;

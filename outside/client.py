@@ -4,7 +4,7 @@ import collections, mmap, os, random, signal, struct, sys, threading, time
 import lineside
 HEAD, REC, MASK = struct.Struct('8Q'), struct.Struct('QQQQIHBB'), 2**64 - 1
 ID, LIFE, EPOCH, BEGAN, OPENED, ENDING, DONE, COUNT = range(8)
-KINDS = {name: n for n, name in enumerate('Message Loss NewEpoch Silent Back Closed NameConflict Behind Current Deaf Hearing Unicast OverBudget Multicast Blackout'.split(), 1)}
+KINDS = {name: n for n, name in enumerate('Message Loss NewEpoch Silent Back Closed NameConflict Behind Current Deaf Hearing Unicast OverBudget Multicast Blackout OtherFormat'.split(), 1)}
 CAUSES = dict(expired=1, publisher_gone=2, no_publisher=3, other_key=4, overtaken=5)
 def now(): return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 def sleep_to(t): time.sleep(max(0, t - now()) / 1e9)
@@ -41,6 +41,7 @@ def subscribe():
         try: events = subscriber.poll(.02)
         except KeyboardInterrupt: events = None
         t, kind = now(), 0
+        if t > began + 40e6: add(t, x=began + 20_000_000, kind=25)
         for e in events or ():
             kind = KINDS[type(e).__name__]
             if kind == 1:
