@@ -52,8 +52,10 @@ extern "system" fn poll(
     let Open { subscriber, batch } = open.get();
     guard(env, |env| {
         if batch.bytes.is_empty() {
-            let ((mut events, time), now) =
-                (subscriber.poll(Duration::from_nanos(ns as u64))?.to_copy(), Moment::now());
+            let polled = subscriber.poll(Duration::from_nanos(ns as u64))?;
+            // Before the ages are read, so that a delay between the two errs old.
+            let now = Moment::now();
+            let (mut events, time) = polled.to_copy();
             let (waiting, mut count) = (events.len(), 0);
             while batch.bytes.len() < PART_BYTES
                 && let Some(event) = events.next()
