@@ -44,7 +44,7 @@ pub(super) struct Outbox {
     /// How many at the front may not be overtaken, and how many after those have overtaken the rest.
     barred: usize,
     urgent: usize,
-    /// The rest are numbered: how many there have been, and the first that waits. A withdrawal leaves that too low.
+    /// The rest are numbered: how many there have been, and the first that waits.
     pushed: u64,
     position: u64,
     /// The number after the latest `Synced` or `Removed`, and those of them that a newer stream waits behind.
@@ -192,7 +192,8 @@ impl Outbox {
         urgent.filter_map(notice).collect()
     }
 
-    pub fn withdraw(&mut self, watch: WatchId) {
+    /// Takes out a watch's updates. The rest close up towards the end, and this returns the new number for each old one.
+    pub fn withdraw(&mut self, watch: WatchId) -> impl Fn(u64) -> u64 + use<> {
         let is_kept = |queued: &Queued| {
             let (Queued::Stream((of, ..), _)
             | Queued::Synced(of, _)
@@ -200,9 +201,17 @@ impl Outbox {
             | Queued::Unreadable(of, _)) = queued;
             *of != watch
         };
+        let numbered = (self.position..).zip(self.queue.range(self.barred + self.urgent..));
+        let withdrawn = Vec::from_iter(numbered.filter(|(_, it)| !is_kept(it)).map(|(number, _)| number));
+        let renumber = move |old: u64| old + (withdrawn.len() - withdrawn.partition_point(|&it| it < old)) as u64;
+        let runs = self.ages.values_mut().flatten().map(|run| &mut run.0);
+        let numbers = runs.chain(&mut self.stops).chain([&mut self.position, &mut self.barrier]);
+        numbers.for_each(|number| *number = renumber(*number));
+        self.stops.retain(|&stop| stop > self.position);
         self.urgent = self.queue.range(self.barred..self.barred + self.urgent).filter(|it| is_kept(it)).count();
         self.barred = self.queue.range(..self.barred).filter(|it| is_kept(it)).count();
         self.queue.retain(is_kept);
+        renumber
     }
 
     /// `names` gives the publisher and topic of the stream in a slot.

@@ -77,6 +77,11 @@ impl View {
         }
     }
 
+    /// Another watch's updates have been withdrawn from the outbox.
+    pub fn renumber(&mut self, renumber: impl Fn(u64) -> u64) {
+        self.begins_at = renumber(self.begins_at);
+    }
+
     /// Its last `Stale` or `Fresh` has been withdrawn.
     pub fn take_back(&mut self, was_stale: bool) {
         self.told_stale = Some(!was_stale);

@@ -19,6 +19,12 @@ fn state_is_no_younger_for_its_subscription_having_begun_early() {
     World::new(201_298).live();
 }
 
+/// The withdrawal of one watch's waiting updates put off another's `Stale` until all had been read.
+#[test]
+fn a_slow_application_that_ends_a_watch_is_still_told_stale_in_another() {
+    [47, 117].into_iter().for_each(|seed| World::new(seed).live());
+}
+
 #[test]
 fn whatever_happens_nothing_old_is_called_live_and_calm_brings_every_desk_into_step() {
     let seeds = std::env::var("STATE_SEEDS").unwrap_or("0..20".to_owned());
