@@ -2,7 +2,7 @@
 
 BINDINGS := target/bindings
 PYTHON_BIN := $(BINDINGS)/python/bin
-PYTHON_SOURCES := $(addprefix bindings/,python/python python/tests python/examples tests/peers tests/desks)
+PYTHON_SOURCES := $(addprefix bindings/,python/python python/examples tests/peers tests/desks)
 MAVEN := mvn --batch-mode --quiet --file bindings/java/pom.xml
 C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c bindings/tests/peers/*.c)
 
@@ -40,6 +40,7 @@ bench-bindings: tools wheel jar ## A full desk's load in Rust, Java and Python; 
 
 test-python: tools $(PYTHON_BIN)/.ready
 	$(call install-wheel,--profile dev)
+	$(PYTHON_BIN)/ruff check --no-cache bindings
 	$(PYTHON_BIN)/mypy --strict --cache-dir $(BINDINGS)/mypy $(PYTHON_SOURCES)
 	cd $(BINDINGS) && python/bin/stubtest --concise lineside._native
 	$(ALONE) $(PYTHON_BIN)/pytest --quiet -p no:cacheprovider bindings/python/tests

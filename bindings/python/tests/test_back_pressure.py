@@ -65,7 +65,7 @@ except KeyboardInterrupt:
     os._exit(signal.SIGINT)
 """
     # A message takes 20 s to leave.
-    assert subprocess.run([sys.executable, "-c", script], timeout=15).returncode == signal.SIGINT
+    assert subprocess.run([sys.executable, "-c", script], timeout=15, check=False).returncode == signal.SIGINT
 
 
 def test_a_publisher_raises_in_a_child_that_c_code_has_forked() -> None:

@@ -20,10 +20,10 @@ def test_a_refused_message_uses_up_no_number(publisher: Publisher) -> None:
 
 
 def test_a_full_window_has_its_own_error() -> None:
-    with Publisher("north", window=timedelta(minutes=5), window_bytes=8 << 20) as publisher:
-        with pytest.raises(WindowFullError):
-            for _ in range(9):
-                publisher.publish("signal.17", bytes(MAX_MESSAGE_BYTES))
+    publisher = Publisher("north", window=timedelta(minutes=5), window_bytes=8 << 20)
+    with publisher, pytest.raises(WindowFullError):
+        for _ in range(9):
+            publisher.publish("signal.17", bytes(MAX_MESSAGE_BYTES))
 
 
 def test_a_bad_setting_is_named(tmp_path: Path) -> None:

@@ -4,7 +4,20 @@ import time
 
 import pytest
 
-from lineside import Delete, Fresh, LiveMap, OutOfDate, Publisher, Put, Removed, Stale, StateFullError, Synced, Update, Watcher
+from lineside import (
+    Delete,
+    Fresh,
+    LiveMap,
+    OutOfDate,
+    Publisher,
+    Put,
+    Removed,
+    Stale,
+    StateFullError,
+    Synced,
+    Update,
+    Watcher,
+)
 
 
 def test_a_refused_put_changes_nothing() -> None:
@@ -101,7 +114,7 @@ def test_a_watcher_with_two_readers_loses_nothing_when_they_turn_slow(publisher:
         await asyncio.sleep(0.05)
         for metres in range(200):
             publisher.put("train.north", "1A23", bytes([metres]))
-        time.sleep(0.05)
+        time.sleep(0.05)  # noqa: ASYNC251 (the waiting task must not run meanwhile)
         # This begins a batch, and the task then wakes to find the rest of it.
         return [next(it for it in watcher if isinstance(it, Put)), await waiting]
 

@@ -10,7 +10,7 @@ from datetime import timedelta
 import lineside
 
 MS = timedelta(milliseconds=1)
-DELAY_MS = int(os.environ.get("PEER_DELAY_MS", 0))
+DELAY_MS = int(os.environ.get("PEER_DELAY_MS", "0"))
 REWINDS = "PEER_REWINDS" in os.environ
 
 

@@ -35,7 +35,20 @@ from .events import (
     Silent,
     Unicast,
 )
-from .updates import Delete, Fresh, InStep, OutOfDate, Put, Removed, Stale, StreamUpdate, Synced, Unreadable, Unsynced, Update
+from .updates import (
+    Delete,
+    Fresh,
+    InStep,
+    OutOfDate,
+    Put,
+    Removed,
+    Stale,
+    StreamUpdate,
+    Synced,
+    Unreadable,
+    Unsynced,
+    Update,
+)
 
 __version__ = _native.VERSION
 __all__ = [

@@ -7,7 +7,7 @@ from ._settings import FilePath
 from .events import Epoch, Event
 from .updates import Update
 
-__all__ = ["VERSION", "MAX_MESSAGE_BYTES", "Message", "Publisher", "Subscriber", "Watcher", "LiveMap"]
+__all__ = ["MAX_MESSAGE_BYTES", "VERSION", "LiveMap", "Message", "Publisher", "Subscriber", "Watcher"]
 
 VERSION: str
 MAX_MESSAGE_BYTES: int

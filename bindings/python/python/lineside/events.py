@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from datetime import timedelta
 from typing import TypeAlias
 
-from ._native import Message as Message
+from ._native import Message as Message  # noqa: PLC0414 (the alias exports it to type checkers)
 
 
 class Epoch(int):
