@@ -316,6 +316,8 @@ local function choose(tvb, pinfo)
 end
 
 function lineside.dissector(tvb, pinfo, root)
+    -- A beacon follows a label: B, and the address of its bus's first group.
+    if tostring(pinfo.dst) == "224.0.0.1" and tvb:len() > 5 and tvb(0, 1):string() == "B" then tvb = tvb(5):tvb() end
     local dissect = choose(tvb, pinfo)
     if not dissect then return 0 end
     pinfo.cols.protocol = "Lineside"

@@ -43,10 +43,6 @@ impl Refusals {
 
     pub(super) fn note_refused(&mut self, now: Instant, datagram: &Datagram<'_>, error: &io::Error, interface: &str) {
         let (is_multicast, code) = (is_multicast(datagram), error.raw_os_error());
-        // A firewall that lets only the bus's own groups out costs no message.
-        if datagram.to == Destination::Group(lineside_proto::Group::BEACON) {
-            return;
-        }
         // Anything else is the trouble of one peer, or of an address that a stranger has claimed.
         if !is_multicast && !matches!(code, Some(libc::EPERM | libc::EMSGSIZE)) {
             return;

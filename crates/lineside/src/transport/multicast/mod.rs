@@ -1,5 +1,6 @@
 //! The kernel's IP multicast, as an ordinary user gets it on stock settings.
 
+mod beacons;
 mod following;
 mod receiving;
 mod sending;

@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use super::Multicast;
+use super::beacons::unlabelled;
 use crate::transport::{BATCH, SocketCounters};
 use crate::{log, sys};
 
@@ -27,6 +28,7 @@ impl Multicast {
                 count += 1;
                 match arrival {
                     Some((from, bytes, waited)) => {
+                        let Some(bytes) = unlabelled(bytes, self.addresses.first_group) else { continue };
                         self.follower.hear(*from.ip());
                         deliver(from, bytes, waited);
                     }

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use lineside_proto::Group;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
@@ -22,8 +23,14 @@ impl Multicast {
         }
         self.wait_out_blink(batch);
         let classes = self.marking.classes;
-        for alike in batch.chunk_by(|a, b| is_multicast(a) == is_multicast(b) && classes.dscp(a) == classes.dscp(b)) {
-            self.send_alike(alike);
+        let is_beacon = |it: &Datagram<'_>| it.to == Destination::Group(Group::BEACON);
+        let kind = |it: &Datagram<'_>| (is_multicast(it), is_beacon(it), classes.dscp(it));
+        for alike in batch.chunk_by(|a, b| kind(a) == kind(b)) {
+            if is_beacon(&alike[0]) {
+                alike.iter().for_each(|it| self.send_beacon(it));
+            } else {
+                self.send_alike(alike);
+            }
         }
     }
 
