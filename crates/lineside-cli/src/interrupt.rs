@@ -76,11 +76,17 @@ impl Interrupt {
 pub struct Input<'a> {
     file: File,
     interrupt: &'a Interrupt,
+    check: &'a dyn Fn() -> lineside::Result<()>,
 }
 
 impl<'a> Input<'a> {
     pub fn standard(interrupt: &'a Interrupt) -> io::Result<Self> {
-        Ok(Self { file: File::from(io::stdin().as_fd().try_clone_to_owned()?), interrupt })
+        Ok(Self { file: File::from(io::stdin().as_fd().try_clone_to_owned()?), interrupt, check: &|| Ok(()) })
+    }
+
+    /// While nothing comes, it calls `check` now and then, and fails if that does.
+    pub fn checking(self, check: &'a dyn Fn() -> lineside::Result<()>) -> Self {
+        Self { check, ..self }
     }
 }
 
@@ -89,7 +95,7 @@ impl Read for Input<'_> {
         while !self.interrupt.is_requested() {
             let mut watched = [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)];
             match ppoll(&mut watched, Some(Interrupt::CHECK_INTERVAL.into()), None) {
-                Ok(0) | Err(Errno::EINTR) => {}
+                Ok(0) | Err(Errno::EINTR) => (self.check)().map_err(io::Error::other)?,
                 Ok(_) => return self.file.read(buffer),
                 Err(error) => return Err(error.into()),
             }

@@ -1,10 +1,12 @@
 //! `lineside put`
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_KEY_BYTES, MAX_MESSAGE_BYTES, Publisher, TopicId};
@@ -51,10 +53,16 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         first.extend(Edit::parse(entry.as_bytes())?);
     }
     let publisher = Publisher::open(config, &name)?;
-    close_after(keep(&publisher, &name, first, &arguments), || publisher.close())
+    close_after(keep(&publisher, config.window, &name, first, &arguments), || publisher.close())
 }
 
-fn keep(publisher: &Publisher, name: &str, first: Vec<Edit>, arguments: &Arguments) -> Result<ExitCode> {
+fn keep(
+    publisher: &Publisher,
+    window: Duration,
+    name: &str,
+    first: Vec<Edit>,
+    arguments: &Arguments,
+) -> Result<ExitCode> {
     let topic = publisher.declare_state(&arguments.topic)?;
     first
         .into_iter()
@@ -62,10 +70,21 @@ fn keep(publisher: &Publisher, name: &str, first: Vec<Edit>, arguments: &Argumen
     // Not before: an interrupted load must not pass for the whole state.
     let interrupt = Interrupt::watch()?;
     publisher.mark_complete();
+    // State that no desk can reach must end, so that it can be started again. The old address has a window to return.
+    let sound_at = Cell::new(Instant::now());
+    let check = || match publisher.check() {
+        Ok(()) => {
+            sound_at.set(Instant::now());
+            Ok(())
+        }
+        Err(_) if sound_at.get().elapsed() < window => Ok(()),
+        Err(error) => Err(error),
+    };
     if arguments.follow {
-        let mut lines = Lines::new(BufReader::new(Input::standard(&interrupt)?), MAX_MESSAGE_BYTES);
+        let mut lines = Lines::new(BufReader::new(Input::standard(&interrupt)?.checking(&check)), MAX_MESSAGE_BYTES);
         // An interrupted read may have returned part of a line.
-        while let Some(line) = lines.next().context("cannot read standard input")?.filter(|_| !interrupt.is_requested())
+        while let Some(line) =
+            lines.next().context("cannot follow standard input")?.filter(|_| !interrupt.is_requested())
         {
             let number = line.number;
             let edit = Edit::parse(line.bytes).with_context(|| format!("line {number}"))?;
@@ -74,7 +93,10 @@ fn keep(publisher: &Publisher, name: &str, first: Vec<Edit>, arguments: &Argumen
         }
     } else {
         crate::say(format_args!("# keeping {} as {name}, until Ctrl-C", arguments.topic));
-        interrupt.wait();
+        while !interrupt.is_requested() {
+            check()?;
+            interrupt.sleep(Interrupt::CHECK_INTERVAL);
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -188,3 +188,29 @@ fn live_messages_and_catch_up_are_marked_each_with_its_own_class() {
     eventually("both classes come", || (has("live") && has("replays")).then_some(()));
     assert!(!has("wrong"));
 }
+
+/// Beacons go to all hosts, so only the port would keep these apart.
+#[test]
+fn a_bus_with_other_groups_on_the_same_port_is_not_heard() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let key_file = directory.path().join("bus.key").display().to_string();
+    assert_eq!(run(network.host(0), &format!("keygen {key_file}")).0, 0);
+    for other in ["--set first_group=239.200.0.0".to_owned(), format!("--bus trial --set key_file={key_file}")] {
+        let other = format!("--set port=21000 {other}");
+        let _publisher = start(network.host(0), &format!("pub news trial --rate 20 --count 60000 {other}"));
+        assert_eq!(run(network.host(1), &format!("sub news --count 1 --timeout 60s {other}")).0, 0);
+        let (code, said) = run(network.host(1), "sub news --json --timeout 2500ms --set port=21000");
+        assert_eq!((code, said.trim()), (1, r#"{"event":"deaf","cause":"no_publisher"}"#), "{other}");
+    }
+}
+
+#[test]
+fn an_idle_put_fails_once_its_host_has_had_another_address_for_a_window() {
+    for follow in ["", "--follow"] {
+        let network = Network::with_hosts(2).unwrap();
+        let mut keeper = start(network.host(0), &format!("put signal N17=clear --set window=1s {follow}"));
+        eventually("it is heard", || (run(network.host(1), "get signal").0 == 0).then_some(()));
+        network.host(0).shell("ip address flush dev eth0; ip address add 10.201.0.50/16 dev eth0").unwrap();
+        assert_eq!(eventually("it ends", || keeper.try_wait().unwrap()).code(), Some(1), "{follow}");
+    }
+}
