@@ -68,8 +68,9 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
     for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps, lease] in &packets {
         let bytes: Vec<_> =
             (0..bytes.len()).step_by(2).map(|at| u8::from_str_radix(&bytes[at..][..2], 16).unwrap()).collect();
-        let packet = Packet::parse(&bytes).unwrap();
         let kind = info.split(' ').next().unwrap();
+        let label: &[u8] = if kind == "Beacon" { &[b'B', 239, 192, 136, 0] } else { &[] };
+        let packet = Packet::parse(bytes.strip_prefix(label).unwrap()).unwrap();
         assert!(
             malformed.is_empty() && format!("{:?}", packet.body).starts_with(&format!("{kind}(")),
             "{info}: {packet:?}"
@@ -95,7 +96,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
         assert_eq!(*payloads, commas(records.clone().map(|it| hex(it.bytes))));
         assert_eq!(*topics, commas(records.map(|it| if it.pieces > 1 { "plan" } else { "signal.17" })));
     }
-    let expected = "Data Nak Heartbeat Hello Welcome Lookup Catalog Locate Located Fetch Replay Inquiry Status";
+    let expected = "Data Nak Heartbeat Hello Welcome Lookup Catalog Locate Located Fetch Replay Inquiry Status Beacon";
     assert!(expected.split(' ').all(|kind| kinds.contains(kind)), "the capture held only {kinds:?}");
 }
 
