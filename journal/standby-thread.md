@@ -32,6 +32,20 @@ Real processes and kernel multicast, on one otherwise idle 32-core virtual machi
 
 So the thread's cost is inside the noise, which is about 6%. These runs cannot resolve 3%.
 
+### Ten of twelve desks stall for 8 s
+
+One run each, but for the last row's two. The p99.9 is that of the two healthy desks.
+
+| Load on each desk | | Lost | Catch-up packets | p99.9, ms: stalled, and with no stall | Cores a desk: the same |
+|---|---|---|---|---|---|
+| 423,000 msg/s | After | **2,239,502** | 936,070 | 16.2, 7.0 | 0.92, 0.50 |
+| 140,000 msg/s | Before | 0 | 556,294 | 12.0 | 0.24 |
+| | After | 0, 0 | 0, 0 | 2.6, 1.4 and 4.3, 4.6 | 0.27, 0.22 to 0.26 |
+
+**At a third of a full load the stall costs no catch-up packet. At a full load, on this machine, it still loses messages.** The desks' cores ran out, and the cause was not traced.
+The first suspect is the first touch of 1.3 GB a second, in a virtual machine whose page faults are dear. Huge pages for deep queues are the thing to try.
+The single desk that stalled for 80 s also drew 136,628 catch-up packets. With all twelve desks in one rack the test bed itself was overloaded, stall or no stall, so those runs show only memory.
+
 ## A stock socket buffer is still not enough
 
 | With 208 kB, 3 runs | Before | One socket | Four sockets |
