@@ -35,6 +35,10 @@ struct Contest {
     shown: Option<usize>,
     /// The members that have changed the key since that one did.
     heirs: Vec<usize>,
+    /// Those that have the value that is given, or was until its delete. The first of them to change it is shown next.
+    agreeing: Vec<usize>,
+    /// Those that still have a value from which another has moved on.
+    overtaken: Vec<usize>,
 }
 
 #[derive(Debug, Default)]
@@ -63,11 +67,15 @@ impl Arbiter {
         }
     }
 
-    /// A member's stream is about to be removed. The values that it had overtaken stay so.
-    pub fn withdraw(&mut self, slot: usize, streams: &Slab<Stream>) {
+    /// A member's stream is about to be removed. The values that it had overtaken stay so, but for a live one's if the
+    /// application has let go of it.
+    pub fn withdraw(&mut self, slot: usize, is_let_go: bool, streams: &Slab<Stream>) {
         for (key, contest) in self.contests.iter_mut().filter(|(_, it)| it.shown == Some(slot)) {
             let agrees = |it: &Stream| it.value(key).is_some() && it.value(key) == streams[slot].value(key);
             contest.shown = self.members.iter().copied().find(|&other| other != slot && agrees(&streams[other]));
+            if is_let_go {
+                contest.overtaken.clear();
+            }
         }
     }
 
@@ -88,13 +96,21 @@ impl Arbiter {
                 let differs =
                     |&&other: &&usize| has_value(other) && streams[other].value(key) != streams[slot].value(key);
                 let Some(&other) = members.iter().find(differs) else { return };
-                let shown = Some(if matches!(arrival, Arrival::Change | Arrival::Missed) { slot } else { other });
-                contests.insert_full(key.into(), Contest { shown, heirs: Vec::new() }).0
+                let agreeing = Vec::from_iter(members.iter().copied().filter(|&it| it == slot || has_value(it)));
+                let contest = Contest { shown: Some(other), heirs: Vec::new(), agreeing, overtaken: Vec::new() };
+                contests.insert_full(key.into(), contest).0
             }
         };
         let contest = &mut contests[index];
         let is_recent = matches!(arrival, Arrival::Change | Arrival::FirstPut);
-        if contest.shown == Some(slot) || (is_recent && !contest.shown.is_some_and(has_value)) {
+        let is_deleted = !contest.shown.is_some_and(has_value);
+        let is_first = matches!(arrival, Arrival::Change | Arrival::Missed) && contest.agreeing.contains(&slot);
+        contest.agreeing.retain(|&other| other != slot);
+        contest.overtaken.retain(|&other| other != slot);
+        if contest.shown == Some(slot) || if is_deleted { is_recent } else { is_first } {
+            if has_value(slot) {
+                contest.overtaken.append(&mut contest.agreeing);
+            }
             contest.shown = Some(slot);
             contest.heirs.clear();
         } else if !contest.heirs.contains(&slot) {
@@ -119,10 +135,12 @@ impl Arbiter {
     /// The stream whose value a lookup gives.
     pub fn choose(&self, key: &str, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) -> Option<usize> {
         let mut holders = self.members.iter().copied().filter(|&slot| streams[slot].value(key).is_some());
-        let shown = self.contests.get(key).map_or_else(|| holders.clone().next(), |it| it.shown);
+        let contest = self.contests.get(key);
+        let shown = contest.map_or_else(|| holders.clone().next(), |it| it.shown);
         let Some((shown, value)) = shown.and_then(|slot| Some((slot, streams[slot].value(key)?))) else {
-            // One publisher's delete cannot hide what another still vouches for.
-            return holders.find(|&slot| is_live(&streams[slot]));
+            // One publisher's delete cannot hide what another still vouches for, unless that was out of date already.
+            let is_overtaken = |slot| contest.is_some_and(|it| it.overtaken.contains(&slot));
+            return holders.find(|&slot| is_live(&streams[slot]) && !is_overtaken(slot));
         };
         let agreeing = [shown].into_iter().chain(holders.filter(|&slot| streams[slot].value(key) == Some(value)));
         agreeing.min_by_key(|&slot| !is_live(&streams[slot]))
@@ -154,7 +172,10 @@ impl Contest {
         }
         let (heirs, is_live) = (self.heirs.iter().rev().copied(), |slot: &usize| live.contains(slot));
         self.shown = match self.shown {
-            None => heirs.chain(holders().filter(is_live)).min_by_key(|slot| !is_live(slot)),
+            None => {
+                let current = holders().filter(|slot| is_live(slot) && !self.overtaken.contains(slot));
+                heirs.chain(current).min_by_key(|slot| !is_live(slot))
+            }
             Some(shown) if !members.contains(&shown) => heirs.chain(holders()).min_by_key(|slot| !is_live(slot)),
             Some(shown) if !is_live(&shown) => {
                 holders().filter(|&slot| value(slot) == value(shown)).chain(heirs).find(is_live).or(self.shown)
@@ -165,6 +186,13 @@ impl Contest {
         if let Some(place) = self.heirs.iter().position(|&slot| Some(slot) == self.shown) {
             self.heirs.drain(..=place);
         }
+        if let Some(shown) = self.shown.and_then(value) {
+            self.agreeing.clear();
+            self.agreeing.extend(holders().filter(|&slot| value(slot) == Some(shown)));
+            self.overtaken.retain(|slot| !self.agreeing.contains(slot));
+        }
+        self.agreeing.retain(|slot| members.contains(slot));
+        self.overtaken.retain(|slot| members.contains(slot));
         holders().chain(self.heirs.iter().copied()).any(|slot| value(slot) != self.shown.and_then(value))
     }
 }

@@ -235,17 +235,19 @@ fn a_restarted_publisher_replaces_a_dead_ones_value_with_the_one_that_it_had_bef
 
 #[test]
 fn a_value_that_was_overtaken_does_not_return_when_the_live_publisher_restarts_without_the_topic() {
-    for names in NAMES {
-        let (mut bus, [dead, live], desk) = pair(1, names);
-        bus.kill(dead);
+    for (names, is_dead) in NAMES.into_iter().flat_map(|names| [(names, true), (names, false)]) {
+        let (mut bus, [stuck, live], desk) = pair(1, names);
+        if is_dead {
+            bus.kill(stuck);
+        }
         bus.put(live, TOPIC, "N17", "danger");
         bus.run(1000);
         bus.kill(live);
         let empty = bus.start_feed(names[1]);
         bus.complete(empty);
-        assert_eq!(looks(&mut bus, desk, 2000), ["danger live", "none"]);
+        assert_eq!(looks(&mut bus, desk, 2000), [if is_dead { "danger live" } else { "danger disputed" }, "none"]);
         bus.put(empty, TOPIC, "N17", "caution");
-        assert_eq!(looks(&mut bus, desk, 1000), ["none", "caution live"]);
+        assert_eq!(looks(&mut bus, desk, 1000), ["none", if is_dead { "caution live" } else { "caution disputed" }]);
     }
 }
 
@@ -259,6 +261,57 @@ fn forgetting_a_dead_publisher_ends_its_dispute_with_a_live_one() {
         bus.run(1000);
         bus.desk(desk).watches.forget(names[0]);
         assert_eq!(looks(&mut bus, desk, 500).last().unwrap(), "clear live");
+    }
+}
+
+#[test]
+fn the_first_of_two_live_publishers_to_move_on_is_shown_though_a_dead_one_differs_from_both() {
+    for (names, moving) in NAMES.into_iter().flat_map(|names| [(names, 0), (names, 1)]) {
+        let (mut bus, feeds, desk) = pair(1, names);
+        let dead = start_feed(&mut bus, "feed-c", "clear");
+        bus.run(1000);
+        bus.kill(dead);
+        for feed in feeds {
+            bus.put(feed, TOPIC, "N17", "caution");
+            bus.run(500);
+        }
+        bus.put(feeds[moving], TOPIC, "N17", "danger");
+        assert_eq!(looks(&mut bus, desk, 500), ["caution live", "danger disputed"]);
+        bus.kill(feeds[moving]);
+        assert_eq!(looks(&mut bus, desk, 3000), ["danger disputed"]);
+    }
+}
+
+#[test]
+fn deleting_a_key_does_not_bring_back_a_value_that_it_had_overtaken() {
+    for (names, is_deleted_first) in NAMES.into_iter().flat_map(|names| [(names, false), (names, true)]) {
+        let (mut bus, [moving, hung], desk) = pair(1, names);
+        if is_deleted_first {
+            bus.delete(moving, TOPIC, "N17");
+        }
+        bus.put(moving, TOPIC, "N17", "danger");
+        bus.run(500);
+        bus.delete(moving, TOPIC, "N17");
+        assert_eq!(looks(&mut bus, desk, 1000), ["danger disputed", "none"]);
+        bus.put(hung, TOPIC, "N17", "caution");
+        assert_eq!(looks(&mut bus, desk, 500), ["none", "caution live"]);
+    }
+}
+
+#[test]
+fn a_key_that_passes_from_one_publisher_to_another_is_never_absent() {
+    for [giver, taker] in NAMES {
+        let mut bus = Bus::new(1);
+        let (desk, giver) = (bus.start_desk(Pace::Every), start_feed(&mut bus, giver, "clear"));
+        let taker = bus.start_feed(taker);
+        bus.put(taker, TOPIC, "N19", "clear");
+        bus.complete(taker);
+        bus.watch(desk, "signal.>", &[]);
+        bus.run(1000);
+        bus.put(taker, TOPIC, "N17", "danger");
+        bus.run(100);
+        bus.delete(giver, TOPIC, "N17");
+        assert_eq!(looks(&mut bus, desk, 1000), ["clear disputed", "danger disputed"]);
     }
 }
 
