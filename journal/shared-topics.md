@@ -44,15 +44,20 @@ A watch that names publishers could have stayed open, with the names only prefer
 
 ## Attacked by someone else
 
-Three neighbours of the mended cases gave a wrong value, on the fake clock. Each is mended, and has a test in `scenes/shared_topics.rs`.
+Five neighbours of the mended cases gave a wrong value, on the fake clock. Each is mended, and has a test in `scenes/shared_topics.rs`.
 
 | Case | What a lookup gave | Mend |
 |---|---|---|
 | One feed hangs at `clear`. The other says `danger` while the desk is cut off for over a window, and later dies | `clear`, and live after the death | A snapshot of the same epoch shows a change, so it overtakes as a live one does. Being of any age, it still cannot undo another's delete |
 | The primary dies at `clear`. The standby says `danger` and dies. The primary restarts, and says `clear` again | The dead standby's `danger`, not live, until the key next changed | A new epoch has put all its keys, and not only those that differ from the last's |
-| One feed dies at `clear`. The other says `danger`, and restarts without the topic | The dead one's `clear`, not live | A stream that is removed takes its keys with it. Only a later or a live value succeeds them |
+| One feed dies at `clear`. The other says `danger`, and restarts without the topic | The dead one's `clear`, not live | A stream that is removed takes its keys with it. Only a value that was not overtaken succeeds them, unless it went by `forget` |
+| Of three feeds one is dead, at an old value. The other two agree, and then one says `danger` | The other's older value, if that had been first to the last change | The first of those that agree to move on is shown, whether or not a third differs |
+| One feed hangs at `clear`. The other says `danger`, and then deletes the key | `clear`, disputed | A contest remembers whom it has left behind |
 
 A count from two or three feeds that hang, die and restart at random, at a desk that is cut off, never fell in 400 seeds, before or after. The test runs 40.
+With deletes, cuts of publishers and a stricter judge, which also faults a live value older than any that the desk holds, 158 of 2,000 seeds failed. That found the last two cases. After their mends 13 of 4,000 new seeds fail, 6 of them with a live value.
+In each of the 13 a feed moved and then hung while it or the desk was cut off, so its older value was the last to arrive or came beside the newer. The desk cannot order those, so that search is not kept as a test.
+A restarted feed that differs from a hung one is a newcomer too, so if it dies again the hung one's value is live.
 After a long cut, a hung feed that is back in step first is live until the other is too: 0.2 s in one real run. The watch is not complete meanwhile.
 
 ## Limits
