@@ -20,7 +20,7 @@ Nearly every failure of the trial was a wrong answer to that question.
 
 | Sign | Taken for | Found in |
 |---|---|---|
-| Over 12% loss, with no delay | A policer. It is the path's nature only if it lasts when all that is elastic has stopped | `policed-site`, `tight-policer` |
+| Over 12% loss, with no delay | A policer. It is the path's nature only if it lasts when all that is elastic has stopped and packets are as quick as ever. No speed grows meanwhile | `policed-site`, `tight-policer` |
 | Delay that came in one jump, and is level | A longer route. Level alone is not enough: so is a deep queue once it is full, and a jammed rack then lost 9,349 messages, not 339 | `longer-route` |
 | Delay that comes and goes while nothing is fetched | Other people's traffic, to which it is useless to yield | `other-traffic` |
 | Delay of fetched packets alone | A queue in a lower class. Live packets had hidden it, and ports were offered 3.6 times their rate | the test `a_crowd_in_the_lower_class_…` |
@@ -30,6 +30,7 @@ Nearly every failure of the trial was a wrong answer to that question.
 
 - Letting only large debts raise the speed stalled small ones, and `parting` froze for 1,088 ms. The test is now whether a hole has waited.
 - The queue that may stand on a slow link was first reckoned from a wait that included the socket's. 26 `harsh` worlds then lost 336,000 messages, not 195,000.
+- Taking a swing of only 12 ms for other people's traffic hid a short full queue. Its loss then passed for the path's nature, and speeds rose to 4 through 80% loss. The least swing is 32 ms.
 - Holding a backlog's speed while live losses were mended changed nothing (195,991 lost against 196,719), and was removed.
 
 ## Not solved

@@ -33,7 +33,7 @@ The trial was unsafe wherever repair itself could fill a link. Each of these men
 - **Behind a full link everybody backs off,** for up to 50 ms, by NORM's curve, and one wide symbol answers them all. The trial had the publisher gather requests, which did nothing for the way back.
 - **Repair is paced at 0.3 of the lane** while such desks ask. After an overflow, saved-up repair had taken 0.5 to 0.8 of the link that had just overflowed.
 - **A packet is resent by unicast only a few times.** Behind a policer every desk thought that its path was clear, and drew 27,000 resends a second. `policed-site` lost 285,096 messages in the old design, and loses none.
-- **A lane's share is 0.4 while quick, and 0.2 at the cheapest price.** 5% loss among thousands needs more than a fifth.
+- **A lane's share is 0.4 while quick, and 0.12 at the cheapest price.** 5% loss among thousands needs more than a fifth. But with a fifth, repair alone kept a link with 1.3 times the room overflowing, and healthy desks lost messages.
 - **Lanes mend outages of 150 ms, not 400,** and are asked for 300 ms at most. Desks had gone on asking for two seconds for what they had already fetched.
 - **A hopeless desk only fetches,** so its requests are under its speed.
 

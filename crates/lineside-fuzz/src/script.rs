@@ -86,10 +86,13 @@ pub fn run(input: &[u8], victim: Victim) {
 
 fn call_for_parity(rig: &mut Rig) {
     rig.join_in(Purpose::Control, 0, 18_000);
-    rig.run(Duration::from_millis(55));
-    rig.publish(0, 10);
+    rig.run(Duration::from_millis(100));
+    rig.publish(0, 3000);
     rig.run(Duration::from_millis(5));
-    assert!(rig.tape.iter().any(|datagram| datagram.purpose == Purpose::Parity), "the decoder would go untested");
+    rig.miss_the_last_packets();
+    rig.run(Duration::from_millis(30));
+    let is_parity = |bytes| matches!(Packet::parse(bytes), Ok(Packet { body: Body::Parity(_), .. }));
+    assert!(rig.tape.iter().any(|datagram| is_parity(&datagram.bytes)), "the decoder would go untested");
 }
 
 fn call_for_the_rare_kinds(rig: &mut Rig) {
