@@ -11,4 +11,5 @@ At 1% loss a desk lost nothing, and was up to 5.3 s late. With `max_rate` at 0.9
 
 **Test.** None yet.
 
-**Attacked by someone else:** not yet
+**Read by someone else.** A larger share for catch-up would let one desk slow `publish`, against promise 4. So the cure is a part of the link that is left idle whether or not anybody asks.
+Catch-up is now outside `max_rate`, so the run with that is out of date.

@@ -29,3 +29,5 @@ A publisher that crashes before it has sent its backlog takes the rest with it, 
 
 **Traced** in one real run of `churn-faults`, on wide links. A quorum of desks with faults of their own said that they were strained 16 ms after the pause, when 123 messages had gone. The throttle took that for the paths' limit, and rose by 1% a beat from 1.15.
 Strain that early could be ignored, as it is when it is there before the first beat. That was not tried: healthy desks behind a narrow link can be strained then too, and would lose messages.
+
+**Checked by someone else, after back-pressure.** It is a trade and not an impossibility, so the test rightly stays.

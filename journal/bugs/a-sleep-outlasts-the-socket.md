@@ -34,3 +34,6 @@ An application that polls until a batch is empty may spend as long on that as it
 the publisher sent 122 to 183 Mbit/s, much as before, against 31 with a large buffer.
 
 **Attacked by someone else:** Real processes at 5,000 messages a second, with a stock buffer and sleeps of 0.5 s after each empty poll. Cuts of 7 s lost nothing, and cuts of 11 s about 2.3 s of the feed, with the default hold and with 1 MiB (four runs). An application that also sleeps after a batch of nothing but notices did not recover from 11 s with that hold (one run).
+
+**Checked by someone else, after the thread.** The two tests that now pass have the same bodies. The reason for `nor_do_desks_that_cannot_stay_for_an_answer` holds for two sockets of the stock size:
+a stopped process runs no thread, and half a second brings three times what they hold. It is no proof for a design with more sockets, so the test rightly stays.

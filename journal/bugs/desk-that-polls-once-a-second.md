@@ -20,3 +20,6 @@ Status: partly fixed
 **Cost.** One that dies is sent up to an eighth of a window at its lease.
 
 **Attacked by someone else:** Real processes. In two runs of `polls-after-a-cut` nothing was lost, though the healthy desks had a p99.9 of 70 ms. `seldom-polls` passed ([runs](../outside-runs.md)).
+
+**Checked by someone else, after the thread.** It is right that no thread helps a stopped process. But this test's socket is enlarged, so what it asks is not shown to be impossible, and it rightly stays.
+`a_process_that_runs_twice_a_second_is_under_five_seconds_late_with_large_restarts` passed on f6e956b under another name, so that is a delay which was traded for dropping two detectors.

@@ -1,6 +1,6 @@
 # `pub` gives 0 when its link could not carry its messages within the window
 
-Status: fixed
+Status: partly fixed
 
 **Found by:** a tester of the operator's tools, on real processes.
 
@@ -16,4 +16,8 @@ Status: fixed
 
 **Cost.** `publish` can block.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** Real processes. Two files at once on one link of 50 Mbit/s arrived whole. A blink of the link brought the bug back: the rest of the file was refused at once,
+and `pub` gave 0 with 123,141 of 200,000 lines delivered. [That is mended](../back-pressure.md), and the same run now delivers all.
+
+**Left,** by reading. A link that is down as the file begins has not been seen to be full, so it holds nothing back, and `pub` gives 0 if it comes up within the window.
+So does a queue that is stuck for over half a second and then moves. `fq_codel` could not be tried, since the test machine's kernel refused it.

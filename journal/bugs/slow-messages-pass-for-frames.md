@@ -1,8 +1,17 @@
 # An application that is slow over a few messages gets long batches, and in C grows old within them
 
-Status: fixed
+Status: partly fixed
 
-**Ended by** [the standby thread](../standby-thread.md). What follows is from before it.
+**Ended by** [the standby thread](../standby-thread.md) for a program that takes events one at a time: Rust's and Python's loops, Java's handlers, C's watcher and `lineside_next`.
+
+**Left, and worse than before,** for one that is slow over C's array or Python's list. Nothing is learnt of it now, so a burst is handed over whole while it is fresh.
+Real, in Python, with 30 ms for each message and two bursts of 100: 178 messages were over 0.35 s old with no `Behind`, and the worst 3.1 s. On f6e956b none was. Iterating, none is (one run each).
+With 10 ms and bursts of 500, both builds had 445. `a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst` is expected to fail.
+
+No notice can be put into a C array that has been handed over, so the cure is a short batch, which needs a limit or a guess at the application's speed. Guesses lost messages.
+Python's list could judge as it is iterated. That was not built: a program that read it by index, and then looped over it for a log, would lose the notice.
+
+What follows is from before the thread.
 
 **Found by:** a tester who attacked [the fix for uneven frames](uneven-frames-get-one-message.md), on real processes.
 

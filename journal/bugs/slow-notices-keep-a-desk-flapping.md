@@ -19,3 +19,5 @@ Status: fixed
 **Attacked by someone else:** real Rust and C watchers of up to 2,000 topics, with pauses and changes of watch. `Stale` and `Fresh` alternated, no change was skipped, and with frames of up to 50 ms they settled on idle cores. **With frames of 100 ms and 0.2 ms for each notice, it still flaps for good,** even with no pause, and changes are up to 7 s late. With no work for notices it settles.
 
 **Left.** One that also draws frames of 100 ms still flaps, with changes up to 7 s late. Its batch may last as long as its frame, and a change that is left over costs a further frame with no read. Nothing is lost, and the notices are true. Reading while changes wait was not tried: reviews need the queue to be empty. `one_that_is_slow_over_notices_and_draws_long_frames_settles_too` is expected to fail.
+
+**Attacked by someone else, after the thread:** the last test passes with the same body. Real Python watchers that were away for 9 s, or ten times too slow, with a window of 2 s, ended with the right map, and had no old change without `Stale` (one run each).

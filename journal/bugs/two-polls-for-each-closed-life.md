@@ -39,3 +39,6 @@ The last column is from just before the final form of the rule for overflows.
 A desk that lacks a closed life's last packet fetches it without waiting for parity, if a successor is waiting.
 
 **Attacked by someone else:** rows of 40 lives, and 24 random rows with rewinds, small holds and faults, on real processes. With multicast, a desk that polls once a second lost nothing in the rows of 40. If multicast fails during the row, one that polls two to four times a second lost whole lives, with notices, in 6 runs of 10. It could before the fix too.
+
+**Checked by someone else, after the thread.** The test with 30,000 messages passes because its desk is now an application that is away, where it was a stopped process. That is this bug's case.
+A process that is stopped between polls is tested only up to 8,000, so its loss at 30,000 has no test now, and is not known to be cured.

@@ -250,6 +250,36 @@ fn an_application_that_takes_one_event_at_a_time_is_told_behind_in_time() {
     assert_behind_comes_before_each_old_message(1, true);
 }
 
+/// As C's `lineside_poll` and Python's `poll` do. It is as slow over every message, and they come singly until a burst.
+#[test]
+#[should_panic(expected = "with no Behind")]
+fn a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst() {
+    on_two_hosts(0.0, |publisher, mut subscriber| {
+        subscriber.subscribe("a").unwrap();
+        let (topic, began, mut is_behind) = (publisher.declare("a").unwrap(), Instant::now(), false);
+        for mut left in [1, 1, 1, 50].repeat(10) {
+            (0..left).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
+            while left > 0 {
+                assert!(began.elapsed() < 2 * PATIENCE);
+                let events = Vec::from_iter(subscriber.poll(Duration::from_secs(1)).unwrap().all_at_once());
+                let polled_at = Instant::now();
+                for event in events {
+                    match event {
+                        Event::Behind(_) | Event::Current(_) => is_behind = matches!(event, Event::Behind(_)),
+                        Event::Message(message) => {
+                            let age = message.age + polled_at.elapsed();
+                            assert!(is_behind || age < Duration::from_secs(1), "one was {age:?} old with no Behind");
+                            thread::sleep(SLOWLY);
+                            left -= 1;
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+    });
+}
+
 /// Each frame cost it a batch, and each batch had shrunk to one message.
 #[test]
 fn an_application_that_draws_after_each_batch_gets_many_messages_for_each_frame() {
