@@ -19,5 +19,7 @@ Status: partly fixed
 **Attacked by someone else:** Real processes. Two files at once on one link of 50 Mbit/s arrived whole. A blink of the link brought the bug back: the rest of the file was refused at once,
 and `pub` gave 0 with 123,141 of 200,000 lines delivered. [That is mended](../back-pressure.md), and the same run now delivers all.
 
-**Left,** by reading. A link that is down as the file begins has not been seen to be full, so it holds nothing back, and `pub` gives 0 if it comes up within the window.
-So does a queue that is stuck for over half a second and then moves. `fq_codel` could not be tried, since the test machine's kernel refused it.
+**Left.** What the kernel refuses counts as sent, and its window begins. Only a full link that loses its carrier is waited for. So `pub` still gives 0 after a short outage of another kind, and desks get notices.
+Real, at 20 Mbit/s, one run each: of 200,000 lines 91,035 came when the link was down for the first 2 s, and 195,427 when its queue stuck for 2 s.
+`pub_that_begins_in_an_outage_ends_well_only_if_its_messages_have_left` is expected to fail. To wait out every refusal would cure it, but would block a paced feed for each outage, and delay following a network that moves.
+`fq_codel` could not be tried: `tc` refused it on the test machine.

@@ -140,6 +140,8 @@ static void ages_and_lags_grow_between_polls(lineside_publisher *publisher, line
     lineside_event message = next_event(subscriber);
     uint64_t age_ns = lineside_age_ns(&message);
     CHECK(age_ns >= 50 * ms && age_ns < 60000 * ms);
+    /* This one waits unread. */
+    OK(lineside_publish(publisher, id, "normal", 6, NULL));
     usleep(300000);
     CHECK(lineside_age_ns(&message) >= age_ns + 300 * ms);
 

@@ -91,6 +91,28 @@ fn pub_fails_if_its_full_link_is_down_for_longer_than_the_window() {
     assert!(code == Some(1) && log.contains("cable"), "{code:?}: {log}");
 }
 
+/// It has 3 MB to send, and its port carries 1.25 MB in a window. Its firewall refuses all at first.
+#[test]
+#[should_panic(expected = "it ended well")]
+fn pub_that_begins_in_an_outage_ends_well_only_if_its_messages_have_left() {
+    let network = Network::with_hosts(2).unwrap();
+    network.set_rate(Link::Host(0), Direction::Up, Some(Rate { bits_per_s: 1_000_000, buffer_bytes: 30_000 })).unwrap();
+    let desk = start(network.host(1), "sub news --raw");
+    eventually("the desk has started", || reading(&desk));
+    let chain = "add table ip t; add chain ip t c { type filter hook output priority 0; }";
+    network
+        .host(0)
+        .shell(&format!("nft '{chain}; add rule ip t c ip daddr 239.0.0.0/8 ip protocol udp drop'"))
+        .unwrap();
+    let arguments = format!("pub news {} --count 3000 --set window=10s --set close_linger=10s", "x".repeat(1000));
+    let publisher = start_with_log(network.host(0), &arguments, Stdio::piped());
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    network.host(0).shell("nft delete table ip t").unwrap();
+    let (code, log) = code_and_log(publisher);
+    let sent = bytes_sent(&network);
+    assert!(code != Some(0) || sent > 3_000_000, "it ended well after {sent} bytes: {log}");
+}
+
 #[test]
 fn pub_fails_if_its_queue_drops_everything() {
     let network = Network::with_hosts(1).unwrap();
