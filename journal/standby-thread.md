@@ -65,3 +65,16 @@ The thread cannot help here, since the application never leaves. A tick is fifte
 - **That `fetch_ahead` served only sleepers.** A healthy desk that rewinds into thirty closed epochs needs it.
 - **Expiry at nine eighths of a window** took messages from an application that was 13 s behind and about to catch up. It is now three halves.
 - **That the thread should renew the counter page.** Its age is how `stat` and `DeskStalled` see an application that is away.
+
+## Checked by someone else
+
+Real processes on a busy machine, one run each unless it says otherwise.
+
+- **Two faults were mended.** Each subscriber took a quarter of the process's memory, so five that slept aborted it. They now share one quarter equally (`subscriber/allowance.rs`).
+  A common pool would use it better, but one that is left unread could then starve the rest. And a live map in a forked child hung on its lock, and panicked as it was closed.
+- **One is open:** [whole batches and `Behind`](bugs/slow-messages-pass-for-frames.md).
+- **No gap, repeat, or old message without `Behind`** came with asyncio, with either kind of epoll, with a second thread that subscribed and unsubscribed, or in Java with a handler that slept, threw, or was five times too slow.
+- Ten of eleven desks stalled for 8 s at 5,000 msg/s, on quiet cores. They lost nothing, and drew no catch-up or repair.
+- A desk that was away for 40 s at 20,000 msg/s stayed under 100 MiB, had each message delivered or named, and went back to 17 MiB.
+- At 800,000 msg/s with a stock buffer, this build lost messages in 3 runs of 5, and in 2 of 3 with the old `held_bytes`. f6e956b lost none in its one run. The control with a large buffer failed on both, so that proves nothing.
+- A watcher's `status` is not fresh once the application has been away for `behind_after`, even if nothing has changed. That errs on the safe side.

@@ -149,7 +149,7 @@ static void ages_and_lags_grow_between_polls(lineside_publisher *publisher, line
     CHECK(freshness == LINESIDE_IS_BEHIND && lag_ns >= 300 * ms && lag_ns < 60000 * ms);
     CHECK(is(message.topic, "points.3") && !memcmp(message.payload, "reverse", 7));
     for (size_t count; freshness != LINESIDE_IS_CURRENT;)
-        if (lineside_poll(subscriber, &message, 1, 10 * ms, &count) ||
+        if (lineside_next(subscriber, &message, 10 * ms, &count) ||
             lineside_topic_freshness(subscriber, "points.*", &freshness, NULL))
             CHECK(0);
     OK(lineside_topic_freshness(subscriber, "no.such", &freshness, &lag_ns));
