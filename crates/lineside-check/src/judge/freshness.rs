@@ -9,7 +9,7 @@ use super::lives::Life;
 use super::world::World;
 use crate::desk::LONG_ALARM;
 use crate::path::Paths;
-use crate::record::{Claim, PublisherRecord, Tiding};
+use crate::record::{Claim, PublisherRecord, SubscriberRecord, Tiding};
 use crate::violation::{Breach, Violations, stream_name};
 
 /// A quiet topic lags by a heartbeat and a round trip, so behind a longer link it may rightly be called behind.
@@ -21,7 +21,14 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
     for &Claim { breach, at, message: (stream, epoch, seq), not_before } in &record.claims {
         let Some(life) = publishers.iter().find(|life| life.epoch == epoch) else { continue };
         let timetable = plan.timetable(stream);
-        let scheduled = timetable.time_of(timetable.count_before(life.from).saturating_add(seq - 1));
+        let base = timetable.count_before(life.from);
+        let is_awaited = || {
+            let latest = record.visits.iter().rfind(|it| (it.stream, it.epoch) == (stream, epoch));
+            breach == Breach::Stale && latest.is_some_and(|it| it.next == seq)
+        };
+        let index = base.saturating_add(seq - 1);
+        let index = if is_awaited() { past_breaks(plan, record, stream, index) } else { index };
+        let (seq, scheduled) = (index - base + 1, timetable.time_of(index));
         if let Some(by) = life.published_by(scheduled).filter(|by| by + record.clock_error < not_before) {
             let (stream, old, said) = (stream_name(plan, stream), seconds(at - by), seconds(at - not_before));
             let how =
@@ -63,6 +70,16 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
         }
     }
     violations
+}
+
+/// The first message from this one on that is not between two subscriptions to its topic, and so is worth waiting for.
+fn past_breaks(plan: &Plan, record: &SubscriberRecord, stream: usize, index: u64) -> u64 {
+    let timetable = plan.timetable(stream);
+    let spans = record.holdings.iter().filter(|it| it.topic == plan.streams[stream].topic).map(|it| it.span);
+    spans.clone().zip(spans.skip(1)).fold(index, |index, (earlier, later)| {
+        let between = timetable.count_before(earlier.until - MARGIN)..timetable.count_before(later.from);
+        if between.contains(&index) { between.end } else { index }
+    })
 }
 
 /// When a subscriber could not hear of a new publisher, and for a second after.

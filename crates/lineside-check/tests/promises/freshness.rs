@@ -59,6 +59,22 @@ fn so_must_a_stall_that_ends_in_a_notice_or_never() {
 }
 
 #[test]
+fn a_topic_taken_up_again_is_stale_for_lacking_what_either_subscription_is_owed_and_not_for_the_time_between() {
+    for (lacks_from_s, renewed_s, is_stale) in [(4.0, 12.05, false), (3.0, 12.05, true), (4.0, 11.0, true)] {
+        let mut bus = attentive();
+        bus.withhold(0, lacks_from_s, 12.0);
+        bus.stall(0.0, 12.1);
+        warn(&mut bus, 0.1, 12.1);
+        bus.add(4.0, Event::Unsubscribe(0));
+        bus.add(renewed_s, Event::Subscribe(0));
+        bus.add(renewed_s + 0.01, Event::Told { topic: 0, is_behind: true });
+        bus.add(13.0, Event::Poll);
+        let report = bus.report();
+        assert_eq!(report.violations_by_kind.contains_key(&Stale), is_stale, "{report}");
+    }
+}
+
+#[test]
 fn a_message_is_not_stale_for_having_been_published_late() {
     let mut bus = attentive();
     bus.stall(4.0, 6.0);
