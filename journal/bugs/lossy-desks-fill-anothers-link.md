@@ -25,4 +25,4 @@ To answer such a desk by unicast did as well here, but sent three copies of what
 
 **Attacked by someone else:** **It delays healthy desks on lossy networks,** since they too have to ask three times. Beside narrow ports, those with 3 to 5% loss waited over 250 ms in 12 simulated draws of 97 where they had not, and the reverse in 1.
 On real processes they did in 2 runs of 5 at 3% loss, and in 4 of 4 at 5%, for up to 431 ms, where they had in none. The fix is kept, since the old bug lost messages. To allow five or seven NAKs, or to refuse nobody while the typical desk reports over 2.5% loss, did not help.
-`nor_does_refusing_them_freeze_distant_desks_on_a_lossy_network` is expected to fail.
+`nor_does_refusing_them_freeze_distant_desks_on_a_lossy_network` is expected to fail. It tries eight draws, since its first one came to pass by luck: 4 of the 8 fail at afc881f2, and 6 at f6e956b.

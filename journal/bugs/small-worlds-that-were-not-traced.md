@@ -27,7 +27,7 @@ The random model (`MODEL_SEEDS`) has two more. In 73004785 a desk loses two mess
 **Tried.** In 73000000012563 the crowd's shadows go at the speed of the slow desks, and then wait for their pleas. With no right of way at all, or at the quickest member's speed, it lost a third as much, and still failed 10 and 11 draws of 12.
 The quickest member's speed left 1 draw in 12 of 1073000001025411 and of 1073000001001259. But it floods the slower members' links: [a site](a-site-lags-after-its-publishers-are-cut-off.md) then lost messages in 12 draws of 12. Neither was kept.
 
-**Test.** `nothing_savable_is_lost_when_a_switch_forgets_beside_slow_desks` in `lineside-sim/tests/swarm.rs` is expected to fail.
-It stands for the rest, which have no test of their own.
+**Test.** `nothing_savable_is_lost_when_a_switch_forgets_beside_slow_desks` in `lineside-sim/tests/swarm.rs` has 73000000012563. It is cured, and not by luck: of 100 draws all fail at f6e956b, and none at afc881f2. Which change cured it was not traced.
+The rest have no test.
 
 **Attacked by someone else:** not yet

@@ -18,6 +18,6 @@ Now the first probe goes after 100 ms and not 200, and bursts grow with the evid
 **And by bad luck.** In about 1 draw of 2,000 several probes running were lost, and the waits between them added up to a second. Or one straggler passed for a queue, which put off the first probe by 400 ms.
 Now the third to sixth tries go in pairs, and a queue must show in two steps. Draws 434 and 990 of that test showed them, once the record's header had changed.
 
-**Left.** About 1 draw in 2,000 is still behind for over a second *after* the tunnel is found, so any change to the bytes on the wire can turn that test red. With a `held_bytes` of 64 KiB, 1 draw of 1,200 was still behind for 1.02 s (simulated). It found the tunnel in 0.4 s, and then its lease stayed at 100 kB a second, since fragments double a path's loss. `so_it_does_with_the_smallest_hold` has such a draw, and is expected to fail.
+**Left.** About 1 draw in 2,000 is still behind for over a second *after* the tunnel is found, so any change to the bytes on the wire can turn that test red. With a `held_bytes` of 64 KiB, 1 draw of 1,200 was still behind for 1.02 s (simulated). It found the tunnel in 0.4 s, and then its lease stayed at 100 kB a second, since fragments double a path's loss. `so_it_does_with_the_smallest_hold` looks for such a draw, and is expected to fail. It once pinned one, which came to pass by luck, while 2 others of 1,000 failed (afc881f2).
 
 **Attacked by someone else:** Only at 1% loss, on real processes. Nothing was lost in `tunnel`, which passed, or in `start-beside-a-tunnel` ([runs](../outside-runs.md)).
