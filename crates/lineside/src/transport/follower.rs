@@ -32,6 +32,8 @@ pub(super) struct Follower {
     /// Heard since the last review, while it has no home. Any may be an address that this host has just been given.
     senders: Vec<Ipv4Addr>,
     home_lost_at: Option<Instant>,
+    /// Since when the host has been without the current address.
+    lost_at: Option<Instant>,
     /// The address of the first of `peers` that has one.
     peer: Option<Ipv4Addr>,
     /// The addresses that the host had beside ours. None of them becomes the bus's just by being the last.
@@ -53,6 +55,7 @@ impl Follower {
             senders: Vec::new(),
             first_heard: None,
             home_lost_at: None,
+            lost_at: None,
             trouble: None,
             host,
             current,
@@ -65,6 +68,11 @@ impl Follower {
 
     pub(super) fn destination(&self) -> Option<Interface> {
         self.destination.as_ref().map(Interface::of)
+    }
+
+    /// Sooner than this the address may return, and all that was published meanwhile be repaired.
+    pub(super) fn is_stranded(&self, now: Instant) -> bool {
+        self.lost_at.is_some_and(|at| now - at >= self.config.window)
     }
 
     pub(super) fn note_arrival(&mut self) {
@@ -107,7 +115,8 @@ impl Follower {
             }
             None => self.find_place(now),
         };
-        if self.has(self.current.ip) {
+        self.lost_at = self.lost_at.or(Some(now)).filter(|_| !self.has(self.current.ip));
+        if self.lost_at.is_none() {
             self.passed_over = self.host.addresses().iter().map(|it| it.ip).collect();
         } else if place.is_none() {
             let Address { ip, device, .. } = &self.current;

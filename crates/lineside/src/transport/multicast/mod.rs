@@ -240,6 +240,10 @@ impl Transport for Multicast {
         self.follower.destination().map(|it| it.address).filter(|&it| it != self.interface.address)
     }
 
+    fn is_stranded(&self) -> bool {
+        self.follower.is_stranded(crate::clock::now())
+    }
+
     fn move_to(&mut self, address: Ipv4Addr) -> io::Result<()> {
         self.move_sockets_to(address)
     }
