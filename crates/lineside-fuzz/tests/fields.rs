@@ -22,7 +22,9 @@ fn layout(kind: u8) -> &'static str {
         3 => "nnnn",
         4 => "nnnnnn.",
         5 => "tnnnnn*(n)",
-        16 | 25 | 31 => "tbnnn!(n?(n))?(n)nnnnnn!(n)n!(n)n!(n)nn!(n)n!(n)nnn?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)",
+        16 | 25 | 31 => {
+            "tbnnn!(n?(n))?(n)nnnnnn!(n)n!(n)n!(n)n!(tbann)n!(n)n!(n)nnn?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)"
+        }
         17 => "tttnnnnnnn?(n)nnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use crate::wire::{Introduction, Tag, VERSION};
-use crate::{Epoch, Instant, Settings};
+use crate::wire::{Foreigner, Introduction, Tag, VERSION};
+use crate::{Epoch, Instant, Settings, topic};
 
 /// They cannot be asked to prove themselves. While so many are known, one more would change nothing but a list.
 const MOST_KNOWN: usize = 256;
@@ -52,7 +52,34 @@ impl OtherFormats {
         bytes: &[u8],
         is_ours: impl FnOnce(Epoch) -> bool,
     ) -> Option<&OtherFormat> {
-        let Introduction { format, epoch, bus, name } = Introduction::parse(bytes)?;
+        self.meet(now, address, Introduction::parse(bytes)?, is_ours)
+    }
+
+    /// The same for one that a publisher names.
+    pub fn hear_of(
+        &mut self,
+        now: Instant,
+        Foreigner { epoch: Tag(epoch), name, address, format }: Foreigner<'_>,
+        is_ours: impl FnOnce(Epoch) -> bool,
+    ) -> Option<&OtherFormat> {
+        topic::check_name(name).ok()?;
+        let format = format.try_into().ok()?;
+        self.meet(now, address, Introduction { format, epoch: Epoch(epoch), bus: self.bus, name }, is_ours)
+    }
+
+    /// The one for heartbeats to name. Any one keeps a watch incomplete, and naming them in turn could outlast a window.
+    pub fn first(&self) -> Option<Foreigner<'_>> {
+        let OtherFormat { name, epoch, address, format, .. } = self.all().next()?;
+        Some(Foreigner { epoch: Tag(epoch.0), name, address: *address, format: (*format).into() })
+    }
+
+    fn meet(
+        &mut self,
+        now: Instant,
+        address: SocketAddrV4,
+        Introduction { format, epoch, bus, name }: Introduction<'_>,
+        is_ours: impl FnOnce(Epoch) -> bool,
+    ) -> Option<&OtherFormat> {
         if let Some(known) = self.known.get_mut(&epoch) {
             known.unheard_for = Duration::ZERO;
             return None;

@@ -67,9 +67,7 @@ fn the_library_logs_a_publisher_in_another_format() {
     eventually("it is logged", || std::fs::read_to_string(log.path()).ok().filter(is_logged));
 }
 
-/// `box` hears the other, and does not pass that on: journal/bugs/peers-miss-another-format.md.
 #[test]
-#[should_panic(expected = "half the state passes for the whole")]
 fn a_desk_without_multicast_is_told_of_a_publisher_in_another_format() {
     let network = Network::with_hosts(3).unwrap();
     network.drop_matching(Link::Host(2), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
@@ -79,6 +77,15 @@ fn a_desk_without_multicast_is_told_of_a_publisher_in_another_format() {
     assert_eq!(get("--expect box --timeout 60s"), (0, "signal.north N17=danger\n".into()));
     assert_eq!(run(network.host(1), "get signal.> --timeout 1s").0, 1, "the other format is heard by multicast");
     assert_eq!(get("--timeout 10s"), (1, String::new()), "half the state passes for the whole");
+    assert_eq!(run(network.host(2), "ls signal.> --peers 10.201.0.1,10.201.0.2").0, 1);
+}
+
+#[test]
+fn get_fails_without_multicast_if_the_only_publisher_is_in_another_format() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let _old = start_old_box(network.host(0), "10.201.0.1", None);
+    assert_eq!(run(network.host(1), "get signal.> --peers 10.201.0.1"), (1, String::new()));
 }
 
 #[test]

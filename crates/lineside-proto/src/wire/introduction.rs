@@ -1,10 +1,11 @@
-//! The beginning of a heartbeat, which is the same in every wire format, so that each can tell who speaks another.
+//! The beginning of a heartbeat, and a knock. These are the same in every wire format, so that each can tell who speaks another.
 
 use super::malformed::MAGIC;
-use super::{Reader, Tag, unicast};
+use super::{Knock, Reader, Tag, unicast};
 use crate::{Epoch, topic};
 
 const HEARTBEAT: u8 = 16;
+const KNOCK: u8 = 24;
 const GREETING: u8 = 25;
 
 /// Who sent a heartbeat or a greeting, of whatever format.
@@ -28,5 +29,15 @@ impl<'a> Introduction<'a> {
         let (Tag(epoch), bus, name) = (reader.get().ok()?, reader.get().ok()?, reader.get().ok()?);
         let is_one = matches!(kind & !unicast::COPY, HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
         is_one.then_some(Self { format, epoch: Epoch(epoch), bus, name })
+    }
+}
+
+impl<'a> Knock<'a> {
+    /// Reads a knock of whatever format. The greeting that answers it introduces us.
+    pub(crate) fn of_any_format(bytes: &'a [u8]) -> Option<Self> {
+        let &[MAGIC, _, KNOCK, ref rest @ ..] = bytes else { return None };
+        let mut reader = Reader(rest);
+        let _epoch: Tag = reader.get().ok()?;
+        reader.get().ok()
     }
 }

@@ -50,6 +50,21 @@ layout! {
 }
 
 layout! {
+    /// A life of another wire format, which a heartbeat's sender has just heard.
+    #[derive(Copy)]
+    pub struct Foreigner<'a> {
+        /// Its epoch.
+        pub epoch: Tag,
+        /// Its name.
+        pub name: &'a str,
+        /// Where its heartbeats come from.
+        pub address: SocketAddrV4,
+        /// The format that it speaks.
+        pub format: u32,
+    }
+}
+
+layout! {
     /// Asks which lives a publisher has seen end.
     pub struct Recall {
         /// From the publisher's welcome.

@@ -1,7 +1,7 @@
 //! A publisher on the bus that speaks another wire format.
 
-use lineside_proto::wire::{Introduction, VERSION};
-use lineside_proto::{Destination, Event, Publisher, Settings, Subscriber};
+use lineside_proto::wire::{Body, Introduction, Knock, Packet, Tag, VERSION};
+use lineside_proto::{Destination, Epoch, Event, Publisher, Settings, Subscriber};
 use lineside_state::Pace;
 
 use crate::bus::{Bus, address};
@@ -98,4 +98,77 @@ fn a_subscriber_is_told_of_another_format_and_is_behind_until_it_has_gone() {
         told.extend(events.into_iter().flatten());
     }
     assert_eq!(told, ["old-box in second 0", "behind > in second 0", "current > after true"]);
+}
+
+#[test]
+fn a_knock_in_another_format_is_answered_if_it_is_of_this_bus_and_long_enough() {
+    let bus = Bus::new(1);
+    let own = Introduction::parse(&heartbeat(&bus, &bus.settings.bus)).unwrap().bus;
+    for (tag, cut, is_answered) in [(own, 0, true), (own, 1, false), (Tag(1), 0, false)] {
+        let mut publisher = Publisher::new(bus.settings.clone(), "box", [7; 32], bus.now()).unwrap();
+        let buffer = &mut [0; 1472];
+        let len = Body::Knock(Knock::new(tag)).start(Epoch(0), buffer).finish() - cut;
+        buffer[1] = VERSION + 1;
+        publisher.handle_datagram(bus.now(), address(99), &buffer[..len]);
+        let mut names = Vec::new();
+        while let Some(sent) = publisher.poll_transmit(bus.now(), buffer) {
+            if sent.to == Destination::Peer(address(99)) {
+                names.push(Introduction::parse(&buffer[..sent.len]).unwrap().name.to_owned());
+            }
+        }
+        assert_eq!(names, Vec::from_iter(is_answered.then_some("box")));
+    }
+}
+
+#[test]
+fn a_lossy_desk_without_multicast_has_no_complete_watch_until_the_format_that_its_publisher_hears_has_gone() {
+    for seed in 0..40 {
+        let mut bus = Bus::new(seed);
+        let feed = bus.start_feed("box");
+        bus.put(feed, "signal.north", "N17", "danger");
+        bus.complete(feed);
+        let beat = heartbeat(&bus, &bus.settings.bus);
+        let overhear = |bus: &mut Bus| {
+            let now = bus.now();
+            bus.feed(feed).publisher.handle_datagram(now, address(99), &beat);
+            bus.run(10);
+        };
+        (0..100).for_each(|_| overhear(&mut bus));
+        let desk = bus.start_desk(Pace::Every);
+        (bus.nodes[desk].lacks_multicast, bus.loss) = (true, 0.3);
+        bus.desk(desk).subscriber.set_peers(&[address(feed)]);
+        let watch = bus.watch(desk, "signal.>", &[]);
+        for _ in 0..300 {
+            overhear(&mut bus);
+            let is_whole = bus.status(desk, watch).is_complete && bus.get(desk, "signal.north", "N17").is_some();
+            assert!(!is_whole, "seed {seed}");
+        }
+        assert_eq!(bus.desk(desk).screen.unreadable, [(watch, "old-box".to_owned())], "seed {seed}");
+        bus.loss = 0.0;
+        bus.run(4000);
+        assert!(bus.synced(desk, watch).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_greeting_that_tells_of_another_format_is_no_longer_than_the_knock_whatever_the_names() {
+    let (bus, buffer) = (Bus::new(1), &mut [0; 1472]);
+    let [mut old, mut new] = [("o", 7), ("n", 8)]
+        .map(|(name, seed)| Publisher::new(bus.settings.clone(), &name.repeat(64), [seed; 32], bus.now()).unwrap());
+    let now = bus.now() + std::time::Duration::from_secs(86_400);
+    // Its uptime and its close make its greeting longer.
+    new.poll_transmit(now, buffer);
+    new.close();
+    while new.poll_transmit(now, buffer).is_some() {}
+    let len = old.poll_transmit(bus.now(), buffer).unwrap().len;
+    buffer[1] = VERSION - 1;
+    new.handle_datagram(now, address(98), &buffer[..len]);
+    let tag = Introduction::parse(buffer).unwrap().bus;
+    let knock = Body::Knock(Knock::new(tag)).start(Epoch(0), buffer).finish();
+    new.handle_datagram(now, address(99), &buffer[..knock]);
+    let mut sent = std::iter::from_fn(|| new.poll_transmit(now, buffer));
+    let len = sent.find(|it| it.to == Destination::Peer(address(99))).unwrap().len;
+    let Body::Greeting(greeting) = Packet::parse(&buffer[..len]).unwrap().body else { panic!("no greeting") };
+    assert!(len <= knock);
+    assert_eq!(greeting.foreigner.0.unwrap().name, old.epoch().to_string());
 }
