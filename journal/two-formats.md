@@ -18,6 +18,6 @@ Subscribers also get `Behind` of `>`, because a program that predates `OtherForm
 
 ## Limits
 
-A desk with only `peers` hears no heartbeats, and a publisher does not answer a knock in another format. Such a desk is [told nothing](bugs/peers-miss-another-format.md), unless it hears nobody at all. A desk of format 6 is told nothing of a publisher of format 7.
+A desk with only `peers` hears no heartbeats of another format, so [its publishers tell it](bugs/peers-miss-another-format.md). A desk of format 6 is told nothing of a publisher of format 7.
 
 A C program that does not define `LINESIDE_ALL_EVENTS` gets neither notice. It has only the warning that the library logs.

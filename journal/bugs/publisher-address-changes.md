@@ -10,6 +10,9 @@ Status: fixed
 
 **Test.** `a_publisher_refuses_messages_for_as_long_as_its_host_has_another_address`.
 
+**With no new address** it went on accepting for ever. It now fails in the same way once the address has been gone for a window. Failing sooner would end a feed over a renewed lease or a replugged cable, whose messages can all be repaired.
+The test is `a_publisher_with_no_address_accepts_messages_for_a_window_and_then_refuses_them_until_it_is_back`.
+
 **Cost.** It takes up to a second to notice.
 
 **Attacked by someone else:** with the default close, which [waited though it could not send](close-waits-with-no-address.md).
