@@ -10,6 +10,7 @@ use lineside_testnet::Namespace;
 const PATIENCE: Duration = Duration::from_secs(30);
 const ADDRESS: &str = "ip address add 10.201.0.2/16 dev eth0";
 const DEFAULT_ROUTE: &str = "ip route replace default via 10.201.0.254";
+const TUNNEL: &str = "ip tuntap add vpn mode tun; ip link set vpn up; ip address add 10.50.0.2/24 dev vpn";
 
 /// Two hosts joined by a cable. `far` is at 10.201.0.1, and `near` has an `eth0` with no address.
 struct Pair {
@@ -259,4 +260,47 @@ fn the_bus_goes_on_the_wire_whatever_other_addresses_come_first() {
         assert_eq!((found.name.as_str(), found.address), ("eth0", Ipv4Addr::new(10, 201, 0, 2)), "{script}");
         assert_reaches(&far, &config, &near, &mut desk_on(&near, &here), "far");
     }
+}
+
+/// A desk and a publisher that have heard no other host run on, while `change` gives the default route to another network.
+fn outlive_a_new_default_route(change: &str) {
+    let Pair { far, near } = Pair::new();
+    near.shell(&format!("{ADDRESS}; {DEFAULT_ROUTE}")).unwrap();
+    let mut desk = desk_on(&near, &config(&[]));
+    let publisher = near.run(|| Publisher::open(&config(&[]), "near")).unwrap();
+    let topic = publisher.declare("signal").unwrap();
+    near.shell(change).unwrap();
+    for _ in 0..60 {
+        near.run(|| desk.poll(Duration::ZERO).unwrap().count());
+        publisher.publish(topic, b"clear").expect("it has left the bus's network");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert_reaches(&far, &config(&[]), &near, &mut desk, "far");
+}
+
+#[test]
+fn processes_that_have_heard_no_other_host_stay_when_a_vpn_takes_the_default_route() {
+    outlive_a_new_default_route(&format!("{TUNNEL}; ip route replace default dev vpn"));
+}
+
+/// From inside, this is also a host whose Wi-Fi came up before the bus's cable.
+#[test]
+#[should_panic(expected = "it has left the bus's network")]
+fn processes_that_have_heard_no_other_host_stay_when_a_second_card_takes_the_default_route() {
+    outlive_a_new_default_route(&format!(
+        "{}; ip route replace default via 10.50.0.1",
+        dead_end("office", "10.50.0.2/24")
+    ));
+}
+
+#[test]
+fn a_process_that_has_heard_nobody_follows_a_route_for_multicast_into_a_tunnel() {
+    let near = Pair::new().near;
+    near.shell(&dead_end("office", "10.60.0.2/24")).unwrap();
+    let mut desk = near.run(|| Multicast::open(&config(&[]))).unwrap();
+    near.shell(&format!("{TUNNEL}; ip route add default via 10.60.0.1; ip route add 239.0.0.0/8 dev vpn")).unwrap();
+    until("it chose the tunnel", || {
+        near.run(|| desk.tend());
+        desk.new_address() == Some(Ipv4Addr::new(10, 50, 0, 2))
+    });
 }

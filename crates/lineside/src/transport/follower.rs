@@ -1,6 +1,6 @@
 //! Deciding where a running process belongs, as addresses and routes come and go.
 //!
-//! Until it has heard another host, a process belongs where a fresh start would put it. The network on which it first
+//! Until it has heard another host, a process belongs where a fresh start would put it, unless that is a VPN. The network on which it first
 //! hears one is its *home*, which it follows from one address or interface to the next, and prefers to any route.
 
 use std::net::Ipv4Addr;
@@ -139,7 +139,20 @@ impl Follower {
         }
         let is_adrift = self.current.ip.is_loopback();
         let nearby = self.successor(&self.current).or_else(|| self.on_subnet_of(&self.current));
+        let could_stay = |place: &Address| {
+            self.peer.is_none()
+                && !is_adrift
+                && nearby.as_ref().is_some_and(|it| !it.is_link_local && it.index != place.index)
+        };
         match self.host.choose(&self.config, self.peer) {
+            Choice::Routed(place) if could_stay(&place) && self.host.is_tunnel_to_everywhere(&place) => {
+                let (ours, tunnel) = (&self.current.device, &place.device);
+                let trouble = format!(
+                    "the default route now leads through {tunnel}; this process stays on {ours}, but one that \
+                     starts now will not; set `interface`"
+                );
+                (nearby, Some(trouble))
+            }
             Choice::Routed(place) => (Some(place), None),
             Choice::Sole(place) if is_adrift || !self.passed_over.contains(&place.ip) && nearby.is_none() => {
                 (Some(place), None)
