@@ -17,5 +17,7 @@ A beacon is a heartbeat with no lists, under a kind of its own. As a Greeting it
 **Two wrong guesses,** both found on real sockets. Linux passes datagrams for all hosts whatever sources were named, so beacons bypassed `sources` too, and such a desk now takes none.
 And the group's number, 0xFFFE, was already a sealed channel, so every beacon under a key failed to open. It now counts on the control group's.
 
+**A third wrong guess** was that the port says which bus a beacon is of. It [does not](bugs/beacons-join-two-buses.md), so each has a label.
+
 **Cost.** Nine datagrams in a publisher's first second, and then one a second, to every host on its network: 40 a second beside 800 heartbeats. A desk that knows the epoch drops it after parsing.
 A firewall that refuses it is not reported, since no message depends on it. The simulator and the fabric do not carry it.

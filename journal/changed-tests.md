@@ -193,3 +193,13 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `stale_does_not_overtake_the_removal_…` | Its set-up leaves a poll unread, where it wanted that to be empty | The thread has read the removal by then | As strict, by reading: the verdict is the same |
 | `follow_quick_restarts` and its tests | The desk is an application that is away, where it was a stopped process. The old form is kept up to 8,000 messages | That is what the tests' names say | **Not quite as strict.** A stopped process's limit of 5 s at 8,000 passed before, and is now an expected failure, which is listed. Its case at 30,000 has no test |
 | The tests of lag in C, Python and Java | Each leaves a message unread during its sleep | A quiet topic now stays current while the application sleeps | As strict: the assertions are the same. The tester wrote C's, after the other two |
+| `a_life_that_crashes_within_a_cut_is_named`, `nor_for_a_second` | Replaced by tests of `Blackout`, and of `Behind` and then the whole successor | [Each asked for the impossible](unseen-lives.md) | Both arguments hold, and each limit is stated once in docs/promises.md |
+| `nor_does_one_that_takes_six` | Replaced by a test that only the first 2 to 3 s expire | The same | **Not impossible** ([why](bugs/a-slow-publisher-is-never-followed.md)). It is back as an expected failure, beside the new test |
+| Seven expected failures of presence, such as `a_life_that_crashes_within_a_pause_is_named_under_a_key`; `a_desk_that_found_only_a_later_peer_chooses_again`; `nor_is_one_where_that_keeps_happening` | No longer expected to fail, and most are renamed | They pass | As strict: no body changed. The one on a later peer looks only at a field, but `the_first_peer_overrules_a_later_one_…` tests the behaviour |
+| `so_is_one_that_has_long_been_alone` | It passes, in the harness's mode that sends beacons | [The beacon](beacon.md) | The assertion is the same. It holds only on the publisher's own network, and for a desk with no `sources`, as docs/promises.md says |
+| `but_a_feed_that_died_in_hearing_…`, `so_it_has_if_a_publisher_beyond_the_cut_…`, `a_life_that_is_heard_and_dies_before_it_answers_…` | They now want a notice that they forbade | Promise 2 comes before a false alarm | **Looser on false alarms,** on purpose, and stricter on silence. Each still counts its notices exactly, and the first also shows that they end with a successor |
+| `a_recording_of_an_unknown_epoch_…`, `under_a_key_no_publisher_vouches_for_a_recording`, `a_recording_means_nothing_…`; `outside/`'s `recording-believed` | The first two wait 62 s. The others allow one notice for `>` | A young recording looks like a life that has just crashed | **Looser.** The notice has its own test. The wait also [hid a fault](bugs/a-recorded-close-ends-a-silent-publisher.md), which now has one. The first test waits with no key too, where no date is read |
+| The audit's judge of the notice for `>`, and `under_a_key_a_living_publisher_that_never_answered_…` | A keyed bus is judged as an open one, and the notice may come again after any new subscription | The same two changes | **Looser,** as the promises now are. It allows more than one repeat only if each follows a subscription, but does not ask whether that could match. Its rules for `Blackout` have no tampered record to show that they can fail |
+| `what_a_later_desk_was_told_of_ends_…`; `recordings.rs` in `scenes`; the lists of passing events | An earlier end, dated publishers, and `Blackout` among the events | Set-up | As strict. No assertion changed |
+| `but_not_if_it_has_heard_the_bus_…` | Now `a_desk_stays_if_it_has_heard_the_bus_or_its_own_network_is_only_away` | It read fields that are gone | As strict for a desk that has heard another host. One that has heard only its own no longer stays, which is meant |
+| `nothing_on_the_wire_is_readable`, `tshark_reads_a_lossy_bus_as_the_library_does` | They take the beacon's exact label off first. The second also wants a beacon in the capture | [The label](bugs/beacons-join-two-buses.md) | Not yet |

@@ -23,3 +23,5 @@ Status: fixed
 **Attacked by someone else:** On a2835e8, on real processes, the successor lost nothing in 21 runs of 21. Twelve had the two cases that had lost: it waited 3.7 s with a window of 10 s after one of 60, and 1.0 s with 2 after 10. The rest had 10, 60 and 1 s after 10, and waited 3.7, 3.7 and 0.7 s. What the desk lacked of the deaf life was named: up to 18 messages, or 362 at 20% loss. With no deafness nothing was lost (three runs). **Not tried:** a desk whose cable is out while a healthy life hands over to one with a short window, where the wait can now be shorter than ARP's retry.
 
 **In the end.** The rest is a limit ([why](../unseen-lives.md)), stated in docs/promises.md. `a_successor_that_waits_for_a_deaf_life_is_behind_and_comes_whole_a_third_of_a_window_later` replaces `nor_for_a_second`.
+
+**That, checked by someone else:** the argument holds. The two tests are one run up to that moment, and the other then needs the old life's message first. The new test asks for `Behind` at 1 s and everything at 4.4 s, where 3.2 s is the least that the other allows.

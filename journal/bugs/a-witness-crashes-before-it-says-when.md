@@ -14,3 +14,5 @@ The desk cannot then know that it was owed nothing, and [says so](the-last-witne
 **Attacked by someone else:** not yet
 
 **In the end.** A heartbeat now says when its last end was, so a desk that began later need not ask. That alone left a draw failing, presumably as the witness died before its count of the end was heard. So a sighting also says how old it is, and one from before the desk began is owed no notice. The test passes, on all its 12 draws.
+
+**That, checked by someone else:** the test's body is unchanged, and it passes.

@@ -24,3 +24,5 @@ Witnesses changed the wire: a heartbeat is up to 28 bytes longer. A new publishe
 **Attacked by someone else:** real processes under a key, with two lives that crashed within one desk's cut and another's pause. Both desks had both notices within half a second of its end, and a later desk had none.
 
 **In the end.** The proof above rested on our own rule that a recording must cause no notice. Heartbeats are now dated under a key, and any that is not plainly old gets the notice ([why](../unseen-lives.md)): `a_life_that_crashes_within_a_pause_is_named_under_a_key` passes. After a cut the life cannot be named, so the spell is told: `a_life_that_crashes_within_a_cut_with_no_witness_is_covered_by_a_blackout` replaces the other test.
+
+**That, checked by someone else:** the argument holds for a cut, and the spell is all that can be told. On real processes, a life that crashed or closed within a pause was named in 12 runs of 12, with and without a key, and with its clock 50 s slow or an hour fast. With its clock an hour slow it was not named, as docs/promises.md says. After a cut or a link that was down, `Blackout` came in all 6 runs that had a later publisher, and `Deaf` stood in the other 6. **`sub` gave 0 in those first 6, though ten messages or fewer were missed.** The same exit code follows a desk that merely started first, which is the price of that choice.

@@ -115,6 +115,14 @@ fn a_publisher_that_takes_six_seconds_to_answer_costs_only_what_expires_in_two_r
     assert!((23..=33).any(is_cut_at), "{account:?}");
 }
 
+/// They were still in the window when the desk's first request arrived.
+#[test]
+#[should_panic(expected = "its first messages expired")]
+fn a_publisher_that_takes_six_seconds_to_answer_costs_a_new_desk_nothing() {
+    let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
+}
+
 /// They all go when the address is resolved, and the next hello or lookup is lost.
 #[test]
 fn hellos_that_waited_in_the_kernel_do_not_make_live_messages_old() {
