@@ -86,6 +86,11 @@ fn try_draws(text: &str, draws: u64) {
 }
 
 #[test]
+fn a_topic_dropped_while_behind_and_taken_up_again_is_called_behind_anew_to_an_application_that_was_away() {
+    try_draws(include_str!("found/slow_watchers_take_topics_up_again.toml"), 10);
+}
+
+#[test]
 fn a_life_whose_first_heartbeat_alone_comes_has_no_early_notice() {
     try_draws(include_str!("found/only_the_first_heartbeat_comes.toml"), 41);
 }

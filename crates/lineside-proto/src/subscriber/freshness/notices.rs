@@ -11,19 +11,32 @@ pub type Notices = VecDeque<Notice>;
 
 #[derive(Debug, Clone)]
 pub enum Notice {
-    Behind { topic: CompactString, lag: Duration },
-    Current { topic: CompactString },
+    Behind {
+        topic: CompactString,
+        lag: Duration,
+    },
+    Current {
+        topic: CompactString,
+        /// It ends a warning from before the topic was dropped, which the application may have cleared by itself.
+        was_dropped: bool,
+    },
     Deaf(Deafness),
     Hearing,
     Blackout(Duration),
-    OtherFormat { publisher: CompactString, epoch: Epoch },
-    Missed { publisher: CompactString, epoch: Epoch },
+    OtherFormat {
+        publisher: CompactString,
+        epoch: Epoch,
+    },
+    Missed {
+        publisher: CompactString,
+        epoch: Epoch,
+    },
 }
 
 impl Notice {
     pub fn topic(&self) -> Option<&str> {
         match self {
-            Self::Behind { topic, .. } | Self::Current { topic } => Some(topic),
+            Self::Behind { topic, .. } | Self::Current { topic, .. } => Some(topic),
             Self::Deaf(_) | Self::Hearing | Self::Blackout(_) | Self::Missed { .. } | Self::OtherFormat { .. } => None,
         }
     }
@@ -31,7 +44,7 @@ impl Notice {
     pub fn as_event(&self) -> Event<'_> {
         match self {
             Self::Behind { topic, lag } => Event::Behind(Behind::new(topic, *lag)),
-            Self::Current { topic } => Event::Current(Current::new(topic)),
+            Self::Current { topic, .. } => Event::Current(Current::new(topic)),
             Self::Deaf(why) => Event::Deaf(*why),
             Self::Hearing => Event::Hearing,
             Self::Blackout(length) => Event::Blackout(*length),
