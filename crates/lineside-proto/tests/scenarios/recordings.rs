@@ -229,20 +229,29 @@ fn under_a_key_a_recording_under_a_minute_old_causes_one_notice_however_often_it
 
 #[test]
 fn under_a_key_an_old_recording_of_a_close_does_not_replace_a_silent_publisher() {
+    assert_recorded_close_leaves_a_silent_publisher_behind(ms(62_000));
+}
+
+#[test]
+fn under_a_key_a_young_recording_of_a_close_does_not_replace_a_silent_publisher() {
+    assert_recorded_close_leaves_a_silent_publisher_behind(ms(3000));
+}
+
+fn assert_recorded_close_leaves_a_silent_publisher_behind(age: Duration) {
     let mut bus = Bus::closing_briefly();
     bus.settings.is_keyed = true;
     let (witness, old) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
     let tape = bus.net.record(move |it| it.to == witness);
     bus.run(ms(100));
     bus.close(old);
-    bus.run(ms(62_000));
+    bus.run(age);
     bus.net.heal();
     let (mut bus, feed, desk) = bus.with_pair();
     bus.net.cut(feed);
     bus.run(ms(2000));
     play(&mut bus, &tape.take(), desk);
     bus.run(ms(12_000));
-    assert!(bus.screen(desk).is_behind("a"));
+    assert!(bus.screen(desk).is_behind("a"), "a recording has ended it");
 }
 
 #[test]
