@@ -181,3 +181,25 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `answered_though_outrun` and the other tests of `lineside-seal`; `nor_any_shorter` and its sibling in `sys/batch.rs`; `nor_does_it_get_more_when_the_window_is_full` | A desk's opener comes from its sealer. One wait is 50 ms and not 0. Expected failures pass | Mended | As strict: the same requests, and the first is now judged too. The wait was truly 50 ms |
 | `nor_does_a_desk_wait_for_snapshots_…`, `nor_if_it_also_has_the_plain_topic_…`, `test_such_a_thread_can_wait_…` | Renamed, and no longer expected to fail | Mended | As strict: their bodies are unchanged |
 | The expected failures of eight limits: [a replaced epoch](bugs/taken-for-dead-and-lives-on.md), [a mute one](bugs/a-life-that-is-mute-until-its-successor.md), [the budget](bugs/one-host-can-outvote-the-desks.md), [a frozen desk](bugs/frozen-machine-joins-late.md), [recorded heartbeats](bugs/a-recording-greys-a-screen.md), [a full table](bugs/a-full-table-lets-copies-through.md), [an outrun desk](bugs/copies-cut-off-a-desk-with-peers.md), [a terminated worker](bugs/a-terminated-worker-closes-nothing.md) | Each is replaced by a test of the most that is possible | They asked for the impossible | Seven are sound, and the budget's test was tightened. **The worker's is a choice, and not impossible.** Each file has its verdict |
+| `pub_does_not_end_well_if_its_link_was_too_narrow` | Replaced by `pub_ends_well_only_once_every_message_has_left_a_very_narrow_link` and `pub_loses_nothing_of_a_file_on_its_own_narrow_link` | `pub` now sends everything, and rightly gives 0 | As strict: it counts the bytes that left, with eight windows' worth to send. Neither had an outage, where [the fault remains](bugs/pub-ends-well-on-a-narrow-link.md) |
+| `a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send` | It wants every message, where it wanted a notice at the end | Nothing expires unsent | Stricter |
+| `nor_if_the_routers_take_nearly_twice_as_long` | It is expected to fail with another message | Its messages are late, and no longer lost | Sound: the body is the same, and it still fails |
+| `nor_does_a_pause_of_a_whole_window`, `nor_do_fits_for_most_of_a_window_behind_a_short_queue`, `nor_with_a_round_trip_that_is_longer_than_a_poll_may_wait`, `one_that_is_slow_over_notices_and_draws_long_frames_settles_too` | Renamed, and no longer expected to fail | Mended | As strict: their bodies are the same |
+| `an_application_that_dawdles_…` | `Behind` must come before the next message, not the next batch | Freshness is judged at each event | Stricter |
+| `a_batch_ends_when_the_application_turns_slow_…`, `a_binding_does_not_end_the_batch_…`, and the tests of `portion.rs` and `leisure.rs` | Replaced by `behind_is_put_into_a_batch_…` and `one_poll_gives_all_that_waits_…` | Batch sizes are no longer guessed | As strict for a program that iterates, and for one that draws frames |
+| `a_slow_application_that_is_quick_over_a_notice_still_gets_one_message_at_a_time`, `nor_are_a_few_slow_messages` | Replaced by `an_application_that_takes_one_event_at_a_time_…` | The same | **Not as strict.** They protected a slow program that takes whole batches, as C's array and Python's list are. The new one asks for one event. That program [now misses `Behind`](bugs/slow-messages-pass-for-frames.md), and `a_slow_application_that_takes_batches_whole_…` is expected to fail |
+| `a_poll_of_theirs_returns_by_its_timeout`, `a_poll_waits_only_so_long_…`, `pauses_that_are_no_habit_make_no_poll_wait` | The first two are renamed and allow no wait. The third is gone | No poll waits for repairs | The limits are as strict, but **the two can hardly fail:** the harness itself decides when a poll ends, and asks the library nothing. What holds the library to its timeout is `poll-late` in `outside/` |
+| `a_publisher_is_called_silent_only_once_its_last_packets_have_been_read`; the scenarios' harness, and those of `scenes` and the simulator | That test's desk is starved, where it was slow. Other slow desks now read on | So does the library's thread | As strict: `starve` is the old behaviour. Other tests with a slow desk no longer overflow its socket, as no real one does. The simulator's hold is 128 MiB, and the library's default is now 2 GiB |
+| `stale_does_not_overtake_the_removal_…` | Its set-up leaves a poll unread, where it wanted that to be empty | The thread has read the removal by then | As strict, by reading: the verdict is the same |
+| `follow_quick_restarts` and its tests | The desk is an application that is away, where it was a stopped process. The old form is kept up to 8,000 messages | That is what the tests' names say | **Not quite as strict.** A stopped process's limit of 5 s at 8,000 passed before, and is now an expected failure, which is listed. Its case at 30,000 has no test |
+| The tests of lag in C, Python and Java | Each leaves a message unread during its sleep | A quiet topic now stays current while the application sleeps | As strict: the assertions are the same. The tester wrote C's, after the other two |
+| `a_life_that_crashes_within_a_cut_is_named`, `nor_for_a_second` | Replaced by tests of `Blackout`, and of `Behind` and then the whole successor | [Each asked for the impossible](unseen-lives.md) | Both arguments hold, and each limit is stated once in docs/promises.md |
+| `nor_does_one_that_takes_six` | Replaced by a test that only the first 2 to 3 s expire | The same | **Not impossible** ([why](bugs/a-slow-publisher-is-never-followed.md)). It is back as an expected failure, beside the new test |
+| Seven expected failures of presence, such as `a_life_that_crashes_within_a_pause_is_named_under_a_key`; `a_desk_that_found_only_a_later_peer_chooses_again`; `nor_is_one_where_that_keeps_happening` | No longer expected to fail, and most are renamed | They pass | As strict: no body changed. The one on a later peer looks only at a field, but `the_first_peer_overrules_a_later_one_…` tests the behaviour |
+| `so_is_one_that_has_long_been_alone` | It passes, in the harness's mode that sends beacons | [The beacon](beacon.md) | The assertion is the same. It holds only on the publisher's own network, and for a desk with no `sources`, as docs/promises.md says |
+| `but_a_feed_that_died_in_hearing_…`, `so_it_has_if_a_publisher_beyond_the_cut_…`, `a_life_that_is_heard_and_dies_before_it_answers_…` | They now want a notice that they forbade | Promise 2 comes before a false alarm | **Looser on false alarms,** on purpose, and stricter on silence. Each still counts its notices exactly, and the first also shows that they end with a successor |
+| `a_recording_of_an_unknown_epoch_…`, `under_a_key_no_publisher_vouches_for_a_recording`, `a_recording_means_nothing_…`; `outside/`'s `recording-believed` | The first two wait 62 s. The others allow one notice for `>` | A young recording looks like a life that has just crashed | **Looser.** The notice has its own test. The wait also [hid a fault](bugs/a-recorded-close-ends-a-silent-publisher.md), which now has one. The first test waits with no key too, where no date is read |
+| The audit's judge of the notice for `>`, and `under_a_key_a_living_publisher_that_never_answered_…` | A keyed bus is judged as an open one, and the notice may come again after any new subscription | The same two changes | **Looser,** as the promises now are. It allows more than one repeat only if each follows a subscription, but does not ask whether that could match. Its rules for `Blackout` have no tampered record to show that they can fail |
+| `what_a_later_desk_was_told_of_ends_…`; `recordings.rs` in `scenes`; the lists of passing events | An earlier end, dated publishers, and `Blackout` among the events | Set-up | As strict. No assertion changed |
+| `but_not_if_it_has_heard_the_bus_…` | Now `a_desk_stays_if_it_has_heard_the_bus_or_its_own_network_is_only_away` | It read fields that are gone | As strict for a desk that has heard another host. One that has heard only its own no longer stays, which is meant |
+| `nothing_on_the_wire_is_readable`, `tshark_reads_a_lossy_bus_as_the_library_does` | They take the beacon's exact label off first. The second also wants a beacon in the capture | [The label](bugs/beacons-join-two-buses.md) | Not yet |

@@ -22,7 +22,9 @@ fn layout(kind: u8) -> &'static str {
         3 => "nnnn?(nb)",
         4 => "nnnn?(nb)nn.",
         5 => "tnnnnnnn*(n)",
-        16 | 25 | 31 => "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n?(n)?(n)nnnnnn?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)",
+        16 | 25 | 31 => {
+            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)"
+        }
         17 => "tttnnnnn?(n)nnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",

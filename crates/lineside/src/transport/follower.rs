@@ -1,6 +1,6 @@
 //! Deciding where a running process belongs, as addresses and routes come and go.
 //!
-//! Until it has heard another host, a process belongs where a fresh start would put it. The network on which it first
+//! Until it has heard another host, a process belongs where a fresh start would put it, unless that is a VPN. The network on which it first
 //! hears one is its *home*, which it follows from one address or interface to the next, and prefers to any route.
 
 use std::net::Ipv4Addr;
@@ -32,6 +32,8 @@ pub(super) struct Follower {
     /// Heard since the last review, while it has no home. Any may be an address that this host has just been given.
     senders: Vec<Ipv4Addr>,
     home_lost_at: Option<Instant>,
+    /// Since when the host has been without the current address.
+    lost_at: Option<Instant>,
     /// The address of the first of `peers` that has one.
     peer: Option<Ipv4Addr>,
     /// The addresses that the host had beside ours. None of them becomes the bus's just by being the last.
@@ -53,6 +55,7 @@ impl Follower {
             senders: Vec::new(),
             first_heard: None,
             home_lost_at: None,
+            lost_at: None,
             trouble: None,
             host,
             current,
@@ -65,6 +68,11 @@ impl Follower {
 
     pub(super) fn destination(&self) -> Option<Interface> {
         self.destination.as_ref().map(Interface::of)
+    }
+
+    /// Sooner than this the address may return, and all that was published meanwhile be repaired.
+    pub(super) fn is_stranded(&self, now: Instant) -> bool {
+        self.lost_at.is_some_and(|at| now - at >= self.config.window)
     }
 
     pub(super) fn note_arrival(&mut self) {
@@ -107,7 +115,8 @@ impl Follower {
             }
             None => self.find_place(now),
         };
-        if self.has(self.current.ip) {
+        self.lost_at = self.lost_at.or(Some(now)).filter(|_| !self.has(self.current.ip));
+        if self.lost_at.is_none() {
             self.passed_over = self.host.addresses().iter().map(|it| it.ip).collect();
         } else if place.is_none() {
             let Address { ip, device, .. } = &self.current;
@@ -130,7 +139,20 @@ impl Follower {
         }
         let is_adrift = self.current.ip.is_loopback();
         let nearby = self.successor(&self.current).or_else(|| self.on_subnet_of(&self.current));
+        let could_stay = |place: &Address| {
+            self.peer.is_none()
+                && !is_adrift
+                && nearby.as_ref().is_some_and(|it| !it.is_link_local && it.index != place.index)
+        };
         match self.host.choose(&self.config, self.peer) {
+            Choice::Routed(place) if could_stay(&place) && self.host.is_tunnel_to_everywhere(&place) => {
+                let (ours, tunnel) = (&self.current.device, &place.device);
+                let trouble = format!(
+                    "the default route now leads through {tunnel}; this process stays on {ours}, but one that \
+                     starts now will not; set `interface`"
+                );
+                (nearby, Some(trouble))
+            }
             Choice::Routed(place) => (Some(place), None),
             Choice::Sole(place) if is_adrift || !self.passed_over.contains(&place.ip) && nearby.is_none() => {
                 (Some(place), None)
