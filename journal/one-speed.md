@@ -20,7 +20,7 @@ Nearly every failure of the trial was a wrong answer to that question.
 
 | Sign | Taken for | Found in |
 |---|---|---|
-| Over 12% loss, with no delay | A policer. It is the path's nature only if it lasts when all that is elastic has stopped and packets are as quick as ever. No speed grows meanwhile | `policed-site`, `tight-policer` |
+| Over 12% loss, with no delay | A policer. It is the path's nature only if it lasts when all that is elastic has stopped and packets are as quick as ever. With delay as well, no speed grows | `policed-site`, `tight-policer` |
 | Delay that came in one jump, and is level | A longer route. Level alone is not enough: so is a deep queue once it is full, and a jammed rack then lost 9,349 messages, not 339 | `longer-route` |
 | Delay that comes and goes while nothing is fetched | Other people's traffic, to which it is useless to yield | `other-traffic` |
 | Delay of fetched packets alone | A queue in a lower class. Live packets had hidden it, and ports were offered 3.6 times their rate | the test `a_crowd_in_the_lower_class_…` |
