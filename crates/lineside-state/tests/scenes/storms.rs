@@ -25,6 +25,12 @@ fn a_slow_application_that_ends_a_watch_is_still_told_stale_in_another() {
     [47, 117].into_iter().for_each(|seed| World::new(seed).live());
 }
 
+/// The change was published between two watches, and came only after the second was in step.
+#[test]
+fn state_that_lacks_a_change_from_between_two_watches_is_not_fresh() {
+    World::new(610_765).live();
+}
+
 #[test]
 fn whatever_happens_nothing_old_is_called_live_and_calm_brings_every_desk_into_step() {
     let seeds = std::env::var("STATE_SEEDS").unwrap_or("0..20".to_owned());

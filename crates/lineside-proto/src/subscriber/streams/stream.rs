@@ -69,6 +69,8 @@ pub struct Stream {
     stop: u64,
     /// The application has been told nothing of this message or any later, so a rewind may bring `next` back here.
     told_until: u64,
+    /// The last message that came and was wanted by no subscription, or 0.
+    pub last_unwanted: u64,
     pub bounds: Bounds,
     skips: Skips,
     rewind: Option<Box<Rewind>>,
@@ -101,6 +103,7 @@ impl Stream {
             progress: Progress::new(born_after.unwrap_or_default()),
             stop: u64::MAX,
             told_until: 1,
+            last_unwanted: 0,
             bounds: Bounds::default(),
             skips: Skips::default(),
             rewind: None,
@@ -601,6 +604,7 @@ impl Stream {
             self.told_until = record.position.seq + 1;
             self.skips.close_run(record.topic);
         } else {
+            self.last_unwanted = record.position.seq;
             self.skips.add_one(record.topic, record.position.seq);
         }
     }
