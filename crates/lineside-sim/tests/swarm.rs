@@ -74,6 +74,7 @@ found! {
     a_small_mtu_is_found_in_time_through_loss,
     a_topic_taken_up_again_in_a_cut_has_its_own_notice,
     a_life_whose_only_witness_dies_is_named,
+    a_deaf_publisher_delays_other_watches_only_briefly,
 }
 
 /// Tries a file with its own seed, and then with others that have the same hold and timers.
