@@ -124,3 +124,28 @@ On d5e542b, 20 of 3,467 failed so, and 11 of 18 narrow worlds, as on cfd3108. In
 
 On 7af0d12 the random model ran 7,000 worlds from 73,000,000, and `storms` 1,200, of which none failed. Three of the model's did: [73004785 and 73005422](bugs/small-worlds-that-were-not-traced.md), and 73006874.
 By its trace, that is a rewind into a life that was [taken for dead](bugs/taken-for-dead-and-lives-on.md), which nothing names.
+
+## Wire format 7 against f6e956b
+
+Many changes to the protocol landed side by side, so their sum (afc881f2) was run against f6e956b on the same fresh seeds, with stability judged too. All is simulated.
+
+| Worlds | From | Failed at f6e956b | At afc881f2 | Only at afc881f2 |
+|---|---|---|---|---|
+| 4,000 small | 81408000000000 | 24 | 23 | 2 `Stale` |
+| 4,000 with state | 1081408000000000 | 28 | 31 | 3 `SilentGap`, 1 `Stale`, and 4 of timing. 5 of timing failed only at f6e956b |
+| 36 narrow | 81408000000000 | 17 | 19 | 2 `BackToNormal`, not traced. Neither build broke a promise |
+
+Those six broken promises are gone. Then 110,000 more seeds ran with `--promises-only`, half of them with state (from 81423000000000 and 81428000000000). Each that failed was replayed at f6e956b.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 56559468000208, 81408000000917, 81408000002269, 1081408000002059: `Stale` | The judge. It waited for a stream's next number, which lay between two subscriptions and is now left out | It waits for the next that either subscription is owed |
+| 1081408000000585, 1081408000001089, 1081408000003017: `SilentGap` | A stream that started late, below its first wanted stamp | Pass since 10b376ea |
+| 1081423000006900: `Stale`, in 11 draws of 12, and in none at f6e956b | **The bus.** A topic was dropped while behind, and taken up again. While the application was away, the `Current` that ended the old warning cancelled a new `Behind`. Only a thread that reads on can queue both | That `Current` cancels nothing. No draw fails |
+| 1081428000014731: `NeverSynced` | The simulator. Runs begin at -1 s, and its new application took no events before 0 | It polls from its start |
+| 81428000001928: `WrongRange`, in 8 draws of 20 on both builds | An `Overtaken` for messages from before the subscription, as its publisher crashes behind a queue. By reading, the queue passes for a frozen clock | Open. Nothing is lost |
+| 81428000038032, 1081428000025494: needless loss | Not traced. They lose more at f6e956b: 1,093 for 802, and 20,952 for 12,618 | Open |
+
+The random model passed 2,000 worlds from 91,408,000. Its seeds 82001288 (a life that was [taken for dead](bugs/taken-for-dead-and-lives-on.md)) and 82001579 (a stall) fail in the same way at f6e956b.
+
+Three of the simulator's own tests had turned red. Two expected failures passed by luck, and now try more draws. The third is [a routed start](bugs/slow-ports-prolong-a-routed-start.md).
