@@ -32,7 +32,9 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 [the runs from outside](outside-runs.md) · [the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
 [measurements up to `round-1`](first-measurements.md)
 
-**The driver.** [A standby thread for each subscriber](standby-thread.md)
+**The driver.** [A standby thread for each subscriber](standby-thread.md) · [what a host may do to a process](host-limits.md)
+
+**The record.** [What is left to do](to-do.md) · [runs at full size](full-size-runs.md) · [changes before the first release](before-the-first-release.md)
 
 **The recovery that was replaced.** [Catch-up](catch-up.md) and [its collapse](catch-up-collapse.md) · [the repair storm](repair-storm.md) · [the pace](pace.md) ·
 [the rerun](rerun.md) · [the jam](jam.md) · [narrow links](narrow-links.md) · [the mass start](mass-start.md) · [thrift](thrift.md) ·

@@ -4,88 +4,73 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Open
 
+- [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
-- [A life that nobody hears until its successor has begun is only named](a-life-that-is-mute-until-its-successor.md)
-- [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
-- [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
-- [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
-- [A successor that publishes nothing and closes during a desk's pause leaves a dead publisher's topic behind](an-empty-successor-leaves-a-topic-behind.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
-- [With a long window, later desks wait for a large state](later-desks-wait-for-old-snapshots.md)
-- [One desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
-- [`pub` gives 0 when its link could not carry its messages within the window](pub-ends-well-on-a-narrow-link.md)
-- [A standby that shares a plain topic with a dead publisher replays as stale for good](replay-stalls-a-standby-with-a-plain-topic.md)
-- [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
+- [Desks on slow ports keep a healthy one behind for 20 s after routed publishers start](slow-ports-prolong-a-routed-start.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
 - [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
-- [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
-- [A topic that is dropped and taken up again while a desk is behind brings the time between too](two-subscriptions-are-joined.md)
 
 ## Partly fixed
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
-- [A closed publisher that can send and not receive freezes its successor's topics for 10 s](a-deaf-life-holds-up-its-successor.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
-- [A full table of senders lets copies through the envelope](a-full-table-lets-copies-through.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
-- [A Python worker whose late thread joins the others hangs, and one that it forks closes nothing](a-late-thread-hangs-a-worker.md)
-- [A subscription made in a long cut loses messages of a new topic with no notice of its own](a-later-subscription-has-no-notice-for-unnamed-topics.md)
 - [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
-- [A short life fits between two reminders of a desk that knows no publisher](a-life-between-two-reminders.md)
+- [A new default route takes a process off the right network](a-new-default-route-takes-an-idle-process.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
+- [A young recording of a close ends a silent publisher](a-recorded-close-ends-a-silent-publisher.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
 - [A site behind a short queue loses messages after its publishers were cut off](a-site-lags-after-its-publishers-are-cut-off.md)
 - [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
-- [On a lossy path, a desk that polls six times a second is now and then over a second behind](a-sleeping-desk-waits-for-lanes.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
-- [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
-- [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
+- [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
-- [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
-- [`doctor` blames a firewall for a listed peer whose publisher has crashed](doctor-blames-a-firewall-for-a-crash.md)
 - [Desks without multicast that must fetch lose most of their messages on a busy host](fetching-desks-starve-on-busy-cores.md)
 - [Where packets are few, a path's own delay passes for a queue](few-packets-make-a-false-queue.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
-- [A publisher that runs in fits after a long pause sends its backlog faster than desks can take it](fits-hurry-a-backlog.md)
-- [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
-- [A desk whose machine was frozen skips the start of what began meanwhile](frozen-machine-joins-late.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
-- [A publisher that is heard but cannot be asked is passed over without a word](heard-and-never-admitted.md)
 - [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
-- [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
-- [One name in `peers` that cannot be looked up keeps a desk from the others](one-name-holds-up-all-peers.md)
-- [The notice for a rewind can name messages that were delivered](overtaken-names-too-much.md)
+- [A desk without multicast is not told of a publisher in another wire format](peers-miss-another-format.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
-- [`replay --from --onto` ends the twin that desks follow](replay-from-ends-a-twin.md)
+- [`pub` gives 0 when its link could not carry its messages within the window](pub-ends-well-on-a-narrow-link.md)
 - [Desks whose ports drop long packets flood their rack's link with size probes](size-probes-flood-a-link.md)
-- [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
+- [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
-- [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
 - [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
 - [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)
 - [A tunnel is found seconds late, or never, if the path also loses packets](tunnel-found-late.md)
-- [After quick restarts, a desk that seldom polls falls a window behind](two-polls-for-each-closed-life.md)
-- [An application whose frames are uneven gets a message or two for each, and loses the rest](uneven-frames-get-one-message.md)
+
+## Limits
+
+- [A full table of senders lets copies through the envelope](a-full-table-lets-copies-through.md)
+- [A life that nobody hears until its successor has begun is only named](a-life-that-is-mute-until-its-successor.md)
+- [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
+- [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
+- [A desk whose machine was frozen skips the start of what began meanwhile](frozen-machine-joins-late.md)
+- [One desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
+- [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
 
 ## Fixed
 
 - [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
 - [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)
 - [A busy watcher with a backlog ignores new publishers, and stays `Synced`](a-busy-watcher-never-reviews.md)
+- [State that lacked a change from between two watches was fresh for a moment](a-change-between-two-watches.md)
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
 - [In Python and Java, one publisher's close held up the rest of the program for ten seconds](a-close-holds-up-the-program.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
@@ -93,6 +78,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk in a crowd whose hold is full never catches up](a-crowd-with-full-holds-never-gains.md)
 - [With 196,608 names known, a rewind or a dropped topic loses messages untold](a-crowded-table-loses-messages-untold.md)
 - [With 196,608 names known, a stream of several topics is a window late](a-crowded-table-stalls-a-stream.md)
+- [A closed publisher that can send and not receive freezes its successor's topics for 10 s](a-deaf-life-holds-up-its-successor.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
@@ -103,6 +89,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watcher that loses changes while it fetches a snapshot ignores a clean restart for 9 s](a-lapsed-snapshot-holds-up-a-successor.md)
 - [The checker calls a message savable that went with its publisher](a-late-kill-passes-for-a-needless-loss.md)
 - [An application that waits before it reads each batch gets one event a round](a-late-start-gets-one-event.md)
+- [A Python worker whose late thread joins the others hangs, and one that it forks closes nothing](a-late-thread-hangs-a-worker.md)
+- [A subscription made in a long cut loses messages of a new topic with no notice of its own](a-later-subscription-has-no-notice-for-unnamed-topics.md)
+- [A short life fits between two reminders of a desk that knows no publisher](a-life-between-two-reminders.md)
 - [With a desk on its own host, a publisher whose interface is down closes well](a-local-desk-hides-a-dead-interface.md)
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
@@ -113,9 +102,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
+- [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
+- [On a lossy path, a desk that polls six times a second is now and then over a second behind](a-sleeping-desk-waits-for-lanes.md)
 - [A watcher is told that it lost changes, when it only lacks part of a snapshot](a-snapshot-is-reported-lost.md)
 - [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
+- [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
 - [A watch waits for good for a job whose later, complete run it has seen](a-watch-waits-for-a-replaced-life.md)
+- [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
+- [A successor that publishes nothing and closes during a desk's pause leaves a dead publisher's topic behind](an-empty-successor-leaves-a-topic-behind.md)
+- [Ending one watch put off `Stale` in another](an-unwatch-puts-off-stale.md)
 - [Another web site could restart the example screen's desk, by framing its page](another-site-can-frame-the-screen.md)
 - [Another web site could press the example screen's buttons](another-site-can-press-the-screens-buttons.md)
 - [What one desk was told of ended lives could hide a missed life from another](anothers-answer-hides-a-missed-life.md)
@@ -125,6 +120,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The audit called a starved run kept](audit-passed-starved-runs.md)
 - [A life that comes back after its close passes for current on topics that the desk never heard of](back-after-its-close-passes-for-current.md)
 - [A life that was taken for dead comes back, and its new topics pass for current for a moment](back-before-behind.md)
+- [Beacons join two buses that share a port](beacons-join-two-buses.md)
 - [A desk that starts just after a crash is behind for a window](behind-for-a-life-that-died-before.md)
 - [`Behind` comes after the notice for a missed life, in the same batch](behind-waits-behind-a-missed-life.md)
 - [Java and Python's loops fall behind with time to spare, if frames are long](bindings-end-every-batch-at-20-ms.md)
@@ -147,6 +143,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Closing publishers took every port, and their successors could not be found](closing-publishers-take-every-port.md)
 - [A new watch is complete, and empty, while a healthy publisher is still naming its topics](complete-while-names-come.md)
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
+- [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
 - [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
@@ -158,6 +155,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk on the publishers' network makes far desks lose messages, in sparse mode](desk-on-the-publishers-network.md)
 - [A desk that polls once for each frame of its screen catches up at a crawl, and loses messages](desk-that-polls-by-frames.md)
 - [A life that dies just as it comes back leaves its last messages unnamed](dies-just-as-it-is-back.md)
+- [`doctor` blames a firewall for a listed peer whose publisher has crashed](doctor-blames-a-firewall-for-a-crash.md)
 - [`doctor` fails a working desk with `peers`, on an interface with no multicast](doctor-fails-a-desk-with-peers.md)
 - [`doctor` with very many `groups` holds up its host](doctor-joins-without-bound.md)
 - [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
@@ -179,9 +177,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A life whose first heartbeat alone has come is given up at once](first-heartbeat-has-no-time.md)
 - [A subscription's first messages are named though they arrived, or come though they are older than it](first-notice-names-what-arrived.md)
 - [A busy publisher that runs in fits after a long pause never gets through its backlog](fits-after-a-long-pause.md)
+- [A publisher that runs in fits after a long pause sends its backlog faster than desks can take it](fits-hurry-a-backlog.md)
 - [A publisher that runs in fits overflows a link that could have carried it](fits-overflow-a-narrow-link.md)
 - [Forged heartbeats made every desk flood a bystander, and grow without bound](forged-heartbeats-flood-a-bystander.md)
 - [`forget` does nothing for a publisher that has only just closed](forget-just-after-a-close.md)
+- [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
 - [A switch that forgot only the control group still made a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
 - [A switch that forgets only the control group makes a healthy publisher silent](forgotten-control-group-called-silent.md)
 - [After a cut, a watch is complete and fresh without a publisher that began in it](fresh-just-after-a-cut.md)
@@ -193,6 +193,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`get --expect` gives 0 for a topic that nobody keeps](get-passes-a-topic-that-nobody-keeps.md)
 - [A topic that is behind when its subscription changes stays grey for good](grey-after-a-change-of-subscription.md)
 - [`put --follow` deletes a key if its feed dies in mid-line](half-a-line-deletes-a-key.md)
+- [A publisher that is heard but cannot be asked is passed over without a word](heard-and-never-admitted.md)
 - [Desks that hear multicast again stay within the unicast budget, and lose messages](held-to-the-unicast-budget.md)
 - [A desk keeps messages of a dropped topic for good if their publisher dies](hold-keeps-a-dropped-topic.md)
 - [In Java, each call from another thread waits for a quiet poller](java-calls-wait-for-a-quiet-poller.md)
@@ -208,6 +209,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The lab passed a run in which nothing arrived](lab-passed-empty-runs.md)
 - [A hello that comes late stops a desk's copies](late-hello-stops-copies.md)
 - [A dropped topic whose name comes late is never named](late-name-of-a-dropped-topic.md)
+- [With a long window, later desks wait for a large state](later-desks-wait-for-old-snapshots.md)
 - [A `--set` before the subcommand is dropped if another follows it, and the key with it](leading-settings-are-dropped.md)
 - [Desks that catch up behind a link with little room fill it between them, and their neighbours lose messages](leases-fill-a-link-between-them.md)
 - [A desk that could have caught up leaves the lanes, and loses messages](leaving-the-lanes-too-soon.md)
@@ -239,11 +241,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After `unwatch` and `watch`, an old change is called live](old-change-after-a-new-watch.md)
 - [A watcher that turns slow is handed old changes before `Stale`](old-changes-before-stale.md)
 - [A desk that is behind its socket neither fetches nor names a new publisher's first messages](old-heartbeats-told-nothing.md)
+- [A stream that started without its publisher's word skipped numbers between its notices](old-holes-skip-numbers.md)
 - [Python and Java hand over old messages before `Behind`](old-messages-before-behind.md)
 - [Without the key, a desk's own old requests could cut it off from a publisher that had restarted](old-requests-cut-off-a-desk.md)
+- [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
 - [One host with many desks could slow every other](one-host-outvotes-the-rest.md)
 - [One lost heartbeat puts a new routed publisher's topics behind](one-lost-slow-beat.md)
 - [A screen that draws after each batch gets one message for each frame, for ever](one-message-for-each-frame.md)
+- [One name in `peers` that cannot be looked up keeps a desk from the others](one-name-holds-up-all-peers.md)
 - [A catalog that named one topic of state twice panicked every watcher](one-name-twice-panics-a-watcher.md)
 - [A screen that draws after each batch gets one notice for each frame](one-notice-for-each-frame.md)
 - [One slow application keeps a whole rack from catching up](one-slow-desk-holds-every-backlog.md)
@@ -255,6 +260,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk whose own socket overflows calls a healthy publisher silent](overflow-taken-for-silence.md)
 - [A watcher that once polled seldom is later handed old changes with no `Stale`](overhead-is-never-forgotten.md)
 - [After a publisher's long cut, `Overtaken` names messages that no rewind reached](overtaken-after-a-long-cut.md)
+- [The notice for a rewind can name messages that were delivered](overtaken-names-too-much.md)
 - [With a key, unicast that was overtaken was dropped as a replay](overtaken-unicast-taken-for-a-replay.md)
 - [Each try of quicker lanes freezes the desks behind a narrow link](parting-lanes-overflows-a-link.md)
 - [A pattern that is dropped during a pause misses a dead publisher's new topic](pattern-dropped-during-a-pause.md)
@@ -291,6 +297,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A replay deletes the keys of a publisher that never finished loading](replay-completes-an-unfinished-load.md)
 - [A replay crashes publishers that never crashed](replay-crashes-a-publisher-that-came-back.md)
 - [A replay from the middle of a life's load stays stale for good](replay-from-a-load-stays-behind.md)
+- [`replay --from --onto` ends the twin that desks follow](replay-from-ends-a-twin.md)
 - [`replay --from` shows a stale topic as live](replay-from-forgets-notices.md)
 - [A replay from some moment is `Synced` before it has loaded the state](replay-from-is-synced-before-its-state.md)
 - [A replay from after a death shows the dead publisher's state as live at first](replay-from-shows-dead-state-as-live.md)
@@ -304,6 +311,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A replay shows late messages as live if they are their topic's first](replay-shows-a-late-first-message-as-live.md)
 - [A replay shows a dead publisher's state as live](replay-shows-dead-state-as-live.md)
 - [A replay shows changes that were recorded as stale as live](replay-shows-late-changes-as-live.md)
+- [A standby that shares a plain topic with a dead publisher replays as stale for good](replay-stalls-a-standby-with-a-plain-topic.md)
 - [A replay onto a bus gives `NameConflict` where the recording has only a restart](replay-turns-a-restart-into-twins.md)
 - [A replay of many publishers freezes for a window at one restart](replay-waits-for-a-port.md)
 - [A clean restart after a burst is called a conflict, and the old life's messages come after the new one's](restart-after-a-burst-mixes-epochs.md)
@@ -325,6 +333,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that cannot fetch all its snapshots in one window never gets any](slow-desk-never-in-step.md)
 - [A slow desk can be given messages from a little before its rewind](slow-desk-starts-a-little-early.md)
 - [A key file that is slow to open stops the publisher, and healthy desks lose messages](slow-key-file-stops-the-publisher.md)
+- [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
 - [A desk without multicast loses messages in a cut well short of the window](slow-return-after-a-cut.md)
 - [A watcher that was slow over one feed never got the state of another](slow-watcher-never-gets-a-new-feed.md)
 - [A small hold loses large messages](small-hold-loses-large-messages.md)
@@ -352,6 +361,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A topic that is taken up again during a long cut loses messages with no notice of its own](taken-up-again-with-no-notice.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
 - [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
+- [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
 - [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
 - [Under `timeout`, `pub` dies without closing and `record` loses its tail](timeout-kills-a-command.md)
 - [`top` shows a desk without multicast as ever further behind](top-calls-a-detoured-desk-behind.md)
@@ -363,7 +373,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk behind a tunnel whose backlog is expiring never finds the tunnel, and loses the rest](tunnel-and-a-short-window.md)
 - [Desks behind a tunnel lose messages while they wait for answers to their probes](tunnel-before-many-desks.md)
 - [A twin, even a dead one, deletes keys and leaves the watch complete](twin-deletes-keys.md)
+- [After quick restarts, a desk that seldom polls falls a window behind](two-polls-for-each-closed-life.md)
+- [A topic that is dropped and taken up again while a desk is behind brings the time between too](two-subscriptions-are-joined.md)
 - [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)
+- [An application whose frames are uneven gets a message or two for each, and loses the rest](uneven-frames-get-one-message.md)
 - [A loss notice for `>` is not counted, so no alarm fires](unnamed-losses-are-not-counted.md)
 - [A settings file that cannot be reached turned encryption off](unreachable-settings-turn-the-key-off.md)
 - [One desk's tunnel can have everybody's long packets split for good](unsteady-tunnel-splits-for-all.md)

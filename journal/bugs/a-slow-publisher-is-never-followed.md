@@ -1,6 +1,6 @@
 # A desk never follows a publisher that takes over a second to answer
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** In the audit, a restarted desk took 14 s to follow a live publisher that was starved of its core, and lost what expired meanwhile. Simulated, with requests delayed by 1.1 s,
 desks got no message and no notice, only `Behind` of `>`. With 0.9 s they got everything. That the real publisher's answers were so late is inferred: nothing counts them.
