@@ -146,6 +146,9 @@ Those six broken promises are gone. Then 110,000 more seeds ran with `--promises
 | 81428000001928: `WrongRange`, in 8 draws of 20 on both builds | An `Overtaken` for messages from before the subscription, as its publisher crashes behind a queue. By reading, the queue passes for a frozen clock | Open. Nothing is lost |
 | 81428000038032, 1081428000025494: needless loss | Not traced. They lose more at f6e956b: 1,093 for 802, and 20,952 for 12,618 | Open |
 
+After those mends (1862d679), 50,000 from 81431000000000, half with state, broke no promise. Two lost messages, with a window of 0.5 s, and as often on both builds.
+Of 200 draws of their smallest workloads, 81431000024374 fails 40 on each, and 1081431000015684 fails 140 against 146 at f6e956b.
+
 The random model passed 2,000 worlds from 91,408,000. Its seeds 82001288 (a life that was [taken for dead](bugs/taken-for-dead-and-lives-on.md)) and 82001579 (a stall) fail in the same way at f6e956b.
 
 Three of the simulator's own tests had turned red. Two expected failures passed by luck, and now try more draws. The third is [a routed start](bugs/slow-ports-prolong-a-routed-start.md).
