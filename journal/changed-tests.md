@@ -202,4 +202,29 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The audit's judge of the notice for `>`, and `under_a_key_a_living_publisher_that_never_answered_…` | A keyed bus is judged as an open one, and the notice may come again after any new subscription | The same two changes | **Looser,** as the promises now are. It allows more than one repeat only if each follows a subscription, but does not ask whether that could match. Its rules for `Blackout` have no tampered record to show that they can fail |
 | `what_a_later_desk_was_told_of_ends_…`; `recordings.rs` in `scenes`; the lists of passing events | An earlier end, dated publishers, and `Blackout` among the events | Set-up | As strict. No assertion changed |
 | `but_not_if_it_has_heard_the_bus_…` | Now `a_desk_stays_if_it_has_heard_the_bus_or_its_own_network_is_only_away` | It read fields that are gone | As strict for a desk that has heard another host. One that has heard only its own no longer stays, which is meant |
-| `nothing_on_the_wire_is_readable`, `tshark_reads_a_lossy_bus_as_the_library_does` | They take the beacon's exact label off first. The second also wants a beacon in the capture | [The label](bugs/beacons-join-two-buses.md) | Not yet |
+| `nothing_on_the_wire_is_readable`, `tshark_reads_a_lossy_bus_as_the_library_does` | They take the beacon's exact label off first. The second also wants a beacon in the capture | [The label](bugs/beacons-join-two-buses.md) | As strict. Only those five bytes are excused, the rest must still be sealed or parse, and the limit on length counts them. They show only a group's address |
+| The checker's `past_breaks` | For `Stale`, an awaited message between two subscriptions gives way to the first after the renewal | That message is owed to neither | **Looser, and rightly.** It skips only from `MARGIN` before the drop, where the audit's debt also ends, to the renewal. It does not apply to a message that came, or to keyed state. Its test has a case that must fail on each side |
+| The checker's `check_break` | A publisher's fault at a drop excuses only what was scheduled since `MARGIN` before that fault | It excused any earlier gap | Stricter: the old condition and one more. Its test has both edges |
+| The audit's cause for a notice for `>` | The time before a desk began is no cause | The desk must have heard the epoch | Stricter. The time after the desk's last record is no cause either, and the rest is the same |
+| The checker's honest watcher, in `promises/state.rs` | Both desks are told of a `Blackout` of 1 s | Their only publisher is down for that second, so one is owed | As strict: it is set-up, and the notice is true. No assertion changed |
+| `nor_does_refusing_them_freeze_distant_desks_…`, `so_it_does_with_the_smallest_hold` | They try draws 1 to 8 and 1 to 8,000, and are still expected to fail | Their single draws came to pass by luck | Stricter as demands: the same assertions, of ranges that hold the old draws. As guards they are a little weaker, since each stops at its first failure and may never reach the old draw. The second's expected message also matches a draw that breaks a promise and loses nothing, as it did before |
+| C's `ages_and_lags_grow_between_polls` | A message waits unread during the sleep, and the last loop calls `lineside_next` | A quiet topic now stays current while the application sleeps | Every `CHECK` is the same. The old scene demanded `Behind` of a topic that lacked nothing. That is a change of behaviour: the test as released fails with this library |
+| `routed_publishers_that_start_together_cost_a_slow_port_nothing` | It is expected to fail. Draws 2 to 12 are also a test of their own, which passes | [Its first draw turned red](bugs/slow-ports-prolong-a-routed-start.md) | Workload, seeds and assertions are the same. In one run of that draw no message was lost and the checker's promises were kept: it is a delay of 3.7 s. But **the mark is not earned.** A test that passed may be marked only if nothing short of a special rule would mend it. No mend was tried, and the bug's file names a principle that might |
+| `a_desk_without_multicast_is_told_of_a_publisher_in_another_format`; the row for format 6 that nobody hears | The test passes, with one more assertion. What is left has no test | Finding such a publisher was said to need code for format 6 alone | The test is stricter. What is left is **a choice, and not impossible** ([why](bugs/peers-miss-another-format.md)) |
+
+## A second reading of the testers' own mends
+
+By reading only, at af216db2.
+
+| Mend | Verdict |
+|---|---|
+| `max_rate` for first sendings | No fault found. Parity and repairs on the lanes are not charged, but wait behind its gate, for one packet's time at most. The narrow link needs room for them above the setting |
+| `wait_out_blink` | It ends within a window, and `try_publish` does not wait for it. But it sleeps holding the link's lock, so `flush` and `socket_counters` wait with it. Listed |
+| The shared quarter of memory | A share that shrinks frees nothing. So subscribers that open one after another, each once the last is full, hold 1 + 1/2 + 1/3 + … quarters: 0.61 of the limit for six. Its test opens all six first. Listed |
+| Beacon labels | No fault found. No other datagram begins with `B`, sealed or not |
+| `foreigner` | No fault found. A desk does not pass it on, nor a publisher one that it has only heard of, so it cannot outlive its cause |
+| `Outbox::withdraw` | No fault found. Every stored number is renumbered, order is kept, and a stop that is passed makes freshness be judged anew |
+| `Stream::drop_history` | No fault found. What it drops above `owed_from` is covered by the notice |
+| `has_dropped_after` | No fault found. A topic's changes have a stream of their own, and the next review ends the step, so no state stays stale for it |
+| The arbiter | No fault found in the change. It compares values, so a feed that is two changes behind another, on a key that has gone back to its old value, is taken for the first to move. Its older value is then given, as disputed. That was so before |
+| Python's interrupted poll | No fault found. The batch is kept for 10 ms, only within the new `limit`, and `unwatch` still takes it back |

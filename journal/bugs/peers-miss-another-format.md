@@ -16,4 +16,8 @@ With multicast the same command gives 1 and names the first. A watch that names 
 **Tests.** `a_desk_without_multicast_is_told_of_a_publisher_in_another_format`, in `lineside-cli --test operators`, and `other_formats` in `lineside-state --test scenes`.
 With real processes of formats 6 and 7 on one host, `get` on another gave no state and named the old one 30 times of 30.
 
-**Left.** Format 6 answers no knock of ours, so where no publisher of the desk hears its multicast, nothing can show it. If it is the only publisher, `get` gives 1 and says that none is heard.
+**Left.** Format 6 answers no knock of ours, so where no publisher of the desk hears its multicast, the desk is not told. If it is the only publisher, `get` gives 1 and says that none is heard.
+
+**Attacked by someone else:** What is left is not impossible. A knock has the same layout in both formats. A real publisher of format 6, with no key, ignored one whose second byte was 7, and greeted the same one with 6 there.
+That greeting begins as `Introduction` expects, and our publishers answer a knock of any format. So every knock could carry a 6 for good, with no branch for that format.
+That was not built. It would have to be tried under a key, kept out of `dropped_version`, and repeated within each window at a port that answers so.

@@ -23,4 +23,4 @@ although after a quiet start they have lost nothing. So the backlog grows for 5 
 
 **Test.** That test is expected to fail, with its workload, seeds and assertions unchanged. Its other eleven draws are a test of their own, which passes.
 
-**Attacked by someone else:** not yet
+**Attacked by someone else:** One run of the first draw agrees: nothing was lost, and the healthy desk was 3,724 ms late. The mark stands [without the mend having been tried](../changed-tests.md).
