@@ -20,7 +20,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 
 ## The rest
 
-**The new recovery.** [Where it stands](data-plane-status.md) · [quick lanes](quick-lanes.md) · [two prices](two-prices.md) · [the pacer and the start](pacer.md) · [one speed](one-speed.md) ·
+**The new recovery, which has not landed.** [Where it stands](data-plane-status.md) · [quick lanes](quick-lanes.md) · [two prices](two-prices.md) · [the pacer and the start](pacer.md) · [one speed](one-speed.md) ·
 [shadows or lanes](shadows-or-lanes.md) · [one datagram size](one-datagram-size.md) · [a wire format that can grow](growing-the-wire.md)
 
 **The protocol.** [Desks behind one link](behind-one-link.md) · [the baseline](baseline.md) · [the erasure code](erasure-codec.md) · [herds](herds.md) · [unicast copies](unicast-copies.md) · [a small MTU](path-mtu.md) · [a saturated publisher](saturated-publisher.md) ·

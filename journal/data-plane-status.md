@@ -3,6 +3,8 @@
 **It is not yet as safe as f6e956b (*old* below), and should not be released.** It is better on a calm day, under ticks, and behind policers. It is worse on paths that reorder or jitter, with short windows, and after a
 link has been far too narrow. The decisions are listed in [the index](README.md). Figures are simulated, in one draw, and tests are as of 64807c4e. Nothing has been run at full size.
 
+**It is in the history, and not in the tree.** It was merged in ef07f604 and taken out in e91d4bde, so `git revert e91d4bde` on a branch brings it back. Paths and tests named in its entries are those of that branch.
+
 ## The targets
 
 | Target | State |
@@ -57,7 +59,9 @@ The causes are traced only where a workload or a file is named.
 
 A link with 1.3 times the room and a queue of three packets is marginal: `…cost_a_rack_with_little_room_nothing` pass, but bystanders can freeze for 4 s, and small changes have tipped them into collapse. Run those two after every change.
 
-## Two false `Current`s that the old recovery has too
+## Two false `Current`s that the old recovery had too
+
+Both have since been traced. The first was [a bug](bugs/an-unwatch-puts-off-stale.md), and the second [the judge's](swarm.md#wire-format-7-against-f6e956b).
 
 - `STATE_SEEDS=20..170` on the scenes' `storms::whatever` finds state that is old and not called stale: 5 seeds with the new recovery, and 2 with the old.
 - Small seed 41000750, which resubscribes behind a slow link, is judged `Stale` in about one draw of four, with either.
