@@ -27,12 +27,15 @@ impl Pinning {
         Ok(Self(own))
     }
 
-    /// Moves each desk to its CPU, even one that has just restarted.
+    /// Moves every thread of each desk to its CPU, even of one that has just restarted.
     pub fn apply(&self, view: &View) {
         for (index, cpu) in self.0.iter().enumerate() {
             if let Some(&pid) = view.pids.get(&Process::Subscriber(index)) {
-                // It fails only for a process that has ended.
-                _ = sched_setaffinity(Pid::from_raw(pid as i32), cpu);
+                // These fail only for a process or thread that has ended.
+                let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+                for thread in threads.filter_map(|it| it.file_name().to_str()?.parse().ok()) {
+                    _ = sched_setaffinity(Pid::from_raw(thread), cpu);
+                }
             }
         }
     }
