@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 static int checks;
@@ -154,6 +155,43 @@ static void ages_and_lags_grow_between_polls(lineside_publisher *publisher, line
             CHECK(0);
     OK(lineside_topic_freshness(subscriber, "no.such", &freshness, &lag_ns));
     CHECK(freshness == LINESIDE_IS_UNKNOWN && lag_ns == UINT64_MAX);
+}
+
+static int64_t monotonic_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+static void next_tells_a_slow_program_it_is_behind_before_any_old_message(lineside_publisher *publisher,
+                                                                          lineside_subscriber *subscriber) {
+    const int64_t ms = 1000000;
+    lineside_event event;
+    size_t count;
+    uint32_t id;
+    int is_behind = 0;
+    REFUSED(lineside_next(NULL, &event, 0, &count));
+    REFUSED(lineside_next(subscriber, NULL, 0, &count));
+    OK(lineside_declare(publisher, "points.5", &id));
+    for (char sent = 1; sent <= 30; sent++) OK(lineside_publish(publisher, id, &sent, 1, NULL));
+    for (uint64_t seq = 0; seq < 30 || is_behind;) {
+        int64_t asked_at = monotonic_ns();
+        OK(lineside_next(subscriber, &event, -1, &count));
+        CHECK(count == 1);
+        if (!is(event.topic, "points.5")) continue;
+        if (event.kind == LINESIDE_BEHIND || event.kind == LINESIDE_CURRENT) is_behind = event.kind == LINESIDE_BEHIND;
+        if (event.kind != LINESIDE_MESSAGE) continue;
+        CHECK(event.seq == ++seq && event.payload_size == 1 && *(const uint8_t *)event.payload == seq);
+        /* Its age when it was asked for, since this process may have been kept waiting since. */
+        int64_t age_ns = (int64_t)lineside_age_ns(&event);
+        CHECK(is_behind || age_ns - (monotonic_ns() - asked_at) <= 250 * ms);
+        CHECK(is_behind || seq < 15);
+        usleep(20000);
+    }
+    do {
+        OK(lineside_next(subscriber, &event, 10 * ms, &count));
+        CHECK(count == 0 || event.kind != LINESIDE_MESSAGE);
+    } while (count);
 }
 
 /* A program built with a later header has longer events. What this library does not know of them reads as zero. */
@@ -329,6 +367,7 @@ int main(void) {
     bad_arguments_are_refused(publisher, subscriber);
     messages_arrive_in_order(publisher, subscriber);
     ages_and_lags_grow_between_polls(publisher, subscriber);
+    next_tells_a_slow_program_it_is_behind_before_any_old_message(publisher, subscriber);
     events_may_be_longer(publisher, subscriber);
     counters_have_names(subscriber);
     lineside_publisher_close(publisher);
