@@ -21,7 +21,7 @@ use crate::sys::{self, Birthplace};
 use crate::{Error, Result};
 
 /// The allocator is told to give back what is free, each time that the protocol's memory has fallen by this much
-/// and a fifth.
+/// and a seventeenth. It keeps its locks meanwhile, so the steps are small.
 const TRIM_BYTES: usize = 16 << 20;
 const TRIM_EVERY: Duration = Duration::from_secs(1);
 
@@ -174,7 +174,7 @@ impl Shared {
             }
             let (peak, bytes) = (self.peak_bytes.swap(0, Relaxed), self.bytes.load(Relaxed));
             most_bytes = most_bytes.max(peak);
-            if most_bytes >= bytes + TRIM_BYTES.max(bytes / 4) {
+            if most_bytes >= bytes + TRIM_BYTES.max(bytes / 16) {
                 most_bytes = bytes;
                 sys::give_back_free_memory();
             }

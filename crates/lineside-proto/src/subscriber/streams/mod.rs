@@ -20,6 +20,7 @@ mod set;
 mod sink;
 mod skips;
 mod snapshots;
+mod spent;
 mod stream;
 mod subscriptions;
 mod survey;
