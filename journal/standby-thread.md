@@ -42,9 +42,45 @@ One run each, but for the last row's two. The p99.9 is that of the two healthy d
 | 140,000 msg/s | Before | 0 | 556,294 | 12.0 | 0.24 |
 | | After | 0, 0 | 0, 0 | 2.6, 1.4 and 4.3, 4.6 | 0.27, 0.22 to 0.26 |
 
-**At a third of a full load the stall costs no catch-up packet. At a full load, on this machine, it still loses messages.** The desks' cores ran out, and the cause was not traced.
-The first suspect is the first touch of 1.3 GB a second, in a virtual machine whose page faults are dear. Huge pages for deep queues are the thing to try.
+At a third of a full load the stall cost no catch-up packet. At a full load the desks' cores ran out, which the next section traces.
 The single desk that stalled for 80 s also drew 136,628 catch-up packets. With all twelve desks in one rack the test bed itself was overloaded, stall or no stall, so those runs show only memory.
+
+### The same at a full load, with a core for each desk
+
+These runs use `--pin-desks`, which pinned only a desk's first thread and now pins all. `perf` found two causes.
+
+**1. Freeing the backlog stopped the reading. That is mended.** Sampled four times a second, a stalled desk's socket dropped nothing during the stall, and then 11,000 to 20,000
+packets just as its memory fell from 1.1 GB. The poll after the big batch freed some 3,300 chunks with the engine locked, which costs the kernel about 0.2 s.
+Now `spent.rs` frees 16 MiB at once and 80 MiB a second after that, and new chunks are taken from what waits. The allocator is trimmed in smaller steps too (de451e31; the two were measured together).
+
+| On memory that the virtual machine has used before | Lost | Catch-up packets | Healthy p99.9, ms | Cores a desk |
+|---|---|---|---|---|
+| Freed at once, 3 runs | 0 | 58,949, 61,136, 54,813 | 7.4, 14.7, 8.6 | 0.48 to 0.49 |
+| Freed gradually, in turn with those | 0 | **0, 0, 0** | 11.5, 6.8, 3.8 | 0.46 to 0.48 |
+| Freed gradually, 2 runs on another machine | 0 | **0, 0** | 1.9, 2.0 | 0.44 to 0.46 |
+| No stall, in turn with those | 0 | 0, 0, 0 | 2.5, 2.6, 17.2 | 0.38 to 0.39 |
+
+With the mend there is no repair packet either, and publishers send 1,372,500 to 1,372,900 data packets, against 1,372,500 with no stall. The p99.9 is inside the noise, which is wide.
+The price is that a gigabyte takes about 13 s to go back, and until then the hold can fill beside it, so a process can briefly hold more than `held_bytes`.
+Expired chunks go the same way. The 80 s stall has not been run again.
+
+**2. Memory that the virtual machine has never touched. That is open.** The first run on a fresh machine spends over half of each stalled desk's core in `clear_page_erms`.
+That is about 20 µs a page, so most likely the host is finding each page. Touching 48 GiB beforehand, from other processes that then ended, removed it in every later run.
+
+| The first run on a fresh machine, 1 each | Lost | Catch-up packets | Healthy p99.9, ms | Share of `clear_page_erms` |
+|---|---|---|---|---|
+| Freed at once | **542,089** | 768,783 | 34.3 | 51% |
+| Freed gradually | **403,522** | 538,059 | 16.7 | 55% |
+
+One run with huge pages, by glibc's tunables, lost nothing, but still spent 26% there, drew 152,116 catch-up packets and had a p99.9 of 84 ms. It was the machine's second run,
+and a plain run after it did better, so it shows no gain. Larger chunks and `MAP_POPULATE` were not tried: they save the guest's faults, which were 2% of the profile.
+Left to try: touching pages ahead on another core, and a desk that sheds work when its core is full.
+
+## A screen's grey frames were starvation
+
+A Python screen with frames of 33 to 100 ms follows 2,000 topics at 5,000 msg/s, and stalls once for 3 s. It had been grey for 6 to 8 frames of 230 outside the stall, on an overloaded machine.
+On an idle one, two runs of two subscribers and two watchers had no grey frame among 232 to 250 each. With 18 busy loops on the same three cores the subscribers
+had 8 of 218 and 219, with lags of up to 0.8 s. So the screen was late, and said so. Nothing was changed.
 
 ## A stock socket buffer is still not enough
 
@@ -57,6 +93,23 @@ The four sockets divided the senders by address and port in their filters, which
 even with large buffers. The cause was not traced. The kernel clones and filters each packet once for every socket, and that is the first suspect. The trial was dropped.
 
 The thread cannot help here, since the application never leaves. A tick is fifteen times the buffer, and needs a pacer at the publisher.
+
+### Why the ceiling halves
+
+In that test the desk's one core also does the kernel's receive work. One run each, but for the last row's several:
+
+| Offered, msg/s | The kernel's work is on | The desk's core | With 208 kB: delivered, and longest wait | With 16 MiB |
+|---|---|---|---|---|
+| 400,000 | That core | 60 to 63% | All, 6 ms | All, 4 ms |
+| 600,000 | That core | 72 to 77% | All, 7 ms; 319 packets dropped and repaired | All, 3 ms |
+| 800,000 | Another | 60 to 63% | All, 3 ms; 5 dropped | All, 3 ms |
+| 800,000 | That core | Full, once it is behind | 435,000 and 533,000; 3.8 and 2.6 s | All, 5 ms, twice |
+
+On a noisier machine the last row was worse: under 100,000 with 208 kB, twice, and about 210,000 with 16 MiB.
+So the buffer sets off a collapse, and is not itself the limit. At 800,000 the core has little to spare, and 208 kB lasts about a millisecond. After an overflow the desk stays on
+its lanes and also fetches, so it is sent up to 187,000 packets a second in place of 154,000, and holds what comes out of order, which reached 560 MB. That fills the core, and the socket goes on
+overflowing. The profile is flat: 20 to 25% in `handle_softirqs`, and nothing else over about 4%.
+**This is not mended.** It needs recovery that takes work away from a desk whose core is full, or cheaper packets.
 
 ## Wrong guesses
 
@@ -78,3 +131,4 @@ Real processes on a busy machine, one run each unless it says otherwise.
 - A desk that was away for 40 s at 20,000 msg/s stayed under 100 MiB, had each message delivered or named, and went back to 17 MiB.
 - At 800,000 msg/s with a stock buffer, this build lost messages in 3 runs of 5, and in 2 of 3 with the old `held_bytes`. f6e956b lost none in its one run. The control with a large buffer failed on both, so that proves nothing.
 - A watcher's `status` is not fresh once the application has been away for `behind_after`, even if nothing has changed. That errs on the safe side.
+- **That ten stalls lost messages only through the queue's growth.** Growth costs a tenth of a core on memory that has been used before. Giving it back was what dropped packets there.
