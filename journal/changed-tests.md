@@ -228,3 +228,8 @@ By reading only, at af216db2.
 | `has_dropped_after` | No fault found. A topic's changes have a stream of their own, and the next review ends the step, so no state stays stale for it |
 | The arbiter | No fault found in the change. It compares values, so a feed that is two changes behind another, on a key that has gone back to its old value, is taken for the first to move. Its older value is then given, as disputed. That was so before |
 | Python's interrupted poll | No fault found. The batch is kept for 10 ms, only within the new `limit`, and `unwatch` still takes it back |
+
+## Under valgrind
+
+The forked child in `api.c` now ends by `exec`. Valgrind called the memory of its parent's threads a leak, which no child can free. `--exit-on-first-error` makes any other error in the child fail the test all the same.
+Only its author has checked this.

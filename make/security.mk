@@ -23,5 +23,5 @@ fuzz-build: tools
 
 test-valgrind: test-c
 	$(call need,valgrind)
-	$(ALONE) valgrind --quiet --error-exitcode=1 --leak-check=full --errors-for-leak-kinds=definite,indirect \
+	$(ALONE) valgrind --quiet --error-exitcode=1 --exit-on-first-error=yes --leak-check=full --errors-for-leak-kinds=definite,indirect \
 		--show-possibly-lost=no --fair-sched=yes target/debug/api-shared

@@ -339,7 +339,8 @@ static void a_forked_child_gets_errors_and_can_open_its_own_publisher(void) {
         OK(lineside_publisher_open(NULL, "child", &publisher));
         OK(lineside_declare(publisher, "fork.b", &topic));
         OK(lineside_publish(publisher, topic, "x", 1, NULL));
-        _exit(0);
+        /* No child can free what its parent's threads own, so it ends without a check for leaks. */
+        CHECK(execlp("true", "true", (char *)NULL) != -1);
     }
     CHECK(wait(&status) > 0 && status == 0);
     OK(lineside_publish(publisher, topic, "x", 1, NULL));
