@@ -41,6 +41,23 @@ link has been far too narrow. The decisions are listed in [the index](README.md)
 | `thin-way-back`: both break a promise | 770,954, 787,567 | for good in both |
 | `bloated-way-back` | 775,660, 761,490 | 150, 51 |
 
+## On workloads that its designer did not see
+
+Fifteen were written by someone else. They are in the history at 9e88979c, under `workloads/held-out/`, with a script and the old results. Whoever designs recovery should not read them.
+Simulated, one seed, at 9422939f. *Old* is the old recovery with today's lab.
+
+| | Old | New |
+|---|---|---|
+| Workloads in which a desk with no fault loses | 6 | 4 |
+| Messages lost at such desks | 25,190 | **545,738** |
+| Messages lost in all | 2,883,160 | **4,746,223** |
+| Workloads in which the judge finds a broken promise | 2 | 2 |
+| Violations in those, none of them traced | 14 | **1,092** |
+| Workloads that keep isolation, of 13 | 0 | 2 |
+
+The new is far worse where the way back is thin or bloated: nearly all its loss at healthy desks is there, and 1,058 of its violations. At 5% loss its freezes are three to six times as long.
+It is far better behind policers, beside hopeless desks, and under quick ticks.
+
 ## What to do next, in order
 
 The causes are traced only where a workload or a file is named.
