@@ -1,9 +1,91 @@
 # Runs of the check from outside
 
-Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy, except in the last check.
+Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy, except where a section says otherwise.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
-## The last check, on a2835e8
+## The last check, on 15825c6e and ad094471
+
+All 84 scenes ran once, 59 on 15825c6e (B) and 25 on ad094471 (C), which differs in how a backlog's memory is freed: **66 passed, 16 failed and 2 were starved,** with 194 million deliveries. All 24 probes passed on C.
+Of the 82 older scenes 64 passed, where 61 had, under rules that are now stricter. Fourteen failed for delay at healthy desks, and two for too many requests.
+No run had a duplicate, a wrong message or map, a silent gap inside a stream, a stall past the window, or a loss notice without one of the checker's excuses. Healthy desks lost only 52,906 messages in `pubs-past-the-window`, with notices, where a publisher is cut off for longer than its window.
+Up to four scenes ran side by side, one on 6 cores and the others on 8, and builds and tests ran on other cores for part of the time. Both starved runs fell within a build. No later commit was run.
+
+| Scene | Broke | Figures. Pairs are a healthy desk's longest wait and p99.9 in ms, against limits of 250 and 50. *New* ones passed in the check before |
+|---|---|---|
+| `long-pause-busy` | P12 | 2,587 and 1,558, where it had 3,632 and 2,233 |
+| `over-budget` | P12, P39 | 737 and 321, at the start. Three more runs had a p99.9 of 116 to 154, as f6e956b has |
+| `churn-faults` | P3, P6, P12 | 532 and 347, after a publisher's pause. Nothing came that was not asked for |
+| `naks-outages` | P9 | 9.9 NAKs and 6.6 fetches for each outage, where 10 in all are allowed |
+| `naks-shared`, new | P9 | 0.2 NAKs and 10.9 fetches for each loss. Three more runs stayed within the limit, as did three of f6e956b. **The fetches in these two rows were not traced,** and f6e956b showed none in either |
+| `start-beside-a-tunnel`, new | P6 | 155 and 104. It then failed one run of three, and f6e956b two of three, so it is no regression |
+| `cuts-on-copies` | P6, P39, P50 | 223 and 172 |
+| `crowd-start`, `deaf-rack` | P6, P12 | 185 and 116, and 80 and 65, with noise of 70 and 84 |
+| `desk-faults-key`, `past-the-window`, `bad-port` | P6, P10, P11, P50 | 122 and 82, 155 and 66, and 114 and 71 |
+| `tight-crash-loop`, `tight-small-holds`, `small-holds-full-ports`, `rack-1.7x-big-crowd` | P6 | 206 and 82, 136 and 58, 147 and 70, and 152 and 70 |
+| `tight-multicast-lost` | Nothing shown | **Starved,** with noise of 241: 597 and 482, and `poll-late`. It failed in the check before |
+| `rack-2x-hopeless` | Nothing shown | **Starved,** with noise of 147: `poll-late`. It then passed three times, as did f6e956b |
+
+`lone-life-in-cut` now passes, but the limit `life-unseen` still covers 2,050 messages at 3 desks that were cut off for the whole life. `desk-faults`, `restart-in-cut`, `narrow-1.5x-join`, `narrow-1.5x-hopeless` and `tight-cut-in-turn` had failed, and passed.
+The probe `dead-epochs` passed narrowly, at 4.9% of a core against 5.9, and failed on b32e1e1b with 13%.
+
+These verdicts are of these runs alone. [The known issues](../docs/known-issues.md) break more.
+
+| Verdict | Promises |
+|---|---|
+| **Broken,** by delay | P3, P6, P11, P12, P39, and P10 and P50 as far as they include the others. No repair storm showed. P3 and P12 were also broken **by loss,** with notices, in two runs of earlier commits, below |
+| **Broken** otherwise | P9 (too many requests) |
+| Held but for the limit `life-unseen` | P2, P7 |
+| Held | P1, P4, P5, P8, P13 to P15, P17 to P26, P28 to P30, P32 to P38, P40, P43 to P48, P56, P60, P61, P63. P54 too, but in the two starved runs |
+| Held in the part that was tried | P27, P31 (with one notice allowed), P41, P42, P49, P51 to P53, P55, P57, P58, P62, P64 to P67 |
+| Not checked | P16, P59 |
+
+### Two regressions that it found
+
+`languages` failed on b32e1e1b, twice, and passed in its two runs after both were mended.
+
+- **Two Python desks never caught up** after a cut and a pause, and one was never told of a life. A poll that a signal's handler interrupted gave its batch back, and the next made all of it anew. Since a batch is now all that waits, that took longer than the signals' period, for ever. A retry now returns the batch that was made.
+- **A Java age was 0.11 ms too young.** Python and Java had come to read their clock after the ages and not before, so any delay between the two made messages seem younger. No test but this rule holds the order.
+
+### What changed in the rules
+
+**Stricter.** An application that sleeps or is slow no longer excuses an unseen life, a crash's tail, a missing `Behind`, or the loss of what it had got to in time. `poll-late`, `dawdling-costs` and `format-false` are new, and so are two scenes. On f6e956b `sleepers` fails, with 11.9 times the traffic, and on C that is 1.0.
+`unasked` and two rules of `streams-keep-their-order` had been tightened by others. The probe `state-rules` demanded a live value from two publishers that differ, which was the bug. It now demands a dispute, and a live value when they agree or one is alone. **Nobody else has yet read these changes.**
+
+**Looser,** all by others. `recording-believed` allows one notice for `>`, and P57 no longer says that no wall clock is read. The audit judges a bus with a key as one without, and allows a repeated notice for `>` after any subscription, where the documents allow it only for one that could match, until there is a successor.
+`lineside-check` allows a break between two subscriptions, in its rules on gaps and on freshness.
+
+### Every other run
+
+On b32e1e1b, on 6 cores beside a load of 65 to 100, `selftest`, `sleepers`, `sleepers-miss-no-life`, `lone-life-in-cut`, `recording`, `state-faults`, `fits-narrow`, `smallest-hold`, `seldom-polls`, `desk-moves` and 23 probes passed.
+`lives-in-cut`, `crash-loops`, `publisher-moves` and `log-blocked` failed with a p99.9 of 51 to 74, `many-restarts` with 119 and `poll-late`, `multicast-fails` with 317, and `churn-faults` as above. The second run of `languages` also had a p99.9 of 62, and the first `poll-late`.
+**In `past-the-window` two desks lost 113 messages without an excuse,** with notices: the example still had 1.7 s of its window when its cut ended. Noise was 67. Two later runs did not show it, nor one of f6e956b.
+
+On a234956e (A), **one healthy desk lost 4 messages in `twins`,** with notices. The example was published 6 ms before its publisher was stopped, and was called gone when the successor began, though the elder came back.
+That fits the limit of promise 5 on an epoch that is taken for dead, but was not traced further. Three later runs passed, as did three of f6e956b.
+
+These passed their one run on A: `languages`, `pubs-past-the-window`, `polls-after-a-cut`, `fits-busy`, `first-notices`, `close-in-cut`, `peers-cut`, `cuts-on-copies`, `tunnel`, `shared-hosts`, `state-close`, `state-twins`, `state-screen`, `heartbeats-lost`, `dead-publisher`, `narrow-1.5x-slow-desk`, `late-hellos`, `key-rotation`, `selftest-ends`. The table has the rest, in order, with the longest wait and p99.9. A failure with no rule named broke `healthy-p99.9` alone.
+
+| Scene | Runs beside the first on B or C |
+|---|---|
+| `past-the-window` | A **starved** 184/99, noise 106; f6e956b **failed** 108/60, noise 21 |
+| `twins` | A **failed** (healthy-lost, healthy-p99.9) 95/62, noise 92; f6e956b passed 60/39, noise 37; f6e956b passed 32/27, noise 30; f6e956b passed 67/40, noise 48; C passed 36/11, noise 29; C passed 23/8, noise 34 |
+| `tight-small-holds` | A **failed** 192/66, noise 60 |
+| `small-holds-full-ports` | A **failed** 111/78, noise 65 |
+| `long-pause-busy` | A **failed** (end-untold, healthy-late, healthy-p99.9) 2590/2590, noise 35 |
+| `busy-all-pause` | A **failed** (slow-recovery), noise 80; f6e956b passed, noise 43; A passed, noise 25; f6e956b passed, noise 26; A passed, noise 44; f6e956b passed, noise 38; A passed, noise 35 |
+| `narrow-1.5x-hopeless` | A **failed** (poll-late) 20/15, noise 40 |
+| `rack-1.3x-one-cut` | A **failed** 244/137, noise 46 |
+| `many-restarts` | f6e956b passed 14/10, noise 10; A **failed** 72/52, noise 19 |
+| `multicast-fails` | f6e956b passed 28/14, noise 24; A passed 27/8, noise 30 |
+| `naks-shared` | B **starved** 86/84, noise 171; f6e956b **failed** 81/77, noise 71; B passed 9/7, noise 5; f6e956b passed 9/6, noise 4; B passed 7/5, noise 4; f6e956b passed 8/6, noise 3 |
+| `naks-outages` | f6e956b **starved** (healthy-p99.9, nak-implosion) 77/74, noise 150 |
+| `rack-2x-hopeless` | C passed 14/12, noise 20; f6e956b passed 18/12, noise 25; C passed 33/27, noise 33; f6e956b passed 29/18, noise 36; C passed 18/12, noise 30; f6e956b passed 17/11, noise 22 |
+| `start-beside-a-tunnel` | C passed 15/9, noise 11; f6e956b **failed** 126/71, noise 11; C **failed** 107/74, noise 15; f6e956b **failed** 86/65, noise 11; C passed 6/3, noise 5; f6e956b passed 8/3, noise 7 |
+| `over-budget` | f6e956b **failed** 137/116, noise 7; C **failed** 140/116, noise 19; f6e956b **failed** 147/127, noise 14; C **failed** 150/125, noise 5; f6e956b **starved** (healthy-late, healthy-p99.9) 266/216, noise 147; C **failed** 176/154, noise 3 |
+
+The first runs on C were of `tight-crash-loop`, `tight-small-holds`, `rack-1.3x-deep-hopeless`, `fits-narrow`, `successor-as-multicast-fails`, `rack-1.7x-big-crowd`, `successor-elsewhere`, `born-as-cut-ends`, `polls-after-a-cut`, `small-holds-full-ports`, `smallest-hold`, `rack-1.5x-slow-desk`, `start-beside-a-tunnel`, `lone-life-in-cut`, `sleepers`, `rack-2x-bad-port`, `sleepers-miss-no-life`, `late-hellos`, `cuts-on-copies`, `first-notices`, `fits-busy`, `long-pause-busy`, `over-budget`, `rack-beside-sick-desks`, `deaf-rack`.
+
+## The whole check on a2835e8
 
 All 82 scenes ran once on the final code: **61 passed, 20 failed and 1 was starved,** with 189 million deliveries. Of the 24 probes 23 passed, and `dead-epochs` failed as before, with 12% of a core. None was run again.
 No run had a duplicate, a wrong message or map, a silent gap inside a stream, a stall past the window, or a loss notice without one of the checker's excuses. **In one scene messages were missed with no notice,** as before.
