@@ -35,7 +35,13 @@ These wait for it:
 - One detector of an absent process stays, and `fetch_ahead`. Three expected failures stop the whole process, and none is proved impossible.
 - `wait_out_blink` sleeps with the link's lock held. Subscribers that open in turn can hold more than their process's quarter.
 
-## 4. Not begun
+## 4. From the outside check
+
+- Trace the fetches in `naks-shared` and `naks-outages`, and the losses in `twins` and `past-the-window`. The first two [did not show on f6e956b](outside-runs.md), in three or four runs.
+- The audit accepts a repeated notice for `>` after any subscription, which is looser than the documents.
+- Nobody but their author has read the check's new rules, its `sleepers` scenes, or the probe `state-rules`, which now demands a dispute where publishers differ.
+
+## 5. Not begun
 
 The control plane, two LANs and redundant feeds, the speed work, and the runs on many machines. `make test-networks`, `make soak`, `make audit` and the fuzzers have not run on wire format 7.
 `outside/` is not yet formatted or linted, and docs/performance.md still has the figures of format 6.
