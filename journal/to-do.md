@@ -17,6 +17,10 @@ In order. [The known issues](../docs/known-issues.md) have each open bug and its
 
 [A late notice behind a deep queue](bugs/late-notice-behind-a-deep-queue.md) was thought to be a limit, and is not proved to be. [A terminated Python worker](bugs/a-terminated-worker-closes-nothing.md) is a choice: the library takes no signal from its application.
 
+**`make test` fails now and then.** At 21bcaf81, the lab's `every_promise_is_kept_under_every_fault` failed with `WrongRange`: a notice of 62..174 at a desk behind a long queue, after its publisher's crash.
+Its workload then failed so in 1 real run of 20, and in 1 of 12 on f6e956b, each time with a notice that ends at 174. The guess is [the needless `Overtaken`](swarm.md#wire-format-7-against-f6e956b) of seed 81428000001928,
+where a late heartbeat is taken for a frozen clock. It is not traced or mended, and the test is unchanged.
+
 ## 2. The new data plane
 
 It is kept in the history, and [its entry](data-plane-status.md) says how to bring it back, what fails and what to do first. The held-out workloads put the way back first, and then 5% loss.
