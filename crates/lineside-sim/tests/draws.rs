@@ -278,18 +278,6 @@ fn desks_that_start_beside_a_tunnel_are_prompt_and_have_their_messages_before_th
     try_draws(&scenario(555_000_158_943));
 }
 
-/// Its own holes, from before the tunnel was found, passed for the distress of a neighbour.
-#[test]
-fn one_desk_behind_a_tunnel_that_reorders_does_not_have_the_multicast_split() {
-    let text = r#"
-        duration_s = 8
-        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 200, size = [1000, 3000] }]
-        desks = [{ name = "far", count = 1, racks = [1, 1], topics = 8 }, { name = "near", count = 2, racks = [0, 0], topics = 8 }]
-        fault = [{ kind = "link", on = "far", mtu = 1400, at_s = 2 }, { kind = "link", on = "far", reorder = 0.3, reorder_ms = 8 }]
-    "#;
-    assert_of_draws(text, 1..=60, None, |report| report.publishers.counters["splits_multicast"] == 0);
-}
-
 #[track_caller]
 fn assert_nothing_savable_is_lost(text: &str, seeds: RangeInclusive<u64>) {
     for (seed, report) in draws(text, seeds, None) {

@@ -23,7 +23,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let publishers = |is_so: &dyn Fn(&Sighting) -> bool, describe: &dyn Fn(&Sighting) -> String| {
         some_of(live().filter(|it| is_so(it)).map(describe), false)
     };
-    let desks = |is_so: &dyn Fn(&ListenerState) -> bool| {
+    let desks = |is_so: fn(&ListenerState) -> bool| {
         let states = live().flat_map(|it| &it.worst_listeners).filter(|it| it.quiet_for < REPORTS_LAST);
         some_of(
             states.filter(|it| is_so(it)).map(|it| desk_label(it.report.name.0, it.address)),
@@ -37,12 +37,10 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let drops_long = observer.socket_counters().dropped_oversize > 0
         || observer.publishers().any(|it| max_datagram(it) > config.max_datagram);
     let other_lengths = observer.publishers().filter(|it| max_datagram(it) != config.max_datagram);
-    let lacks_long = |it: &ListenerState| it.needs.has_small_mtu || it.needs.has_tiny_mtu;
-    let lacks_lanes = |it: &ListenerState| it.report.silent_lanes > 0 || it.report.was_forgotten;
     let name = &|it: &Sighting| it.name.clone();
     let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);
     let one_value = "give `groups` one value on every host";
-    let too_long = "nothing is lost, but each long packet goes twice; lower `max_datagram` to the path's MTU less 28";
+    let too_long = "lower `max_datagram` on every host to the path's MTU less 28";
     let too_narrow = "give the path an MTU of 1,280 or more, or lower `max_datagram` on every host to its MTU less 28";
     let starved = format!("raise `unicast_budget` there, or mend the desks' multicast: {NO_MULTICAST}");
     let unheard = format!("{NO_MULTICAST}. Behind a Linux router, use `sources`");
@@ -53,7 +51,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
         }),
         publishers(&|it| it.groups != config.groups, &|it| format!("{} has {}", it.name, it.groups))
             .map(|who| groups.failure(format!("`groups` is {} here, but {who}", config.groups), one_value)),
-        desks(&|it| it.report.has_other_groups)
+        desks(|it| it.report.has_other_groups)
             .map(|who| groups.failure(format!("`groups` differs from the publishers' at {who}"), one_value)),
         some_of(observer.unheard_hosts(), false).map(|who| {
             multicast.failure(format!("multicast from {who} reaches other publishers, but not this host"), &unheard)
@@ -62,26 +60,26 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             let cure = "let UDP to its `unicast_ports` through every firewall, and the answers back; see that `peers` has those ports";
             Check("bus").failure(format!("other publishers hear one at {who}, but it does not answer this host"), cure)
         }),
-        desks(&|it| it.report.unheard_hosts > 0)
+        desks(|it| it.report.unheard_hosts > 0)
             .map(|who| multicast.failure(format!("some publishers' multicast does not reach {who}"), &unheard)),
         publishers(&|it| it.figures.is_some_and(|it| it.over_budget > 0), name)
             .map(|who| multicast.failure(format!("desks without multicast get nothing from {who}"), starved)),
         publishers(&|it| !it.has_multicast, &|it| format!("{} (ttl {})", it.name, it.ttl))
             .map(|who| multicast.warning(format!("this host hears {who} only by unicast"), NO_MULTICAST)),
-        desks(&|it| it.needs.lacks_multicast).map(|who| {
+        desks(|it| it.needs.lacks_multicast).map(|who| {
             multicast
                 .warning(format!("no multicast reaches {who}"), format!("unless they rely on `peers`: {NO_MULTICAST}"))
         }),
-        desks(&|it| it.report.silent_lanes > 0 && !lacks_long(it)).map(|who| {
+        desks(|it| it.report.silent_lanes > 0).map(|who| {
             let cure = "a switch's or router's table is probably full: lower `groups` on every host until it fits";
             table.failure(format!("heartbeats reach {who}, but some groups keep falling silent"), cure)
         }),
-        desks(&|it| it.report.was_forgotten && !lacks_long(it)).map(|who| {
+        desks(|it| it.report.was_forgotten).map(|who| {
             let cure = "see that the VLAN has an IGMP querier (`doctor --querier`), and whether a switch has restarted";
             querier.warning(format!("a switch has lately forgotten groups of {who}"), cure)
         }),
         publishers(&|it| it.has_small_mtu && !drops_long, name).map(|who| {
-            mtu.warning(
+            mtu.failure(
                 format!("packets of {} bytes from {who} do not reach this host", largest_packet(config)),
                 too_long,
             )
@@ -92,17 +90,10 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
                 too_narrow,
             )
         }),
-        desks(&|it| it.needs.has_tiny_mtu)
-            .map(|who| mtu.failure(format!("only short packets reach {who}, so long messages never will"), too_narrow)),
         some_of(other_lengths.map(|it| format!("{} has {}", it.name, max_datagram(it))), false).map(|who| {
             let cure = "give `max_datagram` one value on every host: a process drops what is longer than its own";
             mtu.failure(format!("`max_datagram` is {} here, but {who}", config.max_datagram), cure)
         }),
-        desks(&|it| it.needs.has_small_mtu && lacks_lanes(it)).map(|who| {
-            let cure = "run `lineside doctor` there: its `max_datagram` may be below the publishers'; if not, lower `max_datagram` everywhere to the path's MTU less 28";
-            mtu.warning(format!("long packets do not reach {who}, and some of its groups have fallen silent"), cure)
-        }),
-        desks(&|it| it.needs.has_small_mtu && !lacks_lanes(it)).map(|who| mtu.warning(format!("long packets do not reach {who}"), too_long)),
     ];
     findings.into_iter().flatten().collect()
 }

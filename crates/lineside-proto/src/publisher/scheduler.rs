@@ -37,11 +37,6 @@ impl Scheduler {
         }
     }
 
-    /// A desk with a backlog is behind anyway, so busy lanes give it only some of the turns that they yield.
-    pub fn admits_backlogs(&self) -> bool {
-        self.run.is_multiple_of(ONE_IN * ONE_IN)
-    }
-
     /// The same, when the lanes have nothing to send.
     pub fn after_lanes(&mut self) -> &'static [Answer] {
         self.run = 0;

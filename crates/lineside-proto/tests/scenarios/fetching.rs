@@ -108,7 +108,7 @@ fn messages_that_wait_behind_a_large_one_are_not_taken_for_missing_and_dropped()
     bus.run(ms(340));
     bus.net.heal();
     assert_prompt(&mut bus, (feed, desk), "a", ms(450));
-    assert_eq!(bus.subscriber(desk).0.counters().fell_behind, 0);
+    assert_eq!(bus.subscriber(desk).0.counters().records_unheld, 0);
 }
 
 #[test]

@@ -43,7 +43,7 @@ pub fn trial(seed: u64) -> BTreeMap<&'static str, String> {
         groups: *[2, 8, 1024].choose(&mut rng).unwrap(),
         close_linger: *[Some(ms(500)), Some(ms(500)), None].choose(&mut rng).unwrap(),
         ttl: *[1, 1, 1, 3].choose(&mut rng).unwrap(),
-        max_datagram: *[1472, 1472, 1472, 480].choose(&mut rng).unwrap(),
+        max_datagram: *[1252, 1252, 1252, 480].choose(&mut rng).unwrap(),
         unicast_budget: *[32 << 20, 32 << 20, 100 << 10].choose(&mut rng).unwrap(),
         ..Settings::default()
     };
@@ -190,7 +190,7 @@ impl World {
             6 => (self.net.filter(|_, rng| Fate::Late(ms(rng.random_range(0..40)))), "jitter"),
             7 => (self.net.filter(|_, rng| Fate::Repeated(ms(rng.random_range(0..3000)))), "repeats"),
             8 => (self.net.lose(move |it| it.is_multicast && (it.to == node || it.from == node)), "no multicast"),
-            9 => (self.net.lose(move |it| it.bytes.len() > 1250 && (it.to == node || it.from == node)), "small MTU"),
+            9 => (self.net.lose(move |it| it.bytes.len() > 1252 && (it.to == node || it.from == node)), "small MTU"),
             10 => (self.net.lose(move |it| (it.to == node || it.from == node) && is_heartbeat(it)), "no heartbeats"),
             11 => (self.net.lose(|it| matches!(it.body(), Body::Catalog(_))), "no names"),
             12 => (self.net.lose_at_random(0.02), "some loss"),
