@@ -351,10 +351,9 @@ fn so_do_those_that_live_on_their_leases() {
     }
 }
 
-/// A step ends after the first batch, in which every packet has waited.
+/// Every packet of the first batch has waited, which is no sign of a queue.
 #[test]
-#[should_panic(expected = "they lost messages")]
-fn and_those_that_a_wait_leaves_more_than_a_batch_to_read() {
+fn desks_without_multicast_lose_nothing_though_each_wait_for_a_core_leaves_over_a_batch_to_read() {
     let text = r#"
         duration_s = 6
         window_s = 3
