@@ -143,7 +143,7 @@ Those six broken promises are gone. Then 110,000 more seeds ran with `--promises
 | 1081408000000585, 1081408000001089, 1081408000003017: `SilentGap` | A stream that started late, below its first wanted stamp | Pass since 10b376ea |
 | 1081423000006900: `Stale`, in 11 draws of 12, and in none at f6e956b | **The bus.** A topic was dropped while behind, and taken up again. While the application was away, the `Current` that ended the old warning cancelled a new `Behind`. Only a thread that reads on can queue both | That `Current` cancels nothing. No draw fails |
 | 1081428000014731: `NeverSynced` | The simulator. Runs begin at -1 s, and its new application took no events before 0 | It polls from its start |
-| 81428000001928: `WrongRange`, in 8 draws of 20 on both builds | An `Overtaken` for messages from before the subscription, as its publisher crashes behind a queue. By reading, the queue passes for a frozen clock | Open. Nothing is lost |
+| 81428000001928: `WrongRange`, in 8 draws of 20 on both builds | An `Overtaken` for messages from before the subscription, as its publisher crashes behind a queue. By reading, the queue passes for a frozen clock | [Mended](bugs/a-queue-passes-for-a-frozen-clock.md) |
 | 81428000038032, 1081428000025494: needless loss | Not traced. They lose more at f6e956b: 1,093 for 802, and 20,952 for 12,618 | Open |
 
 After those mends (1862d679), 50,000 from 81431000000000, half with state, broke no promise. Two lost messages, with a window of 0.5 s, and as often on both builds.

@@ -71,18 +71,17 @@ impl Victim {
         let mut buffer = [0; 1472];
         while let Some(transmit) = self.subscriber.poll_transmit(self.now, &mut buffer) {
             let Packet { epoch, body } = Packet::parse(&buffer[..transmit.len]).unwrap();
+            let uptime = self.now - Instant::default();
             let answer = match body {
-                Body::Hello(Hello { nonce, stamp, .. }) if self.is_answered => {
-                    let uptime = self.now - Instant::default();
-                    encode(
-                        epoch,
-                        Body::Welcome(Welcome { nonce, stamp, token: Tag(1), uptime, service: Default::default() }),
-                        NO_ITEMS,
-                    )
-                }
+                Body::Hello(Hello { nonce, stamp, .. }) if self.is_answered => encode(
+                    epoch,
+                    Body::Welcome(Welcome { nonce, stamp, token: Tag(1), uptime, service: Default::default() }),
+                    NO_ITEMS,
+                ),
                 Body::Locate(locate) => {
                     let starts = locate.streams.map(|since| Start { stream: since.stream, seq: 1 });
-                    encode(epoch, Body::Located(Located { nonce: locate.nonce, streams: List::default() }), starts)
+                    let located = Located { nonce: locate.nonce, uptime, streams: List::default() };
+                    encode(epoch, Body::Located(located), starts)
                 }
                 _ => continue,
             };

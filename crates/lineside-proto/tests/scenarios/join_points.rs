@@ -170,6 +170,43 @@ fn nor_if_it_never_answers_again() {
     }
 }
 
+/// A desk subscribes to "b", which has had messages for a while, and the publisher crashes. From `queued_from` after the
+/// call, all that it sends takes 300 ms longer. No welcome comes after the call, so none can show that its clock ran on.
+fn assert_a_queue_is_not_taken_for_a_freeze(stream_of_b: &str, queued_from: Duration) {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    bus.declare(feed, "a", &["a"]);
+    bus.declare(feed, stream_of_b, &["b"]);
+    let publish_for = |bus: &mut Bus, time: Duration| {
+        for _ in 0..time.as_millis() / 10 {
+            bus.publish(feed, "b", 1);
+            bus.run(ms(10));
+        }
+    };
+    publish_for(&mut bus, ms(2510));
+    bus.net.lose(|it| matches!(it.body(), Body::Welcome(_)));
+    bus.net.filter(|it, _| if matches!(it.body(), Body::Heartbeat(_)) { Fate::Late(ms(300)) } else { Fate::Arrives });
+    bus.subscribe(desk, "b", NOW);
+    publish_for(&mut bus, queued_from);
+    bus.net.filter(move |it, _| if it.from == feed { Fate::Late(ms(300)) } else { Fate::Arrives });
+    publish_for(&mut bus, ms(2000) - queued_from);
+    bus.crash(feed);
+    bus.run(ms(15_000));
+    let account = bus.account(desk, feed, stream_of_b);
+    assert!(matches!(&account[0], Got(_, range) if *range.start() == 252), "{account:?}");
+    assert!(!account.iter().any(|it| matches!(it, Overtaken(..))), "{account:?}");
+}
+
+#[test]
+fn a_start_that_the_publisher_named_stands_though_it_then_dies_behind_a_queue() {
+    assert_a_queue_is_not_taken_for_a_freeze("b", ms(0));
+}
+
+#[test]
+fn a_start_that_timely_packets_followed_stands_though_the_publisher_then_dies_behind_a_queue() {
+    assert_a_queue_is_not_taken_for_a_freeze("a", ms(100));
+}
+
 /// The desk's machine stands still for five seconds with its clock, just after subscribing to "new".
 /// Returns the publisher that it knew, the desk, and the publisher of "new".
 fn freeze(meanwhile: impl FnOnce(&mut Bus, Node) -> Node) -> (Bus, [Node; 3]) {

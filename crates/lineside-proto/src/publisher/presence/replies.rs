@@ -39,6 +39,7 @@ pub enum Reply {
     },
     Located {
         nonce: Tag,
+        uptime: Duration,
         starts: Vec<Start>,
     },
     Status {
@@ -58,7 +59,7 @@ impl Reply {
             stream: since.stream,
             seq: window.start_for(now, since.stream, born_at + since.uptime, since.rewind),
         });
-        Self::Located { nonce: locate.nonce, starts: starts.collect() }
+        Self::Located { nonce: locate.nonce, uptime: now - born_at, starts: starts.collect() }
     }
 
     /// Leaves out the starts that do not fit in so many bytes.
@@ -156,8 +157,9 @@ impl Replies {
                 buffer.len()
             }
             Reply::Welcome(welcome) => Body::Welcome(welcome).start(epoch, buffer).finish(),
-            Reply::Located { nonce, starts } => {
-                let mut writer = Body::Located(Located { nonce, streams: List::default() }).start(epoch, buffer);
+            Reply::Located { nonce, uptime, starts } => {
+                let located = Located { nonce, uptime, streams: List::default() };
+                let mut writer = Body::Located(located).start(epoch, buffer);
                 _ = starts.iter().all(|start| writer.try_put(start));
                 writer.finish()
             }
