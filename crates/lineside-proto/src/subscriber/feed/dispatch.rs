@@ -60,6 +60,10 @@ impl Feed {
             Body::Digest(digest) => Survey::hear_digest(&digest, &mut self.streams),
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
             Body::Located(located) => {
+                if let Some(asked_at) = self.locator.asked_at(&located) {
+                    self.contact.check(now, asked_at, located.uptime);
+                    self.contact.was_misled_after.take().into_iter().for_each(|after| self.begin_again(after, desk));
+                }
                 self.locator.handle_located(&located, &self.contact, &mut self.streams, &mut desk.sink());
                 self.follow_up(now, desk);
             }

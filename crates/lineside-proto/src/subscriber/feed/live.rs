@@ -87,6 +87,7 @@ impl Feed {
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
     #[inline]
     pub(super) fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
+        self.contact.note_arrival(desk.came_at, header.sent_at);
         let is_shadow = desk.groups.is_shadow(header.group);
         // A resend may have come by unicast, ahead of what waits in the other socket.
         if !matches!(body, Body::Resend(_)) {
