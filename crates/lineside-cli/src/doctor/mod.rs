@@ -2,6 +2,7 @@
 
 pub mod arp;
 pub mod host;
+pub mod link;
 pub mod neighbours;
 pub mod paths;
 pub mod probe;
