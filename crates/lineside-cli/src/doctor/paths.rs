@@ -14,6 +14,9 @@ use crate::table::desk_label;
 /// A desk that has stopped reporting says nothing about the present.
 const REPORTS_LAST: Duration = Duration::from_millis(2500);
 
+/// More than a healthy path loses by chance.
+const SUSPECT_LOSS_PPM: u32 = 120_000;
+
 pub const NO_MULTICAST: &str = "across routers, raise `ttl` at the publishers above their number, and check multicast \
                                 routing; `lineside doctor --probe` tests one path";
 
@@ -37,6 +40,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let drops_long = observer.socket_counters().dropped_oversize > 0
         || observer.publishers().any(|it| max_datagram(it) > config.max_datagram);
     let other_lengths = observer.publishers().filter(|it| max_datagram(it) != config.max_datagram);
+    let is_raised = live().any(|it| max_datagram(it) > Config::default().max_datagram);
     let name = &|it: &Sighting| it.name.clone();
     let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);
     let one_value = "give `groups` one value on every host";
@@ -90,8 +94,14 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
                 too_narrow,
             )
         }),
+        desks(|it| it.report.gets_only_short)
+            .map(|who| mtu.failure(format!("only short packets reach {who}, so long messages never will"), too_narrow)),
+        desks(|it| it.report.loss_ppm > SUSPECT_LOSS_PPM).filter(|_| is_raised).map(|who| {
+            let cure = "run `lineside doctor` there: its path's MTU or its `max_datagram` may be below the publishers'";
+            mtu.warning(format!("`max_datagram` is raised, and many packets do not reach {who}"), cure)
+        }),
         some_of(other_lengths.map(|it| format!("{} has {}", it.name, max_datagram(it))), false).map(|who| {
-            let cure = "give `max_datagram` one value on every host: a process drops what is longer than its own";
+            let cure = "give `max_datagram` one value on every host: a process may drop what is longer than its own";
             mtu.failure(format!("`max_datagram` is {} here, but {who}", config.max_datagram), cure)
         }),
     ];

@@ -2,6 +2,7 @@
 
 use super::codec::{as_number, layout};
 use super::{Field, Malformed, Reader, Rest, Tag, Writer};
+use crate::settings::{Settings, TUNNEL_DATAGRAM};
 
 /// Sealed, this fits an MTU of 1,280, which every tunnel offers for the sake of IPv6 (RFC 8899, section 5.1.2). Only
 /// datagrams that carry messages are ever longer.
@@ -18,6 +19,11 @@ pub fn is_copy(datagram: &[u8]) -> bool {
 
 pub(crate) fn mark_as_copy(datagram: &mut [u8]) {
     datagram[2] |= COPY;
+}
+
+/// The longest answer to a fetch. It fits any tunnel, so a desk that live packets are too long for can still fetch.
+pub(crate) fn catch_up_datagram(settings: &Settings) -> usize {
+    settings.max_datagram.min(if settings.is_keyed { BASE_DATAGRAM } else { TUNNEL_DATAGRAM })
 }
 
 /// The part of a buffer that is sure to pass any path.

@@ -28,5 +28,6 @@ mod routed;
 mod silence;
 mod sleepers;
 mod subscriptions;
+mod tunnels;
 mod unicast;
 mod window;

@@ -78,7 +78,7 @@ fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
 
 /// A bit for each, the gravest highest.
 fn network_troubles(ListenerState { report, needs, .. }: &ListenerState) -> u32 {
-    let grave = [report.unheard_hosts > 0, report.silent_lanes > 0, report.has_other_groups];
+    let grave = [report.gets_only_short, report.unheard_hosts > 0, report.silent_lanes > 0, report.has_other_groups];
     let troubles = grave.into_iter().chain([report.was_forgotten, needs.lacks_multicast]);
     troubles.fold(0, |bits, has_it| bits << 1 | u32::from(has_it))
 }

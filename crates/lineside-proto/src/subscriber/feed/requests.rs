@@ -13,6 +13,9 @@ use crate::{Instant, Purpose, Transmit, peers};
 /// A life may be taken for sighted this long after it has gone, and is then looked for until its end is read.
 const SIGHTED_FOR: Duration = ms(2000);
 
+/// Longer than any wait for a turn among other desks.
+const UNANSWERED_FOR: Duration = Duration::from_secs(2);
+
 impl Feed {
     pub(super) fn report_needs(&mut self, now: Instant) {
         if self.path.needs().call_for_service() {
@@ -149,6 +152,7 @@ impl Feed {
             unheard_hosts: desk.counters.unheard_hosts as u16,
             has_other_groups: self.has_other_groups,
             was_forgotten: desk.groups.was_forgotten(now),
+            gets_only_short: self.gets_only_short_packets(),
             name: Rare(desk.name),
         };
         let interests = self.streams.interests(buffer.len() / 4);
@@ -156,5 +160,11 @@ impl Feed {
             Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests)).start(self.epoch, buffer);
         _ = self.lanes.iter().filter(|lane| lane.has_tree != Some(false)).all(|lane| writer.try_put(&lane.group));
         writer.finish()
+    }
+
+    /// Whether its hellos are answered and its fetches are not, with nothing else to explain that.
+    fn gets_only_short_packets(&self) -> bool {
+        let is_answered = |since| self.contact.has_answered_since(since + UNANSWERED_FOR);
+        self.catch_up.unanswered_since().is_some_and(is_answered) && !(self.has_queue() || self.liveness.is_silent())
     }
 }

@@ -43,7 +43,7 @@ pub fn trial(seed: u64) -> BTreeMap<&'static str, String> {
         groups: *[2, 8, 1024].choose(&mut rng).unwrap(),
         close_linger: *[Some(ms(500)), Some(ms(500)), None].choose(&mut rng).unwrap(),
         ttl: *[1, 1, 1, 3].choose(&mut rng).unwrap(),
-        max_datagram: *[1252, 1252, 1252, 480].choose(&mut rng).unwrap(),
+        max_datagram: *[1472, 1472, 1472, 480].choose(&mut rng).unwrap(),
         unicast_budget: *[32 << 20, 32 << 20, 100 << 10].choose(&mut rng).unwrap(),
         ..Settings::default()
     };
