@@ -26,7 +26,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let publishers = |is_so: &dyn Fn(&Sighting) -> bool, describe: &dyn Fn(&Sighting) -> String| {
         some_of(live().filter(|it| is_so(it)).map(describe), false)
     };
-    let desks = |is_so: fn(&ListenerState) -> bool| {
+    let desks = |is_so: &dyn Fn(&ListenerState) -> bool| {
         let states = live().flat_map(|it| &it.worst_listeners).filter(|it| it.quiet_for < REPORTS_LAST);
         some_of(
             states.filter(|it| is_so(it)).map(|it| desk_label(it.report.name.0, it.address)),
@@ -41,6 +41,8 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
         || observer.publishers().any(|it| max_datagram(it) > config.max_datagram);
     let other_lengths = observer.publishers().filter(|it| max_datagram(it) != config.max_datagram);
     let is_raised = live().any(|it| max_datagram(it) > Config::default().max_datagram);
+    let may_lack_long = |it: &ListenerState| is_raised && it.report.loss_ppm > SUSPECT_LOSS_PPM;
+    let has_any_length = |it: &ListenerState| !it.report.gets_only_short && !may_lack_long(it);
     let name = &|it: &Sighting| it.name.clone();
     let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);
     let one_value = "give `groups` one value on every host";
@@ -55,7 +57,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
         }),
         publishers(&|it| it.groups != config.groups, &|it| format!("{} has {}", it.name, it.groups))
             .map(|who| groups.failure(format!("`groups` is {} here, but {who}", config.groups), one_value)),
-        desks(|it| it.report.has_other_groups)
+        desks(&|it| it.report.has_other_groups)
             .map(|who| groups.failure(format!("`groups` differs from the publishers' at {who}"), one_value)),
         some_of(observer.unheard_hosts(), false).map(|who| {
             multicast.failure(format!("multicast from {who} reaches other publishers, but not this host"), &unheard)
@@ -64,21 +66,21 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             let cure = "let UDP to its `unicast_ports` through every firewall, and the answers back; see that `peers` has those ports";
             Check("bus").failure(format!("other publishers hear one at {who}, but it does not answer this host"), cure)
         }),
-        desks(|it| it.report.unheard_hosts > 0)
+        desks(&|it| it.report.unheard_hosts > 0)
             .map(|who| multicast.failure(format!("some publishers' multicast does not reach {who}"), &unheard)),
         publishers(&|it| it.figures.is_some_and(|it| it.over_budget > 0), name)
             .map(|who| multicast.failure(format!("desks without multicast get nothing from {who}"), starved)),
         publishers(&|it| !it.has_multicast, &|it| format!("{} (ttl {})", it.name, it.ttl))
             .map(|who| multicast.warning(format!("this host hears {who} only by unicast"), NO_MULTICAST)),
-        desks(|it| it.needs.lacks_multicast).map(|who| {
+        desks(&|it| it.needs.lacks_multicast).map(|who| {
             multicast
                 .warning(format!("no multicast reaches {who}"), format!("unless they rely on `peers`: {NO_MULTICAST}"))
         }),
-        desks(|it| it.report.silent_lanes > 0).map(|who| {
+        desks(&|it| it.report.silent_lanes > 0 && has_any_length(it)).map(|who| {
             let cure = "a switch's or router's table is probably full: lower `groups` on every host until it fits";
             table.failure(format!("heartbeats reach {who}, but some groups keep falling silent"), cure)
         }),
-        desks(|it| it.report.was_forgotten).map(|who| {
+        desks(&|it| it.report.was_forgotten && has_any_length(it)).map(|who| {
             let cure = "see that the VLAN has an IGMP querier (`doctor --querier`), and whether a switch has restarted";
             querier.warning(format!("a switch has lately forgotten groups of {who}"), cure)
         }),
@@ -94,9 +96,9 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
                 too_narrow,
             )
         }),
-        desks(|it| it.report.gets_only_short)
+        desks(&|it| it.report.gets_only_short)
             .map(|who| mtu.failure(format!("only short packets reach {who}, so long messages never will"), too_narrow)),
-        desks(|it| it.report.loss_ppm > SUSPECT_LOSS_PPM).filter(|_| is_raised).map(|who| {
+        desks(&may_lack_long).map(|who| {
             let cure = "run `lineside doctor` there: its path's MTU or its `max_datagram` may be below the publishers'";
             mtu.warning(format!("`max_datagram` is raised, and many packets do not reach {who}"), cure)
         }),
