@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::io;
 
-use crate::{Direction, Link, Network};
+use crate::{Direction, Link, Namespace, Network};
 
 /// A port's speed and the queue in front of it, which drops at the tail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,11 @@ impl Network {
             });
             self.nft(&rules.collect::<String>())
         })
+    }
+
+    /// Loses each packet that any host sends with this probability. With 1 the LAN is dead, though every carrier stays.
+    pub fn set_loss_everywhere(&self, probability: f64) -> io::Result<()> {
+        self.set_losses(&Vec::from_iter((0..self.hosts.len()).map(|it| (Link::Host(it), Direction::Up, probability))))
     }
 
     /// Loses everything, both ways.
@@ -85,7 +90,7 @@ impl Network {
     pub fn set_rate(&self, link: Link, direction: Direction, rate: Option<Rate>) -> io::Result<()> {
         let (namespace, device) = match (link, direction) {
             (_, Direction::Down) => (&self.switches, link.port()),
-            (Link::Host(index), Direction::Up) => (&*self.hosts[index], "eth0".to_owned()),
+            (Link::Host(index), Direction::Up) => (&*self.hosts[index], self.hosts[index].device.to_owned()),
             (Link::Rack(rack), Direction::Up) => (&self.switches, format!("from-rack{rack}")),
         };
         let line = match rate {
@@ -114,8 +119,12 @@ impl Network {
     }
 
     fn nft(&self, rules: &str) -> io::Result<()> {
-        self.switches.tool("nft", &["-f", "-"], &format!("add table netdev wire\n{rules}")).map(drop)
+        nft(&self.switches, rules)
     }
+}
+
+pub(crate) fn nft(switches: &Namespace, rules: &str) -> io::Result<()> {
+    switches.tool("nft", &["-f", "-"], &format!("add table netdev wire\n{rules}")).map(drop)
 }
 
 /// The name of the chain, and of the counter, for one direction of a link.
@@ -124,7 +133,7 @@ pub(crate) fn chain(link: Link, direction: Direction) -> String {
 }
 
 /// Both directions are filtered at the link's upper end, so one namespace holds every rule and no sender sees an error.
-fn drop_rule(link: Link, direction: Direction, name: String, condition: Option<&str>) -> String {
+pub(crate) fn drop_rule(link: Link, direction: Direction, name: String, condition: Option<&str>) -> String {
     let port = link.port();
     let hook = match direction {
         Direction::Down => "egress",

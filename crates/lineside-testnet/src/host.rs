@@ -7,25 +7,29 @@ use std::ops::Deref;
 
 use crate::Namespace;
 
-/// A namespace with one interface, `eth0`, and the kernel's stock settings.
+/// What every host calls its interfaces, on the first LAN and on any second.
+pub const INTERFACES: [&str; 2] = ["eth0", "eth1"];
+
+/// A namespace with the kernel's stock settings, and its interface: `eth0`, or `eth1` on a second LAN.
 #[derive(Debug)]
 pub struct Host {
     namespace: Namespace,
     address: Ipv4Addr,
     pub(crate) rack: usize,
+    pub(crate) device: &'static str,
     /// Known ahead, because a thousand hosts all broadcasting ARP requests at once would be the heaviest load of a run.
     neighbours: Vec<Ipv4Addr>,
 }
 
 impl Host {
-    /// The address of `eth0`.
+    /// The address of its interface.
     pub fn address(&self) -> Ipv4Addr {
         self.address
     }
 
-    /// Takes `eth0` down, or brings it up with its routes as a network manager would.
+    /// Takes its interface down, or brings it up with its routes as a network manager would.
     pub fn set_interface_up(&self, up: bool) -> io::Result<()> {
-        self.batch("ip", &if up { self.bring_up() } else { "link set eth0 down\n".to_owned() })
+        self.batch("ip", &if up { self.bring_up() } else { format!("link set {} down\n", self.device) })
     }
 
     pub(crate) fn new(index: usize, rack: usize, neighbours: impl Iterator<Item = usize>) -> io::Result<Self> {
@@ -34,7 +38,14 @@ impl Host {
     }
 
     pub(crate) fn at(address: Ipv4Addr, rack: usize) -> io::Result<Self> {
-        Ok(Self { namespace: Namespace::empty()?, address, rack, neighbours: Vec::new() })
+        Ok(Self { namespace: Namespace::empty()?, address, rack, device: INTERFACES[0], neighbours: Vec::new() })
+    }
+
+    /// The same machine, as a second LAN sees it.
+    pub(crate) fn on_second_lan(&self) -> Self {
+        let moved = |address: &Ipv4Addr| Ipv4Addr::from_bits(address.to_bits() + (1 << 16));
+        let (address, neighbours) = (moved(&self.address), self.neighbours.iter().map(moved).collect());
+        Self { namespace: self.namespace.clone(), address, rack: self.rack, device: INTERFACES[1], neighbours }
     }
 
     /// Makes `eth0`, whose other end is `port`.
@@ -47,13 +58,17 @@ impl Host {
     }
 
     pub(crate) fn configure(&self) -> io::Result<()> {
-        self.batch("ip", &format!("link set lo up\naddress add {}/16 dev eth0\n{}", self.address, self.bring_up()))
+        self.batch(
+            "ip",
+            &format!("link set lo up\naddress add {}/16 dev {}\n{}", self.address, self.device, self.bring_up()),
+        )
     }
 
     fn bring_up(&self) -> String {
-        let mut lines = "link set eth0 up\nroute replace default dev eth0\n".to_owned();
+        let (device, metric) = (self.device, u8::from(self.device != INTERFACES[0]));
+        let mut lines = format!("link set {device} up\nroute replace default dev {device} metric {metric}\n");
         for &neighbour in &self.neighbours {
-            let _ = writeln!(lines, "neighbour replace {neighbour} lladdr {} dev eth0", mac_of(neighbour));
+            let _ = writeln!(lines, "neighbour replace {neighbour} lladdr {} dev {device}", mac_of(neighbour));
         }
         lines
     }

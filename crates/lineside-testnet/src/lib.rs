@@ -11,6 +11,8 @@
 //! The bridges have a namespace of their own, so the machine's network is never touched. No namespace has a name: each
 //! lives only as long as a descriptor or a process holds it, so nothing is left behind, even after SIGKILL.
 //!
+//! [`Network::second_lan`] joins the same hosts by another such tree.
+//!
 //! It needs `ip`, `bridge`, `tc` and `nft`, and root or a user namespace (see [`become_root_in_user_namespace`]).
 //!
 //! ```no_run
@@ -23,6 +25,7 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
+mod delay;
 mod faults;
 mod host;
 mod namespace;
@@ -35,8 +38,9 @@ mod routed;
 mod tap;
 mod traffic;
 
+pub use delay::Delay;
 pub use faults::Rate;
-pub use host::{Host, address_of};
+pub use host::{Host, INTERFACES, address_of};
 pub use namespace::{Namespace, become_root_in_user_namespace};
 pub use network::{Direction, HostPlan, Link, Network, Plan};
 pub use open_vswitch::OpenVswitch;

@@ -71,6 +71,7 @@ pub struct Network {
     pub(crate) switches: Namespace,
     pub(crate) hosts: Vec<Host>,
     pub(crate) racks: BTreeSet<usize>,
+    mtu: u32,
 }
 
 /// Bridges flood for one query response interval after they first hear of a querier, so that interval starts short.
@@ -98,12 +99,18 @@ impl Network {
         let hosts = plan.hosts.iter().enumerate().map(|(index, host)| {
             Host::new(index, host.rack, (0..plan.hosts.len()).filter(|&other| !(host.leaf && plan.hosts[other].leaf)))
         });
-        let network = Self {
-            switches: Namespace::empty()?,
-            hosts: hosts.collect::<io::Result<_>>()?,
-            racks: plan.hosts.iter().map(|host| host.rack).collect(),
-        };
-        network.switches.batch("ip", &network.wiring(plan))?;
+        Self::joining(hosts.collect::<io::Result<_>>()?, plan.mtu)
+    }
+
+    /// Another network of the same shape, which shares only the hosts. Each is on it by `eth1`, in 10.202.0.0/16.
+    pub fn second_lan(&self) -> io::Result<Self> {
+        Self::joining(self.hosts.iter().map(Host::on_second_lan).collect(), self.mtu)
+    }
+
+    fn joining(hosts: Vec<Host>, mtu: u32) -> io::Result<Self> {
+        let racks = hosts.iter().map(|host| host.rack).collect();
+        let network = Self { switches: Namespace::empty()?, hosts, racks, mtu };
+        network.switches.batch("ip", &network.wiring())?;
         network.switches.tool("nft", &["-f", "-"], REPORTS_GO_UP_ONLY)?;
         network.configure_hosts()?;
         network.start_querier()?;
@@ -113,6 +120,15 @@ impl Network {
     /// The host with this index in the plan.
     pub fn host(&self, index: usize) -> &Host {
         &self.hosts[index]
+    }
+
+    /// Takes a host's interface away altogether, as when its card is removed, or gives it a new one at the same address.
+    pub fn set_card_present(&self, host: usize, is_present: bool) -> io::Result<()> {
+        if !is_present {
+            return self.switches.batch("ip", &format!("link delete host{host}\n"));
+        }
+        self.switches.batch("ip", &self.cable(host))?;
+        self.hosts[host].configure()
     }
 
     /// Where the bridges are, for changing them by hand. The one called `core` is the IGMP querier.
@@ -150,9 +166,8 @@ impl Network {
         })
     }
 
-    fn wiring(&self, plan: &Plan) -> String {
-        // One segment at most: a burst is cut into wire-sized packets before it leaves its host, and so before any loss.
-        let wire = format!("mtu {} gso_max_segs 1 numrxqueues 1 numtxqueues 1", plan.mtu);
+    fn wiring(&self) -> String {
+        let wire = self.wire();
         let mut lines = format!("link add core up {BRIDGE} mcast_query_use_ifaddr 1\n");
         lines += "address add 10.201.255.254/16 dev core\n";
         for rack in &self.racks {
@@ -165,16 +180,22 @@ impl Network {
                  link set from-rack{rack} type bridge_slave mcast_router 2\n"
             );
         }
-        for (index, (host, HostPlan { rack, .. })) in self.hosts.iter().zip(&plan.hosts).enumerate() {
-            let (mac, namespace) = (mac_of(host.address()), host.path());
-            let _ = write!(
-                lines,
-                "link add host{index} {wire} type veth peer name eth0 address {mac} {wire} netns {namespace}\n\
-                 link set host{index} master rack{rack} up\n\
-                 link set host{index} type bridge_slave fastleave on\n"
-            );
-        }
-        lines
+        lines + &String::from_iter((0..self.hosts.len()).map(|index| self.cable(index)))
+    }
+
+    /// One segment at most: a burst is cut into wire-sized packets before it leaves its host, and so before any loss.
+    fn wire(&self) -> String {
+        format!("mtu {} gso_max_segs 1 numrxqueues 1 numtxqueues 1", self.mtu)
+    }
+
+    fn cable(&self, index: usize) -> String {
+        let host @ Host { rack, device, .. } = &self.hosts[index];
+        let (wire, mac, namespace) = (self.wire(), mac_of(host.address()), host.path());
+        format!(
+            "link add host{index} {wire} type veth peer name {device} address {mac} {wire} netns {namespace}\n\
+             link set host{index} master rack{rack} up\n\
+             link set host{index} type bridge_slave fastleave on\n"
+        )
     }
 
     fn configure_hosts(&self) -> io::Result<()> {

@@ -16,7 +16,7 @@ use crate::{Direction, Link, Network};
 /// A UDP datagram, in the frame that carried it.
 #[derive(Clone, Debug)]
 pub struct Packet {
-    frame: Vec<u8>,
+    pub(crate) frame: Vec<u8>,
     direction: Direction,
 }
 
@@ -33,6 +33,11 @@ impl Packet {
         &self.frame[PAYLOAD..]
     }
 
+    /// The same, to be altered.
+    pub fn payload_mut(&mut self) -> &mut [u8] {
+        &mut self.frame[PAYLOAD..]
+    }
+
     /// Whether the payload has this text in it.
     pub fn contains(&self, text: &str) -> bool {
         self.payload().windows(text.len()).any(|window| window == text.as_bytes())
@@ -43,7 +48,7 @@ impl Packet {
         self.direction
     }
 
-    fn parse(frame: &[u8], direction: Direction) -> Option<Self> {
+    pub(crate) fn parse(frame: &[u8], direction: Direction) -> Option<Self> {
         let is_udp = frame.len() >= PAYLOAD
             && frame[ETHER_TYPE..=IP_VERSION_AND_LENGTH] == [0x08, 0x00, 0x45]
             && frame[IP_PROTOCOL] == 17;
@@ -130,7 +135,7 @@ fn relay(splice: &Weak<Splice>) {
     }
 }
 
-fn packet_socket(device: &str) -> io::Result<OwnedFd> {
+pub(crate) fn packet_socket(device: &str) -> io::Result<OwnedFd> {
     let mut interfaces = getifaddrs()?.filter(|interface| interface.interface_name == device);
     let address = interfaces.find_map(|interface| interface.address?.as_link_addr().copied());
     let socket = socket(AddressFamily::Packet, SockType::Raw, SockFlag::SOCK_CLOEXEC, SockProtocol::EthAll)?;
