@@ -48,6 +48,11 @@ pub enum Event<'a> {
     /// A spell of this length has ended through which no known publisher lived. The bus may have been empty. But if this
     /// subscriber was cut off, a publisher that came and went meanwhile is lost, and no `Loss` can name it.
     Blackout(Duration),
+    /// One of two LANs no longer joins this subscriber and a publisher well, or its fault has changed. Nothing is lost
+    /// while the other does. This and the next kind overtake messages.
+    PathDown(Path<'a>, PathFault),
+    /// That path works again, to the same publisher or to a later life of it.
+    PathUp(Path<'a>),
 }
 
 /// One life of one publisher.
@@ -177,6 +182,48 @@ pub struct Freshness {
     pub lag: Duration,
     /// Whether that is `behind_after` or more.
     pub is_behind: bool,
+}
+
+/// The way between this subscriber and a publisher over one LAN, where both are on two.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Path<'a> {
+    /// The publisher.
+    pub source: Source<'a>,
+    /// The LAN, as this subscriber's `interfaces` names it.
+    pub interface: &'a str,
+}
+
+/// What is wrong with a [`Path`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum PathFault {
+    /// Over a tenth of the publisher's datagrams do not arrive by it. The way out may have failed too.
+    Inbound,
+    /// Over a tenth of this subscriber's do not reach the publisher.
+    Outbound,
+    /// It is more than 10 ms slower than the other.
+    Lag,
+}
+
+impl PathFault {
+    /// One word for it, as in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Inbound => "inbound",
+            Self::Outbound => "outbound",
+            Self::Lag => "lag",
+        }
+    }
+}
+
+impl fmt::Display for PathFault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Inbound => "its datagrams are lost on the way here",
+            Self::Outbound => "this host's datagrams are lost on the way there",
+            Self::Lag => "that LAN is over 10 ms slower than the other",
+        })
+    }
 }
 
 /// What a subscriber hears in place of publishers.

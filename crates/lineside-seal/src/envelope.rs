@@ -19,6 +19,9 @@ use crate::KeyId;
 /// How much longer a datagram is once sealed.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
+/// The longest label: bytes that travel in the clear before a sealed datagram, and that its tag covers.
+pub const MAX_LABEL_BYTES: usize = 24;
+
 pub(crate) const HEADER_BYTES: usize = 24;
 const TAG_BYTES: usize = 16;
 const MARKER: u8 = 0xE5;
@@ -65,12 +68,26 @@ impl Route {
     }
 
     /// What the tag covers besides the payload. The rest of the header is in the key or the nonce already.
-    pub(crate) fn associated_data(self) -> Aad<[u8; 6]> {
-        Aad::from(match self {
+    pub(crate) fn associated_data(self, label: &[u8]) -> Aad<AssociatedData> {
+        let mut data = AssociatedData { bytes: [0; 6 + MAX_LABEL_BYTES], len: 6 + label.len() };
+        data.bytes[6..data.len].copy_from_slice(label);
+        data.bytes[..6].copy_from_slice(&match self {
             Route::Group(_) => [0; 6],
             Route::Peer(address) => address_bytes(address),
             Route::Translated(Identity([a, b, c, d])) => [a, b, c, d, 0, 0],
-        })
+        });
+        Aad::from(data)
+    }
+}
+
+pub(crate) struct AssociatedData {
+    bytes: [u8; 6 + MAX_LABEL_BYTES],
+    len: usize,
+}
+
+impl AsRef<[u8]> for AssociatedData {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes[..self.len]
     }
 }
 

@@ -25,7 +25,7 @@ mod opener;
 mod replay;
 mod sealer;
 
-pub use envelope::{ANYWHERE, Identity, OVERHEAD_BYTES, Route, is_sealed, is_sealed_unicast};
+pub use envelope::{ANYWHERE, Identity, MAX_LABEL_BYTES, OVERHEAD_BYTES, Route, is_sealed, is_sealed_unicast};
 pub use keyring::{KeyError, KeyId, Keyring};
 pub use opener::{Opener, Refusal};
 pub use sealer::Sealer;

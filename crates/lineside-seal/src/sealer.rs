@@ -61,6 +61,11 @@ impl Sealer {
     /// # Panics
     /// If `buffer` has no room for [`OVERHEAD_BYTES`] more.
     pub fn seal_in_place(&mut self, route: Route, buffer: &mut [u8], len: usize) -> usize {
+        self.seal_labelled(route, &[], buffer, len)
+    }
+
+    /// The same, so that it opens only with this label, of up to [`MAX_LABEL_BYTES`](crate::MAX_LABEL_BYTES).
+    pub fn seal_labelled(&mut self, route: Route, label: &[u8], buffer: &mut [u8], len: usize) -> usize {
         let wear = len.div_ceil(DATAGRAM_BYTES).max(1) as u32;
         if self.datagrams_left < wear {
             *self = Self::with_key(self.key.clone(), self.sender.address, self.sender.identity());
@@ -74,7 +79,7 @@ impl Sealer {
         buffer.copy_within(..len, HEADER_BYTES);
         let (front, rest) = buffer[..len + OVERHEAD_BYTES].split_at_mut(HEADER_BYTES);
         let (payload, back) = rest.split_at_mut(len);
-        let tag = self.cipher.seal_in_place_separate_tag(header.nonce(), route.associated_data(), payload);
+        let tag = self.cipher.seal_in_place_separate_tag(header.nonce(), route.associated_data(label), payload);
         header.write(front);
         back.copy_from_slice(tag.expect("a datagram is far below AES-GCM's limit on length").as_ref());
         len + OVERHEAD_BYTES

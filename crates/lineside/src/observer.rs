@@ -1,10 +1,12 @@
 //! Looking at a bus from any host on it, as `lineside ls` and `lineside top` do.
 
 use std::io::ErrorKind;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 pub use lineside_proto::OtherFormat;
+use lineside_proto::lans::Role;
+pub use lineside_proto::lans::{PathState, Report, Tally};
 pub use lineside_proto::observer::{Sighting, Strangers, Topic};
 pub use lineside_proto::wire::{Figures, ListenerState};
 use lineside_proto::{self as proto, Group};
@@ -12,7 +14,7 @@ use lineside_proto::{self as proto, Group};
 use crate::error::Doing;
 use crate::link::Link;
 use crate::peers::Resolver;
-use crate::transport::{Multicast, Transport};
+use crate::transport::{self, Transport};
 use crate::{Config, Result, SocketCounters, clock};
 
 /// Peers may be found meanwhile.
@@ -29,12 +31,12 @@ pub struct Observer {
 impl Observer {
     /// Joins the bus's control group.
     pub fn open(config: &Config) -> Result<Self> {
-        Self::with_transport(config, Multicast::open_for_subscriber(config)?)
+        Self::with_transport(config, transport::open_for_subscriber(config)?)
     }
 
     /// Like [`open`](Self::open), on a bus that runs over something other than the kernel's multicast.
-    pub fn with_transport(config: &Config, transport: impl Transport + 'static) -> Result<Self> {
-        let (mut link, settings) = Link::new(config, Box::new(transport))?;
+    pub fn with_transport(config: &Config, transport: impl Into<Box<dyn Transport>>) -> Result<Self> {
+        let (mut link, settings) = Link::new(config, Role::Observer, transport.into())?;
         link.transport.join(Group::CONTROL).doing("join the bus's control group")?;
         link.transport.settle();
         Ok(Self {
@@ -52,7 +54,9 @@ impl Observer {
             if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
                 self.protocol.set_peers(&addresses);
             }
-            let patience = (time - (now - start)).min(self.protocol.next_deadline() - now).min(LONGEST_WAIT);
+            let patience = (time - (now - start))
+                .min(self.protocol.next_deadline().min(self.link.lans.next_deadline()) - now)
+                .min(LONGEST_WAIT);
             match self.link.transport.wait(patience) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => break,
                 outcome => outcome.doing("wait for datagrams")?,
@@ -64,8 +68,9 @@ impl Observer {
             while !self.link.is_full() && self.link.queue(|slot| self.protocol.poll_transmit(now, slot)).is_some() {}
             self.link.send();
             for reminder in self.protocol.reminders(now) {
-                _ = self.link.transport.change_soon(reminder);
+                _ = self.link.change_soon(reminder);
             }
+            self.link.supervise(now);
             self.link.tend(now);
         }
         Ok(())
@@ -74,6 +79,16 @@ impl Observer {
     /// Every publisher heard in the last minute.
     pub fn publishers(&self) -> impl Iterator<Item = &Sighting> {
         self.protocol.publishers()
+    }
+
+    /// On two LANs, the path over each to every publisher that is on two as well.
+    pub fn paths(&self) -> impl Iterator<Item = PathState> {
+        self.link.lans.paths()
+    }
+
+    /// Whether the publisher at this address has two `interfaces`.
+    pub fn is_on_two_lans(&self, publisher: SocketAddrV4) -> bool {
+        self.link.lans.is_on_two(publisher)
     }
 
     /// The hosts whose multicast reaches some publisher, and not this one.

@@ -4,7 +4,8 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use lineside_proto::{self as proto, Instant, Membership, Received, Sockets};
+use lineside_proto::lans::Role;
+use lineside_proto::{self as proto, Instant, Membership, PathNotices, Received, Sockets};
 
 use super::allowance::Allowance;
 use crate::config::DEFAULT_HELD_BYTES;
@@ -37,6 +38,7 @@ pub(crate) struct Engine {
     /// Whether the last read emptied the sockets.
     is_drained: bool,
     hears_other_format: bool,
+    path_notices: PathNotices,
     bus: String,
     page: CounterPage,
     load: Load,
@@ -52,7 +54,7 @@ pub(crate) trait Waiter {
 
 impl Engine {
     pub(super) fn new(config: &Config, transport: Box<dyn Transport>) -> Result<Self> {
-        let (mut link, mut settings) = Link::new(config, transport)?;
+        let (mut link, mut settings) = Link::new(config, Role::Subscriber, transport)?;
         let allowance = (settings.held_bytes == DEFAULT_HELD_BYTES).then(Allowance::new);
         settings.held_bytes = allowance.as_ref().map_or(settings.held_bytes, Allowance::bytes);
         let mut protocol = proto::Subscriber::new(settings, clock::seed()?, clock::now())?;
@@ -66,7 +68,7 @@ impl Engine {
         }
         link.transport.settle();
         let counters = protocol.counters().entries().chain(link.counters().entries());
-        let page = CounterPage::new(&config.bus, None, link.transport.local_address(), counters);
+        let page = CounterPage::new(&config.bus, None, link.identity(), counters);
         let now = clock::now();
         Ok(Self {
             protocol,
@@ -77,6 +79,7 @@ impl Engine {
             read_at: now,
             is_drained: true,
             hears_other_format: false,
+            path_notices: PathNotices::new([0, 1].map(|lan| config.interfaces.get(lan).map_or("", String::as_str))),
             bus: config.bus.clone(),
             page,
             load: Load::new(now),
@@ -113,7 +116,8 @@ impl Engine {
     }
 
     pub(crate) fn next_turn(&self, now: Instant) -> Instant {
-        self.protocol.next_turn().min(now + TEND_INTERVAL)
+        let next_read = if self.protocol.has_room() { self.link.lans.next_deadline() } else { Instant::NEVER };
+        self.protocol.next_turn().min(next_read).min(now + TEND_INTERVAL)
     }
 
     /// How long to let datagrams gather.
@@ -178,9 +182,12 @@ impl Engine {
         (self.read_at, self.is_drained) = (now, received < BATCH);
         self.load.note_read(now, received, self.protocol.is_hurried());
         self.log_other_format();
+        if self.protocol.has_room() && self.link.supervise(now) {
+            self.protocol.note_paths(&self.link.lans, &mut self.path_notices);
+        }
         if self.link.tend(now) {
             let counters = self.protocol.counters().entries().chain(self.link.counters().entries());
-            self.page = CounterPage::new(&self.bus, None, self.link.transport.local_address(), counters);
+            self.page = CounterPage::new(&self.bus, None, self.link.identity(), counters);
         }
         Ok(now)
     }
@@ -275,7 +282,7 @@ impl Sockets for Turn<'_> {
 
     fn change(&mut self, membership: Membership) {
         self.has_changed_groups |= !matches!(membership, Membership::Remind(..));
-        self.failure = self.failure.take().or(self.link.transport.change_soon(membership).err());
+        self.failure = self.failure.take().or(self.link.change_soon(membership).err());
     }
 
     fn shares_memberships(&self) -> bool {

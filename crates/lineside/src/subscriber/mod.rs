@@ -20,7 +20,7 @@ use self::batch::Returns;
 pub(crate) use self::engine::{Engine, MOST_LATE_READS};
 pub(crate) use self::standby::Attendance;
 use self::standby::Standby;
-use crate::transport::{Multicast, Transport};
+use crate::transport::{self, Transport};
 use crate::{Config, Result, SocketCounters, clock};
 
 /// Receives one ordered sequence of messages and notices.
@@ -43,12 +43,12 @@ pub struct Subscriber {
 impl Subscriber {
     /// Joins the bus.
     pub fn open(config: &Config) -> Result<Self> {
-        Self::with_transport(config, Multicast::open_for_subscriber(config)?)
+        Self::with_transport(config, transport::open_for_subscriber(config)?)
     }
 
     /// Joins a bus that runs over something other than the kernel's multicast.
-    pub fn with_transport(config: &Config, transport: impl Transport + 'static) -> Result<Self> {
-        let standby = Standby::start(Engine::new(config, Box::new(transport))?)?;
+    pub fn with_transport(config: &Config, transport: impl Into<Box<dyn Transport>>) -> Result<Self> {
+        let standby = Standby::start(Engine::new(config, transport.into())?)?;
         Ok(Self {
             standby,
             loan: Loan::default(),

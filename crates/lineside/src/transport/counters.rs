@@ -26,13 +26,45 @@ pub struct SocketCounters {
     pub sealing_key_id: u64,
     pub groups_joined: u64,
     pub receive_buffer_bytes: u64,
+    /// In the order of [`interfaces`](crate::Config::interfaces). All are zero on one LAN.
+    pub lans: [LanCounters; 2],
+}
+
+/// How one of two LANs is doing, judged by what the other brings from peers that are on both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`SocketCounters::entries` describes each")]
+pub struct LanCounters {
+    pub expected: u64,
+    pub lost: u64,
+    pub late: u64,
+    pub paths_down: u64,
+    pub interface_down: u64,
 }
 
 impl SocketCounters {
+    /// Of the sockets on two LANs together.
+    pub(super) fn beside(self, other: Self) -> Self {
+        Self {
+            datagrams_sent: self.datagrams_sent + other.datagrams_sent,
+            datagrams_received: self.datagrams_received + other.datagrams_received,
+            send_calls: self.send_calls + other.send_calls,
+            receive_calls: self.receive_calls + other.receive_calls,
+            send_failures: self.send_failures + other.send_failures,
+            neighbour_overflows: self.neighbour_overflows.max(other.neighbour_overflows),
+            join_failures: self.join_failures + other.join_failures,
+            dropped_oversize: self.dropped_oversize + other.dropped_oversize,
+            kernel_drops: self.kernel_drops + other.kernel_drops,
+            overflow_drops: self.overflow_drops + other.overflow_drops,
+            groups_joined: self.groups_joined.max(other.groups_joined),
+            ..self
+        }
+    }
+
     /// Every counter with its name and meaning.
     pub fn entries(&self) -> impl Iterator<Item = Counter> + use<> {
         let total = |name, value, help| Counter { name, help, value, is_gauge: false };
         let gauge = |name, value, help| Counter { name, help, value, is_gauge: true };
+        let [a, b] = self.lans;
         [
             total("socket_datagrams_sent", self.datagrams_sent, "Datagrams that the kernel accepted."),
             total("socket_datagrams_received", self.datagrams_received, "Datagrams read from the kernel."),
@@ -62,6 +94,16 @@ impl SocketCounters {
             gauge("sealing_key_id", self.sealing_key_id, "The public name of the key that seals, or 0."),
             gauge("socket_groups_joined", self.groups_joined, "Multicast groups held."),
             gauge("socket_receive_buffer_bytes", self.receive_buffer_bytes, "The receive buffer the kernel granted."),
+            total("lan_a_expected", a.expected, "Datagrams that came by either LAN, from peers on both."),
+            total("lan_a_lost", a.lost, "Those of them that the first of interfaces did not bring."),
+            total("lan_a_late", a.late, "Those that the first brought over 10 ms after the other."),
+            gauge("lan_a_paths_down", a.paths_down, "Peers to or from which the first LAN is dead, lossy or late."),
+            gauge("lan_a_interface_down", a.interface_down, "1 if the first interface has no carrier or address."),
+            total("lan_b_expected", b.expected, "Datagrams that came by either LAN, from peers on both."),
+            total("lan_b_lost", b.lost, "Those of them that the second of interfaces did not bring."),
+            total("lan_b_late", b.late, "Those that the second brought over 10 ms after the other."),
+            gauge("lan_b_paths_down", b.paths_down, "Peers to or from which the second LAN is dead, lossy or late."),
+            gauge("lan_b_interface_down", b.interface_down, "1 if the second interface has no carrier or address."),
         ]
         .into_iter()
     }

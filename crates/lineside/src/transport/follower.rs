@@ -75,6 +75,15 @@ impl Follower {
         self.lost_at.is_some_and(|at| now - at >= self.config.window)
     }
 
+    pub(super) fn lacks_address(&self) -> bool {
+        self.lost_at.is_some()
+    }
+
+    /// Whether a host is on the current subnet.
+    pub(super) fn is_near(&self, host: Ipv4Addr) -> bool {
+        is_on_subnet(host, &self.current)
+    }
+
     pub(super) fn note_arrival(&mut self) {
         if let Some(destination) = self.destination.take() {
             self.current = destination;
@@ -181,10 +190,8 @@ impl Follower {
     }
 
     fn on_subnet_of(&self, old: &Address) -> Option<Address> {
-        let shares_prefix =
-            |it: &&Address| (it.ip.to_bits() ^ old.ip.to_bits()).leading_zeros() >= old.prefix_len.into();
         self.host.best(
-            self.host.addresses().iter().filter(shares_prefix).filter(|it| !it.is_link_local),
+            self.host.addresses().iter().filter(|it| is_on_subnet(it.ip, old) && !it.is_link_local),
             Some(&self.current),
         )
     }
@@ -192,4 +199,8 @@ impl Follower {
     fn has(&self, ip: Ipv4Addr) -> bool {
         self.host.addresses().iter().any(|it| it.ip == ip)
     }
+}
+
+fn is_on_subnet(host: Ipv4Addr, of: &Address) -> bool {
+    (host.to_bits() ^ of.ip.to_bits()).leading_zeros() >= of.prefix_len.into()
 }

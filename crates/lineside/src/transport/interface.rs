@@ -23,10 +23,10 @@ pub struct Interface {
 }
 
 impl Interface {
-    /// The interface that `config` names. If it names none: the one that the routing table gives for the first
+    /// The first interface that `config` names. If it names none: the one that the routing table gives for the first
     /// of its peers that has an address or for the bus, or else the only one there is, or else the loopback interface.
     pub fn find(config: &Config) -> Result<Self> {
-        Ok(Self::of(&Host::open()?.first_choice(config, Peer::look_up)?.0))
+        Ok(Self::of(&Host::open()?.first_choice(&config.lans()[0], Peer::look_up)?.0))
     }
 
     /// Whether multicast from `sender` that arrives here would pass the kernel's reverse path filter.

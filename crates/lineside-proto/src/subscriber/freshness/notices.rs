@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 
-use crate::{Behind, Current, Deafness, Epoch, Event, Loss, Source};
+use crate::{Behind, Current, Deafness, Epoch, Event, Loss, Path, PathFault, Source};
 
 pub type Notices = VecDeque<Notice>;
 
@@ -27,6 +27,12 @@ pub enum Notice {
         publisher: CompactString,
         epoch: Epoch,
     },
+    Path {
+        publisher: CompactString,
+        epoch: Epoch,
+        interface: CompactString,
+        fault: Option<PathFault>,
+    },
     Missed {
         publisher: CompactString,
         epoch: Epoch,
@@ -37,7 +43,12 @@ impl Notice {
     pub fn topic(&self) -> Option<&str> {
         match self {
             Self::Behind { topic, .. } | Self::Current { topic, .. } => Some(topic),
-            Self::Deaf(_) | Self::Hearing | Self::Blackout(_) | Self::Missed { .. } | Self::OtherFormat { .. } => None,
+            Self::Deaf(_)
+            | Self::Hearing
+            | Self::Blackout(_)
+            | Self::Missed { .. }
+            | Self::OtherFormat { .. }
+            | Self::Path { .. } => None,
         }
     }
 
@@ -49,6 +60,10 @@ impl Notice {
             Self::Hearing => Event::Hearing,
             Self::Blackout(length) => Event::Blackout(*length),
             Self::OtherFormat { publisher, epoch } => Event::OtherFormat(Source { publisher, epoch: *epoch }),
+            Self::Path { publisher, epoch, interface, fault } => {
+                let path = Path { source: Source { publisher, epoch: *epoch }, interface };
+                fault.map_or(Event::PathUp(path), |fault| Event::PathDown(path, fault))
+            }
             Self::Missed { publisher, epoch } => Event::Loss(Loss::of_unnamed(Source { publisher, epoch: *epoch })),
         }
     }

@@ -45,7 +45,8 @@ impl Multicast {
     pub(super) fn move_sockets_to(&mut self, address: Ipv4Addr) -> io::Result<()> {
         let interface = self.follower.destination().filter(|it| it.address == address && self.is_in_own_namespace());
         let interface = interface.ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let (peers, local_address) = open_own_port(address, 0)?;
+        let (peers, local_address) =
+            open_own_port(address, self.local_address.port()).or_else(|_| open_own_port(address, 0))?;
         let shared_port = SocketAddrV4::new(self.addresses.first_group, local_address.port());
         let to_groups = open_group_sender(shared_port, self.to_groups.multicast_ttl_v4()? as u8)?;
         sys::send_multicast_through(&to_groups, &interface)?;
@@ -62,8 +63,10 @@ impl Multicast {
         if interface.index != self.interface.index {
             log::info(format!("joining the bus's groups again, on {}", interface.name));
         }
-        _ = self.joiner.change(Change::MoveTo(interface.index));
+        let change = Change::MoveTo(interface.index);
+        _ = if self.is_one_of_two { self.joiner.change_soon(change) } else { self.joiner.change(change) };
         self.interface = interface;
+        _ = self.keep_to_interface(&self.peers);
         self.follower.note_arrival();
         self.settle();
     }
@@ -89,6 +92,7 @@ impl Multicast {
 
     fn replace_peers(&mut self, peers: Socket) -> io::Result<()> {
         size_buffers([&peers], self.buffer_bytes)?;
+        _ = self.keep_to_interface(&peers);
         let is_timed = getsockopt(&*self.peers, sockopt::ReceiveTimestampns);
         _ = is_timed.and_then(|is_timed| setsockopt(&peers, sockopt::ReceiveTimestampns, &is_timed));
         self.readable.add(&peers, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;

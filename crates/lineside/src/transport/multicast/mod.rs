@@ -2,6 +2,7 @@
 
 mod beacons;
 mod following;
+pub(super) mod pair;
 mod receiving;
 mod sending;
 mod sockets;
@@ -14,7 +15,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use lineside_proto::wire::BASE_DATAGRAM;
-use nix::sys::epoll::Epoll;
+use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
@@ -38,7 +39,7 @@ use crate::{Addresses, Config, Error, Peer, Ports, Result, log};
 
 const IP_AND_UDP_HEADER_BYTES: usize = 28;
 
-/// The sockets of one publisher or subscriber.
+/// The sockets of one publisher or subscriber, on one LAN. Of two [`interfaces`](Config::interfaces), it takes the first.
 pub struct Multicast {
     addresses: Addresses,
     interface: Interface,
@@ -76,6 +77,8 @@ pub struct Multicast {
     neighbours: NeighbourWatch,
     /// Without one, the kernel takes datagrams and drops them. `tend` sees it go, and `send` sees it come back.
     has_carrier: bool,
+    /// It is one of a [`Pair`](pair::Pair), so its unicast must keep to its interface, whatever the routes say.
+    is_one_of_two: bool,
 }
 
 impl Multicast {
@@ -105,6 +108,7 @@ impl Multicast {
 
     fn open_with(config: &Config, look_up: LookUp, ports: Option<Ports>, longest_sent: usize) -> Result<Self> {
         config.validate()?;
+        let config = &config.lans()[0];
         let follower = Follower::start(config, look_up)?;
         let (interface, addresses) = (follower.interface(), config.addresses());
         let from_groups = open_receiver(addresses.port, &interface).doing("open the bus's port")?;
@@ -134,6 +138,7 @@ impl Multicast {
             overflow: Default::default(),
             joiner: Joiner::new(Memberships::new(&interface, &config.sources)),
             may_be_away: false,
+            is_one_of_two: false,
             standby: config.protocol_settings().standby_group(),
             inbox: Inbox::new(config.max_datagram),
             outbox: Outbox::new(&to_groups),
@@ -156,6 +161,20 @@ impl Multicast {
     /// The interface in use.
     pub fn interface(&self) -> &Interface {
         &self.interface
+    }
+
+    /// From now on `readable` shows its arrivals, and each has its time.
+    fn become_one_of_two(&mut self, readable: &Epoll) -> io::Result<()> {
+        (self.readable, self.is_one_of_two) = (Epoll(readable.0.try_clone()?), true);
+        for socket in [&self.from_groups, &self.peers] {
+            self.readable.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+            _ = setsockopt(socket, sockopt::ReceiveTimestampns, &true);
+        }
+        self.keep_to_interface(&self.peers)
+    }
+
+    fn keep_to_interface(&self, socket: &Socket) -> io::Result<()> {
+        if self.is_one_of_two { sys::send_unicast_through(socket, &self.interface) } else { Ok(()) }
     }
 
     fn channel(&self, group: Group, source: Option<Ipv4Addr>) -> Channel {

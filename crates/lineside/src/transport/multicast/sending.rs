@@ -14,24 +14,45 @@ use crate::transport::refusals::{NO_CARRIER, is_multicast};
 use crate::transport::{Datagram, Destination, Purpose, clog};
 use crate::{clock, sys};
 
-const CARRIER_LOOK_INTERVAL: Duration = Duration::from_millis(2);
+pub(super) const CARRIER_LOOK_INTERVAL: Duration = Duration::from_millis(2);
+
+/// How far a batch has got.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// How many have been sent or refused.
+    pub(super) done: usize,
+    /// A bit for each of the first 64 that has been sent.
+    pub(super) sent: u64,
+    /// Why the last was refused.
+    pub(super) error: Option<io::Error>,
+}
 
 impl Multicast {
     pub(super) fn send_batch(&mut self, batch: &[Datagram<'_>]) {
+        self.wait_out_blink(batch);
+        let mut progress = Progress::default();
+        while let Some(pause) = self.offer(batch, &mut progress) {
+            std::thread::sleep(pause);
+        }
+    }
+
+    /// Goes on with a batch until the link has no room, and then says how long to sleep before another try.
+    pub(super) fn offer(&mut self, batch: &[Datagram<'_>], progress: &mut Progress) -> Option<Duration> {
         if !self.has_carrier {
             self.look_for_carrier();
         }
-        self.wait_out_blink(batch);
         let classes = self.marking.classes;
         let is_beacon = |it: &Datagram<'_>| it.to == Destination::Group(Group::BEACON);
         let kind = |it: &Datagram<'_>| (is_multicast(it), is_beacon(it), classes.dscp(it));
-        for alike in batch.chunk_by(|a, b| kind(a) == kind(b)) {
+        for alike in batch[progress.done..].chunk_by(|a, b| kind(a) == kind(b)) {
             if is_beacon(&alike[0]) {
                 alike.iter().for_each(|it| self.send_beacon(it));
-            } else {
-                self.send_alike(alike);
+                progress.done += alike.len();
+            } else if let Some(pause) = self.send_alike(alike, progress) {
+                return Some(pause);
             }
         }
+        None
     }
 
     /// Called about once a second.
@@ -48,11 +69,13 @@ impl Multicast {
         let is_clogged = clog::has_absent_neighbour(&self.interface) && self.is_in_own_namespace();
         let shared_port = SocketAddrV4::new(self.addresses.first_group, self.local_address.port());
         let socket = is_clogged.then(|| open_group_sender(shared_port, 1).ok())??;
+        self.keep_to_interface(&socket).ok()?;
         socket.set_tos_v4(self.peers.tos_v4().ok()?).ok().map(|()| socket)
     }
 
-    fn look_for_carrier(&mut self) {
+    pub(super) fn look_for_carrier(&mut self) -> bool {
         self.has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
+        self.has_carrier
     }
 
     /// A full link goes on holding its sender back while it is down, for up to a window. Otherwise all that the
@@ -62,18 +85,16 @@ impl Multicast {
         if !self.egress.is_full(began) || !batch.iter().any(|it| it.purpose == Purpose::Data) {
             return;
         }
-        self.look_for_carrier();
-        while !self.has_carrier {
+        while !self.look_for_carrier() {
             if clock::now() - began >= self.refusals.window {
                 return self.refusals.note_long_outage(&self.interface.name);
             }
             std::thread::sleep(CARRIER_LOOK_INTERVAL);
-            self.look_for_carrier();
         }
     }
 
     /// Sends datagrams of one class that are all for groups, or all for peers.
-    fn send_alike(&mut self, mut rest: &[Datagram<'_>]) {
+    fn send_alike(&mut self, mut rest: &[Datagram<'_>], progress: &mut Progress) -> Option<Duration> {
         let multicast = is_multicast(&rest[0]);
         let usual = if multicast { &self.to_groups } else { &*self.peers };
         self.marking.apply(usual, multicast, &rest[0]);
@@ -82,6 +103,7 @@ impl Multicast {
         let shares_full_link =
             !multicast && self.egress.is_full(clock::now()) && setsockopt(usual, sockopt::Ipv4RecvErr, &true).is_ok();
         let (mut may_bypass, mut bypass) = (self.may_bypass && !multicast, None);
+        let mut wait = None;
         while let Some(first) = rest.first() {
             let addressed = rest.iter().map(|datagram| match datagram.to {
                 Destination::Group(group) => (self.addresses.socket_address(group), datagram.bytes),
@@ -110,8 +132,8 @@ impl Multicast {
                     if is_for_want_of_room
                         && let Some(pause) = self.egress.pause(now, first.to, sys::unsent_bytes(&self.to_groups) > 0)
                     {
-                        std::thread::sleep(pause);
-                        continue;
+                        wait = Some(pause);
+                        break;
                     }
                     (1, Some(error))
                 }
@@ -121,16 +143,19 @@ impl Multicast {
                 self.counters.send_failures += count as u64;
                 self.neighbours.note_refused(&error);
                 done.iter().for_each(|it| self.refusals.note_refused(now, it, &error, &self.interface.name));
+                progress.error = Some(error);
             } else {
                 self.counters.datagrams_sent += count as u64;
                 self.egress.note_sent(now, done);
                 self.refusals.note_sent(now, done);
+                progress.sent |= (!u64::MAX.unbounded_shl(count as u32)).unbounded_shl(progress.done as u32);
             }
-            rest = later;
+            (rest, progress.done) = (later, progress.done + count);
         }
         if shares_full_link {
             _ = setsockopt(usual, sockopt::Ipv4RecvErr, &false);
             _ = usual.take_error();
         }
+        wait
     }
 }

@@ -52,7 +52,7 @@ fn a_desk_that_had_to_guess_its_network_moves_when_a_peer_is_found() {
         let mut desk = Multicast::open_looking_up(&config, look_up).unwrap();
         desk.join(Group::CONTROL).unwrap();
         assert_eq!(desk.interface().name, "office");
-        let mut desk = Link::new(&config, Box::new(desk)).unwrap().0;
+        let mut desk = Link::new(&config, lineside_proto::lans::Role::Subscriber, Box::new(desk)).unwrap().0;
         let mut feed = Multicast::open(&Config { interface: Some("bus".into()), ..Config::default() }).unwrap();
         IS_KNOWN.store(true, Relaxed);
         let started = Instant::now();

@@ -1,0 +1,437 @@
+//! Two LANs, both always live, as in PRP (IEC 62439-3). This lies between the sockets and the protocol, and knows nothing
+//! of what it carries.
+//!
+//! A process on two LANs labels each datagram and sends the same bytes on both, unicast too. A receiver passes on the
+//! first copy, as from the one address that the label gives. Nothing is ever switched: a path's health is only reported.
+//!
+//! An arrival takes two steps. [`Lans::screen`] drops a second copy before any decryption, and [`Lans::admit`] remembers
+//! a first one after it. So a datagram that fails authentication leaves no trace. Either step may release
+//! datagrams that were held for the sake of order, which [`Lans::poll_held`] gives.
+
+mod copies;
+mod health;
+mod label;
+mod order;
+mod peer;
+mod supervision;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use self::copies::{Copies, FirstCopy};
+use self::health::LATE_AFTER;
+pub use self::health::Tally;
+use self::label::Label;
+pub use self::label::{ABSENT, LABEL_BYTES, unlabelled};
+pub use self::order::Held;
+use self::order::LONGEST_WAIT;
+use self::peer::Peer;
+pub use self::supervision::Report;
+use self::supervision::{FRAME_BYTES, Frame};
+use crate::time::ms;
+use crate::{Destination, Instant, PathFault, Purpose, Transmit};
+
+/// The times below are counted in reviews, so that a pause of this process is short.
+const REVIEW_EVERY: Duration = ms(100);
+const GENERATION_REVIEWS: u16 = 8;
+/// By then a path that was dead from the start has been found so.
+const JUDGED_AFTER: u32 = 10;
+/// Publishers beat 20 times a second, and subscribers report once.
+const ASKED_UNTIL: u32 = 3;
+const PRESENT_UNTIL: u32 = 30;
+const REMEMBERED_UNTIL: u32 = 600;
+/// For so long after a LAN has overtaken a datagram that it lost, its first copies wait for the other.
+const DISTRUSTED_FOR: u32 = 100;
+
+/// With this many, only those that are present are remembered. Unicast to any other goes to its identity.
+const MAX_PEERS: usize = 16_384;
+/// More questions than this, between two turns to send, go unanswered.
+const MAX_DUE: usize = 1024;
+/// With so many bytes held for the sake of order, more are passed on at once.
+const MAX_HELD_BYTES: usize = 4 << 20;
+
+/// What a process does about supervision.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// It answers.
+    Publisher,
+    /// It asks one publisher.
+    Subscriber,
+    /// It asks them all.
+    Observer,
+}
+
+/// One process's side of it. A process on one LAN has one too, to read the labels of those on two.
+#[derive(Debug)]
+pub struct Lans {
+    role: Role,
+    /// The last that it sent. It has none on one LAN.
+    label: Option<Label>,
+    seed: u64,
+    peers: FxHashMap<SocketAddrV4, Peer>,
+    copies: Copies,
+    distrusted_for: [u32; 2],
+    /// The peers that may have datagrams held, and when the first of those is due.
+    holding: Vec<SocketAddrV4>,
+    release_at: Instant,
+    held_bytes: usize,
+    ready: VecDeque<Held>,
+    reviews: u16,
+    review_at: Instant,
+    due: Vec<(SocketAddrV4, Frame)>,
+    totals: [Tally; 2],
+    summary: [Report; 2],
+}
+
+/// A datagram that is not known to be a second copy.
+#[derive(Debug)]
+pub struct Arrival<'a> {
+    /// Its sender, as the protocol knows it.
+    pub from: SocketAddrV4,
+    /// The label, or nothing. A key must authenticate it along with the contents.
+    pub label_bytes: &'a [u8],
+    /// What follows the label.
+    pub contents: &'a [u8],
+    lan: usize,
+    source: SocketAddrV4,
+    label: Option<Label>,
+    hash: u64,
+    arrived_at: Instant,
+}
+
+/// The way between this process and another, over one LAN, where both have two.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PathState {
+    /// The other process.
+    pub peer: SocketAddrV4,
+    /// Which of our LANs: 0 or 1.
+    pub lan: usize,
+    /// What is wrong with it.
+    pub fault: Option<PathFault>,
+    /// Whether it has been watched for long enough to have shown a fault.
+    pub is_judged: bool,
+    /// What it has brought.
+    pub tally: Tally,
+    /// What the peer says of that LAN, if we ask it.
+    pub report: Option<Report>,
+}
+
+impl Lans {
+    /// For a process on one LAN. It sends no labels, and keeps nothing for a peer that sends none.
+    pub fn one(role: Role) -> Self {
+        Self {
+            role,
+            label: None,
+            seed: 0,
+            peers: FxHashMap::default(),
+            copies: Copies::default(),
+            distrusted_for: [0; 2],
+            holding: Vec::new(),
+            release_at: Instant::NEVER,
+            held_bytes: 0,
+            ready: VecDeque::new(),
+            reviews: 0,
+            review_at: Instant::default(),
+            due: Vec::new(),
+            totals: Default::default(),
+            summary: Default::default(),
+        }
+    }
+
+    /// For a process at these addresses, either of which may be [`ABSENT`]. It keeps its identity for life.
+    pub fn two(role: Role, identity: SocketAddrV4, addresses: [SocketAddrV4; 2], seed: [u8; 32]) -> Self {
+        let label =
+            Label { is_multicast: false, is_blind: false, number: xxh3_64(&seed[..16]) as u32, identity, addresses };
+        Self { label: Some(label), seed: xxh3_64(&seed[16..]), ..Self::one(role) }
+    }
+
+    /// Whether it is on two LANs.
+    pub fn are_two(&self) -> bool {
+        self.label.is_some()
+    }
+
+    /// An interface has come, or has another address.
+    pub fn move_to(&mut self, addresses: [SocketAddrV4; 2]) {
+        self.label = self.label.map(|label| Label { addresses, ..label });
+    }
+
+    /// What to put before the next datagram.
+    #[inline]
+    pub fn next_label(&mut self, to: Destination) -> Option<[u8; LABEL_BYTES]> {
+        let label = self.label.as_mut()?;
+        (label.number, label.is_multicast) = (label.number.wrapping_add(1), matches!(to, Destination::Group(_)));
+        label.is_blind = matches!(to, Destination::Peer(peer) if !self.peers.contains_key(&peer));
+        Some(label.to_bytes())
+    }
+
+    /// Where a datagram goes on each LAN. A publisher's answers are long, so they go only where it has heard the asker.
+    #[inline]
+    pub fn routes(&self, to: Destination) -> [Option<Destination>; 2] {
+        let peer = match to {
+            Destination::Peer(identity) => self.peers.get(&identity),
+            Destination::Group(_) => None,
+        };
+        let on = |lan: usize| match peer {
+            Some(peer) if self.role == Role::Publisher => peer.heard_from[lan].map(Destination::Peer),
+            Some(peer) => peer.heard_from[lan].or(peer.claim(lan)).map(Destination::Peer),
+            None => Some(to),
+        };
+        [on(0), on(1).filter(|_| self.are_two())]
+    }
+
+    /// Looks at a datagram that reached the host at this time. There is nothing more to do with a second copy.
+    #[inline]
+    pub fn screen<'a>(
+        &mut self,
+        arrived_at: Instant,
+        lan: usize,
+        source: SocketAddrV4,
+        datagram: &'a [u8],
+    ) -> Option<Arrival<'a>> {
+        let label = Label::parse(datagram);
+        let (label_bytes, contents) = datagram.split_at(if label.is_some() { LABEL_BYTES } else { 0 });
+        // Otherwise it has come through NAT, or from a stranger. Either is known only by where it is seen.
+        let label = label.filter(|it| it.addresses.contains(&source));
+        let (from, mut hash) = (label.map_or(source, |it| it.identity), 0);
+        if let Some(label) = label.as_ref().filter(|_| self.are_two()) {
+            hash = xxh3_64_with_seed(datagram, self.seed);
+            if let Some(first) = self.copies.pair(hash, lan) {
+                self.note_second_copy(first, arrived_at, lan, source, label);
+                return None;
+            }
+            if self.peers.get(&from).is_some_and(|peer| peer.is_overtaken(lan, label)) {
+                return None;
+            }
+        }
+        Some(Arrival { from, label_bytes, contents, lan, source, label, hash, arrived_at })
+    }
+
+    /// It has the same bytes as the first, and so is as authentic.
+    fn note_second_copy(&mut self, first: FirstCopy, at: Instant, lan: usize, source: SocketAddrV4, label: &Label) {
+        let Some(peer) = self.peers.get_mut(&label.identity).filter(|_| usize::from(first.lan) != lan) else { return };
+        if peer.claim(lan) == Some(source) {
+            peer.heard_from[lan] = Some(source);
+        }
+        peer.orders[usize::from(label.is_multicast)].reach(lan, label.number, &mut self.ready);
+        let (slower, lag) = first.lag(at);
+        peer.skew.note(slower, lag);
+        for (index, path) in peer.paths.iter_mut().enumerate().filter(|_| first.is_measured) {
+            path.pair(self.reviews.wrapping_sub(first.review), index == lan, index == slower && lag > LATE_AFTER);
+        }
+    }
+
+    /// Takes in an arrival that has proved authentic, with its contents in the clear. Says whether to pass them on now.
+    #[inline]
+    pub fn admit(&mut self, now: Instant, arrival: &Arrival<'_>, contents: &[u8]) -> bool {
+        if arrival.label_bytes.is_empty() && !self.are_two() {
+            // The address may have been that of a process on two.
+            if !self.peers.is_empty() {
+                self.peers.remove(&arrival.from);
+            }
+            return true;
+        }
+        let frame = Frame::parse(contents).filter(|_| !arrival.label_bytes.is_empty());
+        self.remember(arrival, frame);
+        self.take_in_order(now, arrival, frame.is_none().then_some(contents)) && frame.is_none()
+    }
+
+    /// Says whether its turn has come. Otherwise the contents are kept.
+    fn take_in_order(&mut self, now: Instant, arrival: &Arrival<'_>, contents: Option<&[u8]>) -> bool {
+        let Arrival { from, lan, arrived_at, .. } = *arrival;
+        let Some((label, peer)) = self.label.and(arrival.label).zip(self.peers.get_mut(&from)) else { return true };
+        let (number, order) = (label.number, &mut peer.orders[usize::from(label.is_multicast)]);
+        order.reach(lan, number, &mut self.ready);
+        let fills_a_hole = order.has_passed(1 - lan, number);
+        // Requests mean the same in any order.
+        if fills_a_hole && !label.is_blind && self.role == Role::Subscriber {
+            self.distrusted_for[1 - lan] = DISTRUSTED_FOR;
+        }
+        let must_wait = self.distrusted_for[lan] > 0 && !fills_a_hole && self.held_bytes < MAX_HELD_BYTES;
+        let patience = must_wait.then(|| peer.skew.patience(lan)).flatten();
+        if patience.is_none() {
+            order.release(|it| it.lan == lan, &mut self.ready);
+        }
+        let Some(contents) = contents.filter(|_| patience.is_some() || !self.ready.is_empty()) else { return true };
+        let until = now + patience.unwrap_or_default();
+        let held = Held { from, arrived_at, contents: contents.into(), lan, number, until };
+        self.held_bytes += size_of::<Held>() + contents.len();
+        if patience.is_none() {
+            self.ready.push_back(held);
+            return false;
+        }
+        order.held.push_back(held);
+        self.release_at = self.release_at.min(until);
+        if !std::mem::replace(&mut peer.is_holding, true) {
+            self.holding.push(from);
+        }
+        false
+    }
+
+    /// Ends a read of both LANs' sockets. Unless it emptied them, what a datagram waits for may be there.
+    #[inline]
+    pub fn end_read(&mut self, began_at: Instant, is_drained: bool) {
+        let due_by = if is_drained { began_at } else { began_at - LONGEST_WAIT };
+        self.release_at = Instant::NEVER;
+        self.holding.retain(|identity| {
+            let peer = self.peers.get_mut(identity).expect("a peer is remembered while it is holding");
+            peer.orders.iter_mut().for_each(|order| order.release(|it| it.until <= due_by, &mut self.ready));
+            let next = peer.orders.iter().filter_map(|order| Some(order.held.front()?.until)).min();
+            (self.release_at, peer.is_holding) = (self.release_at.min(next.unwrap_or(Instant::NEVER)), next.is_some());
+            peer.is_holding
+        });
+    }
+
+    /// The next datagram whose turn has come. Take them all after each arrival, and after [`end_read`](Self::end_read).
+    #[inline]
+    pub fn poll_held(&mut self) -> Option<Held> {
+        self.ready.pop_front().inspect(|it| self.held_bytes -= size_of::<Held>() + it.contents.len())
+    }
+
+    fn remember(&mut self, arrival: &Arrival<'_>, frame: Option<Frame>) {
+        let Arrival { from, lan, source, hash, arrived_at, .. } = *arrival;
+        let label = arrival.label.filter(|_| self.are_two());
+        // Answers would hide that a quiet publisher's multicast is lost.
+        let is_measured = !matches!(frame, Some(Frame::Answer(_))) && label.is_some_and(|it| !it.is_blind);
+        if label.is_some() {
+            if self.copies.is_full() {
+                self.forget_older_copies();
+            }
+            let arrived_us = FirstCopy::micros(arrived_at);
+            self.copies.insert(hash, FirstCopy { lan: lan as u8, is_measured, review: self.reviews, arrived_us });
+        }
+        if self.peers.len() >= MAX_PEERS && !self.peers.contains_key(&from) {
+            return;
+        }
+        let peer = self.peers.entry(from).or_default();
+        peer.hear(lan, source, arrival.label.as_ref());
+        let Some(label) = label else { return };
+        peer.note_first_copy(lan, &label);
+        for (index, path) in peer.paths.iter_mut().enumerate().filter(|_| is_measured) {
+            path.expect(index == lan);
+        }
+        match frame {
+            Some(Frame::Question) if self.role == Role::Publisher && self.due.len() < MAX_DUE => {
+                let reports = [0, 1].map(|lan| Report { fault: peer.paths[lan].fault(), ..self.summary[lan] });
+                self.due.push((from, Frame::Answer(peer.in_other_order(reports))));
+            }
+            Some(Frame::Answer(reports)) if peer.reports.is_some() => peer.reports = Some(reports),
+            _ => {}
+        }
+    }
+
+    fn forget_older_copies(&mut self) {
+        self.copies.forget_older();
+        self.peers.values_mut().for_each(Peer::forget_older_copies);
+    }
+
+    /// When to read and [`review`](Self::review) next. On one LAN that can wait for a turn that is taken anyway.
+    pub fn next_deadline(&self) -> Instant {
+        if self.are_two() { self.review_at.min(self.release_at) } else { Instant::NEVER }
+    }
+
+    /// Judges the paths, if that is due, and says whether it was. Call it after reading.
+    #[inline]
+    pub fn review(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.review_at;
+        if is_due {
+            self.review_at = now + REVIEW_EVERY;
+            self.review_peers();
+        }
+        is_due && self.are_two()
+    }
+
+    fn review_peers(&mut self) {
+        let patience = if self.peers.len() >= MAX_PEERS { PRESENT_UNTIL } else { REMEMBERED_UNTIL };
+        self.peers.retain(|_, peer| {
+            (peer.age, peer.quiet_for) = (peer.age.saturating_add(1), peer.quiet_for + 1);
+            peer.paths.iter_mut().zip(&mut self.totals).for_each(|(path, total)| total.add(path.review()));
+            peer.quiet_for <= patience || peer.is_holding
+        });
+        let Some(own) = self.label else { return };
+        self.distrusted_for = self.distrusted_for.map(|it| it.saturating_sub(1));
+        self.reviews = self.reviews.wrapping_add(1);
+        if self.reviews.is_multiple_of(GENERATION_REVIEWS) {
+            self.forget_older_copies();
+        }
+        self.ask(&own);
+        self.summary = [0, 1].map(|lan| {
+            let down = || self.paths().filter(|it| it.lan == lan && it.fault.is_some()).map(|it| *it.peer.ip());
+            Report { fault: None, peers_down: down().count() as u16, example: down().min() }
+        });
+    }
+
+    /// Each subscriber prefers publishers in an order of its own. One on its own host would test no cable.
+    fn ask(&mut self, own: &Label) {
+        let can_answer = |peer: &Peer| peer.claims.is_some() && peer.quiet_for <= ASKED_UNTIL;
+        let rank = |at: &SocketAddrV4| {
+            let is_local = own.addresses.iter().any(|ours| ours.ip() == at.ip());
+            (is_local, xxh3_64_with_seed(&at.ip().octets(), self.seed ^ u64::from(at.port())))
+        };
+        let chosen = self.peers.iter().filter(|it| can_answer(it.1)).map(|it| *it.0).min_by_key(rank);
+        for (&identity, peer) in &mut self.peers {
+            let is_asked = match self.role {
+                Role::Publisher => false,
+                Role::Subscriber => chosen == Some(identity),
+                Role::Observer => can_answer(peer),
+            };
+            peer.reports = is_asked.then(|| peer.reports.unwrap_or_default());
+            if is_asked && self.due.len() < MAX_DUE {
+                self.due.push((identity, Frame::Question));
+            }
+        }
+    }
+
+    /// Writes a datagram of this layer's own, if one is due. It is sent as the protocol's are.
+    #[inline]
+    pub fn poll_transmit(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        let (to, frame) = self.due.pop()?;
+        buffer[..FRAME_BYTES].copy_from_slice(&frame.to_bytes());
+        Some(Transmit::unicast(to, FRAME_BYTES, Purpose::Control))
+    }
+
+    /// The paths to the peers that have been heard in the last three seconds.
+    pub fn paths(&self) -> impl Iterator<Item = PathState> {
+        let is_watched = |peer: &Peer| self.are_two() && peer.claims.is_some() && peer.quiet_for <= PRESENT_UNTIL;
+        self.peers.iter().filter(move |it| is_watched(it.1)).flat_map(|(&identity, peer)| {
+            [0, 1].map(|lan| PathState {
+                peer: identity,
+                lan,
+                fault: peer.fault(lan),
+                is_judged: peer.age >= JUDGED_AFTER && peer.quiet_for <= ASKED_UNTIL,
+                tally: peer.paths[lan].total,
+                report: peer.reports.map(|it| it[lan]),
+            })
+        })
+    }
+
+    /// Whether a peer is on two LANs, whether or not this process is.
+    pub fn is_on_two(&self, peer: SocketAddrV4) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.claims.is_some())
+    }
+
+    /// What each LAN has brought, from all peers so far.
+    pub fn totals(&self) -> [Tally; 2] {
+        self.totals
+    }
+
+    /// How many of each LAN's [paths](Self::paths) were at fault at the last review, and to whom.
+    pub fn summary(&self) -> [Report; 2] {
+        self.summary
+    }
+
+    /// Every address of the host that the protocol knows by this one.
+    pub fn addresses_of(&self, host: Ipv4Addr) -> Vec<Ipv4Addr> {
+        let there = self.peers.iter().filter(|it| *it.0.ip() == host);
+        let claims = there.flat_map(|(_, peer)| [peer.claim(0), peer.claim(1)]).flatten();
+        let mut all = Vec::from_iter(claims.map(|it| *it.ip()).chain([host]));
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+}

@@ -1,0 +1,80 @@
+//! What is known of one other process: where it is on each LAN, and how well each carries its datagrams.
+
+use std::net::SocketAddrV4;
+
+use super::health::Health;
+use super::label::{ABSENT, Label, is_at_or_before};
+use super::order::{Order, Skew};
+use super::supervision::Report;
+use crate::PathFault;
+
+#[derive(Debug, Default)]
+pub(super) struct Peer {
+    /// Where its datagrams have come from, on each of our LANs.
+    pub heard_from: [Option<SocketAddrV4>; 2],
+    /// Where its label says that it is, in the order of our LANs. A process on one LAN has none.
+    pub claims: Option<[SocketAddrV4; 2]>,
+    /// Whether it lists the LANs in the other order.
+    pub is_crossed: bool,
+    pub paths: [Health; 2],
+    pub skew: Skew,
+    /// Of its unicast and its multicast, which wait in different sockets.
+    pub orders: [Order; 2],
+    pub is_holding: bool,
+    /// Its last answer, while we ask it.
+    pub reports: Option<[Report; 2]>,
+    /// How many reviews there have been since it was first heard, and since it last was.
+    pub age: u32,
+    pub quiet_for: u32,
+    /// The number and the LAN of its last first copy, in this generation of copies and the two before. There is one for
+    /// each of `orders`.
+    latest: [[Option<(u32, usize)>; 2]; 3],
+}
+
+impl Peer {
+    /// A labelled datagram comes from one of the addresses in its label.
+    #[inline]
+    pub fn hear(&mut self, lan: usize, from: SocketAddrV4, label: Option<&Label>) {
+        self.is_crossed = label.is_some_and(|it| it.addresses[lan] != from);
+        let claims = label.map(|it| self.in_other_order(it.addresses));
+        if std::mem::replace(&mut self.claims, claims) != claims || claims.is_none() {
+            self.heard_from =
+                [0, 1].map(|lan| self.heard_from[lan].filter(|&at| claims.is_some_and(|it| it[lan] == at)));
+        }
+        (self.heard_from[lan], self.quiet_for) = (Some(from), 0);
+    }
+
+    /// From the order of its LANs to that of ours, or back.
+    pub fn in_other_order<T>(&self, [first, second]: [T; 2]) -> [T; 2] {
+        if self.is_crossed { [second, first] } else { [first, second] }
+    }
+
+    pub fn claim(&self, lan: usize) -> Option<SocketAddrV4> {
+        self.claims.map(|it| it[lan]).filter(|&it| it != ABSENT)
+    }
+
+    #[inline]
+    pub fn note_first_copy(&mut self, lan: usize, label: &Label) {
+        self.latest[0][usize::from(label.is_multicast)] = Some((label.number, lan));
+    }
+
+    pub fn forget_older_copies(&mut self) {
+        self.latest = [Default::default(), self.latest[0], self.latest[1]];
+    }
+
+    /// Whether the other LAN had got this far in a generation that is forgotten.
+    #[inline]
+    pub fn is_overtaken(&self, lan: usize, label: &Label) -> bool {
+        let forgotten = self.latest[2][usize::from(label.is_multicast)];
+        forgotten.is_some_and(|(number, by)| by != lan && is_at_or_before(label.number, number))
+    }
+
+    pub fn fault(&self, lan: usize) -> Option<PathFault> {
+        let (ours, theirs) = (self.paths[lan].fault(), self.reports.and_then(|it| it[lan].fault));
+        match (ours, theirs) {
+            (Some(PathFault::Inbound), _) => ours,
+            (_, Some(PathFault::Inbound)) => Some(PathFault::Outbound),
+            _ => ours.or(theirs),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use super::*;
+use crate::Group;
+
+const LANE: Destination = Destination::Group(Group(1));
+
+fn address(lan: usize, host: u8) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::new(10, lan as u8, 0, host), 5000)
+}
+
+fn on_both(role: Role, host: u8) -> Lans {
+    Lans::two(role, address(0, host), [0, 1].map(|lan| address(lan, host)), [host; 32])
+}
+
+fn labelled(sender: &mut Lans, to: Destination, contents: &[u8]) -> Vec<u8> {
+    [&sender.next_label(to).unwrap(), contents].concat()
+}
+
+/// Whom the protocol is told that it came from, if it is passed on.
+fn take(lans: &mut Lans, now: Instant, lan: usize, from: SocketAddrV4, datagram: &[u8]) -> Option<SocketAddrV4> {
+    lans.screen(now, lan, from, datagram).filter(|it| lans.admit(now, it, it.contents)).map(|it| it.from)
+}
+
+fn from_feed(desk: &mut Lans, lan: usize, datagram: &[u8]) -> Option<SocketAddrV4> {
+    take(desk, Instant::default(), lan, address(lan, 1), datagram)
+}
+
+#[test]
+fn the_first_copy_is_passed_on_as_from_one_identity_whichever_lan_brings_it() {
+    let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
+    for order in [[0, 1], [1, 0], [1, 1]] {
+        let datagram = labelled(&mut feed, LANE, b"the same words each time");
+        assert_eq!(order.map(|lan| from_feed(&mut desk, lan, &datagram)), [Some(address(0, 1)), None]);
+    }
+}
+
+#[test]
+fn a_datagram_that_is_not_admitted_or_differs_in_any_byte_suppresses_nothing() {
+    let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
+    let real = labelled(&mut feed, LANE, b"clear");
+    assert!(desk.screen(Instant::default(), 0, address(0, 1), &real).is_some());
+    assert!(desk.peers.is_empty());
+    for place in 0..real.len() {
+        let mut forged = real.clone();
+        forged[place] ^= 0x40;
+        from_feed(&mut desk, 0, &forged);
+    }
+    assert!(from_feed(&mut desk, 1, &real).is_some());
+}
+
+#[test]
+fn a_label_that_comes_from_none_of_its_addresses_gives_no_identity() {
+    let (mut feed, mut desk, stranger) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2), address(0, 9));
+    let datagram = labelled(&mut feed, LANE, b"clear");
+    assert_eq!(take(&mut desk, Instant::default(), 0, stranger, &datagram), Some(stranger));
+    assert_eq!(from_feed(&mut desk, 0, &datagram), Some(address(0, 1)));
+}
+
+#[test]
+fn copies_that_lag_by_more_than_is_remembered_are_dropped_too() {
+    let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
+    let datagrams = Vec::from_iter((0..100_000).map(|_| labelled(&mut feed, LANE, b"clear")));
+    let passed = [0, 1].map(|lan| datagrams.iter().filter_map(|it| from_feed(&mut desk, lan, it)).count());
+    assert_eq!(passed, [100_000, 0]);
+}
+
+#[test]
+fn unicast_goes_on_every_lan_that_both_ends_have() {
+    let (mut feed, mut desk, mut lone) =
+        (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2), Lans::one(Role::Subscriber));
+    let (beat, now) = (labelled(&mut feed, LANE, b"beat"), Instant::default());
+    let to = |lan, host| Destination::Peer(address(lan, host));
+    from_feed(&mut desk, 1, &beat);
+    assert_eq!(desk.routes(to(0, 1)), [Some(to(0, 1)), Some(to(1, 1))]);
+    take(&mut lone, now, 0, address(1, 1), &beat);
+    assert_eq!((lone.routes(to(0, 1)), lone.next_label(LANE)), ([Some(to(1, 1)), None], None));
+    take(&mut feed, now, 1, address(1, 3), b"hello");
+    assert_eq!(feed.routes(to(1, 3)), [None, Some(to(1, 3))]);
+
+    let hello = labelled(&mut desk, to(0, 1), b"hello");
+    take(&mut feed, now, 1, address(1, 2), &hello);
+    assert_eq!(feed.routes(to(0, 2)), [None, Some(to(1, 2))], "a claim alone must bring no answers");
+    take(&mut feed, now, 0, address(0, 2), &hello);
+    assert_eq!(feed.routes(to(0, 2)), [Some(to(0, 2)), Some(to(1, 2))]);
+}
+
+/// After the first hole, which shows that the quicker LAN loses datagrams.
+#[test]
+fn datagrams_keep_their_order_while_both_lans_lose_some_and_none_waits_much_longer_than_the_skew() {
+    let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
+    let (mut rng, mut arrivals, mut passed) = (ChaCha12Rng::seed_from_u64(2), Vec::new(), Vec::new());
+    for sent_us in (0..200_000u64).step_by(20) {
+        let datagram = labelled(&mut feed, LANE, &sent_us.to_be_bytes());
+        let copies = [(sent_us, 0), (sent_us + 300, 1)].into_iter().filter(|_| sent_us < 5000 || rng.random_bool(0.7));
+        arrivals.extend(copies.map(|(at_us, lan)| (at_us, lan, datagram.clone())));
+    }
+    arrivals.sort();
+    for (at_us, lan, datagram) in &arrivals {
+        let now = Instant::from_nanos(at_us * 1000);
+        let at_once = take(&mut desk, now, *lan, address(*lan, 1), datagram).map(|_| unlabelled(datagram).into());
+        desk.end_read(now, true);
+        for contents in at_once.into_iter().chain(std::iter::from_fn(|| Some(desk.poll_held()?.contents))) {
+            let sent_us = u64::from_be_bytes(contents[..].try_into().unwrap());
+            assert!(at_us - sent_us < 500);
+            passed.push(sent_us);
+        }
+    }
+    assert!(passed.iter().filter(|&&it| it > 6000).is_sorted());
+    desk.end_read(desk.release_at + LONGEST_WAIT, true);
+    let distinct = std::collections::BTreeSet::from_iter(arrivals.iter().map(|it| &it.2)).len();
+    assert_eq!((passed.len() + std::iter::from_fn(|| desk.poll_held()).count(), desk.held_bytes), (distinct, 0));
+}
+
+#[test]
+fn a_bus_on_one_lan_keeps_no_state() {
+    let mut lone = Lans::one(Role::Subscriber);
+    assert_eq!(from_feed(&mut lone, 0, b"L and the rest of a packet that is long enough"), Some(address(0, 1)));
+    assert_eq!((lone.peers.capacity(), lone.next_deadline()), (0, Instant::NEVER));
+}
+
+/// The delay in milliseconds of a datagram, unless it is lost: given the time, its LAN, whether it is the desk's, and
+/// whether it is multicast.
+type Fate<'a> = &'a mut dyn FnMut(u64, usize, bool, bool) -> Option<u64>;
+
+/// Each change in what a desk holds of a LAN, with its time in milliseconds. The desk lists the LANs in the other order.
+fn verdicts(seconds: u64, every_ms: u64, fate: Fate<'_>) -> Vec<(u64, usize, Option<PathFault>)> {
+    let desk = Lans::two(Role::Subscriber, address(1, 2), [address(1, 2), address(0, 2)], [2; 32]);
+    let mut ends = [on_both(Role::Publisher, 1), desk];
+    let (mut in_flight, mut changes, mut faults, mut buffer) = (Vec::new(), Vec::new(), [None; 2], [0; 100]);
+    for time in 0..seconds * 1000 {
+        let now = Instant::default() + ms(time);
+        for (sender, end) in ends.iter_mut().enumerate() {
+            end.review(now);
+            let data = (sender == 0 && time % every_ms == 0).then_some((LANE, &b"data"[..]));
+            for (to, contents) in
+                end.poll_transmit(&mut buffer).map(|it| (it.to, &buffer[..it.len])).into_iter().chain(data)
+            {
+                let datagram = labelled(end, to, contents);
+                let copy =
+                    |lan| Some((time + fate(time, lan, sender == 1, to == LANE)?, sender, lan, datagram.clone()));
+                in_flight.extend((0..2).filter_map(copy));
+            }
+        }
+        for (_, sender, lan, datagram) in in_flight.extract_if(.., |it| it.0 <= time) {
+            take(&mut ends[1 - sender], now, lan ^ (1 - sender), address(lan, sender as u8 + 1), &datagram);
+        }
+        for path in ends[1].paths().filter(|it| std::mem::replace(&mut faults[it.lan], it.fault) != it.fault) {
+            changes.push((time, 1 - path.lan, path.fault));
+        }
+    }
+    changes
+}
+
+#[test]
+fn each_fault_and_its_end_are_found_within_a_second_on_an_idle_bus_and_a_busy_one() {
+    type Harm = fn(u64, bool, bool) -> Option<u64>;
+    let cases: [(Harm, PathFault); 6] = [
+        (|_, _, _| None, PathFault::Inbound),
+        (|_, is_desks, _| is_desks.then_some(0), PathFault::Inbound),
+        (|_, is_desks, _| (!is_desks).then_some(0), PathFault::Outbound),
+        (|_, _, is_multicast| (!is_multicast).then_some(0), PathFault::Inbound),
+        (|time, _, _| (time % 400 >= 200).then_some(0), PathFault::Inbound),
+        (|_, _, _| Some(20), PathFault::Lag),
+    ];
+    for (case, (harm, fault)) in cases.into_iter().enumerate() {
+        for (every_ms, sick, from) in [(50, 0, 2001), (50, 1, 2000), (1, 0, 2000), (1, 1, 2049)] {
+            let span = from..from + 3000;
+            let changes = verdicts(8, every_ms, &mut |time, lan, is_desks, is_multicast| {
+                if lan == sick && span.contains(&time) { harm(time - from, is_desks, is_multicast) } else { Some(0) }
+            });
+            let (Some(first), Some(last)) = (changes.first(), changes.last()) else { panic!("{case} went unnoticed") };
+            let is_right = (first.2, last.2) == (Some(fault), None)
+                && (span.start..span.start + 1000).contains(&first.0)
+                && (span.end..span.end + 1000).contains(&last.0)
+                && changes.iter().all(|it| it.1 == sick && (it == last || it.2.is_some()));
+            assert!(is_right, "case {case}, every {every_ms} ms: {changes:?}");
+        }
+    }
+}
+
+#[test]
+fn loss_of_30_percent_is_a_fault_and_loss_of_1_percent_or_one_burst_is_not() {
+    let mut rng = ChaCha12Rng::seed_from_u64(1);
+    let heavy = verdicts(10, 5, &mut |_, lan, _, _| (lan == 0 || rng.random_bool(0.7)).then_some(0));
+    assert!(matches!(heavy[..], [(..1000, 1, Some(PathFault::Inbound))]), "{heavy:?}");
+    for every_ms in [1, 10, 50] {
+        assert_eq!(verdicts(600, every_ms, &mut |_, _, _, _| rng.random_bool(0.99).then_some(0)), []);
+        let burst = |time, lan| lan == 0 && (2050..2150).contains(&time);
+        assert_eq!(verdicts(5, every_ms, &mut |time, lan, _, _| (!burst(time, lan)).then_some(0)), []);
+    }
+}

@@ -1,0 +1,335 @@
+//! The sockets of a process on two LANs. Neither interface ever waits for the other.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use lineside_proto::lans::ABSENT;
+use nix::sys::epoll::Epoll;
+
+use super::Multicast;
+use super::sending::{CARRIER_LOOK_INTERVAL, Progress};
+use crate::error::Doing;
+use crate::transport::refusals::Refusals;
+use crate::transport::{
+    BATCH, Datagram, DeliverOnLan, Destination, Group, Membership, Purpose, Routes, SocketCounters, Transport,
+};
+use crate::{Config, Error, Result, clock, log, sys};
+
+/// How often to look for an interface that was not there at the start.
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Between tries for room. It is short, since the other side's queue may run dry meanwhile.
+const PAUSE: Duration = Duration::from_micros(100);
+
+type Open = fn(&Config) -> Result<Multicast>;
+
+pub(in crate::transport) struct Pair {
+    /// At least one is present.
+    sides: [Option<Multicast>; 2],
+    /// Brings the other from a thread, since opening it can wait for the rest of the machine. Dropping it ends that.
+    latecomer: Option<(mpsc::Receiver<Multicast>, mpsc::Sender<()>)>,
+    /// What the latecomer must join.
+    joined: BTreeSet<(Group, Option<Ipv4Addr>)>,
+    readable: Epoll,
+    /// Of the datagrams that neither side has sent.
+    refusals: Refusals,
+    names: String,
+}
+
+impl Pair {
+    pub(in crate::transport) fn open(configs: [&Config; 2], open: Open) -> Result<Self> {
+        let names = configs.map(|it| it.interface.as_deref().unwrap_or_default());
+        let (mut sides, absent) = match configs.map(open) {
+            [Ok(first), Ok(second)] if first.interface.index == second.interface.index => {
+                let problem = format!("both are {}; name one interface on each LAN", first.interface.name);
+                return Err(Error::bad_setting("interfaces", names.join(","), problem));
+            }
+            [Ok(first), Ok(second)] => ([Some(first), Some(second)], None),
+            [Ok(first), Err(Error::NoInterface { .. })] => ([Some(first), None], Some(1)),
+            [Err(Error::NoInterface { .. }), Ok(second)] => ([None, Some(second)], Some(0)),
+            [Ok(_) | Err(Error::NoInterface { .. }), Err(error)] | [Err(error), _] => return Err(error),
+        };
+        let readable = sys::any_readable([]).doing("watch the sockets")?;
+        for side in sides.iter_mut().flatten() {
+            side.become_one_of_two(&readable).doing("choose the interface")?;
+        }
+        if let Some(lan) = absent {
+            let (absent, other) = (names[lan], names[1 - lan]);
+            tracing::warn!("there is no interface `{absent}` with an IPv4 address; using only {other} until there is");
+        }
+        Ok(Self {
+            latecomer: absent.map(|lan| await_interface(configs[lan].clone(), open)).transpose()?,
+            joined: BTreeSet::new(),
+            refusals: Refusals::new(configs[0].window),
+            names: names.join(" and "),
+            sides,
+            readable,
+        })
+    }
+
+    fn present(&mut self) -> impl Iterator<Item = &mut Multicast> {
+        self.sides.iter_mut().flatten()
+    }
+
+    fn any_side(&self) -> &Multicast {
+        self.sides.iter().flatten().next().expect("one is present")
+    }
+
+    /// Fails only if both do. A side that fails tries again by itself.
+    fn on_both(&mut self, call: impl FnMut(&mut Multicast) -> io::Result<()>) -> io::Result<()> {
+        self.present().map(call).reduce(Result::or).expect("one is present")
+    }
+
+    fn take_in_latecomer(&mut self) {
+        let Some(mut side) = self.latecomer.as_ref().and_then(|it| it.0.try_recv().ok()) else { return };
+        self.latecomer = None;
+        match side.become_one_of_two(&self.readable) {
+            Ok(()) => log::info(format!("{} has come, so the bus is on both LANs", side.interface.name)),
+            Err(error) => log::warn(format!("{} has come, but cannot be set up: {error}", side.interface.name)),
+        }
+        for &(group, source) in &self.joined {
+            _ = side.change_soon(source.map_or(Membership::Join(group), |it| Membership::JoinSource(group, it)));
+        }
+        side.settle();
+        let lan = usize::from(self.sides[0].is_some());
+        self.sides[lan] = Some(side);
+    }
+
+    /// A peer that has never been heard has the same address on both. That is of no use on another subnet than its own.
+    fn without_strays(&self, mut routes: Routes) -> Routes {
+        if let [Some(Destination::Peer(first)), Some(Destination::Peer(second))] = routes
+            && first == second
+        {
+            let is_near =
+                self.sides.each_ref().map(|it| it.as_ref().is_some_and(|it| it.follower.is_near(*first.ip())));
+            routes = [0, 1].map(|lan| routes[lan].filter(|_| is_near[lan] || !is_near[1 - lan]));
+        }
+        routes
+    }
+
+    /// Whether a side has a queue to send, and has lately been full or is half as full as the other.
+    fn has_backlog(&self, lan: usize) -> bool {
+        let (Some(side), Some(other)) = (&self.sides[lan], &self.sides[1 - lan]) else { return false };
+        let least = if side.egress.is_full(clock::now()) { 0 } else { sys::unsent_bytes(&other.to_groups) / 2 };
+        sys::unsent_bytes(&side.to_groups) > least
+    }
+
+    /// As on one LAN, a full link holds its sender back while it is down, if the other is down too.
+    fn wait_out_blink(&mut self, batch: &[Datagram<'_>]) {
+        let began = clock::now();
+        if !self.present().any(|it| it.egress.is_full(began)) || !batch.iter().any(|it| it.purpose == Purpose::Data) {
+            return;
+        }
+        while !self.present().any(Multicast::look_for_carrier) {
+            if clock::now() - began >= self.refusals.window {
+                return self.refusals.note_long_outage(&self.names);
+            }
+            std::thread::sleep(CARRIER_LOOK_INTERVAL);
+        }
+    }
+}
+
+fn await_interface(config: Config, open: Open) -> Result<(mpsc::Receiver<Multicast>, mpsc::Sender<()>)> {
+    let ((opened, arrivals), (running, stopped)) = (mpsc::channel(), mpsc::channel());
+    let watch = sys::netlink::watch_addresses().doing("list the network interfaces")?;
+    let look = move || {
+        let (mut is_worth_trying, mut has_warned) = (true, false);
+        while stopped.recv_timeout(LOOK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            is_worth_trying |= sys::netlink::has_news(&watch);
+            match is_worth_trying.then(|| open(&config)) {
+                Some(Ok(side)) => return drop(opened.send(side)),
+                Some(Err(Error::NoInterface { .. })) | None => is_worth_trying = false,
+                Some(Err(error)) if !std::mem::replace(&mut has_warned, true) => {
+                    log::warn(format!("the bus is still on one LAN: {error}"));
+                }
+                Some(Err(_)) => {}
+            }
+        }
+    };
+    sys::spawn_without_signals("lineside-lan", look).doing("start a thread")?;
+    Ok((arrivals, running))
+}
+
+/// One side's part of a batch.
+struct Share<'a> {
+    datagrams: [Datagram<'a>; BATCH],
+    /// Where each is in the batch.
+    places: [u8; BATCH],
+    len: usize,
+    progress: Progress,
+}
+
+impl<'a> Share<'a> {
+    fn new(batch: &[Datagram<'a>], destinations: impl Iterator<Item = Option<Destination>>) -> Self {
+        let mut share =
+            Self { datagrams: [batch[0]; BATCH], places: [0; BATCH], len: 0, progress: Progress::default() };
+        for (place, to) in destinations.enumerate().filter_map(|(place, to)| Some((place, to?))) {
+            (share.datagrams[share.len], share.places[share.len]) = (Datagram { to, ..batch[place] }, place as u8);
+            share.len += 1;
+        }
+        share
+    }
+
+    /// A bit for the place in the batch of each that is chosen.
+    fn places_of(&self, is_chosen: impl Fn(usize) -> bool) -> u64 {
+        (0..self.len).filter(|&index| is_chosen(index)).fold(0, |bits, index| bits | 1 << self.places[index])
+    }
+
+    fn sent(&self) -> u64 {
+        self.places_of(|index| self.progress.sent >> index & 1 == 1)
+    }
+
+    fn waiting(&self) -> u64 {
+        self.places_of(|index| index >= self.progress.done)
+    }
+}
+
+impl Transport for Pair {
+    fn local_address(&self) -> SocketAddrV4 {
+        self.any_side().local_address
+    }
+
+    fn lan_addresses(&self) -> Option<[SocketAddrV4; 2]> {
+        Some(self.sides.each_ref().map(|side| side.as_ref().map_or(ABSENT, |it| it.local_address)))
+    }
+
+    fn send(&mut self, batch: &[Datagram<'_>]) {
+        for batch in batch.chunks(BATCH) {
+            self.send_on_lans(batch, &Vec::from_iter(batch.iter().map(|it| [Some(it.to); 2])));
+        }
+    }
+
+    /// It waits for room on one side only while the other is full too, and still has a queue to send. So links of one speed
+    /// each carry everything, and a slower one loses what it has no room for.
+    fn send_on_lans(&mut self, batch: &[Datagram<'_>], routes: &[Routes]) {
+        if batch.is_empty() {
+            return;
+        }
+        self.wait_out_blink(batch);
+        let mut shares = [0, 1].map(|lan| {
+            Share::new(
+                batch,
+                routes.iter().map(|&it| self.without_strays(it)[lan].filter(|_| self.sides[lan].is_some())),
+            )
+        });
+        // One for a peer on a single LAN would hold up the other.
+        let is_for_both = routes.iter().map(|it| it.iter().all(Option::is_some) || self.latecomer.is_some());
+        let may_wait = is_for_both.rev().fold(0, |bits, is_so| bits << 1 | u64::from(is_so));
+        let sent = loop {
+            for (side, share) in self.sides.iter_mut().zip(&mut shares) {
+                side.as_mut().and_then(|it| it.offer(&share.datagrams[..share.len], &mut share.progress));
+            }
+            let sent = shares[0].sent() | shares[1].sent();
+            let waiting = shares.each_ref().map(|it| it.waiting() & may_wait);
+            let is_free_to_wait = |lan: usize| waiting[lan] != 0 && self.has_backlog(1 - lan);
+            if (waiting[0] | waiting[1]) & !sent == 0 && !is_free_to_wait(0) && !is_free_to_wait(1) {
+                break sent;
+            }
+            std::thread::sleep(PAUSE);
+        };
+        for (side, share) in self.sides.iter_mut().zip(&shares) {
+            side.iter_mut().for_each(|it| it.counters.send_failures += (share.len - share.progress.done) as u64);
+        }
+        let (now, error) = (clock::now(), shares.iter().find_map(|it| it.progress.error.as_ref()));
+        for (place, datagram) in batch.iter().enumerate() {
+            if sent >> place & 1 == 1 {
+                self.refusals.note_sent(now, &[*datagram]);
+            } else if let Some(error) =
+                error.filter(|_| may_wait >> place & 1 == 1 && datagram.to != Destination::Group(Group::BEACON))
+            {
+                self.refusals.note_refused(now, datagram, error, &self.names);
+            }
+        }
+    }
+
+    fn why_unsent(&self, closing_for: Duration) -> Option<String> {
+        self.refusals.verdict(clock::now(), closing_for)
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+        self.receive_on_lans(&mut |_, from, bytes, _| deliver(from, bytes))
+    }
+
+    fn receive_on_lans(&mut self, deliver: &mut DeliverOnLan<'_>) -> io::Result<usize> {
+        self.take_in_latecomer();
+        let sides = self.sides.iter_mut().enumerate().filter_map(|(lan, side)| Some((lan, side.as_mut()?)));
+        let counts =
+            sides.map(|(lan, side)| side.receive_batch(&mut |from, bytes, waited| deliver(lan, from, bytes, waited)));
+        let larger = |first: io::Result<usize>, second: io::Result<usize>| match (first, second) {
+            (Ok(first), Ok(second)) => Ok(first.max(second)),
+            (first, second) => first.or(second),
+        };
+        counts.reduce(larger).expect("one is present")
+    }
+
+    fn join(&mut self, group: Group) -> io::Result<()> {
+        self.joined.insert((group, None));
+        self.on_both(|side| side.join(group))
+    }
+
+    fn leave(&mut self, group: Group) -> io::Result<()> {
+        self.joined.remove(&(group, None));
+        self.on_both(|side| side.leave(group))
+    }
+
+    fn change_soon(&mut self, change: Membership) -> io::Result<()> {
+        match change {
+            Membership::Join(group) => _ = self.joined.insert((group, None)),
+            Membership::JoinSource(group, source) => _ = self.joined.insert((group, Some(source))),
+            Membership::Leave(group) | Membership::StepOut(group) => _ = self.joined.remove(&(group, None)),
+            Membership::LeaveSource(group, source) => _ = self.joined.remove(&(group, Some(source))),
+            Membership::Remind(..) => {}
+        }
+        self.on_both(|side| side.change_soon(change))
+    }
+
+    fn settle(&mut self) {
+        self.present().for_each(Multicast::settle);
+    }
+
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        let [Some(first), Some(second)] = &mut self.sides else { return self.on_both(|only| only.wait(timeout)) };
+        let sockets = [&first.from_groups, &*first.peers, &second.from_groups, &*second.peers];
+        let [a, b, c, d] = sys::wait_readable(sockets.map(AsFd::as_fd), timeout)?;
+        (first.worth_reading, second.worth_reading) = ([a, b], [c, d]);
+        Ok(())
+    }
+
+    /// The process keeps its identity, so even a publisher may follow an interface to a new address.
+    fn tend(&mut self) {
+        for side in self.present() {
+            side.tend();
+            if let Some(address) = side.new_address().filter(|&it| side.move_to(it).is_ok()) {
+                log::info(format!("the address of {} is now {address}", side.interface.name));
+            }
+        }
+        self.refusals.tend(clock::now(), &self.names);
+    }
+
+    fn is_stranded(&self) -> bool {
+        self.sides.iter().flatten().all(Multicast::is_stranded)
+    }
+
+    fn overflow_drops(&self) -> u64 {
+        self.sides.iter().flatten().map(Multicast::overflow_drops).sum()
+    }
+
+    fn counters(&self) -> SocketCounters {
+        let sides = self.sides.iter().flatten().map(Multicast::counters);
+        let mut counters = sides.reduce(SocketCounters::beside).expect("one is present");
+        for (lan, side) in counters.lans.iter_mut().zip(&self.sides) {
+            lan.interface_down = side.as_ref().is_none_or(|it| !it.has_carrier || it.follower.lacks_address()).into();
+        }
+        counters
+    }
+}
+
+impl AsFd for Pair {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.readable.0.as_fd()
+    }
+}
