@@ -20,6 +20,10 @@ tests:
       - { series: 'lineside_subscriber_silent_lanes{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_times_forgotten_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_other_groups{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_lan_a_paths_down{instance="desk7",name="panel"}', values: 0x20 40x20 }
+      - { series: 'lineside_subscriber_lan_a_interface_down{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_lan_b_expected_total{instance="desk7",name="panel"}', values: 0+1000x41 }
+      - { series: 'lineside_subscriber_lan_b_lost_total{instance="desk7",name="panel"}', values: 0+1x20 30+10x20 }
       - { series: 'lineside_publisher_idle_seconds{bus="lineside",name="north"}', values: 0x20 stale }
       - { series: 'lineside_publisher_window_full_total{bus="lineside",name="north"}', values: 0x20 5+5x20 }
       - { series: 'lineside_publisher_data_sent_total{bus="lineside",name="north"}', values: 0+1000x41 }
@@ -45,6 +49,8 @@ tests:
           - { labels: '{alertname="GroupTableFull"}', value: 1 }
           - { labels: '{alertname="SwitchForgetsGroups"}', value: 1 }
           - { labels: '{alertname="GroupsDiffer"}', value: 1 }
+          - { labels: '{alertname="LanDown"}', value: 1 }
+          - { labels: '{alertname="LanLoss"}', value: 1 }
           - { labels: '{alertname="PublisherGone"}', value: 1 }
           - { labels: '{alertname="PublisherRefusingMessages"}', value: 1 }
           - { labels: '{alertname="PublisherCannotSend"}', value: 1 }

@@ -86,6 +86,27 @@ groups:
           summary: "the setting groups at {{ $labels.instance }} is not that of a publisher"
           cure: "give groups one value on every host"
 
+  - name: lineside-lans
+    rules:
+      - alert: LanDown
+        expr: >
+          max by (instance, name, lan) (label_replace(label_replace({__name__=~"lineside_.*_lan_._(paths|interface)_down"},
+          "lan", "$1", "__name__", ".*_lan_(.)_.*"), "metric", "$1", "__name__", "(.*)")) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "LAN {{ $labels.lan }} fails {{ $labels.name }} on {{ $labels.instance }}, so the other has no spare"
+          cure: "run lineside doctor there"
+      - alert: LanLoss
+        expr: >
+          label_replace(rate(lineside_subscriber_lan_a_lost_total[2m]) / rate(lineside_subscriber_lan_a_expected_total[2m]),
+          "lan", "a", "", "") > 0.005
+          or label_replace(rate(lineside_subscriber_lan_b_lost_total[2m]) / rate(lineside_subscriber_lan_b_expected_total[2m]),
+          "lan", "b", "", "") > 0.005
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "LAN {{ $labels.lan }} loses over 0.5% of the packets for {{ $labels.instance }}" }
+
   - name: lineside-publishers
     rules:
       - alert: PublisherGone

@@ -57,6 +57,10 @@ impl EventMaker {
             Event::Deaf(_) => self.blank(py, "Deaf").with("cause", "unknown"),
             Event::Hearing => self.blank(py, "Hearing"),
             Event::Blackout(length) => self.blank(py, "Blackout").with("length", fit(length)),
+            Event::PathDown(path, fault) => {
+                self.about(py, "PathDown", path.source).with("interface", path.interface).with("cause", fault.name())
+            }
+            Event::PathUp(path) => self.about(py, "PathUp", path.source).with("interface", path.interface),
             _ => return None,
         })
     }

@@ -89,6 +89,12 @@ public class Peer {
         if (event instanceof Event.Deaf it) {
             return "Deaf " + it.cause().name().toLowerCase(Locale.ROOT);
         }
+        if (event instanceof Event.PathDown it) {
+            return "PathDown " + it.interfaceName() + " " + it.cause().name().toLowerCase(Locale.ROOT);
+        }
+        if (event instanceof Event.PathUp it) {
+            return "PathUp " + it.interfaceName();
+        }
         return event.getClass().getSimpleName();
     }
 

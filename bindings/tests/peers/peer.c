@@ -38,7 +38,7 @@ static void publish(const char *name) {
 }
 
 static void show(const lineside_event *event) {
-    static const char *const causes[] = {"none", "expired", "publisher_gone", "no_publisher", "other_key", "overtaken"};
+    static const char *const causes[] = {"none", "expired", "publisher_gone", "no_publisher", "other_key", "overtaken", "inbound", "outbound", "lag"};
     const char *delay_ms = getenv("PEER_DELAY_MS");
     if (event->publisher.size)
         printf("%.*s %" LINESIDE_PRI_EPOCH " ", TEXT(event->publisher), event->epoch);
@@ -71,6 +71,8 @@ static void show(const lineside_event *event) {
     case LINESIDE_BEHIND: printf("Behind %.*s %" PRIu64, TEXT(event->topic), event->lag_ns / 1000000); break;
     case LINESIDE_CURRENT: printf("Current %.*s", TEXT(event->topic)); break;
     case LINESIDE_DEAF: printf("Deaf %s", causes[event->cause]); break;
+    case LINESIDE_PATH_DOWN: printf("PathDown %.*s %s", TEXT(event->interface_name), causes[event->cause]); break;
+    case LINESIDE_PATH_UP: printf("PathUp %.*s", TEXT(event->interface_name)); break;
     case LINESIDE_HEARING: printf("Hearing"); break;
     case LINESIDE_BLACKOUT: printf("Blackout %" PRIu64, event->lag_ns / 1000000); break;
     }

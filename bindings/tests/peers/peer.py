@@ -41,6 +41,10 @@ def show(event: lineside.Event) -> None:
             what = f"Blackout {length // MS}"
         case lineside.Deaf(cause):
             what = f"Deaf {cause}"
+        case lineside.PathDown():
+            what = f"PathDown {event.interface} {event.cause}"
+        case lineside.PathUp():
+            what = f"PathUp {event.interface}"
         case _:
             what = type(event).__name__
     has_source = (lineside.Message, lineside.PublisherNotice)

@@ -82,6 +82,8 @@ fn describe(event: Event<'_>) -> String {
         Event::Deaf(Deafness::OtherKey) => "- Deaf other_key".to_owned(),
         Event::Deaf(Deafness::NoPublisher) => "- Deaf no_publisher".to_owned(),
         Event::Blackout(length) => format!("- Blackout {}", length.as_millis()),
+        Event::PathDown(path, fault) => about(path.source, &format!("PathDown {} {}", path.interface, fault.name())),
+        Event::PathUp(path) => about(path.source, &format!("PathUp {}", path.interface)),
         other => format!("- {other:?}"),
     }
 }

@@ -296,3 +296,25 @@ fn every_subscriber_is_told_of_a_publisher_in_another_format() {
         assert!(subscriber.first_line(|line| line.ends_with("OtherFormat")).starts_with("old-box "), "{subscriber}");
     }
 }
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn every_language_outlives_one_of_two_lans_and_is_told_of_it() {
+    let network = Network::with_hosts(HOSTS).unwrap();
+    let (_second, both) = (network.second_lan().unwrap(), [("LINESIDE_INTERFACES", "eth0,eth1")]);
+    let subscribers = start_subscribers(&network, &both);
+    for (host, language) in LANGUAGES.into_iter().enumerate() {
+        let mut publisher = Program::start(network.host(host), peer(language).args(["publish", language]).envs(both));
+        let source = format!("{language} {}", publisher.next_line());
+        let all_are_told = |what: &str| {
+            let is_it = |line: &str| line.starts_with(&source) && line.ends_with(what);
+            subscribers.iter().for_each(|subscriber| _ = subscriber.first_line(is_it));
+        };
+        network.set_loss_everywhere(1.0).unwrap();
+        all_are_told("PathDown eth0 inbound");
+        publisher.tell("c0ffee");
+        all_are_told("c0ffee");
+        network.set_loss_everywhere(0.0).unwrap();
+        all_are_told("PathUp eth0");
+    }
+}

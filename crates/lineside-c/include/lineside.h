@@ -170,7 +170,7 @@ typedef void (*lineside_entry_handler)(void *context, const struct lineside_entr
 typedef uint32_t lineside_update_kind;
 
 /**
- * Why messages were lost, or why a subscriber is deaf. Later versions add causes.
+ * Why messages were lost, a subscriber is deaf, or a path is down. Later versions add causes.
  */
 typedef uint32_t lineside_cause;
 
@@ -242,6 +242,10 @@ typedef struct lineside_event {
      * For LINESIDE_BEHIND or LINESIDE_BLACKOUT.
      */
     uint64_t lag_ns;
+    /**
+     * For LINESIDE_PATH_DOWN or LINESIDE_PATH_UP: one of the setting `interfaces`.
+     */
+    struct lineside_text interface_name;
 } lineside_event;
 
 /**
@@ -354,6 +358,17 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_OTHER_FORMAT 16
 
 /**
+ * The LAN of `interface_name` no longer joins this subscriber and the publisher well, for the reason in `cause`. Nothing is
+ * lost while the other does. This and the next kind overtake waiting messages.
+ */
+#define LINESIDE_PATH_DOWN 17
+
+/**
+ * That path works again.
+ */
+#define LINESIDE_PATH_UP 18
+
+/**
  * The event has no cause to give.
  */
 #define LINESIDE_CAUSE_NONE 0
@@ -383,6 +398,21 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * subscription begin late.
  */
 #define LINESIDE_CAUSE_OVERTAKEN 5
+
+/**
+ * Over a tenth of the publisher's datagrams do not arrive by the path. The way out may have failed too.
+ */
+#define LINESIDE_CAUSE_INBOUND 6
+
+/**
+ * Over a tenth of this subscriber's datagrams do not reach the publisher by the path.
+ */
+#define LINESIDE_CAUSE_OUTBOUND 7
+
+/**
+ * The path is more than 10 ms slower than the other.
+ */
+#define LINESIDE_CAUSE_LAG 8
 
 /**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
@@ -821,6 +851,8 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #undef LINESIDE_MULTICAST
 #undef LINESIDE_OTHER_FORMAT
 #undef LINESIDE_BLACKOUT
+#undef LINESIDE_PATH_DOWN
+#undef LINESIDE_PATH_UP
 #endif
 
 /**

@@ -17,8 +17,8 @@ pub struct BusOptions {
     /// The bus's name, which picks its groups and port [default: lineside]
     #[arg(long, global = true, value_name = "NAME")]
     bus: Option<String>,
-    /// The network interface, by name or IPv4 address [default: from the routing table]
-    #[arg(long, global = true, value_name = "NAME")]
+    /// The network interface, by name or IPv4 address, or one on each of two LANs [default: from the routing table]
+    #[arg(long, visible_alias = "interfaces", global = true, value_name = "NAME[,NAME]")]
     interface: Option<String>,
     /// Publishers' hosts to ask by unicast, where multicast may not arrive
     #[arg(long, global = true, value_name = "HOST,...")]
@@ -53,7 +53,9 @@ impl BusOptions {
             config.set("peers", peers)?;
         }
         config.bus = self.bus.clone().unwrap_or(config.bus);
-        config.interface = self.interface.clone().or(config.interface);
+        if let Some(interface) = &self.interface {
+            config.set("interface", interface)?;
+        }
         config.validate()?;
         Ok(config)
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lineside::{Behind, Cause, Current, Deafness, Epoch, Event, Loss, Message, Seq, Source};
+use lineside::{Behind, Cause, Current, Deafness, Epoch, Event, Loss, Message, PathFault, Seq, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::event_output::Json;
@@ -146,6 +146,8 @@ struct Line<'a> {
     #[serde(default, borrow)]
     payload: Cow<'a, str>,
     payload_base64: Option<&'a str>,
+    #[serde(default, borrow)]
+    interface: Cow<'a, str>,
     #[serde(default, alias = "first")]
     seq: Option<u64>,
     #[serde(default, alias = "lag_us", alias = "length_us")]
@@ -182,6 +184,7 @@ impl Line<'_> {
         let source = Source { publisher: &self.publisher, epoch: Epoch(u64::from_str_radix(self.epoch, 16)?) };
         let (stream, seq) = (&*self.stream, Seq(self.seq.unwrap_or(0)));
         ensure!(seq.0 > 0 || !matches!(self.event, "message" | "loss"), "it has no message number");
+        let path = lineside::Path { source, interface: &self.interface };
         let loss = |cause| {
             let mut loss = Loss::new(source, stream, seq, self.last.map(Seq), cause);
             loss.topic = Some(&*self.topic).filter(|topic| !topic.is_empty());
@@ -210,6 +213,10 @@ impl Line<'_> {
             ("unicast", _) => Event::Unicast(source),
             ("over_budget", _) => Event::OverBudget(source),
             ("multicast", _) => Event::Multicast(source),
+            ("path_down", Some("inbound")) => Event::PathDown(path, PathFault::Inbound),
+            ("path_down", Some("outbound")) => Event::PathDown(path, PathFault::Outbound),
+            ("path_down", Some("lag")) => Event::PathDown(path, PathFault::Lag),
+            ("path_up", _) => Event::PathUp(path),
             (unknown, _) => bail!("unknown event `{unknown}`"),
         })
     }

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lineside::transport::Multicast;
+use lineside::transport::{Multicast, open_on_each_lan};
 use lineside::{Behind, Config, Current, Epoch, Event, Loss, Publisher, Source};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
@@ -511,7 +511,7 @@ impl Restaging {
         if self.config.unicast_ports.is_some() || taken < self.config.publisher_ports().iter().count() {
             return Publisher::open(&self.config, name);
         }
-        Publisher::with_transport(&self.config, name, Multicast::open(&self.config)?)
+        Publisher::with_transport(&self.config, name, open_on_each_lan(&self.config, Multicast::open)?)
     }
 
     /// An epoch that has ended in the recording ends as it did there.

@@ -11,6 +11,8 @@
 //! Deaf      cause: bytes
 //! Hearing
 //! Blackout  length_ns: i64
+//! PathDown  source, interface: bytes, cause: bytes
+//! PathUp    source, interface: bytes
 //! others    source                                                          which is publisher: bytes, epoch: i64
 //! ```
 
@@ -38,6 +40,8 @@ enum Tag {
     Multicast,
     Blackout,
     OtherFormat,
+    PathDown,
+    PathUp,
 }
 
 #[derive(Default)]
@@ -84,6 +88,15 @@ impl BatchWriter {
             Event::Blackout(length) => {
                 self.bytes.push(Tag::Blackout as u8);
                 self.bytes.extend(nanos(length).to_le_bytes());
+            }
+            Event::PathDown(path, fault) => {
+                self.begin(Tag::PathDown, path.source);
+                self.sized(path.interface.as_bytes());
+                self.sized(fault.name().to_uppercase().as_bytes());
+            }
+            Event::PathUp(path) => {
+                self.begin(Tag::PathUp, path.source);
+                self.sized(path.interface.as_bytes());
             }
             _ => {}
         }

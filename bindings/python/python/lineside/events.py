@@ -131,5 +131,22 @@ class Blackout(Notice):
     length: timedelta
 
 
+@dataclass(frozen=True, slots=True)
+class PathDown(PublisherNotice):
+    """One of two LANs no longer joins this subscriber and a publisher well. Nothing is lost while the other does."""
+
+    interface: str
+    """One of the setting `interfaces`."""
+    cause: str
+    """It loses datagrams "inbound" or "outbound", or has a "lag" of over 10 ms. Later versions add causes."""
+
+
+@dataclass(frozen=True, slots=True)
+class PathUp(PublisherNotice):
+    """A path works again, to the same publisher or to a later life of it."""
+
+    interface: str
+
+
 # Not a union of the kinds, or a type checker would accept a `match` that the next version breaks.
 Event: TypeAlias = Message | Notice

@@ -4,11 +4,11 @@ use std::net::Ipv4Addr;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lineside::Config;
 use lineside::transport::NeighbourTable;
 
-use crate::doctor::{Finding, Verdict, arp, host, neighbours, probe, querier, routes};
+use crate::doctor::{Finding, Verdict, arp, host, lans, neighbours, probe, querier, routes};
 use crate::table::show;
 
 #[derive(clap::Args)]
@@ -37,6 +37,8 @@ pub struct Arguments {
 }
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    let each_lan = config.lans();
+    ensure!(each_lan.len() == 1 || arguments.probe.is_none(), "--probe tests one LAN; name it with --interface");
     let mut is_broken = false;
     let mut tell = |finding: Finding| -> Result<bool> {
         show(if arguments.json { format!("{}\n", serde_json::to_string(&finding)?) } else { finding.to_string() })?;
@@ -48,6 +50,20 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         let (first, last) = (addresses.first_group, addresses.address(config.last_group()));
         show(format_args!("Bus `{bus}`: groups {first} to {last}, port {}, ttl {ttl}\n", addresses.port))?;
     }
+    for lan in &each_lan {
+        if let Some(name) = lan.interface.as_ref().filter(|_| each_lan.len() > 1 && !arguments.json) {
+            show(format_args!("On {name}:\n"))?;
+        }
+        examine(lan, &arguments, &mut tell)?;
+    }
+    if each_lan.len() > 1 {
+        lans::compare(config)?.into_iter().try_for_each(|finding| tell(finding).map(drop))?;
+    }
+    Ok(if is_broken { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// The checks of one LAN. `tell` says whether a finding was short of a failure.
+fn examine(config: &Config, arguments: &Arguments, mut tell: impl FnMut(Finding) -> Result<bool>) -> Result<()> {
     let patience = |seconds| arguments.wait.unwrap_or(Duration::from_secs(seconds));
     let (finding, interface) = host::interface(config);
     tell(finding)?;
@@ -75,5 +91,5 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         }
         tell(querier::wait_for_query(&interface, arguments.querier.then(|| patience(130))))?;
     }
-    Ok(if is_broken { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    Ok(())
 }

@@ -69,6 +69,8 @@ fn name(reading: &Reading) -> String {
 }
 
 fn state(reading: &Reading) -> String {
+    const LAN_FAULTS: [&str; 4] =
+        ["lan_a_paths_down", "lan_b_paths_down", "lan_a_interface_down", "lan_b_interface_down"];
     match (reading.get("deaf"), reading.get("topics_behind")) {
         _ if reading.age >= STALLED_AFTER => format!("STALLED {}", span(reading.age)),
         (1, _) => "DEAF".to_owned(),
@@ -76,6 +78,7 @@ fn state(reading: &Reading) -> String {
         (0, 1..) => "BEHIND".to_owned(),
         (0, 0) if reading.get("unheard_hosts") > 0 => "PARTLY DEAF".to_owned(),
         (0, 0) if reading.get("without_multicast") + reading.get("silent_lanes") > 0 => "DETOURED".to_owned(),
+        (0, 0) if LAN_FAULTS.iter().any(|name| reading.get(name) > 0) => "NO SPARE".to_owned(),
         (0, 0) => "running".to_owned(),
     }
 }

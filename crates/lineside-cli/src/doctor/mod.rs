@@ -2,12 +2,14 @@
 
 pub mod arp;
 pub mod host;
+pub mod lans;
 pub mod neighbours;
 pub mod paths;
 pub mod probe;
 pub mod querier;
 pub mod routes;
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use lineside::Config;
@@ -72,5 +74,19 @@ impl fmt::Display for Finding {
         writeln!(out, "{verdict:<5} {:<10} {}", self.check, self.detail)?;
         let label = if self.verdict == Verdict::Skipped { "to check" } else { "cure" };
         self.cure.iter().try_for_each(|cure| writeln!(out, "{:17}{label}: {cure}", ""))
+    }
+}
+
+/// The first few, if there are any.
+fn some_of<T: fmt::Display + Ord>(items: impl Iterator<Item = T>, may_be_more: bool) -> Option<String> {
+    const NAMED: usize = 3;
+    let all = BTreeSet::from_iter(items);
+    let named = Vec::from_iter(all.iter().take(NAMED).map(T::to_string)).join(", ");
+    match all.len() {
+        0 => None,
+        1..=NAMED if may_be_more => Some(format!("{named} and perhaps more")),
+        1..=NAMED => Some(named),
+        count if may_be_more => Some(format!("{named} and at least {} more", count - NAMED)),
+        count => Some(format!("{named} and {} more", count - NAMED)),
     }
 }

@@ -1,13 +1,12 @@
 //! What the network does to the bus, as this host and the desks find it. `top` shows these too.
 
-use std::collections::BTreeSet;
-use std::fmt::Display;
 use std::time::Duration;
 
 use lineside::Config;
 use lineside::observer::{ListenerState, Observer, Sighting};
+use lineside_proto::lans::LABEL_BYTES;
 
-use super::{Check, Finding, largest_packet};
+use super::{Check, Finding, lans, largest_packet, some_of};
 use crate::survey::leaves_desks_out;
 use crate::table::desk_label;
 
@@ -31,8 +30,10 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
         )
     };
     let seal_bytes = if config.key_file.is_some() { lineside_seal::OVERHEAD_BYTES } else { 0 };
-    let max_datagram =
-        |it: &Sighting| it.figures.map_or(config.max_datagram, |it| it.max_datagram as usize + seal_bytes);
+    let label_bytes = |it: &Sighting| if observer.is_on_two_lans(it.address) { LABEL_BYTES } else { 0 };
+    let max_datagram = |sighting: &Sighting| {
+        sighting.figures.map_or(config.max_datagram, |it| it.max_datagram as usize + seal_bytes + label_bytes(sighting))
+    };
     // To a process that drops long datagrams itself, a sound path looks narrow, and sound groups look silent.
     let drops_long = observer.socket_counters().dropped_oversize > 0
         || observer.publishers().any(|it| max_datagram(it) > config.max_datagram);
@@ -104,19 +105,5 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
         }),
         desks(&|it| it.needs.has_small_mtu && !lacks_lanes(it)).map(|who| mtu.warning(format!("long packets do not reach {who}"), too_long)),
     ];
-    findings.into_iter().flatten().collect()
-}
-
-/// The first few, if there are any.
-fn some_of<T: Display + Ord>(items: impl Iterator<Item = T>, may_be_more: bool) -> Option<String> {
-    const NAMED: usize = 3;
-    let all = BTreeSet::from_iter(items);
-    let named = Vec::from_iter(all.iter().take(NAMED).map(T::to_string)).join(", ");
-    match all.len() {
-        0 => None,
-        1..=NAMED if may_be_more => Some(format!("{named} and perhaps more")),
-        1..=NAMED => Some(named),
-        count if may_be_more => Some(format!("{named} and at least {} more", count - NAMED)),
-        count => Some(format!("{named} and {} more", count - NAMED)),
-    }
+    findings.into_iter().flatten().chain(lans::findings(config, observer)).collect()
 }

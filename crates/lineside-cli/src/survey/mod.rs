@@ -11,11 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use lineside::TopicKind;
 use lineside::observer::{Figures, Observer, OtherFormat, Sighting};
+use lineside::transport::LanCounters;
 use lineside::{Addresses, Config};
 use lineside_proto::wire::VERSION;
 use serde::Serialize;
 
 use self::desk::Desk;
+use crate::doctor::lans::Lan;
 use crate::doctor::{Finding, Verdict, paths};
 
 /// Time for a heartbeat, a greeting and a first answer, with a retry or two.
@@ -33,12 +35,17 @@ pub struct Surveyor {
     config: Config,
     /// The last two looks. A status may be late, and then a rate needs the older.
     earlier: [Vec<Sighting>; 2],
+    earlier_lans: [LanCounters; 2],
 }
 
 impl Surveyor {
     pub fn open(config: &Config) -> Result<Self> {
-        let mut surveyor =
-            Self { observer: Observer::open(config)?, config: config.clone(), earlier: [vec![], vec![]] };
+        let mut surveyor = Self {
+            observer: Observer::open(config)?,
+            config: config.clone(),
+            earlier: [vec![], vec![]],
+            earlier_lans: Default::default(),
+        };
         surveyor.watch(ACQUAINTANCE)?;
         surveyor.survey();
         Ok(surveyor)
@@ -94,6 +101,8 @@ impl Surveyor {
         let findings = paths::findings(&self.config, &self.observer);
         let mut survey = Survey { findings, ..Survey::of(&sightings, &self.earlier, self.config.addresses()) };
         survey.add_other_formats(self.observer.other_formats());
+        let lans = self.observer.socket_counters().lans;
+        survey.lans = Lan::all_between(&self.config, std::mem::replace(&mut self.earlier_lans, lans), lans);
         self.earlier.swap(0, 1);
         self.earlier[0] = sightings;
         survey
@@ -105,6 +114,9 @@ pub struct Survey {
     /// Only those that some publisher counts among its worst, and worst first.
     pub desks: Vec<Desk>,
     pub publishers: Vec<Publisher>,
+    /// Each of two `interfaces`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lans: Vec<Lan>,
     /// What is wrong with the network, as `doctor` would put it.
     pub findings: Vec<Finding>,
     /// Whether some publisher has more desks than it could name.

@@ -19,6 +19,8 @@ pub fn headline(bus: &str, survey: &Survey) -> String {
     let total = |rate: fn(Rates) -> f64| short(survey.publishers.iter().filter_map(|it| it.per_second).map(rate).sum());
     let desks = |state| survey.desks.iter().filter(|desk| desk.state == state).count();
     let findings = survey.findings.iter().map(|finding| format!("\n{}", finding.to_string().trim_end()));
+    let lans = Vec::from_iter(survey.lans.iter().map(ToString::to_string)).join("; ");
+    let findings = (!lans.is_empty()).then(|| format!("\nLANs: {lans}")).into_iter().chain(findings);
     let running = || survey.publishers.iter().filter(|it| !matches!(it.state, "closed" | "silent"));
     let most = running().filter_map(|it| it.desks).fold(survey.desks.len(), |most, count| most.max(count as usize));
     let scope = survey.leaves_desks_out.then(|| format!(" (the worst {} of {most} or more)", survey.desks.len()));

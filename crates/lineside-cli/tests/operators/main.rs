@@ -16,3 +16,4 @@ mod shell;
 mod stat;
 mod state;
 mod top;
+mod two_lans;

@@ -15,6 +15,7 @@ final class Batch {
     private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
     private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15, OTHER_FORMAT = 16;
+    private static final byte PATH_DOWN = 17, PATH_UP = 18;
 
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;
@@ -105,6 +106,8 @@ final class Batch {
             case OVER_BUDGET -> new Event.OverBudget(publisher, epoch);
             case MULTICAST -> new Event.Multicast(publisher, epoch);
             case OTHER_FORMAT -> new Event.OtherFormat(publisher, epoch);
+            case PATH_DOWN -> new Event.PathDown(publisher, epoch, nextText(), Event.Cause.named(nextText()));
+            case PATH_UP -> new Event.PathUp(publisher, epoch, nextText());
             default -> throw new LinkageError("the jar and its native library are of different versions");
         };
     }

@@ -58,7 +58,7 @@ public interface Event {
     }
 
     /**
-     * Why a gap became a loss, or why a subscriber is deaf. Later versions add causes, so this is not an enum.
+     * Why a gap became a loss, a subscriber is deaf, or a path is down. Later versions add causes, so this is not an enum.
      *
      * @param name as its constant is named
      */
@@ -73,10 +73,17 @@ public interface Event {
         public static final Cause NO_PUBLISHER = new Cause("NO_PUBLISHER");
         /** Only traffic under another key is heard. To have no key is to have another. */
         public static final Cause OTHER_KEY = new Cause("OTHER_KEY");
+        /** Over a tenth of the publisher's datagrams do not arrive by the path. The way out may have failed too. */
+        public static final Cause INBOUND = new Cause("INBOUND");
+        /** Over a tenth of this subscriber's datagrams do not reach the publisher by the path. */
+        public static final Cause OUTBOUND = new Cause("OUTBOUND");
+        /** The path is more than 10 ms slower than the other. */
+        public static final Cause LAG = new Cause("LAG");
 
         /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
         static Cause named(String name) {
-            Stream<Cause> known = Stream.of(EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_PUBLISHER, OTHER_KEY);
+            Stream<Cause> known =
+                    Stream.of(EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
             return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
         }
 
@@ -190,4 +197,23 @@ public interface Event {
      * @param length how long it lasted
      */
     record Blackout(Duration length) implements Event {}
+
+    /**
+     * One of two LANs no longer joins this subscriber and a publisher well. Nothing is lost while the other does.
+     *
+     * @param publisher its name
+     * @param epoch its life
+     * @param interfaceName one of the setting {@code interfaces}
+     * @param cause {@link Cause#INBOUND}, {@link Cause#OUTBOUND} or {@link Cause#LAG}
+     */
+    record PathDown(String publisher, Epoch epoch, String interfaceName, Cause cause) implements FromPublisher {}
+
+    /**
+     * A path works again, to the same publisher or to a later life of it.
+     *
+     * @param publisher its name
+     * @param epoch its life
+     * @param interfaceName as in {@link PathDown}
+     */
+    record PathUp(String publisher, Epoch epoch, String interfaceName) implements FromPublisher {}
 }

@@ -1,0 +1,73 @@
+//! Finding a dead spare, on a bus that works perfectly without it.
+
+use lineside_testnet::{Link, Network};
+use serde_json::Value;
+
+use crate::shell::{counter, eventually, follow, parse_lines, run, start};
+
+const BOTH: &str = "--interface eth0,eth1";
+
+fn has(findings: &[Value], verdict: &str, words: &str) -> bool {
+    let says = |it: &Value| it["detail"].as_str().unwrap().contains(words);
+    findings.iter().any(|it| it["check"] == "lans" && it["verdict"] == verdict && says(it))
+}
+
+#[test]
+fn a_desks_dead_spare_shows_in_sub_stat_and_doctor_there_and_in_top_elsewhere() {
+    let network = Network::with_hosts(3).unwrap();
+    let (spare, [feed, there, elsewhere]) = (network.second_lan().unwrap(), [0, 1, 2].map(|it| network.host(it)));
+    let _publisher = start(feed, &format!("pub signal x --name box --rate 20 --count 2000 {BOTH}"));
+    let mut desk = start(there, &format!("sub signal --json --timeout 100s {BOTH}"));
+    let mut paths = follow(&mut desk).filter(|it| it["interface"] == "eth1" && it["cause"] != "lag");
+    let doctor = || run(there, &format!("doctor --json {BOTH}"));
+    eventually("the doctor is content", || {
+        let (code, out) = doctor();
+        (code == 0 && has(&parse_lines(&out), "ok", "eth1 0.0% lost")).then_some(())
+    });
+
+    spare.cut(Link::Host(1)).unwrap();
+    let down = paths.find(|it| it["event"] == "path_down").unwrap();
+    assert_eq!((&down["publisher"], &down["cause"]), (&"box".into(), &"inbound".into()));
+    eventually("it is counted", || (counter(&desk, "lan_b_paths_down") == 1).then_some(()));
+    assert!(counter(&desk, "lan_b_lost") > 0);
+    eventually("stat says so", || run(there, &format!("stat {}", desk.id())).1.contains("NO SPARE").then_some(()));
+    let (code, out) = doctor();
+    assert!(code == 1 && has(&parse_lines(&out), "failure", "eth1 loses what is sent by box"), "{out}");
+    assert!(run(there, &format!("top --count 1 {BOTH}")).1.contains("eth1 100.0% lost"));
+    eventually("top names its host", || {
+        let survey = &parse_lines(&run(elsewhere, &format!("top --json --count 1 {BOTH}")).1)[0];
+        assert_eq!(survey["lans"][1]["interface"], "eth1");
+        has(survey["findings"].as_array()?, "failure", "eth1 dead, lossy or late from 10.201.0.2").then_some(())
+    });
+
+    spare.heal(Link::Host(1)).unwrap();
+    assert_eq!(paths.next().unwrap()["event"], "path_up");
+}
+
+#[test]
+fn doctor_fails_an_interface_that_is_absent_and_warns_of_a_publisher_on_one_lan() {
+    let network = Network::with_hosts(2).unwrap();
+    let _publisher = start(network.host(0), "pub signal x --name box --rate 20 --count 2000");
+    eventually("both are found", || {
+        let (code, out) = run(network.host(1), &format!("doctor --json {BOTH}"));
+        assert!(code == 1 && out.contains("no interface `eth1`"), "{out}");
+        has(&parse_lines(&out), "warning", "only one LAN is used by box").then_some(())
+    });
+}
+
+#[test]
+fn a_recording_keeps_the_notices_of_a_path() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let (spare, file) = (network.second_lan().unwrap(), directory.path().join("day.jsonl"));
+    let _publisher = start(network.host(0), &format!("pub signal x --name box --rate 20 --count 2000 {BOTH}"));
+    let mut recorder = start(network.host(1), &format!("record {} signal {BOTH}", file.display()));
+    let await_line = |event| eventually(event, || std::fs::read_to_string(&file).ok().filter(|it| it.contains(event)));
+    for (loss, event) in [(1.0, "path_down"), (0.0, "path_up")] {
+        spare.set_loss_everywhere(loss).unwrap();
+        await_line(event);
+    }
+    recorder.terminate().unwrap();
+    assert!(recorder.wait().unwrap().success());
+    let (code, out) = run(network.host(1), &format!("replay {} --json", file.display()));
+    assert!(code == 0 && out.contains(r#""interface":"eth1","cause":"inbound""#) && out.contains("path_up"), "{out}");
+}
