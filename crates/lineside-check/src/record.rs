@@ -98,6 +98,9 @@ pub struct SubscriberRecord {
     pub(crate) nameless: Vec<(u64, Nanos)>,
     /// When each `Blackout` was told, and its length.
     pub(crate) blackouts: Vec<(Nanos, Nanos)>,
+    /// Each `PathDown` and `PathUp`: its time, its publisher, its LAN, and whether it is the former.
+    #[serde(default)]
+    pub(crate) paths: Vec<(Nanos, usize, usize, bool)>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,
@@ -107,6 +110,13 @@ pub struct SubscriberRecord {
 }
 
 impl SubscriberRecord {
+    /// When it held that a publisher's path over a LAN was down.
+    pub(crate) fn path_down(&self, publisher: usize, lan: usize) -> Spans {
+        let told = || self.paths.iter().filter(|it| (it.1, it.2) == (publisher, lan));
+        let ends = told().skip(1).map(|it| it.0).chain([self.until]);
+        told().zip(ends).filter(|(it, _)| it.3).map(|(it, until)| Span { from: it.0, until }).collect()
+    }
+
     /// Admits that its clock may have been wrong by this much. Verdicts on time allow for it, and the report states it.
     pub fn allow_for_clock_error(&mut self, error: Nanos) {
         self.clock_error = self.clock_error.max(error);

@@ -53,13 +53,18 @@ pub enum Breach {
     PartForWhole,
     /// A watch was not synced for a window and a second in which nothing was wrong.
     NeverSynced,
+    /// One of two LANs had brought none of a publisher's multicast for a second, and the desk had not been told.
+    PathUntold,
+    /// A path over one of two LANs was called down without a cause, or long after its cause had ended.
+    FalsePathAlarm,
 }
 
-/// The one promise that only some runs put to the test.
+/// The two promises that only some runs put to the test.
 pub(crate) const STATE_PROMISE: &str = "A map in step is one that its publisher had";
+pub(crate) const LANS_PROMISE: &str = "A dead LAN is told of within a second";
 
 /// The promises, and what breaks each.
-pub(crate) const PROMISES: [(&str, &[Breach]); 8] = [
+pub(crate) const PROMISES: [(&str, &[Breach]); 9] = [
     ("Subscribers get what was published", &[Breach::Content, Breach::Unwanted]),
     ("In order, without duplicates", &[Breach::Duplicate, Breach::Order]),
     ("No gap is skipped silently", &[Breach::SilentGap, Breach::Unsettled, Breach::Late, Breach::WrongRange]),
@@ -68,6 +73,7 @@ pub(crate) const PROMISES: [(&str, &[Breach]); 8] = [
     ("Epochs are announced and never mixed", &[Breach::MixedEpochs, Breach::UnannouncedEpoch]),
     ("An old screen never passes for a live one", &[Breach::Stale, Breach::TooYoung, Breach::FalseAlarm]),
     (STATE_PROMISE, &[Breach::WrongState, Breach::Backwards, Breach::PartForWhole, Breach::NeverSynced]),
+    (LANS_PROMISE, &[Breach::PathUntold, Breach::FalsePathAlarm]),
 ];
 
 /// One broken promise.

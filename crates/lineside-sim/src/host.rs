@@ -15,6 +15,8 @@ pub(crate) struct Host {
     pub place: Place,
     pub down: Link,
     pub up: Link,
+    /// Its link on a second LAN, down and up. Reports give the first's traffic.
+    second: Option<Box<[Link; 2]>>,
     pub processes: Vec<Process>,
     outbox: Outbox,
     largest_wire_bytes: u32,
@@ -53,12 +55,15 @@ impl Output {
 impl Host {
     pub fn new(plan: &Arc<Plan>, options: &Options, spill: &SharedSpill, number: u16, place: Place) -> Self {
         let target = Target::Host(number.into());
+        let down = |lan| Link::new(plan, lan, target, Direction::Down).with_bucket(options.bucket_bytes);
+        let up = |lan| Link::new(plan, lan, target, Direction::Up);
         let processes = plan.hosts[usize::from(number)].processes.iter().enumerate();
         Self {
             number,
             place,
-            down: Link::new(plan, target, Direction::Down).with_bucket(options.bucket_bytes),
-            up: Link::new(plan, target, Direction::Up),
+            down: down(0),
+            up: up(0),
+            second: (plan.network.lans > 1).then(|| Box::new([down(1), up(1)])),
             processes: processes.map(|(slot, &who)| Process::new(plan, options, spill, who, number, slot)).collect(),
             outbox: Outbox::default(),
             largest_wire_bytes: (plan.network.max_datagram() + Network::WIRE_OVERHEAD_BYTES) as u32,
@@ -67,18 +72,25 @@ impl Host {
         }
     }
 
-    /// Takes what the switch offers to this host's link, then runs up to `until`.
+    /// Takes what each LAN's switch offers to this host's link, then runs up to `until`.
     #[inline]
-    pub fn run(&mut self, offered: &[(Nanos, PacketCopy)], until: Nanos, store: &PacketStore, output: &mut Output) {
-        if !offered.is_empty() || self.next_time < until {
-            self.receive(offered);
+    pub fn run(
+        &mut self,
+        offered: [&[(Nanos, PacketCopy)]; 2],
+        until: Nanos,
+        store: &PacketStore,
+        output: &mut Output,
+    ) {
+        let count = offered[0].len() + offered[1].len();
+        if count > 0 || self.next_time < until {
+            offered.into_iter().for_each(|offered| self.receive(offered));
             self.next_time = FOREVER;
             for process in &mut self.processes {
                 self.next_time = self.next_time.min(process.run(until, store, &mut self.outbox));
             }
             self.send(until, output);
             self.next_time = self.next_time.min(self.outbox.datagrams.next_time());
-            output.packets_handled += offered.len();
+            output.packets_handled += count;
         }
         self.ran_until = until;
         output.next_time = output.next_time.min(self.next_time);
@@ -86,7 +98,8 @@ impl Host {
 
     fn receive(&mut self, offered: &[(Nanos, PacketCopy)]) {
         for &(at, copy) in offered {
-            self.down.carry(at, copy.wire_bytes, copy.purpose, copy.to, |at| {
+            let link = self.second.as_mut().filter(|_| copy.lan > 0).map_or(&mut self.down, |it| &mut it[0]);
+            link.carry(at, copy.wire_bytes, copy.purpose, copy.to, |at| {
                 assert!(at >= self.ran_until, "a round ran further than the links' delay allows");
                 self.processes.iter_mut().for_each(|process| process.expect(at, copy));
             });
@@ -100,11 +113,12 @@ impl Host {
             output.packets_handled += 1;
             let (mut copies, mut arrival) = (0, at);
             if datagram.wire_bytes() <= self.largest_wire_bytes {
-                self.up.carry(at, datagram.wire_bytes(), datagram.purpose, datagram.to, |at| {
+                let link = self.second.as_mut().filter(|_| datagram.lan > 0).map_or(&mut self.up, |it| &mut it[1]);
+                link.carry(at, datagram.wire_bytes(), datagram.purpose, datagram.to, |at| {
                     (copies, arrival) = (copies + 1, at)
                 });
             }
-            if copies == 0 {
+            if copies == 0 && self.second.is_none() {
                 self.processes.iter_mut().for_each(|process| process.note_lost_on_own_link(at, &datagram));
             }
             output.packets.extend(std::iter::repeat_n(datagram, copies).map(|copy| (arrival, self.number, copy)));

@@ -84,7 +84,7 @@ impl Layout {
 
 /// Every delay that some link has at some time.
 pub(crate) fn link_delays_us(plan: &Plan) -> impl Iterator<Item = f64> {
-    let by_faults = plan.faults.iter().filter_map(|fault| match &fault.effect {
+    let by_faults = plan.faults_on_any_lan().filter_map(|fault| match &fault.effect {
         Effect::Link(link) => link.delay_us,
         _ => None,
     });

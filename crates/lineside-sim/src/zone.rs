@@ -17,7 +17,9 @@ use crate::time::Agenda;
 const WORTH_SHARING: usize = 24;
 
 pub(crate) struct Zone {
+    /// Those of the first LAN, and then of any second.
     pub racks: Vec<Rack>,
+    racks_of_a_lan: usize,
     pub hosts: Vec<Host>,
     /// Packets at the core switch that may be for this zone.
     pub core: Agenda<CoreArrival>,
@@ -40,7 +42,10 @@ impl Zone {
         workers: usize,
     ) -> Self {
         Self {
-            racks: layout.racks_in(zone).map(|rack| Rack::new(plan, rack, layout.ports(rack))).collect(),
+            racks: (0..plan.network.lans)
+                .flat_map(|lan| layout.racks_in(zone).map(move |rack| Rack::new(plan, lan, rack, layout.ports(rack))))
+                .collect(),
+            racks_of_a_lan: layout.racks_in(zone).count(),
             hosts: layout
                 .hosts_in(zone)
                 .map(|host| Host::new(plan, options, spill, host, layout.place(host)))
@@ -72,7 +77,8 @@ impl Zone {
         }
 
         let run = |host: &mut Host, output: &mut Output| {
-            host.run(self.racks[host.place.rack_in_zone].port(host.place.port), until, store, output);
+            let racks = [0, self.racks_of_a_lan].map(|first| self.racks.get(first + host.place.rack_in_zone));
+            host.run(racks.map(|rack| rack.map_or(&[][..], |it| it.port(host.place.port))), until, store, output);
         };
         if crew.workers() == 1 || self.packets_in_last_round < WORTH_SHARING {
             let output = self.outputs[0].get_mut().expect("a panic ends the run");
@@ -103,12 +109,15 @@ impl Zone {
         all.memberships.sort_by_key(|&(at, host, _)| (at, host));
         for (at, host, datagram) in all.packets.drain(..) {
             let place = layout.place(host);
-            self.racks[place.rack_in_zone].accept(at, store.add(datagram), place.port, layout);
+            let rack = usize::from(datagram.lan) * self.racks_of_a_lan + place.rack_in_zone;
+            self.racks[rack].accept(at, store.add(datagram), place.port, layout);
         }
         for (at, host, membership) in all.memberships.drain(..) {
             let place = layout.place(host);
             let change = GroupChange { port: place.port, membership };
-            self.racks[place.rack_in_zone].change_group(at + layout.join_delay, change);
+            for rack in self.racks[place.rack_in_zone..].iter_mut().step_by(self.racks_of_a_lan) {
+                rack.change_group(at + layout.join_delay, change);
+            }
         }
         self.next_host_time = std::mem::replace(&mut all.next_time, FOREVER);
         self.packets_in_last_round = std::mem::take(&mut all.packets_handled);

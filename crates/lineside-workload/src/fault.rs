@@ -145,11 +145,11 @@ impl Effect {
                 #[rustfmt::skip]
                 allow(&[
                     "dir", "loss", "burst_ms", "duplicate", "reorder", "reorder_ms", "gbit", "buffer_kib", "delay_us",
-                    "mtu", "drops", "policer_gbit", "policer_burst_kib", "other_gbit", "other_burst_kib",
+                    "mtu", "drops", "policer_gbit", "policer_burst_kib", "other_gbit", "other_burst_kib", "lan",
                 ])?;
                 Effect::Link(Link::read(table)?)
             }
-            "forget" => allow(&[]).map(|()| Effect::Forget)?,
+            "forget" => allow(&["lan"]).map(|()| Effect::Forget)?,
             "pause" => allow(&["subscriber"]).map(|()| Effect::Pause)?,
             "crash" => allow(&["subscriber"]).map(|()| Effect::Crash)?,
             "slow" => {
@@ -205,6 +205,11 @@ impl Link {
     /// Whether it changes how much the link can carry for the bus.
     pub fn narrows(&self) -> bool {
         self.gbit.is_some() || self.policer.is_some() || self.other_traffic.is_some()
+    }
+
+    /// Whether it passes every kind of packet, at full speed and with at most light loss.
+    pub(crate) fn is_harmless(&self) -> bool {
+        !self.narrows() && self.loss <= LIGHT_LOSS && !self.drops_multicast && self.mtu.is_none()
     }
 
     /// Whether it never passes a datagram with so many bytes of UDP payload.

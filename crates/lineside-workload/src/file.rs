@@ -143,14 +143,20 @@ impl Workload {
         }
         top.ensure(!workload.desks.is_empty(), "desks", "is required: add a [[desks]]")?;
         let roster = workload.roster();
-        let faults =
-            top.tables("fault")?.iter().map(|table| FaultEntry::read(table, &roster)).collect::<Result<_, _>>()?;
+        let mut faults = Vec::new();
+        for table in &top.tables("fault")? {
+            let fault = FaultEntry::read(table, &roster)?;
+            let is_alone = !faults.iter().any(|other| fault.leaves_no_lan_with(other));
+            table.ensure(is_alone, "lan", "is struck while the other is; leave `lan` out for a fault of both")?;
+            faults.push(fault);
+        }
         Ok(Workload { faults, ..workload })
     }
 
     fn roster(&self) -> Roster<'_> {
         Roster {
             racks: self.racks(),
+            lans: self.network.lans,
             feeds: self.feeds.iter().map(|feed| (feed.name.as_str(), feed.publishers)).collect(),
             desk_groups: self.desks.iter().map(|group| (group.name.as_str(), group.count)).collect(),
             subscribers: self

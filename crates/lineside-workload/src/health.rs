@@ -147,7 +147,8 @@ impl Plan {
         self.faults.iter().filter(move |fault| self.strikes(fault, process))
     }
 
-    fn strikes(&self, fault: &Fault, process: Process) -> bool {
+    /// Whether a fault is of a process, its host or its rack.
+    pub fn strikes(&self, fault: &Fault, process: Process) -> bool {
         match fault.target {
             Target::Process(struck) => struck == process,
             Target::Host(host) => host == self.host_of(process),

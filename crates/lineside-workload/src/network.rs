@@ -18,6 +18,7 @@ pub struct Network {
     pub join_ms: f64,
     pub socket_kib: f64,
     pub classes: usize,
+    pub lans: usize,
 }
 
 impl Default for Network {
@@ -33,6 +34,7 @@ impl Default for Network {
             join_ms: 10.0,
             socket_kib: 4096.0,
             classes: 1,
+            lans: 1,
         }
     }
 }
@@ -60,7 +62,7 @@ impl Network {
         #[rustfmt::skip]
         table.allow(&[
             "host_gbit", "uplink_gbit", "delay_us", "jitter_us", "buffer_kib", "mtu", "max_groups", "join_ms",
-            "socket_kib", "classes",
+            "socket_kib", "classes", "lans",
         ])?;
         let usual = Network::default();
         Ok(Network {
@@ -74,6 +76,7 @@ impl Network {
             join_ms: table.or("join_ms", usual.join_ms, not_negative)?,
             socket_kib: table.or("socket_kib", usual.socket_kib, positive)?,
             classes: table.or("classes", usual.classes, count(1..=2))?,
+            lans: table.or("lans", usual.lans, count(1..=2))?,
         })
     }
 }

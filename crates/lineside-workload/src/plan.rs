@@ -65,6 +65,8 @@ pub struct Plan {
     pub streams: Vec<Stream>,
     /// In order of start. Replace them with a log of what really happened, and health follows that instead.
     pub faults: Vec<Fault>,
+    /// The faults of only one LAN of two, which are not among those. They impair nobody, and so excuse nothing.
+    pub lan_faults: [Vec<Fault>; 2],
     /// Where the plan departs from the file.
     pub caveats: Vec<String>,
     pub(crate) rhythms: Vec<Arc<Rhythm>>,
@@ -158,6 +160,7 @@ impl Plan {
             topics: Vec::new(),
             streams: Vec::new(),
             faults: Vec::new(),
+            lan_faults: Default::default(),
             caveats: Vec::new(),
             rhythms: Vec::new(),
             timetables: Vec::new(),
@@ -165,8 +168,20 @@ impl Plan {
         (0..workload.feeds.len()).for_each(|feed| plan.add_feed(workload, feed));
         plan.timetables.resize_with(plan.streams.len(), Default::default);
         let desk_hosts = plan.add_desks(workload);
-        plan.faults = spell_out_faults(&plan, &desk_hosts);
+        for fault in spell_out_faults(&plan, &desk_hosts) {
+            workload.faults[fault.entry].lan.map_or(&mut plan.faults, |lan| &mut plan.lan_faults[lan]).push(fault);
+        }
         plan
+    }
+
+    /// The faults of both LANs, and then those of this one alone.
+    pub fn faults_on_lan(&self, lan: usize) -> impl Iterator<Item = &Fault> + Clone {
+        self.faults.iter().chain(&self.lan_faults[lan])
+    }
+
+    /// The faults of both LANs, and of each alone.
+    pub fn faults_on_any_lan(&self) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().chain(self.lan_faults.iter().flatten())
     }
 
     /// Every publisher, then every subscriber.

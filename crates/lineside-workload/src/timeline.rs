@@ -4,8 +4,8 @@ use std::ops::{Range, RangeInclusive};
 
 use crate::fault::{Effect, Target};
 use crate::process::Process;
-use crate::table::{self, Error, LONGEST_S, MOST, Table, count, ends, within};
-use crate::time::{FOREVER, Span, nanos};
+use crate::table::{self, Error, LONGEST_S, MOST, Table, count, ends, one_of, within};
+use crate::time::{FOREVER, Span, Spans, nanos};
 
 /// A `[[fault]]` of the file, unscaled.
 #[derive(Clone, Debug)]
@@ -17,6 +17,7 @@ pub struct FaultEntry {
     /// What `on` and `pick` come to.
     pub targets: Targets,
     pub subscriber: Option<usize>,
+    pub lan: Option<usize>,
     pub at_s: f64,
     pub for_s: Option<f64>,
     pub repeat: usize,
@@ -38,6 +39,7 @@ pub enum Targets {
 /// What a fault's `on` can name.
 pub(crate) struct Roster<'a> {
     pub racks: usize,
+    pub lans: usize,
     /// Each with its number of hosts.
     pub feeds: Vec<(&'a str, usize)>,
     pub desk_groups: Vec<(&'a str, usize)>,
@@ -70,18 +72,34 @@ impl FaultEntry {
             let has_it = matches!(&targets, Targets::Desks(desks) if roster.subscribers[desks.clone()].iter().any(|&count| count > index));
             table.ensure(has_it, "subscriber", format!("is {index}, and no target host has such a subscriber"))?;
         }
+        let lan = table.optional("lan", one_of(&[("a", 0), ("b", 1)]))?;
+        table.ensure(lan.is_none() || roster.lans == 2, "lan", "needs `lans = 2` in [network]")?;
         Ok(FaultEntry {
             effect,
             on,
             pick,
             targets,
             subscriber,
+            lan,
             at_s: table.or("at_s", -1.0, within(-1.0..=LONGEST_S))?,
             for_s: table.optional("for_s", within(0.0..=LONGEST_S))?,
             repeat: table.or("repeat", 1, count(1..=MOST))?,
             every_s: table.or("every_s", 0.0, within(0.0..=LONGEST_S))?,
             stagger_s: table.or("stagger_s", 0.0, within(0.0..=LONGEST_S))?,
         })
+    }
+
+    /// Whether the two do more than light harm to different LANs at once. Each would then excuse nothing, and leave no way round.
+    pub(crate) fn leaves_no_lan_with(&self, other: &FaultEntry) -> bool {
+        let is_heavy = |it: &FaultEntry| !matches!(it.effect, Effect::Link(link) if link.is_harmless());
+        let rounds = |it: &FaultEntry| {
+            let stagger = nanos(it.stagger_s);
+            it.spans(0, 1).map(|span| Span { until: span.until + stagger, ..span }).collect::<Spans>()
+        };
+        self.lan.zip(other.lan).is_some_and(|(ours, theirs)| ours != theirs) && is_heavy(self) && is_heavy(other) && {
+            let theirs = rounds(other);
+            rounds(self).iter().any(|span| theirs.gaps_in(span) != [span])
+        }
     }
 
     /// When it strikes the `k`-th of `n` targets.
@@ -106,7 +124,7 @@ impl FaultEntry {
 }
 
 impl Targets {
-    fn named(on: &str, Roster { racks, feeds, desk_groups, subscribers }: &Roster) -> Option<Targets> {
+    fn named(on: &str, Roster { racks, feeds, desk_groups, subscribers, .. }: &Roster) -> Option<Targets> {
         match on {
             "racks" => Some(Targets::Racks(0..*racks)),
             "publishers" => Some(Targets::Publishers(0..feeds.iter().map(|(_, hosts)| hosts).sum())),

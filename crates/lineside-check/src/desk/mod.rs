@@ -39,6 +39,7 @@ pub struct Checker {
     stopwatch: Stopwatch,
     ledger: Box<Ledger>,
     screen: Screen,
+    paths: Vec<(Nanos, usize, usize, bool)>,
 }
 
 impl Checker {
@@ -51,6 +52,7 @@ impl Checker {
             stopwatch: Stopwatch::new(&plan, subscriber),
             ledger: Box::new(Ledger::new(Arc::clone(&plan), subscriber, now)),
             screen: Screen::new(&plan),
+            paths: Vec::new(),
             plan,
         }
     }
@@ -82,6 +84,14 @@ impl Checker {
     /// The application has been told of a spell of this length that no known publisher lived through.
     pub fn blackout(&mut self, now: Nanos, length: Nanos) {
         self.ledger.note_blackout(now, length);
+    }
+
+    /// The application has been told that its path to a publisher, over the first LAN or the second, is down or up.
+    pub fn path(&mut self, now: Nanos, publisher: &str, lan: usize, is_down: bool) {
+        match self.plan.publishers.iter().position(|it| it.name == publisher) {
+            Some(publisher) => self.paths.push((now, publisher, lan, is_down)),
+            None => self.ledger.flag(Breach::FalsePathAlarm, now, format_args!("there is no publisher {publisher}")),
+        }
     }
 
     /// The application has a loss notice.
@@ -152,6 +162,7 @@ impl Checker {
             timing: self.stopwatch.timing(),
             claims: self.screen.claims(&self.plan, awaited),
             long_alarms: self.screen.long_alarms(now),
+            paths: self.paths.clone(),
             ..record
         }
     }

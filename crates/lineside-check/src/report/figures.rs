@@ -166,6 +166,9 @@ pub struct Report {
     /// Present if any desk watched state.
     #[serde(default)]
     pub state: Option<StateReport>,
+    /// Whether the workload has a second LAN. Traffic is then that of the first.
+    #[serde(default)]
+    pub has_two_lans: bool,
     /// Whatever the network that ran it adds.
     pub extra: serde_json::Map<String, serde_json::Value>,
     /// Pairs of n and the latency in milliseconds that one healthy pair in 10^n exceeds.

@@ -37,6 +37,10 @@ pub enum Event {
         epoch: u64,
     },
     Silent,
+    /// Of publisher 0, on the first LAN.
+    Path {
+        is_down: bool,
+    },
     Poll,
     Told {
         topic: usize,
@@ -238,6 +242,7 @@ impl Bus {
                 }
                 Event::Silent => checker.silent(now, names(0).0, epoch_of(0, 0)),
                 Event::Blackout(length) => checker.blackout(now, length),
+                Event::Path { is_down } => checker.path(now, names(0).0, 0, is_down),
                 Event::Poll => checker.polled(now),
                 Event::Told { topic, is_behind } => checker.freshness(now, Some(&plan.topics[topic].name), is_behind),
                 Event::ToldOfAll { is_behind } => checker.freshness(now, None, is_behind),

@@ -3,6 +3,7 @@
 mod bus;
 mod freshness;
 mod isolation;
+mod lans;
 mod scoring;
 mod stability;
 mod state;

@@ -45,10 +45,11 @@ pub fn main(Arguments { options, net, operator, pin_desks, many }: Arguments) ->
     let is_simulated_only =
         |effect| matches!(effect, Effect::Link(link) if link.policer.is_some() || link.other_traffic.is_some());
     anyhow::ensure!(
-        !plan.faults.iter().any(|fault| is_simulated_only(fault.effect)),
+        !plan.faults_on_any_lan().any(|fault| is_simulated_only(fault.effect)),
         "the real networks cannot make `policer_gbit` or `other_gbit`; run this workload with `lineside-lab sim`"
     );
     anyhow::ensure!(operator.is_none() || matches!(net, Net::Multicast), "--operator needs --net multicast");
+    anyhow::ensure!(plan.network.lans == 1 || matches!(net, Net::Multicast), "`lans = 2` needs --net multicast");
     if many.machines.is_some() {
         anyhow::ensure!(matches!(net, Net::Fabric), "only --net fabric can span machines");
         let mut line = progress::Line::new(&plan);

@@ -3,16 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
-use lineside_testnet::{Direction, Link, Network, Rate};
-use lineside_workload::{Effect, Nanos, Plan, START, Target};
+use lineside_testnet::{Delay, Direction, Link, Network, Rate};
+use lineside_workload::{Effect, Fault, Nanos, Plan, START, Target};
 
 use crate::real::RunClock;
 
 pub struct LinkFaults<'a> {
     plan: &'a Plan,
+    lan: usize,
     network: &'a Network,
     in_force: Conditions,
+    /// By host.
+    delays: BTreeMap<usize, Delay>,
 }
 
 type Conditions = BTreeMap<(Link, Direction), Condition>;
@@ -25,17 +29,18 @@ struct Condition {
     buffer_kib: Option<f64>,
     mtu: Option<usize>,
     drops_multicast: bool,
+    delay_us: Option<f64>,
 }
 
 impl<'a> LinkFaults<'a> {
-    pub fn new(plan: &'a Plan, network: &'a Network) -> Self {
-        Self { plan, network, in_force: Conditions::new() }
+    pub fn new(plan: &'a Plan, lan: usize, network: &'a Network) -> Self {
+        Self { plan, lan, network, in_force: Conditions::new(), delays: BTreeMap::new() }
     }
 
     /// Makes each change when it is due, until the sender of `finished` is dropped. Returns how late the latest was:
     /// a change of speed waits for the kernel's one lock on network configuration.
     pub fn follow(mut self, clock: RunClock, finished: Receiver<()>) -> io::Result<Nanos> {
-        let faults = self.plan.faults.iter().filter(|fault| matches!(fault.effect, Effect::Link(_)));
+        let faults = self.plan.faults_on_lan(self.lan).filter(|fault| matches!(fault.effect, Effect::Link(_)));
         let times: BTreeSet<Nanos> = faults.flat_map(|fault| [fault.span.from, fault.span.until]).collect();
         let mut lateness = 0;
         for &time in times.range(START + 1..self.plan.end) {
@@ -49,7 +54,7 @@ impl<'a> LinkFaults<'a> {
     }
 
     pub fn apply(&mut self, time: Nanos) -> io::Result<()> {
-        let wanted = conditions_at(self.plan, time);
+        let wanted = conditions_at(self.plan, self.lan, time);
         let (mut losses, mut rates) = (Vec::new(), Vec::new());
         for key @ &(link, direction) in wanted.keys().chain(self.in_force.keys()).collect::<BTreeSet<_>>() {
             let [old, new] =
@@ -59,6 +64,14 @@ impl<'a> LinkFaults<'a> {
             }
             if (new.mtu, new.drops_multicast) != (old.mtu, old.drops_multicast) {
                 self.network.set_filter(link, direction, new.mtu, !new.drops_multicast)?;
+            }
+            if let Link::Host(host) = link
+                && new.delay_us != old.delay_us
+            {
+                self.delays.remove(&host);
+                if let Some(delay_us) = new.delay_us {
+                    self.delays.insert(host, self.network.delay(host, Duration::from_micros(delay_us as u64))?);
+                }
             }
             if self.rate(link, new) != self.rate(link, old) {
                 rates.push((link, direction, self.rate(link, new)));
@@ -77,8 +90,14 @@ impl<'a> LinkFaults<'a> {
     }
 }
 
-fn conditions_at(plan: &Plan, time: Nanos) -> Conditions {
-    let mut active: Vec<_> = plan.faults.iter().filter(|fault| fault.span.contains(time)).collect();
+/// It takes a thread for each host, so it is made only for the lag of one LAN behind the other.
+pub fn is_delay_made(plan: &Plan, fault: &Fault) -> bool {
+    plan.workload.faults[fault.entry].lan.is_some()
+        && matches!((fault.target, fault.effect), (Target::Host(_), Effect::Link(link)) if !link.down)
+}
+
+fn conditions_at(plan: &Plan, lan: usize, time: Nanos) -> Conditions {
+    let mut active: Vec<_> = plan.faults_on_lan(lan).filter(|fault| fault.span.contains(time)).collect();
     active.sort_by_key(|fault| fault.entry);
     let mut conditions = Conditions::new();
     for fault in active {
@@ -95,6 +114,7 @@ fn conditions_at(plan: &Plan, time: Nanos) -> Conditions {
             condition.loss = 1.0 - (1.0 - condition.loss) * (1.0 - effect.loss);
             condition.mtu = condition.mtu.into_iter().chain(effect.mtu).min();
             condition.drops_multicast |= effect.drops_multicast;
+            condition.delay_us = effect.delay_us.filter(|_| is_delay_made(plan, fault)).or(condition.delay_us);
             condition.gbit = effect.gbit.or(condition.gbit);
             condition.buffer_kib = effect.buffer_kib.or(condition.buffer_kib);
         }
@@ -119,7 +139,7 @@ mod tests {
                 { kind = "link", on = "d", at_s = 1, for_s = 2, loss = 0.5, gbit = 2, dir = "both" },
             ]"#;
         let plan = Plan::new(&Workload::parse(text).unwrap(), Scale::default());
-        let at = |second, direction| conditions_at(&plan, second * SECOND).get(&(Link::Host(1), direction)).copied();
+        let at = |second, direction| conditions_at(&plan, 0, second * SECOND).get(&(Link::Host(1), direction)).copied();
         assert_eq!(
             at(2, Direction::Down),
             Some(Condition { loss: 0.75, gbit: Some(2.0), buffer_kib: Some(64.0), ..Default::default() })

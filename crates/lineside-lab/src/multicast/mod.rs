@@ -12,7 +12,7 @@ use lineside_check::{Flow, HostTraffic, Run};
 use lineside_testnet::{HostPlan, Link, Namespace, Network};
 use lineside_workload::{Effect, MARGIN, Plan, Process, START, seconds};
 
-use self::link_faults::LinkFaults;
+use self::link_faults::{LinkFaults, is_delay_made};
 use crate::real::resources::CPU_WAIT_COUNTER;
 use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
 
@@ -27,12 +27,14 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
     let hosts = plan.hosts.iter().enumerate().map(|(index, host)| HostPlan { rack: host.rack, leaf: is_desk(index) });
     let hosts = hosts.chain(operator.map(|_| HostPlan { rack: plan.hosts[0].rack, leaf: true }));
     let network = Network::build(&lineside_testnet::Plan { hosts: hosts.collect(), mtu: plan.network.mtu as u32 })?;
-    let switching = match network.spread_racks_over_cpus() {
+    let second = (plan.network.lans > 1).then(|| network.second_lan()).transpose()?;
+    let lans = || [&network].into_iter().chain(&second);
+    let switching = match lans().try_for_each(Network::spread_racks_over_cpus) {
         Ok(()) => "each rack's packets are copied on CPUs of its own",
         Err(_) => "senders pay for every copy of their packets, since only real root may hand that to other CPUs",
     };
-    let mut link_faults = LinkFaults::new(plan, &network);
-    link_faults.apply(START)?;
+    let mut link_faults = Vec::from_iter(lans().enumerate().map(|(lan, network)| LinkFaults::new(plan, lan, network)));
+    link_faults.iter_mut().try_for_each(|faults| faults.apply(START))?;
 
     let directory = records::scratch_directory()?;
     let namespaces: Vec<Namespace> = (0..plan.hosts.len()).map(|index| Namespace::clone(network.host(index))).collect();
@@ -49,15 +51,19 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
     let operator = operator.map(|command| operator::start(command, plan, &network)).transpose()?;
     let (mut run, link_lateness) = thread::scope(|scope| {
         // Changing a link takes a process start, which must not make a signal late.
-        let (running, finished) = mpsc::channel();
-        let links = scope.spawn(move || link_faults.follow(clock, finished));
+        let followers = link_faults.into_iter().map(|faults| {
+            let (running, finished) = mpsc::channel();
+            (running, scope.spawn(move || faults.follow(clock, finished)))
+        });
+        let (running, links): (Vec<_>, Vec<_>) = followers.unzip();
         let run = crew.run(clock, &mut |view| {
             watch(view);
             let is_over = view.now > plan.duration && records::all_settled(plan, directory.path())?;
             Ok(if is_over { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         });
         drop(running);
-        let link_lateness = links.join().expect("following the plan does not panic")?;
+        let mut outcomes = links.into_iter().map(|it| it.join().expect("following the plan does not panic"));
+        let link_lateness = outcomes.try_fold(0, |most, lateness| lateness.map(|it| it.max(most)))?;
         anyhow::Ok((run?, link_lateness))
     })?;
 
@@ -110,8 +116,11 @@ fn add_traffic(run: &mut Run, plan: &Plan, network: &Network) -> anyhow::Result<
 /// What the file asks for and the kernel cannot do.
 fn caveats(plan: &Plan) -> Vec<String> {
     let on_a_link = |has: fn(&lineside_workload::Link) -> bool| {
-        plan.faults.iter().any(|fault| matches!(&fault.effect, Effect::Link(link) if has(link)))
+        plan.faults_on_any_lan().any(|fault| matches!(&fault.effect, Effect::Link(link) if has(link)))
     };
+    let lacks_a_delay = plan.faults_on_any_lan().any(|fault| {
+        matches!(fault.effect, Effect::Link(link) if link.delay_us.is_some()) && !is_delay_made(plan, fault)
+    });
     let steps_a_clock = plan.faults.iter().any(|fault| matches!(fault.effect, Effect::Clock { .. }));
     let caveats = [
         (true, "[network]: link speeds, buffers, delay, jitter and join time are the machine's own"),
@@ -119,10 +128,10 @@ fn caveats(plan: &Plan) -> Vec<String> {
         (on_a_link(|link| link.burst_ms > 0.0), "burst_ms: the same share of packets is lost, but independently"),
         (on_a_link(|link| link.duplicate > 0.0), "duplicate: no packet is duplicated"),
         (on_a_link(|link| link.reorder > 0.0), "reorder: no packet is held back"),
-        (on_a_link(|link| link.delay_us.is_some()), "delay_us: no link is given more delay"),
+        (lacks_a_delay, "delay_us: no link is given more delay, but one that leads up from a host on one LAN of two"),
         (on_a_link(|link| link.buffer_kib.is_some() && link.gbit.is_none()), "buffer_kib: applies only with gbit"),
         (plan.network.classes > 1, "classes: every link has one queue"),
-        (plan.faults.iter().any(|fault| fault.effect == Effect::Forget), "forget: the switches forget nothing"),
+        (plan.faults_on_any_lan().any(|fault| fault.effect == Effect::Forget), "forget: the switches forget nothing"),
         (plan.has_state(), "keys: messages are published and checked as plain ones, and no state is kept"),
         (steps_a_clock, "clock: namespaces share the machine's wall clock, which is left alone"),
     ];

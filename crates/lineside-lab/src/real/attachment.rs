@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
 use lineside::Config;
-use lineside::transport::{Multicast, Transport};
+use lineside::transport::{self, Transport};
 use lineside_fabric::Port;
 use lineside_workload::Process;
 use serde::{Deserialize, Serialize};
@@ -21,10 +21,10 @@ impl Attachment {
     /// `host` is an index into the plan's hosts.
     pub fn open(&self, config: &Config, host: usize, process: Process) -> anyhow::Result<Box<dyn Transport>> {
         match self {
-            Attachment::Multicast => Ok(Box::new(match process {
-                Process::Publisher(_) => Multicast::open_for_publisher(config)?,
-                Process::Subscriber(_) => Multicast::open_for_subscriber(config)?,
-            })),
+            Attachment::Multicast => Ok(match process {
+                Process::Publisher(_) => transport::open_for_publisher(config)?,
+                Process::Subscriber(_) => transport::open_for_subscriber(config)?,
+            }),
             Attachment::Fabric { switches } => {
                 Ok(Box::new(Port::attach(switches[&host], host, config.socket_buffer_bytes)?))
             }

@@ -13,8 +13,8 @@ const FIRST_HOST: u32 = Ipv4Addr::new(10, 1, 0, 0).to_bits();
 /// Sweeping more often than this would cost more than the memory it frees.
 const LEAST_GARBAGE: usize = 4096;
 
-pub(crate) fn socket_address(host: u16, port: u16) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::from_bits(FIRST_HOST + u32::from(host)), port)
+pub(crate) fn socket_address(lan: u8, host: u16, port: u16) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::from_bits(FIRST_HOST + (u32::from(lan) << 16) + u32::from(host)), port)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,12 +23,12 @@ pub(crate) enum Route {
     Socket { host: u16, port: u16 },
 }
 
-impl From<Destination> for Route {
-    fn from(destination: Destination) -> Self {
+impl Route {
+    pub fn on(lan: u8, destination: Destination) -> Self {
         match destination {
             Destination::Group(group) => Self::Group(group),
             Destination::Peer(peer) => {
-                let host = u16::try_from(peer.ip().to_bits().wrapping_sub(FIRST_HOST));
+                let host = u16::try_from(peer.ip().to_bits().wrapping_sub(socket_address(lan, 0, 0).ip().to_bits()));
                 Self::Socket { host: host.expect("a process only learns addresses of hosts"), port: peer.port() }
             }
         }
@@ -38,6 +38,7 @@ impl From<Destination> for Route {
 /// A datagram as a process sent it.
 #[derive(Clone)]
 pub(crate) struct Datagram {
+    pub lan: u8,
     pub from: SocketAddrV4,
     pub to: Route,
     pub purpose: Purpose,
@@ -54,6 +55,7 @@ impl Datagram {
 #[derive(Clone, Copy)]
 pub(crate) struct PacketCopy {
     index: u32,
+    pub lan: u8,
     pub wire_bytes: u32,
     pub to: Route,
     pub purpose: Purpose,
@@ -73,7 +75,13 @@ impl PacketStore {
             self.datagrams.push(None);
             self.datagrams.len() as u32 - 1
         });
-        let copy = PacketCopy { index, wire_bytes: datagram.wire_bytes(), to: datagram.to, purpose: datagram.purpose };
+        let copy = PacketCopy {
+            index,
+            lan: datagram.lan,
+            wire_bytes: datagram.wire_bytes(),
+            to: datagram.to,
+            purpose: datagram.purpose,
+        };
         self.datagrams[index as usize] = Some(datagram);
         self.added_since_sweep += 1;
         copy

@@ -15,6 +15,7 @@ pub(crate) struct CoreArrival {
 }
 
 pub(crate) struct Rack {
+    lan: usize,
     number: usize,
     pub up: Link,
     pub down: Link,
@@ -30,12 +31,14 @@ pub(crate) struct Rack {
 }
 
 impl Rack {
-    pub fn new(plan: &Plan, number: usize, ports: usize) -> Self {
-        let amnesia = plan.faults.iter().filter(|it| it.effect == Effect::Forget && it.target == Target::Rack(number));
+    pub fn new(plan: &Plan, lan: usize, number: usize, ports: usize) -> Self {
+        let amnesia =
+            plan.faults_on_lan(lan).filter(|it| it.effect == Effect::Forget && it.target == Target::Rack(number));
         Self {
+            lan,
             number,
-            up: Link::new(plan, Target::Rack(number), Direction::Up),
-            down: Link::new(plan, Target::Rack(number), Direction::Down),
+            up: Link::new(plan, lan, Target::Rack(number), Direction::Up),
+            down: Link::new(plan, lan, Target::Rack(number), Direction::Down),
             leaving: Agenda::default(),
             entering: Agenda::default(),
             groups: GroupTable::new(plan.network.max_groups, amnesia.map(|fault| fault.span)),
@@ -78,6 +81,7 @@ impl Rack {
     pub fn send_down(&mut self, core: &[(Nanos, CoreArrival)], limit: Nanos, layout: &Layout) {
         for &(at, CoreArrival { copy, from_rack }) in core {
             let is_wanted = match copy.to {
+                _ if usize::from(copy.lan) != self.lan => false,
                 Route::Group(_) if from_rack == self.number => false,
                 Route::Group(group) => !matches!(self.groups_at_core.audience(at, group), Audience::Members([])),
                 Route::Socket { host, .. } => layout.place(host).rack == self.number,

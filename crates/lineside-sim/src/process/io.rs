@@ -2,14 +2,16 @@
 
 use std::cell::RefCell;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use lineside_check::Usage;
-use lineside_proto::{Instant, Membership, Publisher, Purpose, Subscriber, Transmit};
+use lineside_proto::lans::Lans;
+use lineside_proto::{Destination, Instant, Membership, Publisher, Purpose, Subscriber, Transmit};
 use lineside_workload::Nanos;
 
 use super::cpu::Cpu;
 use super::sockets::Sockets;
-use crate::network::{Datagram, PacketStore};
+use crate::network::{Datagram, PacketStore, Route, socket_address};
 use crate::time::Agenda;
 use crate::traffic::checker_purpose;
 
@@ -65,7 +67,10 @@ pub(super) struct Io<'a> {
     pub usage: &'a mut Usage,
     pub store: &'a PacketStore,
     pub outbox: &'a mut Outbox,
-    pub address: SocketAddrV4,
+    /// Present on two LANs.
+    pub lans: Option<&'a mut Lans>,
+    pub host: u16,
+    pub port: u16,
     /// When a fault starts or ends. The turn is cut short there.
     pub interrupt: Nanos,
 }
@@ -79,43 +84,95 @@ impl Io<'_> {
     /// Reads a batch from each socket, and shows each NAK to `on_nak`. Says whether that emptied them.
     #[inline]
     pub fn receive(&mut self, endpoint: &mut impl Endpoint, mut on_nak: impl FnMut(&[u8])) -> bool {
-        for socket in 0..self.sockets.buffers.len() {
+        let began_at = self.cpu.instant();
+        for socket in 0..if self.lans.is_some() { 4 } else { 2 } {
             for _ in 0..BATCH {
                 if !self.may_go_on() {
                     return false;
                 }
-                let Some(copy) = self.sockets.buffers[socket].read() else { break };
+                let Some((copy, came_at)) = self.sockets.buffers[socket].read() else { break };
                 let datagram = self.store.get(copy);
                 self.cpu.charge(self.cpu.receive);
-                if copy.purpose == Purpose::Nak {
+                let mut hear_nak = |nak| {
                     self.usage.heard_naks(self.cpu.now, 1);
-                    on_nak(&datagram.bytes);
+                    on_nak(nak);
+                };
+                let (now, is_nak) = (self.cpu.instant(), copy.purpose == Purpose::Nak);
+                if let Some(lans) = &mut self.lans {
+                    let arrived_at = now - Duration::from_nanos((self.cpu.now - came_at) as u64);
+                    if let Some(arrival) = lans.screen(arrived_at, copy.lan.into(), datagram.from, &datagram.bytes) {
+                        is_nak.then(|| hear_nak(arrival.contents));
+                        if lans.admit(now, &arrival, arrival.contents) {
+                            endpoint.handle_datagram(now, arrival.from, arrival.contents);
+                        }
+                    }
+                    hand_over_held(now, lans, endpoint);
+                } else {
+                    is_nak.then(|| hear_nak(&datagram.bytes));
+                    endpoint.handle_datagram(now, datagram.from, &datagram.bytes);
                 }
-                endpoint.handle_datagram(self.cpu.instant(), datagram.from, &datagram.bytes);
                 self.cpu.charge_coding(endpoint.coded_bytes());
             }
         }
-        !self.sockets.is_readable()
+        let is_drained = !self.sockets.is_readable();
+        if let Some(lans) = &mut self.lans {
+            lans.end_read(began_at, is_drained);
+            hand_over_held(self.cpu.instant(), lans, endpoint);
+        }
+        is_drained
     }
 
     /// Sends one packet, if there is one to send.
     #[inline]
     pub fn transmit(&mut self, endpoint: &mut impl Endpoint) -> bool {
-        let datagram = SEND_BUFFER.with_borrow_mut(|buffer| {
-            let Transmit { to, len, purpose } = endpoint.poll_transmit(self.cpu.instant(), buffer)?;
-            Some(Datagram { from: self.address, to: to.into(), purpose, bytes: buffer[..len].into() })
+        SEND_BUFFER.with_borrow_mut(|buffer| {
+            let transmit = endpoint.poll_transmit(self.cpu.instant(), buffer);
+            self.cpu.charge_coding(endpoint.coded_bytes());
+            transmit.inspect(|it| self.send(it, buffer)).is_some()
+        })
+    }
+
+    /// On two LANs, judges the paths if that is due, and says whether it was.
+    #[inline]
+    pub fn supervise(&mut self) -> bool {
+        let Some(lans) = &mut self.lans else { return false };
+        let has_judged = lans.review(self.cpu.instant());
+        SEND_BUFFER.with_borrow_mut(|buffer| {
+            while let Some(transmit) = self.lans.as_mut().and_then(|lans| lans.poll_transmit(buffer)) {
+                self.send(&transmit, buffer);
+            }
         });
-        self.cpu.charge_coding(endpoint.coded_bytes());
-        let Some(datagram) = datagram else { return false };
-        self.cpu.charge(self.cpu.send);
-        self.usage.sent(self.cpu.now, checker_purpose(datagram.purpose), 1, datagram.wire_bytes().into());
-        self.outbox.datagrams.add(self.cpu.now, datagram);
-        true
+        has_judged
+    }
+
+    /// Both copies are paid for, and one is counted.
+    #[inline]
+    fn send(&mut self, &Transmit { to, len, purpose }: &Transmit, buffer: &[u8]) {
+        let (label, routes) =
+            self.lans.as_mut().map_or((None, [Some(to), None]), |it| (it.next_label(to), it.routes(to)));
+        let parts = [label.as_ref().map_or(&[][..], |it| it), &buffer[..len]];
+        // An identity is an address on the first LAN, which the second has no route to.
+        let routes = [routes[0], routes[1].filter(|&it| it != to || matches!(to, Destination::Group(_)))];
+        for (count, (lan, to)) in (0..).zip(routes).filter_map(|(lan, to)| Some((lan, to?))).enumerate() {
+            let from = socket_address(lan, self.host, self.port);
+            let datagram = Datagram { lan, from, to: Route::on(lan, to), purpose, bytes: parts.concat().into() };
+            self.cpu.charge(self.cpu.send);
+            if count == 0 {
+                self.usage.sent(self.cpu.now, checker_purpose(purpose), 1, datagram.wire_bytes().into());
+            }
+            self.outbox.datagrams.add(self.cpu.now, datagram);
+        }
     }
 
     pub fn change_membership(&mut self, membership: Membership) {
         self.sockets.change(membership);
         // Never after a crash, at which the kernel leaves every group.
         self.outbox.memberships.push((self.cpu.now.min(self.interrupt), membership));
+    }
+}
+
+fn hand_over_held(now: Instant, lans: &mut Lans, endpoint: &mut impl Endpoint) {
+    while let Some(held) = lans.poll_held() {
+        endpoint.handle_datagram(now, held.from, &held.contents);
     }
 }

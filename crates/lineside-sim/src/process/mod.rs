@@ -13,13 +13,14 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use lineside_check::{PublisherRecord, Run, SubscriberRecord, Usage};
-use lineside_proto::{Counter, Membership, Settings};
+use lineside_proto::lans::{LABEL_BYTES, Lans, Role};
+use lineside_proto::{Counter, Membership, PathNotices, Settings};
 use lineside_workload::{
     self as workload, Effect, FOREVER, MILLISECOND, Nanos, Plan, START, Spans, Target, nanos, seconds,
 };
 
 use self::cpu::Cpu;
-use self::desk::Desk;
+use self::desk::{Desk, INTERFACES};
 use self::feed::Feed;
 use self::io::Io;
 pub(crate) use self::io::Outbox;
@@ -46,7 +47,10 @@ pub(crate) struct Process {
     condition: Phases<Condition>,
     cpu: Cpu,
     sockets: Sockets,
-    address: SocketAddrV4,
+    host: u16,
+    port: u16,
+    /// Present on two LANs, while it lives.
+    lans: Option<Box<(Lans, PathNotices)>>,
     next_memory_sample: Nanos,
     spins: u64,
     usage: Usage,
@@ -58,7 +62,6 @@ struct History {
     plan: Arc<Plan>,
     settings: Settings,
     who: workload::Process,
-    host: u16,
     /// Among the host's processes.
     slot: usize,
     impairment: Spans,
@@ -97,7 +100,9 @@ impl Process {
             condition: conditions(plan, who),
             cpu: Cpu::new(options, uptime),
             sockets: Sockets::new((plan.network.socket_kib * 1024.0) as usize, options.kernel_sockets),
-            address: socket_address(host, 0),
+            host,
+            port: 0,
+            lans: None,
             next_memory_sample: START,
             spins: 0,
             usage: Usage::new(who),
@@ -105,7 +110,6 @@ impl Process {
                 plan: plan.clone(),
                 settings: settings(plan, options),
                 who,
-                host,
                 slot,
                 impairment: plan.impairment(who),
                 shared_losses: SharedLosses::default(),
@@ -168,13 +172,33 @@ impl Process {
     #[inline]
     fn take_turn(&mut self, store: &PacketStore, outbox: &mut Outbox) {
         let began = self.cpu.now;
-        let Self { cpu, sockets, usage, address, condition, .. } = self;
-        let mut io = Io { cpu, sockets, usage, store, outbox, address: *address, interrupt: condition.next_change() };
+        let Self { cpu, sockets, usage, host, port, condition, .. } = self;
+        let (lans, told) = self.lans.as_deref_mut().map(|(lans, told)| (lans, told)).unzip();
+        let mut io = Io {
+            cpu,
+            sockets,
+            usage,
+            store,
+            outbox,
+            lans,
+            host: *host,
+            port: *port,
+            interrupt: condition.next_change(),
+        };
         self.deadline = match &mut self.application {
             Some(Application::Desk(desk)) => desk.turn(&mut io, condition.current().time_per_message),
             Some(Application::Feed(feed)) => feed.turn(&mut io, &mut self.history.shared_losses),
             None => FOREVER,
         };
+        if io.supervise()
+            && let (Some(Application::Desk(desk)), Some(lans), Some(told)) = (&mut self.application, &io.lans, told)
+        {
+            desk.subscriber.note_paths(lans, told);
+            self.deadline = self.deadline.min(io.cpu.now + SPIN);
+        }
+        if let Some((lans, _)) = self.lans.as_deref().filter(|_| self.has_room()) {
+            self.deadline = self.deadline.min(self.cpu.wake_for(lans.next_deadline()));
+        }
         if self.cpu.now == began && self.deadline <= began {
             self.spins += 1;
             self.cpu.charge(SPIN);
@@ -200,19 +224,28 @@ impl Process {
     }
 
     fn start_life(&mut self, life: u16, now: Nanos) {
-        let History { ref plan, ref settings, who, host, slot, .. } = *self.history;
+        let History { ref plan, ref settings, who, slot, .. } = *self.history;
+        let host = self.host;
         let serial = usize::from(life) * plan.hosts[usize::from(host)].processes.len() + slot;
         // Like a real one, a publisher gets its old port back.
-        self.address.set_port(port(if matches!(who, workload::Process::Publisher(_)) { slot } else { serial }));
-        self.sockets.open(self.address.port());
+        let is_publisher = matches!(who, workload::Process::Publisher(_));
+        self.port = port(if is_publisher { slot } else { serial });
+        self.sockets.open(self.port);
         let mut seed = [0; 32];
         chance(plan.seed, "process", [host.into(), serial]).fill(&mut seed);
+        let mut settings = settings.clone();
+        self.lans = (plan.network.lans > 1).then(|| {
+            settings.max_datagram -= LABEL_BYTES;
+            let addresses = [0, 1].map(|lan| socket_address(lan, host, self.port));
+            let role = if is_publisher { Role::Publisher } else { Role::Subscriber };
+            Box::new((Lans::two(role, addresses[0], addresses, seed), PathNotices::new(INTERFACES)))
+        });
         self.application = Some(match who {
             workload::Process::Publisher(index) => {
-                Application::Feed(Box::new(Feed::start(plan, index, life, now, settings.clone(), seed, &self.cpu)))
+                Application::Feed(Box::new(Feed::start(plan, index, life, now, settings, seed, &self.cpu)))
             }
             workload::Process::Subscriber(index) => {
-                let mut desk = Desk::start(plan, index, settings.clone(), seed, &self.cpu);
+                let mut desk = Desk::start(plan, index, settings, seed, &self.cpu);
                 self.history.shared_spill.serve(&mut desk.subscriber);
                 if plan.needs_peers(index) {
                     desk.subscriber.set_peers(&publishers_addresses(plan));
@@ -229,6 +262,10 @@ impl Process {
             let total = self.usage.counters.entry(name.to_owned()).or_default();
             *total = if is_gauge { value } else { *total + value };
         };
+        if let Some(lans) = self.lans.take() {
+            let value = lans.0.totals().iter().map(|it| it.lost).sum();
+            add(Counter { name: "lans_lost", help: "Datagrams that only one LAN brought.", value, is_gauge: false });
+        }
         match self.application.take() {
             Some(Application::Feed(mut feed)) => {
                 feed.publisher.counters().entries().for_each(&mut add);
@@ -324,7 +361,7 @@ fn port(serial: usize) -> u16 {
 
 fn publishers_addresses(plan: &Plan) -> Vec<SocketAddrV4> {
     let at_host =
-        |host: usize| (0..plan.hosts[host].processes.len()).map(move |slot| socket_address(host as u16, port(slot)));
+        |host: usize| (0..plan.hosts[host].processes.len()).map(move |slot| socket_address(0, host as u16, port(slot)));
     plan.publishers.iter().flat_map(|publisher| at_host(publisher.host)).collect()
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use lineside::{Event, Loss, Subscriber, SubscriptionId};
 use lineside_check::{Checker, Delivery, Notice};
+use lineside_testnet::INTERFACES;
 use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Target};
 
 use super::{Status, Worker};
@@ -110,7 +111,13 @@ impl Desk<'_> {
         for event in events {
             if !matches!(
                 event,
-                Event::Behind(_) | Event::Current(_) | Event::Deaf(_) | Event::Hearing | Event::Blackout(_)
+                Event::Behind(_)
+                    | Event::Current(_)
+                    | Event::Deaf(_)
+                    | Event::Hearing
+                    | Event::Blackout(_)
+                    | Event::PathDown(..)
+                    | Event::PathUp(_)
             ) {
                 self.checker.polled(began);
             }
@@ -139,6 +146,11 @@ impl Desk<'_> {
                     self.publishers.is_silent.insert(source.publisher.to_owned(), true);
                 }
                 Event::Back(source) => _ = self.publishers.is_silent.insert(source.publisher.to_owned(), false),
+                Event::PathDown(path, _) | Event::PathUp(path) => {
+                    let (lan, is_down) =
+                        (usize::from(path.interface == INTERFACES[1]), matches!(event, Event::PathDown(..)));
+                    self.checker.path(now, path.source.publisher, lan, is_down);
+                }
                 _ => {}
             }
         }

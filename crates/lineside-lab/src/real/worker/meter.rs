@@ -6,9 +6,10 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use lineside::transport::{Datagram, Group, Purpose, Transport};
+use lineside::transport::{Datagram, DeliverOnLan, Group, Purpose, Routes, Transport};
 use lineside::{Counter, SocketCounters};
 use lineside_check::Usage;
+use lineside_proto::lans::unlabelled;
 use lineside_proto::trace::nak_targets;
 use lineside_workload::{Network, Process};
 use nix::sys::resource::{UsageWho, getrusage};
@@ -68,9 +69,9 @@ pub struct Metered {
     meter: Meter,
 }
 
-impl Transport for Metered {
-    fn send(&mut self, batch: &[Datagram<'_>]) {
-        self.transport.send(batch);
+impl Metered {
+    /// A datagram counts once, however many LANs it goes by.
+    fn count_sent(&self, batch: &[Datagram<'_>]) {
         let (now, mut tally) = (self.meter.clock.now(), self.meter.tally());
         for datagram in batch {
             let wire_bytes = datagram.bytes.len() + Network::WIRE_OVERHEAD_BYTES;
@@ -79,20 +80,40 @@ impl Transport for Metered {
             tally.repairs += u64::from(matches!(datagram.purpose, Purpose::Repair | Purpose::CatchUp));
         }
     }
+}
+
+impl Transport for Metered {
+    fn send(&mut self, batch: &[Datagram<'_>]) {
+        self.transport.send(batch);
+        self.count_sent(batch);
+    }
+
+    fn send_on_lans(&mut self, batch: &[Datagram<'_>], routes: &[Routes]) {
+        self.transport.send_on_lans(batch, routes);
+        self.count_sent(batch);
+    }
 
     fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+        self.receive_on_lans(&mut |_, from, bytes, _| deliver(from, bytes))
+    }
+
+    fn receive_on_lans(&mut self, deliver: &mut DeliverOnLan<'_>) -> io::Result<usize> {
         if !self.meter.hears_naks {
-            return self.transport.receive(deliver);
+            return self.transport.receive_on_lans(deliver);
         }
-        let mut naks = 0;
-        let received = self.transport.receive(&mut |from, bytes| {
-            naks += u64::from(!nak_targets(bytes).is_empty());
-            deliver(from, bytes);
+        let mut naks = [0; 2];
+        let received = self.transport.receive_on_lans(&mut |lan, from, bytes, waited| {
+            naks[lan] += u64::from(!nak_targets(unlabelled(bytes)).is_empty());
+            deliver(lan, from, bytes, waited);
         });
-        if naks > 0 {
-            self.meter.tally().usage.heard_naks(self.meter.clock.now(), naks);
+        if naks != [0; 2] {
+            self.meter.tally().usage.heard_naks(self.meter.clock.now(), naks[0].max(naks[1]));
         }
         received
+    }
+
+    fn lan_addresses(&self) -> Option<[SocketAddrV4; 2]> {
+        self.transport.lan_addresses()
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {

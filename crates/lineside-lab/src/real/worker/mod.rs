@@ -119,6 +119,9 @@ impl Worker {
             socket_buffer_bytes: (network.socket_kib * 1024.0) as usize,
             ..Config::load()?
         };
+        if network.lans > 1 {
+            config.set("interfaces", &lineside_testnet::INTERFACES.join(","))?;
+        }
         if matches!(self.orders.process, Process::Subscriber(index) if self.plan.needs_peers(index)) {
             let hosts = self.plan.publishers.iter().map(|it| lineside_testnet::address_of(it.host).to_string());
             config.set("peers", &Vec::from_iter(hosts).join(","))?;
