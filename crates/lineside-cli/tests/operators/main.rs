@@ -17,3 +17,4 @@ mod shell;
 mod stat;
 mod state;
 mod top;
+mod two_lans;
