@@ -74,7 +74,7 @@ local layouts = {
     Want = { "stream number", "from Position", "messages number", "until_piece number" },
     Fetch = { "token tag", "speed number", "feed number", "interval time", "sent_at time", "echo time",
               "can_share flag", "is_on_shadows flag", "is_congested flag", "want *Want" },
-    Replay = { "sent_at time", "number number", "record *record" },
+    Replay = { "sent_at time", "number number", "is_apart flag", "record *record" },
 
     Inquiry = { "token tag", "nonce tag" },
     Figures = {

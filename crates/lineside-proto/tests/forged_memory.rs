@@ -144,7 +144,7 @@ fn numbers_and_fragments_that_never_join_up() -> usize {
         });
         victim.hear(&encode(
             epoch,
-            Body::Replay(Replay { sent_at: Duration::ZERO, number: 0, records: List::default() }),
+            Body::Replay(Replay { sent_at: Duration::ZERO, number: 0, is_apart: false, records: List::default() }),
             records.take(8),
         ));
     }

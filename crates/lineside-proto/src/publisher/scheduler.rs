@@ -37,7 +37,12 @@ impl Scheduler {
         }
     }
 
-    /// The same, when the lanes have nothing to send.
+    /// A desk with a backlog is behind anyway, so busy lanes give it only some of the turns that they yield.
+    pub fn admits_backlogs(&self) -> bool {
+        self.run.is_multiple_of(ONE_IN * ONE_IN)
+    }
+
+    /// The kinds of answer for when the lanes have nothing to send.
     pub fn after_lanes(&mut self) -> &'static [Answer] {
         self.run = 0;
         &[Answer::Repair, Answer::Reply, Answer::Copy, Answer::CatchUp]

@@ -17,11 +17,21 @@ pub(super) struct Sharing {
     /// Since the shadows last brought anything: what they should have, and how many heartbeats have come.
     unheard: (f64, u32),
     deaf_until: Instant,
+    /// From the last replay.
+    pub is_apart: bool,
 }
 
 impl Sharing {
     pub fn new(now: Instant) -> Self {
-        Self { shadow_speed: 0.0, is_on: false, heard_at: now, joined_by: now, unheard: (0.0, 0), deaf_until: now }
+        Self {
+            shadow_speed: 0.0,
+            is_on: false,
+            heard_at: now,
+            joined_by: now,
+            unheard: (0.0, 0),
+            deaf_until: now,
+            is_apart: false,
+        }
     }
 
     pub fn is_on(&self) -> bool {
@@ -33,7 +43,7 @@ impl Sharing {
     }
 
     pub fn leave(&mut self) {
-        self.is_on = false;
+        (self.is_on, self.is_apart) = (false, false);
     }
 
     /// The shadows' speed, if the desk is on them.
@@ -72,7 +82,7 @@ impl Sharing {
     /// it did either.
     pub fn review(&mut self, now: Instant, speed: f64, can_share: bool) -> bool {
         let most = speed * if self.is_on { SPEED_BAND } else { SPEED_BAND.sqrt() };
-        let suits = can_share && self.shadow_speed > 0.0 && self.shadow_speed <= most;
+        let suits = can_share && !self.is_apart && self.shadow_speed > 0.0 && self.shadow_speed <= most;
         let is_news = std::mem::replace(&mut self.is_on, suits) != suits;
         if is_news {
             self.joined_by = now + JOIN_TIME;
