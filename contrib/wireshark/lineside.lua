@@ -32,7 +32,7 @@ local layouts = {
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "linger time",
         "closed_at !time", "is_cheapest flag", "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag",
         "foreigner !Foreigner", "sent_late_by ?time", "neighbour_uptime ?time",
-        "askers number", "replayed number", "fetch_lag time", "shadow_speed number",
+        "askers number", "replayed number", "audience number", "shadow_speed number",
         "groups number", "ttl number", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
@@ -49,7 +49,7 @@ local layouts = {
     Report = {
         "loss_ppm number", "round_trip time", "backlog number", "verdict number",
         "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
-        "gets_only_short flag", "desk_name !text",
+        "gets_only_short flag", "is_rationed flag", "is_seldom flag", "desk_name !text",
     },
     Needs = { "lacks_multicast flag", "hears_lanes flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
@@ -72,7 +72,7 @@ local layouts = {
 
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "messages number", "until_piece number" },
-    Fetch = { "token tag", "speed number", "feed number", "interval time", "sent_at time", "echo time",
+    Fetch = { "token tag", "speed number", "feed number", "interval time", "echo time",
               "can_share flag", "is_on_shadows flag", "is_congested flag", "want *Want" },
     Replay = { "sent_at time", "number number", "is_apart flag", "record *record" },
 

@@ -98,8 +98,10 @@ impl Feed {
             self.shadows.leave_all(&mut desk.groups);
         }
         self.shadows.leave_by(now, &mut desk.groups);
-        let has_news = self.review_price(now, desk) || (self.is_cheapest && desk.width.get() != self.width);
-        if self.lanes.leave_by(now, &mut desk.groups) || has_news {
+        let has_verdict = self.review_price(now, desk);
+        let has_news =
+            self.lanes.leave_by(now, &mut desk.groups) || (self.is_cheapest && desk.width.get() != self.width);
+        if has_verdict || (has_news && !self.contact.reports_seldom()) {
             self.contact.report_soon(now);
         }
         self.wake_at = self.wake_at.min(self.catch_up.deadline()).min(self.contact.hello_due_at());
@@ -107,7 +109,7 @@ impl Feed {
 
     pub(super) fn write_fetch_ahead(&mut self, now: Instant, token: Tag, desk: &mut Desk, buffer: &mut [u8]) -> usize {
         let lacking = Vec::from_iter(self.streams.lacking_ahead(&self.contact).map(|(id, it)| (id, it.due())));
-        let mut fetch = self.catch_up.fetch(now, (token, self.contact.uptime_at(now)), &desk.controller, &mut desk.rng);
+        let mut fetch = self.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
         (fetch.can_share, fetch.interval) = (false, FETCH_AHEAD_EVERY);
         let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
         _ = catch_up::wants(&lacking, self.streams.all()).all(|want| writer.try_put(&want));
@@ -145,7 +147,7 @@ impl Feed {
         if lacking.is_empty() && !was_fetching {
             return None;
         }
-        let mut fetch = self.catch_up.fetch(now, (token, self.contact.uptime_at(now)), &desk.controller, &mut desk.rng);
+        let mut fetch = self.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
         fetch.can_share &= has_shadows;
         fetch.is_congested |= self.is_cheapest && self.calm.has_had_queue(now, true);
         if desk.controller.runs_in_fits() {

@@ -131,10 +131,8 @@ impl Feed {
             self.last_gap_at = header.sent_at;
         }
         if !is_shadow && !matches!(body, Body::Resend(_)) {
-            // The publisher runs and is heard, so it is the way back that is full.
-            if std::mem::take(&mut self.is_unanswered) {
+            if self.contact.way_back.is_full() && !controller.is_lossy_by_nature() {
                 self.calm.note_trouble(now, bench.rng);
-                self.calm.note_full(now);
             }
             // A repair will wait in the queue as it is now.
             self.backoff.delay = self.calm.hear(desk.came_at, header.sent_at, is_new_gap, bench.rng);
@@ -147,7 +145,7 @@ impl Feed {
             if controller.is_lossy_by_nature() && !self.calm.has_had_queue(now, self.is_cheapest) {
                 self.backoff.caution = Duration::ZERO;
             } else if !self.backoff.is_clear() {
-                self.backoff.delay += self.catch_up.lag;
+                self.backoff.delay += self.contact.way_back.queue();
                 if self.is_cheapest {
                     self.backoff.caution = CAUTIOUS_BACKOFF;
                 }

@@ -92,8 +92,6 @@ pub(in crate::subscriber) struct Feed {
     /// Its lanes are at their cheapest price.
     pub(super) is_cheapest: bool,
     pub(super) vote: Vote,
-    /// A NAK has been repeated too often since the last packet came.
-    pub(super) is_unanswered: bool,
     /// When a delay was last found to be the length of the path.
     pub(super) grew_longer_at: Option<Instant>,
     /// What this publisher was last told.
@@ -179,7 +177,6 @@ impl Feed {
             came_late: false,
             is_cheapest: false,
             vote: Vote::default(),
-            is_unanswered: false,
             grew_longer_at: None,
             width: Width::default(),
             has_other_groups: beat.groups != desk.groups.limit(),

@@ -50,12 +50,15 @@ impl Feed {
         }
         self.closed_at = self.closed_at.or(beat.closed_at.0.filter(|_| beat.leaving_in.is_some()));
         if !self.is_over() {
-            self.contact.way_back = self.catch_up.lag;
             self.lanes.linger = beat.linger.min(ms(100));
             (self.is_merged, self.is_cheapest) = (beat.is_merged, beat.is_cheapest);
             self.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
             if beat.first_stream.index() == 0 {
                 self.catch_up.hear_heartbeat(now, beat);
+                self.contact.pace_reports(beat.is_cheapest, beat.audience, self.catch_up.whole_rate);
+                let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
+                self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);
+                self.catch_up.spacing = self.contact.way_back.spacing();
             }
             self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
             self.message_bytes = (beat.message_bytes as usize + Record::USUAL_HEADER_BYTES) as f64;
@@ -92,6 +95,7 @@ impl Feed {
             }
             self.path.hear_service(welcome.service);
             self.backoff.round_trip = self.contact.round_trip();
+            self.catch_up.spacing = self.contact.way_back.spacing();
             std::mem::take(&mut self.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
             if was_slow && self.contact.round_trip() < HELD_UP {
                 self.lookup.ask_again(now);

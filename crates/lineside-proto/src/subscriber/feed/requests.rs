@@ -68,7 +68,7 @@ impl Feed {
             let hello = (has_stirred && is_due).then(|| self.write_hello(now, desk, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
-        let request = self.next_request(now, desk, buffer);
+        let request = self.next_request(now, desk, buffer).inspect(|_| self.contact.way_back.charge(now));
         self.wake_at = self.contact.hello_due_at();
         if self.contact.token().is_some() && !self.is_over() {
             let deadlines = [
@@ -99,18 +99,18 @@ impl Feed {
         if now >= self.contact.hello_due_at() {
             return Some((self.write_hello(now, desk, buffer), Purpose::Control));
         }
-        if self.contact.token().is_none() {
+        if self.contact.token().is_none() && !self.contact.way_back.is_rationed() {
             let (whom, subscriptions) = ((self.epoch, self.lookup.declared), &desk.subscriptions);
             return Some((self.locator.poll_early(now, whom, &self.contact, subscriptions, buffer)?, Purpose::Control));
         }
         let token = self.contact.token().filter(|_| !self.is_over())?;
         let (epoch, Desk { ring, rng, counters, .. }) = (self.epoch, &mut *desk);
         let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
-        let nak = [&mut self.lanes, &mut self.shadows]
-            .into_iter()
-            .find_map(|lanes| lanes.poll_nak(now, (epoch, token, self.multicast_echo), bench, buffer));
-        if std::mem::take(&mut self.lanes.is_unanswered) && !desk.controller.is_lossy_by_nature() {
-            self.is_unanswered = true;
+        let nak = [&mut self.lanes, &mut self.shadows].into_iter().find_map(|lanes| {
+            lanes.poll_nak(now, (epoch, token, self.multicast_echo), self.contact.way_back.has_room(now), bench, buffer)
+        });
+        if std::mem::take(&mut self.lanes.is_unanswered) {
+            self.contact.try_way_back(now);
         }
         if let Some(len) = nak {
             return Some((len, Purpose::Nak));
@@ -118,7 +118,7 @@ impl Feed {
         if self.lanes.have_given_up() | self.shadows.have_given_up() {
             self.catch_up.give_up_on_lanes(now, self.streams.all());
         }
-        if let Some(lookup) = self.lookup.poll(now, token, self.contact.answer_time()) {
+        if let Some(lookup) = self.lookup.poll(now, token, &self.contact) {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
         if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
@@ -153,11 +153,14 @@ impl Feed {
             has_other_groups: self.has_other_groups,
             was_forgotten: desk.groups.was_forgotten(now),
             gets_only_short: self.gets_only_short_packets(),
+            is_rationed: self.contact.way_back.is_full(),
+            is_seldom: self.contact.reports_seldom(),
             name: Rare(desk.name),
         };
         let interests = self.streams.interests(buffer.len() / 4);
         let mut writer =
-            Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests)).start(self.epoch, buffer);
+            Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests, desk.controller.loss()))
+                .start(self.epoch, buffer);
         _ = self.lanes.iter().filter(|lane| lane.has_tree != Some(false)).all(|lane| writer.try_put(&lane.group));
         writer.finish()
     }

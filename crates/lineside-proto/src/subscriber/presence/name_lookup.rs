@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Retry;
+use super::{Contact, Retry};
 use crate::Instant;
 use crate::wire::{Catalog, Lookup, Tag};
 
@@ -51,9 +51,10 @@ impl NameLookup {
         }
     }
 
-    pub fn poll(&mut self, now: Instant, token: Tag, answer_time: Duration) -> Option<Lookup> {
+    pub fn poll(&mut self, now: Instant, token: Tag, contact: &Contact) -> Option<Lookup> {
         (now >= self.deadline()).then(|| {
-            self.request.sent_in_haste(now, answer_time);
+            self.request.sent_in_haste(now, contact.answer_time());
+            self.request.put_off(now + contact.way_back.spacing());
             Lookup { token, first_topic: self.first_topic }
         })
     }
