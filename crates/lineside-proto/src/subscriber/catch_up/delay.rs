@@ -4,16 +4,51 @@ use std::time::Duration;
 
 use super::controller::Controller;
 use crate::Instant;
-use crate::tuning::{EMPTY_QUEUE, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
+use crate::tuning::{EMPTY_QUEUE, HEAVY_LOSS, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
 
 /// Two clocks are assumed to drift apart by less than one part in this many.
 const DRIFT: i64 = 2000;
+
+/// After a jump, so many more packets over so long must take the same time to show a new route.
+const LEVEL_PACKETS: u8 = 3;
+const LEVEL_FOR: Duration = Duration::from_millis(8);
 
 /// A delay that is the same for so many steps is the length of the path.
 const FLAT_STEPS: u8 = 4;
 
 /// The quickest of fewer packets than this may only have been long, on a slow link.
 const FEWEST_SAMPLES: f64 = 4.0;
+
+/// A route changes in one jump, and is level after it. A queue that has jumped goes on to drain or to grow.
+#[derive(Debug)]
+struct Route {
+    /// Our clock less the publisher's, in nanoseconds: on the route that it last jumped to, and in the last packet.
+    length: i64,
+    last: i64,
+    /// While packets have taken the same time since a jump: that time, when the first was sent, and how many.
+    level: Option<(i64, Duration, u8)>,
+}
+
+impl Route {
+    /// Returns its length, as far as jumps have shown it.
+    #[inline]
+    fn hear(&mut self, delay: i64, sent_at: Duration) -> i64 {
+        if delay.abs_diff(std::mem::replace(&mut self.last, delay)) > STANDING_QUEUE.as_nanos() as u64 / 2 {
+            self.level = Some((delay, sent_at, 0));
+        }
+        self.length = self.length.min(delay);
+        if let Some((level, since, packets)) = self.level.take()
+            && delay.abs_diff(level) < EMPTY_QUEUE.as_nanos() as u64 / 2
+        {
+            if packets >= LEVEL_PACKETS && sent_at >= since + LEVEL_FOR {
+                self.length = delay.min(level);
+            } else {
+                self.level = Some((level, since, packets.saturating_add(1)));
+            }
+        }
+        self.length
+    }
+}
 
 /// How long one publisher's packets take, beyond the least that they ever have.
 #[derive(Debug)]
@@ -22,6 +57,11 @@ pub struct Delay {
     base: i64,
     least: i64,
     pub delay: Duration,
+    route: Route,
+    /// A long queue has gone so fast that the link must now be mostly idle, since this was last cleared.
+    pub has_widened: bool,
+    /// How much of it packets that overtake each other would explain.
+    pub disorder: Duration,
     /// The sum of this step's waits and their number, and the mean of the last step's.
     waits: (f64, f64),
     pub mean_wait: Duration,
@@ -46,6 +86,9 @@ impl Delay {
             base: i64::MAX,
             least: i64::MAX,
             delay: Duration::ZERO,
+            route: Route { length: i64::MIN, last: i64::MIN, level: None },
+            has_widened: false,
+            disorder: Duration::ZERO,
             waits: (0.0, 0.0),
             mean_wait: Duration::ZERO,
             usual: Duration::ZERO,
@@ -60,23 +103,23 @@ impl Delay {
 
     #[inline]
     pub fn hear(&mut self, arrived_at: Instant, sent_at: Duration, overtaken_by: Duration) {
-        let sent_at = i64::try_from(sent_at.as_nanos()).unwrap_or(i64::MAX);
-        let delay = (arrived_at.as_nanos() as i64).saturating_sub(sent_at);
+        let stamp = i64::try_from(sent_at.as_nanos()).unwrap_or(i64::MAX);
+        let delay = (arrived_at.as_nanos() as i64).saturating_sub(stamp);
         self.least = self.least.min(delay);
         // Queues keep their order, so one that was overtaken has waited somewhere else.
         if overtaken_by < STANDING_QUEUE {
-            let wait = delay.saturating_sub(self.base).max(0) as f64;
+            let wait = delay.saturating_sub(self.route.hear(delay, sent_at).max(self.base)).max(0) as f64;
             self.waits = (self.waits.0 + wait, self.waits.1 + 1.0);
         }
     }
 
     pub fn queue(&self) -> Duration {
-        self.delay.saturating_sub(self.usual.max(self.foreign))
+        self.delay.saturating_sub(self.usual.max(self.foreign) + self.disorder)
     }
 
     /// What has been taken for a longer route may be a full queue. To excuse its loss as well would leave no sign of it.
     pub fn possible_queue(&self) -> Duration {
-        self.delay.saturating_sub(self.foreign)
+        self.delay.saturating_sub(self.foreign + self.disorder)
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
@@ -91,18 +134,23 @@ impl Delay {
             return false;
         }
         // The route may have changed at any time in an outage.
-        self.low_at += (now - std::mem::replace(&mut self.measured_at, now)).saturating_sub(STEP * 2);
+        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+        self.low_at += elapsed.saturating_sub(STEP * 2);
         self.delay =
             Duration::from_nanos(std::mem::replace(&mut self.least, i64::MAX).saturating_sub(self.base) as u64);
-        self.usual = self.usual.min(self.delay);
+        self.has_widened |= self.delay < EMPTY_QUEUE && before > (elapsed * 2).min(USUAL_AFTER);
+        let detour = Duration::from_nanos(self.route.length.saturating_sub(self.base).max(0) as u64);
+        let has_jumped = detour.min(self.delay) > self.usual + STANDING_QUEUE;
+        self.usual = self.usual.max(detour).min(self.delay);
         let (sum, packets) = std::mem::take(&mut self.waits);
         if packets > 0.0 {
-            self.mean_wait = Duration::from_nanos((sum / packets) as u64).saturating_sub(self.usual);
+            self.mean_wait = Duration::from_nanos((sum / packets) as u64)
+                .saturating_sub(self.usual.saturating_sub(detour) + self.disorder);
         }
         if !is_slight || self.delay.abs_diff(self.level.0) > STANDING_QUEUE + self.delay / 16 {
             self.level = (self.delay, now);
         }
-        self.watch_for_swing(now, is_slight);
+        self.watch_for_swing(now, is_slight || (controller.is_slight() && controller.loss() < HEAVY_LOSS / 2.0));
         // A queue that nobody holds at its limit wanders by many packets in a step.
         let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.has_usual_loss();
         self.flat_steps = self.flat_steps.saturating_add(1) * u8::from(is_flat);
@@ -118,7 +166,7 @@ impl Delay {
         if is_longer {
             (self.usual, self.mean_wait) = (self.delay, Duration::ZERO);
         }
-        is_longer
+        is_longer || has_jumped
     }
 
     fn watch_for_swing(&mut self, now: Instant, is_slight: bool) {

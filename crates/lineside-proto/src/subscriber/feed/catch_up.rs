@@ -40,13 +40,22 @@ impl Feed {
     pub fn add_signs(&mut self, now: Instant, desk: &Desk, signs: &mut Signs) {
         self.reckon_debt();
         self.catch_up.depth = self.calm.depth();
-        self.catch_up.fetched_delay.review(now, &desk.controller);
-        if self.catch_up.delay.review(now, &desk.controller) {
+        if self.catch_up.review_delay(now, &desk.controller) {
             self.calm.start_afresh(now);
             self.grew_longer_at = Some(now);
         }
+        self.calm.jitter = self.catch_up.delay.disorder;
+        // The round trip was measured in that queue.
+        if self.catch_up.delay.has_widened && self.contact.round_trip() > STEP {
+            self.contact.try_way_back(now);
+        }
         if !self.is_over() && !self.liveness.is_silent() {
-            self.catch_up.add_signs(now, self.contact.round_trip(), self.backlog as f64 * self.message_bytes, signs);
+            self.catch_up.add_signs(
+                now,
+                (desk.controller.step(), self.contact.round_trip()),
+                self.backlog as f64 * self.message_bytes,
+                signs,
+            );
         }
     }
 

@@ -4,6 +4,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::parts::Feed;
+use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Liveness;
 use crate::subscriber::streams::Survey;
@@ -51,10 +52,9 @@ impl Feed {
             Body::Parity(ref parity) => self.hear_on_lane(now, &parity.lane, &body, desk),
             Body::Probe(ref header) => self.hear_on_lane(now, header, &body, desk),
             Body::Replay(replay) => {
-                self.catch_up.hear(now - desk.idle_wait, replay.sent_at);
+                self.catch_up.hear(now - desk.idle_wait, replay.sent_at, Channel::Unicast);
                 self.catch_up.fetched_delay.hear(now - desk.idle_wait, replay.sent_at, Duration::ZERO);
-                let missed = self.catch_up.hear_replay(now, &replay);
-                desk.controller.count(missed);
+                self.catch_up.hear_replay(now, &replay, &mut desk.controller);
                 self.receive(now, replay.records, desk);
             }
             Body::Digest(digest) => Survey::hear_digest(&digest, &mut self.streams),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::parts::Feed;
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
+use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::live::{Symptoms, Workbench};
 use crate::subscriber::presence::Standing;
@@ -79,9 +80,9 @@ impl Feed {
 
     /// Takes note of a time that the publisher has put in a multicast packet.
     #[inline]
-    pub(super) fn hear_time(&mut self, arrived_at: Instant, sent_at: Duration) {
+    pub(super) fn hear_time(&mut self, arrived_at: Instant, sent_at: Duration, channel: Channel) {
         self.multicast_echo = self.multicast_echo.max(sent_at);
-        self.catch_up.hear(arrived_at, sent_at);
+        self.catch_up.hear(arrived_at, sent_at, channel);
     }
 
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
@@ -91,7 +92,11 @@ impl Feed {
         let is_shadow = desk.groups.is_shadow(header.group);
         // A resend may have come by unicast, ahead of what waits in the other socket.
         if !matches!(body, Body::Resend(_)) {
-            self.hear_time(now - desk.idle_wait, header.sent_at);
+            self.hear_time(
+                now - desk.idle_wait,
+                header.sent_at,
+                if is_shadow { Channel::Shadows } else { Channel::Lanes },
+            );
             if is_shadow && matches!(body, Body::Data(_)) {
                 self.catch_up.fetched_delay.hear(now - desk.idle_wait, header.sent_at, Duration::ZERO);
             }
@@ -121,10 +126,14 @@ impl Feed {
         if !is_shadow && !matches!(body, Body::Resend(_)) && self.calm.ends_silence(header.sent_at) {
             self.silent_until = header.sent_at;
         }
+        let mended = bench.counters.packets_mended;
         let missed = match body {
             Body::Data(data) | Body::Resend(data) => lane.hear_data(now, data, bench),
             _ => lane.hear_probe(now, header, bench),
         };
+        if bench.counters.packets_mended > mended && matches!(body, Body::Data(_)) {
+            controller.count_overtaken();
+        }
         let missed = if missed_elsewhere > 0 { Some(missed.unwrap_or(0) + missed_elsewhere) } else { missed };
         let is_new_gap = is_fresh && missed > Some(0);
         if is_new_gap {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::parts::Feed;
 use crate::Instant;
 use crate::settings::{HEARTBEAT_INTERVAL, NEWCOMER};
+use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{HELD_UP, MEET_ALL_WITHIN, Standing};
 use crate::subscriber::streams::{Clocks, Stream};
@@ -17,7 +18,7 @@ const RETUNE_INTERVAL: Duration = ms(200);
 
 impl Feed {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
-        self.hear_time(now - desk.idle_wait, beat.uptime);
+        self.hear_time(now - desk.idle_wait, beat.uptime, Channel::Lanes);
         if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 {
             self.steady_since = now;
         }
