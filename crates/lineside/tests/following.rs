@@ -283,14 +283,37 @@ fn processes_that_have_heard_no_other_host_stay_when_a_vpn_takes_the_default_rou
     outlive_a_new_default_route(&format!("{TUNNEL}; ip route replace default dev vpn"));
 }
 
-/// From inside, this is also a host whose Wi-Fi came up before the bus's cable.
 #[test]
-#[should_panic(expected = "it has left the bus's network")]
 fn processes_that_have_heard_no_other_host_stay_when_a_second_card_takes_the_default_route() {
     outlive_a_new_default_route(&format!(
         "{}; ip route replace default via 10.50.0.1",
         dead_end("office", "10.50.0.2/24")
     ));
+}
+
+/// From inside, this looks the same as a second card that takes the route from the bus's.
+#[test]
+fn a_desk_that_started_on_wifi_moves_to_the_cable_when_it_hears_a_publisher_there() {
+    for is_local in [false, true] {
+        let Pair { far, near } = Pair::new();
+        near.shell(&format!("{}; ip route add default via 192.168.1.1", dead_end("wlan0", "192.168.1.5/24"))).unwrap();
+        let mut desk = desk_on(&near, &config(&[]));
+        near.shell(&format!("{ADDRESS}; {DEFAULT_ROUTE}")).unwrap();
+        assert_reaches(if is_local { &near } else { &far }, &config(&[]), &near, &mut desk, "later");
+    }
+}
+
+#[test]
+fn a_desk_that_the_first_default_route_took_off_the_bus_returns_when_it_hears_a_publisher_there() {
+    let Pair { far, near } = Pair::new();
+    near.shell(ADDRESS).unwrap();
+    let mut desk = desk_on(&near, &config(&[]));
+    near.shell(&format!("{}; ip route add default via 10.50.0.1", dead_end("office", "10.50.0.2/24"))).unwrap();
+    until("it followed the route", || {
+        near.run(|| desk.poll(Duration::ZERO).unwrap().count());
+        near.shell("ss -Hnua").unwrap().contains("10.50.0.2:")
+    });
+    assert_reaches(&far, &config(&[]), &near, &mut desk, "far");
 }
 
 #[test]

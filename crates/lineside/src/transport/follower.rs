@@ -1,7 +1,9 @@
 //! Deciding where a running process belongs, as addresses and routes come and go.
 //!
-//! Until it has heard another host, a process belongs where a fresh start would put it, unless that is a VPN. The network on which it first
-//! hears one is its *home*, which it follows from one address or interface to the next, and prefers to any route.
+//! Until it has heard another host, a process belongs where a fresh start would put it. But a default route that goes to a VPN,
+//! or from one network to another, says nothing of where the bus is. The network that it does not choose is a *rival*, on which
+//! it listens too. The network on which it first hears another host is its *home*,
+//! which it follows from one address or interface to the next, and prefers to any route.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -27,6 +29,11 @@ pub(super) struct Follower {
     /// Where it belongs, if that is somewhere else.
     destination: Option<Address>,
     home: Option<Address>,
+    rival: Option<Address>,
+    /// The interface that it is on because a route has led there.
+    routed_to: Option<u32>,
+    /// Whether anything has come since the last review, if only from this host.
+    is_in_use: bool,
     /// The other host that it heard there.
     first_heard: Option<Ipv4Addr>,
     /// Heard since the last review, while it has no home. Any may be an address that this host has just been given.
@@ -46,12 +53,16 @@ impl Follower {
     pub(super) fn start(config: &Config, look_up: LookUp) -> Result<Self> {
         let host = Host::open()?;
         let (current, peer) = host.first_choice(config, look_up)?;
+        let is_routed = config.interface.is_none() && matches!(host.choose(config, None), Choice::Routed(_));
         Ok(Self {
             config: config.clone(),
             passed_over: host.addresses().iter().map(|it| it.ip).collect(),
             peer: peer.or_else(|| crate::peers::first_numeric(&config.peers)),
             destination: None,
             home: None,
+            rival: None,
+            routed_to: is_routed.then_some(current.index),
+            is_in_use: false,
             senders: Vec::new(),
             first_heard: None,
             home_lost_at: None,
@@ -97,9 +108,27 @@ impl Follower {
     /// Processes of this host prove nothing, since they may have made the same mistake.
     #[inline]
     pub(super) fn hear(&mut self, from: Ipv4Addr) {
+        self.is_in_use = true;
         let has_room = self.home.is_none() && self.senders.len() < MOST_SENDERS;
         if has_room && from != self.current.ip && !self.senders.contains(&from) && self.is_another_host(from) {
             self.senders.push(from);
+        }
+    }
+
+    pub(super) fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub(super) fn rival(&self) -> Option<Interface> {
+        self.rival.as_ref().map(Interface::of)
+    }
+
+    /// A publisher that has started on this host since the route moved is better than none.
+    pub(super) fn hear_on_rival(&mut self, from: Ipv4Addr) {
+        if !self.has(from) && self.home.is_none() {
+            (self.home, self.first_heard) = (self.rival.take(), Some(from));
+        } else if !self.is_in_use {
+            self.routed_to = None;
         }
     }
 
@@ -131,6 +160,8 @@ impl Follower {
             let Address { ip, device, .. } = &self.current;
             trouble = Some(format!("{device} has lost {ip}, so the bus is out of reach; waiting for its network"));
         }
+        let is_open = |it: &Address| self.home.is_none() && place.as_ref().is_some_and(|place| place.index != it.index);
+        (self.rival, self.is_in_use) = (self.rival.as_ref().and_then(|it| self.successor(it)).filter(is_open), false);
         self.destination = place.filter(|it| Interface::of(it) != self.interface());
         if std::mem::replace(&mut self.trouble, trouble) != self.trouble {
             self.trouble.clone().into_iter().for_each(log::warn);
@@ -153,16 +184,28 @@ impl Follower {
                 && !is_adrift
                 && nearby.as_ref().is_some_and(|it| !it.is_link_local && it.index != place.index)
         };
+        let was_routed = self.home.is_none() && self.routed_to == Some(self.current.index);
         match self.host.choose(&self.config, self.peer) {
-            Choice::Routed(place) if could_stay(&place) && self.host.is_tunnel_to_everywhere(&place) => {
-                let (ours, tunnel) = (&self.current.device, &place.device);
+            Choice::Routed(place)
+                if could_stay(&place)
+                    && self.host.has_default_route(&place)
+                    && (was_routed || self.host.is_tunnel(&place)) =>
+            {
+                let (ours, other) = (&self.current.device, &place.device);
                 let trouble = format!(
-                    "the default route now leads through {tunnel}; this process stays on {ours}, but one that \
-                     starts now will not; set `interface`"
+                    "the default route now leads through {other}; this process stays on {ours} until it hears the bus \
+                     there, but one that starts now will not; set `interface`"
                 );
+                self.rival = Some(place);
                 (nearby, Some(trouble))
             }
-            Choice::Routed(place) => (Some(place), None),
+            Choice::Routed(place) => {
+                if could_stay(&place) {
+                    self.rival = nearby;
+                }
+                self.routed_to = Some(place.index);
+                (Some(place), None)
+            }
             Choice::Sole(place) if is_adrift || !self.passed_over.contains(&place.ip) && nearby.is_none() => {
                 (Some(place), None)
             }

@@ -155,12 +155,14 @@ impl Host {
         all.min_by_key(faults).cloned()
     }
 
-    /// Whether it is a tunnel that all traffic is routed through, as a VPN's is. That says nothing of where the bus is.
-    pub(super) fn is_tunnel_to_everywhere(&self, address: &Address) -> bool {
+    pub(super) fn is_tunnel(&self, address: &Address) -> bool {
+        self.flags(address).contains(InterfaceFlags::IFF_POINTOPOINT)
+    }
+
+    pub(super) fn has_default_route(&self, address: &Address) -> bool {
         /// Only a default route leads there (RFC 5737).
         const FAR_AWAY: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
-        self.flags(address).contains(InterfaceFlags::IFF_POINTOPOINT)
-            && self.towards(FAR_AWAY).is_some_and(|it| it.index == address.index)
+        self.towards(FAR_AWAY).is_some_and(|it| it.index == address.index)
     }
 
     /// The address and the interface that the routing table gives for a destination.

@@ -8,6 +8,7 @@ use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use socket2::Socket;
 
 use super::Multicast;
+use super::scout::Scout;
 use super::sockets::{open_group_sender, open_own_port, size_buffers, udp_socket, while_shared};
 use crate::sys::{self, Uninherited};
 use crate::transport::joiner::Change;
@@ -25,7 +26,12 @@ impl Multicast {
         if let Some(peer) = self.second_choice.as_ref().and_then(SecondChoice::peer) {
             self.follower.set_peer(peer);
         }
+        self.scout.iter().flat_map(Scout::senders).for_each(|sender| self.follower.hear_on_rival(sender));
         self.follower.review(clock::now());
+        let rival = self.follower.rival();
+        if self.scout.as_ref().map(|it| &it.interface) != rival.as_ref() {
+            self.scout = rival.and_then(|it| Scout::open(self.follower.config(), it).ok());
+        }
         if let Some(interface) = self.follower.destination().filter(|it| it.address == self.interface.address)
             && sys::send_multicast_through(&self.to_groups, &interface).is_ok()
         {

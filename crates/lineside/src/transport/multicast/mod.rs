@@ -4,6 +4,7 @@ mod beacons;
 mod following;
 pub(super) mod pair;
 mod receiving;
+mod scout;
 mod sending;
 mod sockets;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
+use self::scout::Scout;
 use self::sockets::{arrival_index, open_group_sender, open_known_port, open_receiver, size_buffers};
 use super::Membership;
 use super::clog::Clog;
@@ -44,6 +46,8 @@ pub struct Multicast {
     addresses: Addresses,
     interface: Interface,
     follower: Follower,
+    /// Present while the follower has a rival network.
+    scout: Option<Scout>,
     /// Present while the name of a peer may yet decide the interface.
     second_choice: Option<SecondChoice>,
     namespace: Option<u64>,
@@ -149,6 +153,7 @@ impl Multicast {
             second_choice: SecondChoice::start(config, look_up)?,
             namespace: sys::network_namespace(),
             follower,
+            scout: None,
             addresses,
             interface,
             local_address,
