@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lineside::{Config, LiveMap, WatchId};
+use lineside::{LiveMap, WatchId};
 use serde_json::{Value, json};
 
-use crate::layout::BOXES;
+use crate::layout::{BOXES, config};
 
 const RAILWAY: &str = "railway.>";
 
@@ -23,7 +23,7 @@ pub struct Desk {
 impl Desk {
     pub fn open() -> Result<Self> {
         let started = Instant::now();
-        let map = LiveMap::open(&Config::default())?;
+        let map = LiveMap::open(&config())?;
         let watch = map.watch_expecting(RAILWAY, &BOXES)?;
         let joined_in = map.wait_until_complete(watch, PATIENCE).then(|| started.elapsed());
         Ok(Self { map, watch, joined_in })

@@ -111,3 +111,8 @@ impl Section {
 fn length(path: &[Point]) -> f32 {
     path.array_windows().map(|[from, to]| (to[0] - from[0]).hypot(to[1] - from[1])).sum()
 }
+
+/// Every host is on both LANs.
+pub fn config() -> lineside::Config {
+    lineside::Config { interfaces: lineside_testnet::INTERFACES.map(String::from).into(), ..Default::default() }
+}

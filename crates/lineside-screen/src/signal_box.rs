@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use anyhow::Result;
-use lineside::{Config, Publisher};
+use lineside::Publisher;
 use serde_json::{Value, json};
 
+use crate::layout::config;
 use crate::railway::{Aspect, Railway, TICK};
 
 /// By kind and key.
 type Area = BTreeMap<(&'static str, String), Value>;
 
 pub fn run(name: &str, opened: SystemTime) -> Result<()> {
-    let publisher = Publisher::open(&Config::default(), name)?;
+    let publisher = Publisher::open(&config(), name)?;
     let mut topics = BTreeMap::new();
     for kind in ["station", "track", "signal", "train"] {
         topics.insert(kind, publisher.declare_state(&format!("railway.{name}.{kind}"))?);

@@ -47,6 +47,16 @@ fn see_all_live(page: &mut Page) -> Value {
     seen
 }
 
+/// For longer than a frozen screen takes to turn grey.
+#[track_caller]
+fn see_the_trains_keep_moving(page: &mut Page) {
+    let started = std::time::Instant::now();
+    while started.elapsed().as_secs() < 2 {
+        let before = see_all_live(page);
+        page.until(SEEN, |seen| seen["trains"] != before["trains"]);
+    }
+}
+
 #[test]
 fn the_screen_is_whole_when_opened_in_mid_run_greys_what_is_stale_and_heals() {
     let picture = |name| Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("screen-{name}.png"));
@@ -77,6 +87,15 @@ fn the_screen_is_whole_when_opened_in_mid_run_greys_what_is_stale_and_heals() {
     page.press("#cable", "Plug it back in");
     see_all_live(page);
     page.until(SEEN, |seen| seen["trains"] != cut_off["trains"]);
+
+    // Either LAN carries the whole railway, and with both cut nothing does.
+    page.press("#lan-a", "Cut LAN A");
+    see_the_trains_keep_moving(page);
+    page.press("#lan-b", "Cut LAN B");
+    see(page, "grey grey grey", "Not live: Ashby, Kingsmere, Eastwick");
+    page.press("#lan-a", "Mend LAN A");
+    see_the_trains_keep_moving(page);
+    page.press("#lan-b", "Mend LAN B");
 
     // A desk that never heard a box must not take the rest for the whole.
     page.press("#ashby button", "Kill the box");
