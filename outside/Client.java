@@ -10,7 +10,7 @@ import org.lineside.*;
  * handler throws after one event in 100. It must lose nothing by either. Java's clock is the records' if the machine has never slept. */
 public class Client {
     static final int ID = 0, LIFE = 8, EPOCH = 16, BEGAN = 24, OPENED = 32, ENDING = 40, DONE = 48, COUNT = 56;
-    static final List<String> KINDS = List.of("Message Loss NewEpoch Silent Back Closed NameConflict Behind Current Deaf Hearing Unicast OverBudget Multicast Blackout OtherFormat".split(" "));
+    static final List<String> KINDS = List.of("Message Loss NewEpoch Silent Back Closed NameConflict Behind Current Deaf Hearing Unicast OverBudget Multicast Blackout OtherFormat PathDown PathUp".split(" "));
     static final List<Event.Cause> CAUSES = List.of(Event.Cause.EXPIRED, Event.Cause.PUBLISHER_GONE, Event.Cause.NO_PUBLISHER, Event.Cause.OTHER_KEY);
     static final Map<String, Long> plan = new HashMap<>(); static final List<String[]> ops = new ArrayList<>();
     static ByteBuffer file; static int lastKind; static long events;
@@ -55,7 +55,8 @@ public class Client {
             add(t, epoch, w[5], t - age, m.seq(), code(m.topic()), 1, right ? 0 : 1);
         } else if (e instanceof Event.Loss l) add(t, epoch, l.last().orElse(-1), 0, l.first(), code(l.stream()), 2, CAUSES.indexOf(l.cause()) + 1);
         else add(t, epoch, 0, 0, 0, e instanceof Event.Behind b ? code(b.topic()) : e instanceof Event.Current c ? code(c.topic()) : 0,
-                KINDS.indexOf(e.getClass().getSimpleName()) + 1, e instanceof Event.Deaf d ? CAUSES.indexOf(d.cause()) + 1 : 0);
+                KINDS.indexOf(e.getClass().getSimpleName()) + 1, e instanceof Event.Deaf d ? CAUSES.indexOf(d.cause()) + 1
+                    : (e instanceof Event.PathDown down ? down.interfaceName() : e instanceof Event.PathUp up ? up.interfaceName() : "").equals("eth1") ? 16 : 0);
         if (++events % 100 == 0) throw new ArithmeticException();
     }
     static void subscribe() throws Exception {

@@ -4,8 +4,8 @@ import collections, mmap, os, random, signal, struct, sys, threading, time
 import lineside
 HEAD, REC, MASK = struct.Struct('8Q'), struct.Struct('QQQQIHBB'), 2**64 - 1
 ID, LIFE, EPOCH, BEGAN, OPENED, ENDING, DONE, COUNT = range(8)
-KINDS = {name: n for n, name in enumerate('Message Loss NewEpoch Silent Back Closed NameConflict Behind Current Deaf Hearing Unicast OverBudget Multicast Blackout OtherFormat'.split(), 1)}
-CAUSES = dict(expired=1, publisher_gone=2, no_publisher=3, other_key=4, overtaken=5)
+KINDS = {name: n for n, name in enumerate('Message Loss NewEpoch Silent Back Closed NameConflict Behind Current Deaf Hearing Unicast OverBudget Multicast Blackout OtherFormat PathDown PathUp'.split(), 1)}
+CAUSES = dict(expired=1, publisher_gone=2, no_publisher=3, other_key=4, overtaken=5, inbound=6, outbound=7, lag=8)
 def now(): return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 def sleep_to(t): time.sleep(max(0, t - now()) / 1e9)
 def add(t, epoch=0, x=0, y=0, seq=0, topic=0, kind=0, flag=0): REC.pack_into(file, HEAD.size + head[COUNT] * REC.size, t, epoch, x, y, seq, topic, kind, flag); head[COUNT] += 1
@@ -48,7 +48,7 @@ def subscribe():
                 words = struct.unpack_from('7Q', e.payload)
                 add(t, words[2], words[5], e.published_ns, e.seq, code(e.topic), 1, e.payload != body(words) or (e.publisher, e.topic, e.seq) != (f'p{words[0]}', f'p{words[0]}.{words[3]}', words[4]) or e.epoch != words[2])
             elif kind == 2: add(t, e.epoch, MASK if e.last is None else e.last, 0, e.first, code(e.stream), 2, CAUSES[e.cause])
-            else: add(t, getattr(e, 'epoch', 0), topic=code(e.topic) if kind in (8, 9) else 0, kind=kind, flag=CAUSES.get(getattr(e, 'cause', ''), 0))
+            else: add(t, getattr(e, 'epoch', 0), topic=code(e.topic) if kind in (8, 9) else 0, kind=kind, flag=CAUSES.get(getattr(e, 'cause', ''), 0) + 16 * (getattr(e, 'interface', '') == 'eth1'))
         if t - last > 60e6: add(t, x=last, kind=24)
         if t - noted > 4e6 and kind != 8 and events is not None: add(noted := t, x=began, kind=20)
         last = t
