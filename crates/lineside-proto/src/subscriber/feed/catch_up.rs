@@ -32,7 +32,7 @@ impl Feed {
             self.reckonings += 1;
         }
         self.backlog = self.streams.backlog().messages;
-        self.catch_up.wanted_rate = self.streams.messages_per_second(false) * self.message_bytes;
+        self.catch_up.wanted_rate = self.streams.messages_per_second() * self.message_bytes;
         self.catch_up.whole_rate = self.bytes_per_second();
     }
 
@@ -134,7 +134,7 @@ impl Feed {
         let was_fetching = self.catch_up.is_fetching();
         let lacking = self.catch_up.poll(
             now,
-            self.streams.all(),
+            &self.streams,
             if desk.controller.runs_in_fits() { Duration::ZERO } else { patience },
         );
         if !was_fetching && !lacking.is_empty() && !self.is_cheapest {

@@ -7,7 +7,6 @@ use super::parts::Feed;
 use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Liveness;
-use crate::subscriber::streams::Survey;
 use crate::wire::Body;
 use crate::{Instant, SubscriberCounters};
 
@@ -57,7 +56,7 @@ impl Feed {
                 self.catch_up.hear_replay(now, &replay, &mut desk.controller);
                 self.receive(now, replay.records, desk);
             }
-            Body::Digest(digest) => Survey::hear_digest(&digest, &mut self.streams),
+            Body::Digest(digest) => self.handle_digest(now, &digest),
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
             Body::Located(located) => {
                 if let Some(asked_at) = self.locator.asked_at(&located) {

@@ -5,20 +5,29 @@ use std::time::Duration;
 
 use super::parts::Feed;
 use crate::Instant;
-use crate::settings::{HEARTBEAT_INTERVAL, NEWCOMER};
+use crate::settings::{HEARTBEAT_INTERVAL, NEWCOMER, SHORT_LIST};
 use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{HELD_UP, MEET_ALL_WITHIN, Standing};
-use crate::subscriber::streams::{Clocks, Stream};
+use crate::subscriber::streams::Clocks;
 use crate::time::ms;
-use crate::wire::{Catalog, Heartbeat, Record, Welcome};
+use crate::wire::{Catalog, Digest, Heartbeat, Record, Welcome};
 
 /// The lanes that are wanted are worked out afresh this often, since a stream can cease to be wanted at any time.
 const RETUNE_INTERVAL: Duration = ms(200);
 
+/// The pages of one beat follow each other sooner than this.
+const ONE_BEAT: std::time::Duration = ms(4);
+
 impl Feed {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
         self.hear_time(now - desk.idle_wait, beat.uptime, Channel::Lanes);
+        let is_list_long = self.streams.all().len() > SHORT_LIST;
+        let begins_beat = if is_list_long {
+            beat.uptime > self.liveness.beat_uptime + ONE_BEAT
+        } else {
+            beat.first_stream.index() == 0
+        };
         if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 {
             self.steady_since = now;
         }
@@ -54,7 +63,7 @@ impl Feed {
             self.lanes.linger = beat.linger.min(ms(100));
             (self.is_merged, self.is_cheapest) = (beat.is_merged, beat.is_cheapest);
             self.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
-            if beat.first_stream.index() == 0 {
+            if begins_beat {
                 self.catch_up.hear_heartbeat(now, beat);
                 self.contact.pace_reports(beat.is_cheapest, beat.audience, self.catch_up.whole_rate);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
@@ -68,11 +77,18 @@ impl Feed {
             let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
             self.streams.learn_states(beat, clocks, &mut desk.sink());
         }
-        if beat.first_stream.index() == 0 {
+        if begins_beat {
             self.follow_up(now, desk);
         } else {
             (self.has_later_pages, self.wake_at) = (true, now);
         }
+    }
+
+    pub(super) fn handle_digest(&mut self, now: Instant, digest: &Digest<'_>) {
+        if self.streams.hear_digest(digest) {
+            self.lookup.ask_for_list(now);
+        }
+        (self.has_later_pages, self.wake_at) = (true, now);
     }
 
     /// A welcome does not end a silence: a publisher that answers, but whose multicast is lost, is still stale.
@@ -156,7 +172,7 @@ impl Feed {
         self.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
         self.streams.finish_partings(&mut desk.hold);
         self.locator.reconsider(now, &self.streams);
-        if self.streams.all().iter().any(Stream::has_hole) {
+        if self.streams.have_holes() {
             self.catch_up.wake(now);
         }
     }

@@ -116,7 +116,7 @@ impl Feed {
             return Some((len, Purpose::Nak));
         }
         if self.lanes.have_given_up() | self.shadows.have_given_up() {
-            self.catch_up.give_up_on_lanes(now, self.streams.all());
+            self.catch_up.give_up_on_lanes(now, &self.streams);
         }
         if let Some(lookup) = self.lookup.poll(now, token, &self.contact) {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));

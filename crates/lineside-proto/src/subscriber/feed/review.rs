@@ -7,7 +7,7 @@ use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::freshness::Monitor;
 use crate::subscriber::presence::{Listened, Standing};
-use crate::subscriber::streams::{Stream, Waiting};
+use crate::subscriber::streams::Waiting;
 
 impl Feed {
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
@@ -62,7 +62,7 @@ impl Feed {
         if self.liveness.is_silent() && !was_silent {
             self.streams.abandon_assemblies(&mut desk.hold);
         }
-        let is_fetching = self.catch_up.is_fetching() && self.streams.all().iter().any(Stream::has_hole);
+        let is_fetching = self.catch_up.is_fetching() && self.streams.have_holes();
         let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
         self.request_timeout.review(is_asking, read.length, self.liveness.quiet());
         if self.request_timeout.has_expired() && desk.hold.is_crowded() {
@@ -73,7 +73,7 @@ impl Feed {
         }
         #[cfg(test)]
         {
-            self.reviews += 1;
+            self.reviews += self.streams.awake().take(1).count();
         }
         let has_resumed = self.streams.resume_parked(&mut desk.hold);
         self.review_catch_up(now, desk);
@@ -107,7 +107,7 @@ impl Feed {
         if self.survey.is_pinned() {
             return self.survey.pinned_lag(now).into_iter().for_each(|lag| _ = monitor.weigh(lag));
         }
-        self.survey.update(self.is_over(), &mut self.streams);
+        self.survey.update(now, self.is_over(), &mut self.streams);
         let (unnamed, notices) =
             (self.lag_of_unnamed(now, |lag| monitor.is_near(lag), &desk.subscriptions), &mut desk.inbox.notices);
         desk.counters.behind_notices += self.survey.report(now, &self.streams, unnamed, (monitor, notices));

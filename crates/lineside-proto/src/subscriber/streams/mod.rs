@@ -3,6 +3,7 @@
 //! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
+//! `listings` say until when each stream's end is known.
 
 mod assembly;
 mod bounds;
@@ -14,6 +15,7 @@ mod forgotten;
 mod heads;
 mod hold;
 mod inbox;
+mod listings;
 mod locator;
 mod reorder_buffer;
 mod set;
