@@ -1,15 +1,27 @@
 # An application that is slow over a few messages gets long batches, and in C grows old within them
 
-Status: partly fixed
+Status: fixed, but for a limit
 
 **Ended by** [the standby thread](../standby-thread.md) for a program that takes events one at a time: Rust's and Python's loops, Java's handlers, C's watcher and `lineside_next`.
 
-**Left, and worse than before,** for one that is slow over C's array or Python's list. Nothing is learnt of it now, so a burst is handed over whole while it is fresh.
-Real, in Python, with 30 ms for each message and two bursts of 100: 178 messages were over 0.35 s old with no `Behind`, and the worst 3.1 s. On f6e956b none was. Iterating, none is (one run each).
-With 10 ms and bursts of 500, both builds had 445. `a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst` is expected to fail.
+That made it worse for one that is slow over C's array or Python's list, since a burst was handed over whole while it was fresh.
+Real, in Python, with 30 ms for each message and two bursts of 100: 178 messages were over 0.35 s old with no `Behind`, and the worst 3.1 s. On f6e956b none was.
 
-No notice can be put into a C array that has been handed over, so the cure is a short batch, which needs a limit or a guess at the application's speed. Guesses lost messages.
-Python's list could judge as it is iterated. That was not built: a program that read it by index, and then looped over it for a log, would lose the notice.
+**Python's list now judges its first loop.** A subscriber inserts the notice into the list itself, so later passes see it too. A list that has been indexed or copied is left alone, or the program could miss the notice.
+A watcher's list ends early, as Rust's does. The iterator is native, so that a signal's handler never raises inside it.
+
+**C's array takes a burst in batches that double,** from 8. The only memory is the largest batch of the last `behind_after`. Messages that are older than that have had their `Behind`, and are never held back, so the bound cannot lose any.
+
+| Option for C, weighed on paper | Verdict |
+|---|---|
+| A bound on the span of ages | A burst has none |
+| A fixed count | 256 is 7.7 s at 30 ms each. A count that is small enough keeps a screen that polls once a frame behind for good |
+| Keep the largest batch that was ever handled in time | It suits frames best, but is learning, and fails a program that turns slow |
+| **Double within a burst** | A program that polls once a frame needs 7 frames for a burst of 1,000 after a lull. At 10 frames a second it is `Behind` for a frame after one of over 56 |
+
+**Tests.** `a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst`, `test_a_slow_loop_over_a_list_is_told_before_its_first_old_message` and the two after that.
+
+**The limit.** A C program that turns slow within a large array is told only after it.
 
 What follows is from before the thread.
 

@@ -9,27 +9,50 @@ use std::time::Duration;
 use lineside::{Record, Status, WatchId};
 use parking_lot::MappedMutexGuard;
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 
 use crate::error::exception;
 use crate::events::fit;
 use crate::handle::Handle;
+use crate::judge::{Judge, Source, Unread};
 use crate::updates::UpdateMaker;
 
 type StatusFields = (bool, bool, Duration, Vec<String>, Vec<String>);
 type EntryFields = (String, String, String, Vec<u8>, bool, bool);
 
 #[pyclass(frozen, module = "lineside._native")]
-pub struct Watcher(Handle<lineside::Watcher>, UpdateMaker, OnceLock<Py<PyAny>>);
+pub struct Watcher(Handle<lineside::Watcher>, UpdateMaker, OnceLock<Py<PyAny>>, Unread);
 
 impl Watcher {
     /// Empties the queue that polls fill. The next poll has those updates again.
     fn end_batch(&self, py: Python<'_>) -> PyResult<MappedMutexGuard<'_, lineside::Watcher>> {
         let mut watcher = self.0.lock(py)?;
+        self.3.forget();
         if let Some(queue) = self.2.get().map(|queue| queue.bind(py)) {
             watcher.give_back(queue.len()?);
             queue.call_method0("clear")?;
         }
         Ok(watcher)
+    }
+
+    /// Ends the list from the last poll here if a `Stale` is due, so that the next poll has that and the rest. Otherwise it
+    /// returns the time after which to ask again.
+    pub fn end_before_stale(&self, judge: &Judge, list: &Bound<'_, PyList>, index: usize) -> PyResult<Duration> {
+        let Some(mut watcher) = self.0.lock(list.py()).ok().filter(|_| judge.is_latest()) else {
+            return Ok(Duration::MAX);
+        };
+        let unread = list.len().saturating_sub(index);
+        let time = watcher.time_left_for(unread);
+        if !time.is_zero() {
+            return Ok(time);
+        }
+        // A program that always pauses between a poll and its loop would otherwise never get an update.
+        if index > 0 {
+            watcher.give_back(unread);
+            drop(watcher);
+            list.del_slice(index, list.len())?;
+        }
+        Ok(Duration::MAX)
     }
 }
 
@@ -38,7 +61,7 @@ impl Watcher {
     #[new]
     fn new(py: Python<'_>, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
         let watcher = py.detach(|| lineside::Watcher::open(&crate::load_config(file, settings)?));
-        Ok(Self(Handle::new(watcher.map_err(exception)?), UpdateMaker::new(py)?, OnceLock::new()))
+        Ok(Self(Handle::new(watcher.map_err(exception)?), UpdateMaker::new(py)?, OnceLock::new(), Unread::default()))
     }
 
     fn watch(&self, py: Python<'_>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
@@ -49,6 +72,17 @@ impl Watcher {
     fn unwatch(&self, py: Python<'_>, id: u64) -> PyResult<bool> {
         let watcher = &mut *self.end_batch(py)?;
         Ok(py.detach(|| watcher.unwatch(WatchId(id))))
+    }
+
+    /// Copies the queue to the list that a poll will return.
+    fn copy_batch(
+        this: &Bound<'_, Self>,
+        queue: &Bound<'_, PyAny>,
+        list: &Bound<'_, PyList>,
+        holds_for_s: f64,
+    ) -> PyResult<Judge> {
+        this.get().1.1.copy(queue, list)?;
+        Ok(this.get().3.judge(Source::Watcher(this.clone().unbind()), list.len(), holds_for_s))
     }
 
     fn take_back(&self, py: Python<'_>) -> PyResult<()> {

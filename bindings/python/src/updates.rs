@@ -7,7 +7,7 @@ use pyo3::types::{PyModule, PyTuple};
 use crate::events::WithField;
 use crate::queue::Filler;
 
-pub struct UpdateMaker(Py<PyModule>, Filler);
+pub struct UpdateMaker(Py<PyModule>, pub Filler);
 
 impl UpdateMaker {
     pub fn new(py: Python<'_>) -> PyResult<Self> {

@@ -1,9 +1,12 @@
+import operator
 import pickle
 import sys
 import time
 from collections.abc import Callable
 from datetime import timedelta
 from typing import assert_never
+
+import pytest
 
 import lineside
 from lineside import Behind, Deaf, Event, Hearing, Message, Publisher, Subscriber
@@ -80,6 +83,68 @@ def test_a_loop_that_has_waited_for_the_lock_is_told_before_its_second_message(
         else:
             was_behind |= isinstance(event, Behind)
     assert Behind in since or was_behind
+
+
+def burst_in_one_list(subscriber: Subscriber, publisher: Publisher) -> list[Event]:
+    """Fifty messages, on a topic that is current."""
+    give_up = time.monotonic() + 60
+    while time.monotonic() < give_up:
+        for _ in range(50):
+            publisher.publish("signal.17", b"")
+        time.sleep(0.05)
+        batch, freshness = subscriber.poll(0), subscriber.freshness("signal.17")
+        if len(batch) == 50 and freshness and not freshness.is_behind:
+            return batch
+    raise TimeoutError
+
+
+@pytest.mark.parametrize("asks", [False, True])
+def test_a_slow_loop_over_a_list_is_told_before_its_first_old_message(
+    subscriber: Subscriber, publisher: Publisher, asks: bool
+) -> None:
+    batch, is_behind, seen = burst_in_one_list(subscriber, publisher), False, []
+    for event in batch:
+        seen.append(event)
+        is_behind |= isinstance(event, Behind)
+        assert is_behind or len(seen) <= 3
+        if asks:
+            subscriber.freshness("signal.17")
+        time.sleep(0.3 if len(seen) == 3 else 0)
+    assert seen == batch == pickle.loads(pickle.dumps(batch))
+    assert sum(isinstance(event, Message) for event in seen) == 50
+    assert subscriber.poll(60) == [lineside.Current("signal.17")]
+
+
+@pytest.mark.parametrize("read", [lambda it: it[0], list, lambda it: it.copy(), lambda it: operator.add([], it)])
+def test_a_list_that_was_read_before_is_given_no_notice(
+    subscriber: Subscriber, publisher: Publisher, read: Callable[[list[Event]], object]
+) -> None:
+    batch = burst_in_one_list(subscriber, publisher)
+    read(batch)
+    publisher.publish("signal.17", b"waits")
+    time.sleep(0.4)
+    assert len([event for event in batch]) == 50
+    assert isinstance(subscriber.poll(60)[0], Behind)
+
+
+def test_a_slow_loop_over_a_watchers_list_has_stale_before_its_next_change(publisher: Publisher) -> None:
+    publisher.put("signal.north", "first", b"")
+    publisher.mark_complete()
+    with lineside.Watcher("signal.>", expect=["north"]) as watcher:
+        next(update for update in watcher if isinstance(update, lineside.Synced))
+        for number in range(50):
+            publisher.put("signal.north", str(number), b"")
+        time.sleep(0.05)
+        keys: list[str] = []
+        is_stale = False
+        while len(keys) < 50:
+            for update in watcher.poll(60):
+                is_stale |= isinstance(update, lineside.Stale)
+                if isinstance(update, lineside.Put):
+                    keys.append(update.key)
+                    assert is_stale or len(keys) <= 3
+                    time.sleep(0.3 if len(keys) == 3 else 0)
+        assert keys == [str(number) for number in range(50)]
 
 
 def test_the_limit_is_a_setting(publisher: Publisher) -> None:

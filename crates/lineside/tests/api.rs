@@ -250,9 +250,8 @@ fn an_application_that_takes_one_event_at_a_time_is_told_behind_in_time() {
     assert_behind_comes_before_each_old_message(1, true);
 }
 
-/// As C's `lineside_poll` and Python's `poll` do. It is as slow over every message, and they come singly until a burst.
+/// As C's `lineside_poll` does. It is as slow over every message, and they come singly until a burst.
 #[test]
-#[should_panic(expected = "with no Behind")]
 fn a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst() {
     on_two_hosts(0.0, |publisher, mut subscriber| {
         subscriber.subscribe("a").unwrap();

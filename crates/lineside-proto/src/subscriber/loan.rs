@@ -9,7 +9,7 @@ use compact_str::CompactString;
 use super::events::{self, Names};
 use super::feed::Feed;
 use super::freshness::{Notice, PublisherClock};
-use super::streams::{Chunk, Entries, Inbox};
+use super::streams::{Chunk, Entries, Inbox, QueuedEvent};
 use crate::wire::Stamp;
 use crate::{Epoch, Event, Instant, Source, StreamId, TopicId, TopicKind};
 
@@ -89,6 +89,18 @@ impl<'a> Lent<'a> {
     pub fn next_at(&mut self, now: Instant) -> Option<Event<'a>> {
         let (slot, event, payloads) = self.entries.next()?;
         Some(events::read(now, event, payloads, self.epochs[slot].as_ref().expect("its names were copied")))
+    }
+
+    /// How many come before the first message that is younger than `age`, and is not among the first so many.
+    pub fn before_young(&self, now: Instant, first: usize, age: Duration) -> usize {
+        if self.left() <= first {
+            return self.left();
+        }
+        let is_young = |(slot, event, _): (usize, &QueuedEvent, _)| match (event, &self.epochs[slot]) {
+            (QueuedEvent::Message { stamp, .. }, Some(names)) => names.age(now, *stamp) < age,
+            _ => false,
+        };
+        self.entries.clone().skip(first).position(is_young).map_or(self.left(), |place| first + place)
     }
 
     /// How many are left.

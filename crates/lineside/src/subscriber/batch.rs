@@ -6,6 +6,7 @@ use std::time::Duration;
 use lineside_proto::{Event, Instant, Lent};
 
 use super::standby::Shared;
+use super::stride::Stride;
 use crate::clock;
 
 /// The events of one [`Subscriber::poll`](crate::Subscriber::poll), borrowed until the next call. That call has whatever
@@ -25,6 +26,7 @@ pub struct Batch<'a> {
     /// Notices aside.
     pub(super) taken: usize,
     pub(super) returns: &'a mut Returns,
+    pub(super) stride: &'a mut Stride,
     /// No topic can fall behind before this.
     pub(super) holds_until: Instant,
 }
@@ -39,15 +41,25 @@ pub(super) struct Returns {
 
 impl<'a> Batch<'a> {
     /// The same events, with every age, and freshness, as of this call. It spares a reading of the clock for each message.
+    ///
+    /// No `Behind` can follow among these, so a burst comes in batches that begin with 8 events and double. The rest stays
+    /// queued. Messages that are too old already have had their `Behind`, and are never held back.
     pub fn all_at_once(self) -> impl ExactSizeIterator<Item = Event<'a>> {
-        self.whole(|batch| batch.shared.taken.store(batch.taken, Relaxed)).0
+        let now = clock::now();
+        let limit = self.stride.limit(now);
+        let most = self.lent.before_young(now, limit, self.stride.behind_after);
+        let mark = move |batch: &mut Self| {
+            batch.shared.taken.store(batch.taken, Relaxed);
+            batch.stride.note_batch(now, batch.taken);
+        };
+        self.whole(now, most, mark).0
     }
 
     /// For bindings, which copy a batch and hand it over piece by piece. What they copy counts as read at the next poll,
     /// but for what they [give back](crate::Subscriber::give_back). They must do that after the time that is returned.
     #[doc(hidden)]
     pub fn to_copy(self) -> (impl ExactSizeIterator<Item = Event<'a>>, Duration) {
-        self.whole(|batch| batch.returns.copied = batch.taken)
+        self.whole(clock::now(), usize::MAX, |batch| batch.returns.copied = batch.taken)
     }
 
     /// Whether no events are left.
@@ -56,10 +68,14 @@ impl<'a> Batch<'a> {
     }
 
     /// The thread may withdraw a notice at any moment, so those are taken before their number is given.
-    fn whole(mut self, mark: impl Fn(&mut Self)) -> (impl ExactSizeIterator<Item = Event<'a>>, Duration) {
-        let now = clock::now();
+    fn whole(
+        mut self,
+        now: Instant,
+        most: usize,
+        mark: impl Fn(&mut Self),
+    ) -> (impl ExactSizeIterator<Item = Event<'a>>, Duration) {
         let notices = Vec::from_iter(std::iter::from_fn(|| self.next_notice(now)));
-        let (len, time) = (notices.len() + self.room.min(self.lent.left()), self.holds_until - now);
+        let (len, time) = (notices.len() + self.room.min(self.lent.left()).min(most), self.holds_until - now);
         let mut notices = notices.into_iter();
         self.returns.unread_notices = notices.len();
         let next = move |_| {

@@ -8,6 +8,7 @@ mod batch;
 mod descriptor;
 mod engine;
 mod standby;
+mod stride;
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,6 +21,7 @@ use self::batch::Returns;
 pub(crate) use self::engine::{Engine, MOST_LATE_READS};
 pub(crate) use self::standby::Attendance;
 use self::standby::Standby;
+use self::stride::Stride;
 use crate::transport::{self, Transport};
 use crate::{Config, Result, SocketCounters, clock};
 
@@ -37,6 +39,7 @@ pub struct Subscriber {
     standby: Standby,
     loan: Loan,
     returns: Returns,
+    stride: Stride,
     counters: SubscriberCounters,
 }
 
@@ -53,6 +56,7 @@ impl Subscriber {
             standby,
             loan: Loan::default(),
             returns: Returns::default(),
+            stride: Stride::new(config.behind_after),
             counters: SubscriberCounters::default(),
         })
     }
@@ -90,7 +94,7 @@ impl Subscriber {
 
     /// Like [`poll`](Self::poll), but leaves any events beyond `limit` for the next call.
     pub fn poll_at_most(&mut self, limit: usize, timeout: Duration) -> Result<Batch<'_>> {
-        let Self { standby, loan, returns, counters } = self;
+        let Self { standby, loan, returns, stride, counters } = self;
         let (notices, holds_until) = standby.attend(|engine, attendance| {
             let now = clock::now();
             let Returns { copied, unread_notices } = std::mem::take(returns);
@@ -105,7 +109,7 @@ impl Subscriber {
             Ok((engine.protocol.notices(), engine.protocol.freshness_holds_until()))
         })?;
         let (lent, shared) = (loan.events(), &*standby.shared);
-        Ok(Batch { lent, shared, room: limit, notices, own_notices: notices, taken: 0, returns, holds_until })
+        Ok(Batch { lent, shared, room: limit, notices, own_notices: notices, taken: 0, returns, stride, holds_until })
     }
 
     /// For bindings: the next poll has the last so many [copied](Batch::to_copy) events again, behind any `Behind`.
@@ -119,6 +123,20 @@ impl Subscriber {
     #[doc(hidden)]
     pub fn note_handed_over(&mut self, unread: usize) {
         self.standby.shared.taken.fetch_max(self.returns.copied.saturating_sub(unread), Relaxed);
+    }
+
+    /// For bindings: the same, and then the notices that must come before those events. Ask again after the time returned.
+    #[doc(hidden)]
+    pub fn notices_before(&mut self, unread: usize) -> Result<(Vec<proto::Event<'_>>, Duration)> {
+        // New notices must not overtake the batch's own.
+        if unread > self.returns.copied {
+            return Ok(Default::default());
+        }
+        self.note_handed_over(unread);
+        let (mut engine, mut lent, now) = (self.standby.shared.lock()?, self.loan.events(), clock::now());
+        engine.protocol.check_freshness(now);
+        let notices = Vec::from_iter(std::iter::from_fn(|| engine.protocol.take_notice(&mut lent)));
+        Ok((notices, engine.protocol.freshness_holds_until() - now))
     }
 
     /// How live the application's picture is of a topic, or of the worst that matches a pattern. It is `None` if no
