@@ -1,6 +1,6 @@
 # `pub` gives 0 when its link could not carry its messages within the window
 
-Status: partly fixed
+Status: fixed, though messages can still be lost, with notices and a failed close
 
 **Found by:** a tester of the operator's tools, on real processes.
 
@@ -19,7 +19,11 @@ Status: partly fixed
 **Attacked by someone else:** Real processes. Two files at once on one link of 50 Mbit/s arrived whole. A blink of the link brought the bug back: the rest of the file was refused at once,
 and `pub` gave 0 with 123,141 of 200,000 lines delivered. [That is mended](../back-pressure.md), and the same run now delivers all.
 
-**Left.** What the kernel refuses counts as sent, and its window begins. Only a full link that loses its carrier is waited for. So `pub` still gives 0 after a short outage of another kind, and desks get notices.
+**Then.** What the kernel refuses counts as sent, and its window begins. Only a full link that loses its carrier is waited for. So `pub` still gave 0 after a short outage of another kind, and desks got notices.
 Real, at 20 Mbit/s, one run each: of 200,000 lines 91,035 came when the link was down for the first 2 s, and 195,427 when its queue stuck for 2 s.
-`pub_that_begins_in_an_outage_ends_well_only_if_its_messages_have_left` is expected to fail. To wait out every refusal would cure it, but would block a paced feed for each outage, and delay following a network that moves.
+Now refused bytes are set against those that were sent again (`transport/arrears.rs`). The close fails if fewer were, and the publisher was still answering fetches, or had desks and a full link, when the first of them expired.
+Failing for every refusal would fail a feed whose desks had fetched all that they wanted. The count is of bytes, not of messages, so one desk's repeated fetches could hide a shortfall.
+`pub_that_begins_in_an_outage_ends_well_only_if_its_messages_have_left` and the two tests after it show both verdicts.
+
+**Left.** To wait out every refusal would also save the messages, but would block a paced feed for each outage, and delay following a network that moves.
 `fq_codel` could not be tried: `tc` refused it on the test machine.

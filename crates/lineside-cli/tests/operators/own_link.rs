@@ -93,7 +93,6 @@ fn pub_fails_if_its_full_link_is_down_for_longer_than_the_window() {
 
 /// It has 3 MB to send, and its port carries 1.25 MB in a window. Its firewall refuses all at first.
 #[test]
-#[should_panic(expected = "it ended well")]
 fn pub_that_begins_in_an_outage_ends_well_only_if_its_messages_have_left() {
     let network = Network::with_hosts(2).unwrap();
     network.set_rate(Link::Host(0), Direction::Up, Some(Rate { bits_per_s: 1_000_000, buffer_bytes: 30_000 })).unwrap();
@@ -111,6 +110,38 @@ fn pub_that_begins_in_an_outage_ends_well_only_if_its_messages_have_left() {
     let (code, log) = code_and_log(publisher);
     let sent = bytes_sent(&network);
     assert!(code != Some(0) || sent > 3_000_000, "it ended well after {sent} bytes: {log}");
+}
+
+/// The file takes the link six seconds.
+#[test]
+fn pub_whose_queue_sticks_for_a_while_ends_well_only_if_its_desk_has_everything() {
+    let network = Network::with_hosts(2).unwrap();
+    let set_rate = |bits_per_s| {
+        network.set_rate(Link::Host(0), Direction::Up, Some(Rate { bits_per_s, buffer_bytes: 30_000 })).unwrap()
+    };
+    set_rate(4_000_000);
+    let desk = start(network.host(1), "sub news --raw --count 3000 --timeout 20s");
+    eventually("the desk has started", || reading(&desk));
+    let desk = std::thread::spawn(|| finish(desk));
+    let arguments = format!("pub news {} --count 3000 --set window=4s --set close_linger=4s", "x".repeat(1000));
+    let publisher = start_with_log(network.host(0), &arguments, Stdio::piped());
+    eventually("the link is full", || (bytes_sent(&network) > 300_000).then_some(()));
+    network.host(0).shell("tc qdisc replace dev eth0 root handle 99: pfifo limit 0; sleep 2").unwrap();
+    set_rate(4_000_000);
+    let (code, log) = code_and_log(publisher);
+    let lines = desk.join().unwrap().1.lines().count();
+    assert_eq!(code == Some(0), lines == 3000, "{code:?} with {lines} lines: {log}");
+}
+
+#[test]
+fn pub_ends_well_after_an_outage_whose_messages_were_all_fetched() {
+    let network = Network::with_hosts(2).unwrap();
+    let chain = "add table ip t; add chain ip t c { type filter hook output priority 0; }";
+    network.host(0).shell(&format!("nft '{chain}; add rule ip t c ip protocol udp drop'")).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| network.host(0).shell("sleep 2; nft delete table ip t").unwrap());
+        assert_file_arrives(&network, 3000, "--set window=10s --set close_linger=10s");
+    });
 }
 
 #[test]

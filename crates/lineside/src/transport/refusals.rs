@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lineside_proto::Instant;
 
+use super::arrears::Arrears;
 use super::{Datagram, Destination, Purpose};
 use crate::log;
 
@@ -25,6 +26,7 @@ pub(super) struct Refusals {
     logged: [Option<Instant>; 2],
     /// Why messages stayed here for the whole of their window.
     expired: Option<String>,
+    arrears: Option<Arrears>,
 }
 
 /// It stands until such a datagram is sent.
@@ -38,7 +40,7 @@ struct Refusal {
 
 impl Refusals {
     pub(super) fn new(window: Duration) -> Self {
-        Self { window, standing: [None, None], logged: [None; 2], expired: None }
+        Self { window, standing: [None, None], logged: [None; 2], expired: None, arrears: None }
     }
 
     pub(super) fn note_refused(&mut self, now: Instant, datagram: &Datagram<'_>, error: &io::Error, interface: &str) {
@@ -58,6 +60,10 @@ impl Refusals {
         refusal.shortest = refusal.shortest.min(length);
         if is_multicast && datagram.purpose == Purpose::Data {
             refusal.first_message_at.get_or_insert(now);
+            let problem = || {
+                format!("for a time {}; what it refused could not all be sent again within the window", refusal.problem)
+            };
+            self.arrears.get_or_insert_with(|| Arrears::new(now, problem())).note_refused(now, datagram);
         }
         if self.logged[kind].replace(now).is_none() {
             log::warn(format!("{}; will keep trying", refusal.problem));
@@ -72,6 +78,7 @@ impl Refusals {
     /// These are all for groups, or all for peers.
     pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {
         let Some(first) = sent.first() else { return };
+        self.arrears.iter_mut().for_each(|it| it.note_sent(now, sent));
         let standing = &mut self.standing[usize::from(is_multicast(first))];
         if let Some(over) = standing.take_if(|it| sent.iter().any(|datagram| datagram.bytes.len() >= it.shortest))
             && over.first_message_at.is_some_and(|at| now - at >= self.window)
@@ -80,7 +87,19 @@ impl Refusals {
         }
     }
 
+    /// A full link leaves no room for what was refused.
+    pub(super) fn note_full_link(&mut self, now: Instant) {
+        self.arrears.iter_mut().for_each(|it| it.note_full_link(now));
+    }
+
+    fn unpaid(&self, now: Instant) -> Option<String> {
+        self.arrears.as_ref().filter(|it| it.are_unpaid(now, self.window)).map(|it| it.problem.clone())
+    }
+
     pub(super) fn tend(&mut self, now: Instant, interface: &str) {
+        if self.arrears.as_ref().is_some_and(|it| it.have_expired(now, self.window)) {
+            (self.expired, self.arrears) = (self.expired.take().or(self.unpaid(now)), None);
+        }
         for (logged, standing) in self.logged.iter_mut().zip(&self.standing) {
             if logged.take_if(|at| standing.is_none() && now - *at >= QUIET).is_some() {
                 log::info(format!("sending on {interface} again"));
@@ -91,7 +110,8 @@ impl Refusals {
     /// Why messages may never have left, for a publisher that has been closing for so long.
     pub(super) fn verdict(&self, now: Instant, closing_for: Duration) -> Option<String> {
         let matters = |it: &&Refusal| it.first_message_at.is_some() || now - it.since + TIME_TO_ASK >= closing_for;
-        self.standing.iter().rev().flatten().find(matters).map(|it| it.problem.clone()).or_else(|| self.expired.clone())
+        let standing = self.standing.iter().rev().flatten().find(matters).map(|it| &it.problem);
+        standing.or(self.expired.as_ref()).cloned().or_else(|| self.unpaid(now))
     }
 }
 
@@ -138,6 +158,21 @@ mod tests {
         for (over_at, fails) in [(109, false), (110, true)] {
             let mut refusals = refused(on_lane(Purpose::Data, b"message"), libc::ENETUNREACH);
             refusals.note_sent(at(over_at), &[on_lane(Purpose::Control, b"")]);
+            assert_eq!(refusals.verdict(at(200), WINDOW).is_some(), fails);
+        }
+    }
+
+    #[test]
+    fn a_short_outage_fails_a_close_if_desks_still_lacked_its_messages_as_they_expired() {
+        for (resent_bytes, resent_at, fails) in [(700, 109, true), (1400, 109, false), (700, 102, false)] {
+            let mut refusals = refused(on_lane(Purpose::Data, &[0; 1400]), libc::ENETUNREACH);
+            refusals.note_sent(at(101), &[on_lane(Purpose::Control, b"")]);
+            for desk in ["192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"] {
+                let (to, bytes) = (Destination::Peer(desk.parse().unwrap()), &vec![0; resent_bytes]);
+                refusals.note_sent(at(resent_at), &[Datagram { to, purpose: Purpose::CatchUp, bytes }]);
+            }
+            assert_eq!(refusals.verdict(at(110), WINDOW).is_some(), fails);
+            refusals.tend(at(111), "eth0");
             assert_eq!(refusals.verdict(at(200), WINDOW).is_some(), fails);
         }
     }

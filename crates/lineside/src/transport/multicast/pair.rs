@@ -307,6 +307,9 @@ impl Transport for Pair {
                 log::info(format!("the address of {} is now {address}", side.interface.name));
             }
         }
+        if self.present().any(|it| it.egress.is_full(clock::now())) {
+            self.refusals.note_full_link(clock::now());
+        }
         self.refusals.tend(clock::now(), &self.names);
     }
 
