@@ -1,5 +1,6 @@
 //! The operator's commands, on private networks where things are really broken.
 
+mod blackouts;
 mod dissector;
 mod doctor;
 mod files;

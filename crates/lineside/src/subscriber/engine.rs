@@ -167,6 +167,10 @@ impl Engine {
         }
     }
 
+    pub(super) fn host(&self) -> std::net::Ipv4Addr {
+        *self.link.transport.local_address().ip()
+    }
+
     /// The sockets were last looked at no earlier than `looked_at`. Returns the time.
     pub(super) fn take_turn(&mut self, began_at: Instant, looked_at: Instant) -> Result<Instant> {
         self.protocol.await_peers(self.resolver.as_ref().is_some_and(|it| !it.has_tried_all()));

@@ -160,6 +160,18 @@ impl Subscriber {
         self.look(|now, protocol| protocol.lag(now).unwrap_or(now - protocol.read_until()))
     }
 
+    /// For a command that must tell a quiet bus from a cut.
+    #[doc(hidden)]
+    pub fn cuts(&self) -> proto::Cuts {
+        self.look(|_, protocol| protocol.cuts()).unwrap_or_default()
+    }
+
+    /// For the same: the address at which it is on the bus.
+    #[doc(hidden)]
+    pub fn host(&self) -> Option<std::net::Ipv4Addr> {
+        self.standby.shared.lock().ok().map(|engine| engine.host())
+    }
+
     /// What the protocol had done by the last poll.
     pub fn counters(&self) -> &SubscriberCounters {
         &self.counters

@@ -12,6 +12,18 @@ const SHORTEST: Duration = ms(500);
 /// After a cut, the first life to answer may not be the eldest.
 const ELDERS_ANSWER_WITHIN: Duration = ms(300);
 
+/// A working network brings a desk some heartbeat or greeting of a new life by this age.
+const HEARD_WITHIN: Duration = ms(2000);
+
+/// What publishers have shown of this desk's cuts, by being first heard long after their births.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Cuts {
+    /// One was born while the desk heard nobody.
+    pub has_met_life_late: bool,
+    /// And no known publisher lived through the time before that.
+    pub has_ended_blackout: bool,
+}
+
 /// A life that has answered, by our clock.
 #[derive(Debug, Clone, Copy)]
 pub struct Lifetime {
@@ -24,11 +36,21 @@ pub struct Lifetime {
 pub struct Blackouts {
     /// Up to this time, some known life was there or the spell has been told.
     covered_until: Instant,
+    /// Of the youngest life that was met late.
+    late_birth: Instant,
+    pub cuts: Cuts,
 }
 
 impl Blackouts {
     pub fn new(now: Instant) -> Self {
-        Self { covered_until: now }
+        Self { covered_until: now, late_birth: now, cuts: Cuts::default() }
+    }
+
+    /// A life of this age is heard for the first time.
+    pub fn meet(&mut self, came_at: Instant, uptime: Duration) {
+        if uptime > HEARD_WITHIN && came_at - uptime > self.covered_until {
+            (self.late_birth, self.cuts.has_met_life_late) = (self.late_birth.max(came_at - uptime), true);
+        }
     }
 
     /// The beginning and end of the next spell that has ended, given that all has been read up to `read_until`.
@@ -46,6 +68,7 @@ impl Blackouts {
                     let eldest = later.min_by_key(|life| life.born_by);
                     self.covered_until =
                         eldest.filter(|it| read_until - it.answered_at > ELDERS_ANSWER_WITHIN)?.born_by;
+                    self.cuts.has_ended_blackout |= self.late_birth > from;
                     return Some((from, self.covered_until));
                 }
             }

@@ -1,0 +1,77 @@
+//! Telling a quiet bus from a cut. While no publisher is heard, a whole life could come and go with nobody to name it.
+//!
+//! The two bring the same datagrams. But the host may show that it was off the network, and so may a publisher that is
+//! first heard long after its birth.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use lineside::{Deafness, Event, Subscriber};
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::InterfaceFlags;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// `Blackout` comes some 300 ms after `Hearing`, or not at all.
+const BLACKOUT_WITHIN: Duration = Duration::from_millis(600);
+
+pub const CUT_OFF: &str = "this host was CUT OFF while no publisher was heard, so one may have come and gone unseen";
+
+#[derive(Default)]
+pub struct Vigil {
+    is_deaf: bool,
+    hears_since: Option<Instant>,
+    /// Whether the latest spell with no publisher had a fault.
+    has_fault: bool,
+    has_had_blackout_in_fault: bool,
+    looked_at: Option<Instant>,
+    /// The subscriber's, at the last look in that spell.
+    address: Option<Ipv4Addr>,
+}
+
+impl Vigil {
+    pub fn note(&mut self, event: &Event<'_>) {
+        match *event {
+            Event::Deaf(why) => {
+                if !std::mem::replace(&mut self.is_deaf, true) {
+                    (self.has_fault, self.address) = (false, None);
+                }
+                self.has_fault |= why == Deafness::OtherKey;
+            }
+            Event::Hearing => (self.is_deaf, self.hears_since) = (false, Some(Instant::now())),
+            Event::Blackout(_) => self.has_had_blackout_in_fault |= self.has_fault,
+            _ => {}
+        }
+    }
+
+    /// Call it after each poll.
+    pub fn look(&mut self, subscriber: &Subscriber) {
+        let is_due = self.is_deaf && self.looked_at.is_none_or(|at| at.elapsed() >= LOOK_INTERVAL);
+        let has_just_ended = !self.is_deaf && self.address.is_some();
+        if is_due || has_just_ended {
+            let address = subscriber.host();
+            let has_moved = self.address.is_some() && self.address != address;
+            self.has_fault |= has_moved || address.is_some_and(|it| !is_connected(it));
+            (self.looked_at, self.address) = (Some(Instant::now()), address.filter(|_| self.is_deaf));
+        }
+    }
+
+    /// For a command that has had all the messages that it wants: waits to learn whether a cut that has just ended hid a life.
+    pub fn await_blackout(&mut self, subscriber: &mut Subscriber) -> lineside::Result<()> {
+        let since = self.hears_since.filter(|_| self.has_fault || subscriber.cuts().has_met_life_late);
+        while let Some(left) = since.and_then(|it| BLACKOUT_WITHIN.checked_sub(it.elapsed())) {
+            subscriber.poll(left)?.filter(|it| matches!(it, Event::Blackout(_))).for_each(|it| self.note(&it));
+        }
+        Ok(())
+    }
+
+    pub fn was_cut_off(&self, subscriber: &Subscriber) -> bool {
+        self.has_had_blackout_in_fault || (self.is_deaf && self.has_fault) || subscriber.cuts().has_ended_blackout
+    }
+}
+
+fn is_connected(address: Ipv4Addr) -> bool {
+    let Ok(interfaces) = getifaddrs() else { return true };
+    let running = interfaces.filter(|it| it.flags.contains(InterfaceFlags::IFF_RUNNING));
+    running.filter_map(|it| Some(it.address?.as_sockaddr_in()?.ip())).any(|it| it == address)
+}

@@ -1,0 +1,75 @@
+//! What `sub` and `record` say of a time in which they heard no publisher.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use lineside_testnet::{Link, Network};
+
+use crate::shell::{counter, eventually, feed, finish, run, start};
+
+/// Both commands run on host 1, and hear a publisher from before and one from after what happens `meanwhile`. That is given
+/// a way to start the second.
+fn codes(meanwhile: impl FnOnce(&Network, &mut dyn FnMut())) -> [i32; 2] {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let record = format!("record {} news", directory.path().join("tape").display());
+    let desks = ["sub news", &record].map(|it| start(network.host(1), &format!("{it} --timeout 2min")));
+    let until = |name, value| eventually(name, || (counter(&desks[0], name) == value).then_some(()));
+    eventually("the recorder has started", || directory.path().join("tape").exists().then_some(()));
+    until("deaf", 1);
+    let publish = || {
+        let mut publisher = start(network.host(0), "pub news");
+        feed(&mut publisher, "clear\n");
+        publisher
+    };
+    let close = |mut publisher: lineside_testnet::Process| {
+        drop(publisher.stdin.take());
+        assert_eq!(finish(publisher).0, 0);
+        until("deaf", 1);
+    };
+    let (first, mut second) = (publish(), None);
+    until("messages_delivered", 1);
+    close(first);
+    meanwhile(&network, &mut || second = Some(publish()));
+    if let Some(second) = second {
+        until("messages_delivered", 2);
+        close(second);
+    }
+    desks.map(|mut desk| {
+        desk.terminate().unwrap();
+        finish(desk).0
+    })
+}
+
+#[test]
+fn a_quiet_bus_on_a_working_network_ends_well() {
+    let meanwhile = |_: &Network, publish: &mut dyn FnMut()| {
+        sleep(Duration::from_secs(3));
+        publish();
+    };
+    assert_eq!(codes(meanwhile), [0, 0]);
+}
+
+#[test]
+fn a_link_that_was_down_while_nobody_was_heard_gives_3() {
+    for is_followed in [false, true] {
+        let codes = codes(|network, publish| {
+            network.host(1).shell("ip link set eth0 down; sleep 1").unwrap();
+            assert_eq!(run(network.host(0), "pub news danger").0, 0);
+            network.host(1).shell("ip link set eth0 up").unwrap();
+            is_followed.then(publish);
+        });
+        assert_eq!(codes, [3, 3], "followed by a publisher: {is_followed}");
+    }
+}
+
+#[test]
+fn a_cut_further_off_gives_3_if_the_next_publisher_is_heard_long_after_its_birth() {
+    let codes = codes(|network, publish| {
+        network.cut(Link::Host(1)).unwrap();
+        assert_eq!(run(network.host(0), "pub news danger").0, 0);
+        publish();
+        sleep(Duration::from_secs(4));
+        network.heal(Link::Host(1)).unwrap();
+    });
+    assert_eq!(codes, [3, 3]);
+}
