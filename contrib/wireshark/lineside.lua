@@ -7,6 +7,8 @@
 
 local lineside = Proto("lineside", "Lineside")
 local MAGIC, VERSION, SEALED = 0x4c, 7, 0xe5
+-- How a knock begins in every version.
+local KNOCK = 0x4c0618
 -- Added to the kind of a packet that goes by unicast in place of multicast.
 local COPY = 0x80
 
@@ -274,7 +276,7 @@ local function dissect_plain(tvb, tree)
     local kind, epoch = kinds[tvb(2, 1):uint() % COPY], tvb(3, 8):le_uint64():tohex()
     topic_names[epoch] = topic_names[epoch] or {}
     local reader = { tvb = tvb, at = 3, topics = topic_names[epoch], seen = {} }
-    add(reader, tree, "version", tvb(1, 1), UInt64(VERSION))
+    add(reader, tree, "version", tvb(1, 1), UInt64(tvb(1, 1):uint()))
     add(reader, tree, "kind", tvb(2, 1))
     add(reader, tree, "is_copy", tvb(2, 1), tvb(2, 1):uint() >= COPY)
     add(reader, tree, "epoch", encodings.tag(reader))
@@ -310,6 +312,7 @@ local function choose(tvb, pinfo)
     if tvb:len() >= 11 and tvb(0, 2):uint() == MAGIC * 256 + VERSION and kinds[tvb(2, 1):uint() % COPY] then
         return dissect_plain
     end
+    if tvb:len() >= 11 and tvb(0, 3):uint() == KNOCK then return dissect_plain end
     local is_multicast = (tonumber(tostring(pinfo.dst):match("^%d+")) or 0) >= 224
     if tvb:len() >= 40 and tvb(0, 1):uint() == SEALED and (is_multicast or tvb(12, 2):uint() >= 0xfffe) then
         return dissect_sealed

@@ -80,6 +80,28 @@ fn a_desk_without_multicast_is_told_of_a_publisher_in_another_format() {
     assert_eq!(run(network.host(2), "ls signal.> --peers 10.201.0.1,10.201.0.2").0, 1);
 }
 
+/// The old one sends no multicast, and greets only a knock of its own format.
+#[test]
+fn a_desk_without_multicast_is_told_of_a_format_6_publisher_that_nobody_hears() {
+    let network = Network::with_hosts(3).unwrap();
+    network.drop_matching(Link::Host(2), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let socket = network.host(0).run(|| UdpSocket::bind("10.201.0.1:0")).unwrap();
+    let old = socket.local_addr().unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    std::thread::spawn(move || {
+        let mut knock = [0; 1500];
+        while let Ok((_, from)) = socket.recv_from(&mut knock) {
+            _ = knock
+                .starts_with(b"L\x06\x18")
+                .then(|| socket.send_to(&[b"L\x06\x19", &OLD_HEARTBEAT[3..]].concat(), from));
+        }
+    });
+    let _new = start(network.host(1), "put signal.north N17=danger --name box");
+    let get = |what| run(network.host(2), &format!("get signal.> {what} --peers {old},10.201.0.2"));
+    assert_eq!(get("--expect box --timeout 60s"), (0, "signal.north N17=danger\n".into()));
+    assert_eq!(get("--timeout 5s"), (1, String::new()), "half the state passes for the whole");
+}
+
 #[test]
 fn get_fails_without_multicast_if_the_only_publisher_is_in_another_format() {
     let network = Network::with_hosts(2).unwrap();

@@ -5,8 +5,11 @@ use super::{Knock, Reader, Tag, unicast};
 use crate::{Epoch, topic};
 
 const HEARTBEAT: u8 = 16;
-const KNOCK: u8 = 24;
+pub(super) const KNOCK: u8 = 24;
 const GREETING: u8 = 25;
+
+/// Every knock bears this version. That format answers no other, and later ones answer any.
+pub(super) const KNOCK_VERSION: u8 = 6;
 
 /// Who sent a heartbeat or a greeting, of whatever format.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
