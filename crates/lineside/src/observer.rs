@@ -38,6 +38,10 @@ impl Observer {
     pub fn with_transport(config: &Config, transport: impl Into<Box<dyn Transport>>) -> Result<Self> {
         let (mut link, settings) = Link::new(config, Role::Observer, transport.into())?;
         link.transport.join(Group::CONTROL).doing("join the bus's control group")?;
+        if config.sources.is_empty() {
+            // Beacons only help to say why heartbeats are missing.
+            _ = link.transport.join(Group::BEACON);
+        }
         link.transport.settle();
         Ok(Self {
             protocol: proto::observer::Observer::new(&settings, clock::seed()?)?,
@@ -94,6 +98,11 @@ impl Observer {
     /// The hosts whose multicast reaches some publisher, and not this one.
     pub fn unheard_hosts(&self) -> impl Iterator<Item = Ipv4Addr> {
         self.protocol.unheard_hosts(clock::now())
+    }
+
+    /// The hosts whose beacons come, which go to all hosts, and not their heartbeats, which go to the bus's groups.
+    pub fn filtered_hosts(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.protocol.filtered_hosts(clock::now())
     }
 
     /// Watches on, for up to 3 s, while a silent host among its `peers` has been named only once.

@@ -29,6 +29,7 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
         observer.watch(GLANCE.min(patience))?;
         observer.resolve_doubts()?;
         let mut findings = disagreements(config, &observer);
+        findings.extend(dropped_groups(config, &observer));
         let (answering, others): (Vec<_>, Vec<_>) = observer.publishers().partition(|it| it.round_trip.is_some());
         // One that crashed before it could answer says nothing about the path.
         let had_time = |it: &&Sighting| it.heard_at - it.first_heard_at >= TIME_TO_ANSWER;
@@ -68,6 +69,15 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
         findings.extend(paths::findings(config, &observer));
         return Ok(findings);
     }
+}
+
+/// A desk with `peers` needs no groups.
+fn dropped_groups(config: &Config, observer: &Observer) -> Option<Finding> {
+    let host = observer.filtered_hosts().next().filter(|_| config.peers.is_empty())?;
+    Some(Check("multicast").failure(
+        format!("the beacons of a publisher at {host} arrive, but nothing that it sends to the bus's groups"),
+        "let IGMP, and UDP to the groups above, through both hosts' firewalls; then check the switch's snooping",
+    ))
 }
 
 /// Multicast arrives, but unicast does not get there and back, so nothing can be subscribed to.

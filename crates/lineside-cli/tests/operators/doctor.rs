@@ -332,3 +332,14 @@ fn groups_that_switches_flood_are_warned_of() {
 fn the_neighbour_tables_room_is_reported() {
     examine(&Namespace::new().unwrap(), "").expect("arp", "ok", "has 0 hosts, and room for");
 }
+
+#[test]
+fn a_firewall_that_drops_the_groups_fails_the_check_and_an_empty_bus_does_not() {
+    let network = Network::with_hosts(2).unwrap();
+    let chain = "add table ip t; add chain ip t c { type filter hook input priority 0; }";
+    network.host(1).shell(&format!("nft '{chain}; add rule ip t c ip daddr 239.0.0.0/8 drop'")).unwrap();
+    assert_eq!(run(network.host(0), "doctor").0, 0);
+    let _publisher = start(network.host(0), "pub news");
+    let (code, out) = run(network.host(1), "doctor --wait 30s");
+    assert!(code == 1 && out.contains("beacons") && out.contains("firewall"), "{code}: {out}");
+}
