@@ -32,3 +32,6 @@ The open notice for `>` that the desk had before still stands. `and_if_publisher
 **In the end.** Each new subscription that could match gets the notice at once, until the feed is heard or has a successor ([why](../unseen-lives.md)). Counting hosts and asking witnesses have gone. `a_subscription_made_in_a_long_cut_has_its_own_notice_though_two_other_hosts_are_heard` and `a_dead_feed_is_named_to_each_new_subscription_and_greys_none_until_it_has_a_successor` show it.
 
 **That, checked by someone else:** on real processes, each later subscription had its notice after a publisher was killed, and none after one closed. The first waited a window, behind, since the desk had been owed no notice for `>` until then. A killed `lineside pub` has a name that no successor takes, so every later subscription of that desk gets a needless notice.
+
+**Then.** A catalog can state the most topics that its epoch will have, and that of a `pub` with no name says one. A desk that has that name gives no notice for `>`. A fixed default name was not chosen: two at once would be twins, and the notices would go on until the next ran.
+`a_killed_pub_brings_a_notice_for_its_own_topic_and_no_other` shows it.

@@ -42,11 +42,13 @@ pub struct Arguments {
 }
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    // A default name never has a successor, which is what ends a dead publisher's notices for topics unheard of.
+    let declare = if arguments.name.is_none() { Publisher::declare_last } else { Publisher::declare };
     let name = arguments.name.map_or_else(default_name, Ok)?;
     let interrupt = Interrupt::watch()?;
     let publisher = Publisher::open(config, &name)?;
     let mut feed = Feed {
-        topic: publisher.declare(&arguments.topic)?,
+        topic: declare(&publisher, &arguments.topic)?,
         publisher: &publisher,
         interrupt: &interrupt,
         interval: arguments.rate,

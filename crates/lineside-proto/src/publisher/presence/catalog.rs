@@ -21,11 +21,21 @@ pub struct Catalog {
     last_topics: Vec<TopicId>,
     topic_ids: HashMap<String, TopicId>,
     stream_ids: HashMap<String, StreamId>,
+    /// Desks may have been told of it, so it is never raised.
+    most_topics: Option<u32>,
 }
 
 impl Catalog {
     pub fn topic_count(&self) -> u32 {
         self.topics.len() as u32
+    }
+
+    pub fn limit_to(&mut self, more_topics: u32) {
+        self.most_topics = Some(self.topic_count().saturating_add(more_topics).min(self.limit() as u32));
+    }
+
+    fn limit(&self) -> usize {
+        self.most_topics.map_or(MAX_TOPICS, |most| most as usize)
     }
 
     pub fn stream_names(&self) -> &[String] {
@@ -66,8 +76,8 @@ impl Catalog {
                 None => _ = new.insert(name),
             }
         }
-        if self.topics.len() + new.len() > MAX_TOPICS {
-            return Err(Error::TooManyTopics { limit: MAX_TOPICS });
+        if self.topics.len() + new.len() > self.limit() {
+            return Err(Error::TooManyTopics { limit: self.limit() });
         }
         if id.index() == self.streams.len() && !topics.is_empty() {
             self.streams.push(stream.to_owned());
@@ -90,8 +100,8 @@ impl Catalog {
         if self.topic_ids.contains_key(name) || self.stream_ids.contains_key(name) {
             return Err(Error::TopicTaken { name: name.to_owned() });
         }
-        if self.topics.len() + 2 > MAX_TOPICS {
-            return Err(Error::TooManyTopics { limit: MAX_TOPICS });
+        if self.topics.len() + 2 > self.limit() {
+            return Err(Error::TooManyTopics { limit: self.limit() });
         }
         for kind in [TopicKind::Snapshots, TopicKind::State] {
             let (topic, stream) = (TopicId(self.topic_count()), StreamId(self.streams.len() as u32));
@@ -106,7 +116,7 @@ impl Catalog {
 
     /// Writes as many names as fit, moving `next` past them. Returns the packet's length.
     pub fn write_page(&self, epoch: Epoch, next: &mut u32, more: bool, buffer: &mut [u8]) -> usize {
-        let page = wire::Catalog { first_topic: *next, more, entries: List::default() };
+        let page = wire::Catalog { first_topic: *next, more, most_topics: self.most_topics, entries: List::default() };
         let mut writer = Body::Catalog(page).start(epoch, buffer);
         for Topic { name: topic, kind, stream, .. } in self.topics.iter().skip(*next as usize) {
             let stream_name = Some(self.streams[stream.index()].as_str()).filter(|name| name != topic);

@@ -13,10 +13,12 @@ const MAX_PAGES: usize = 16;
 pub struct EarlyNames {
     /// The first topic of each page, and its entries as they came.
     pages: Vec<(u32, Box<[u8]>)>,
+    most_topics: Option<u32>,
 }
 
 impl EarlyNames {
     pub fn keep(&mut self, page: &Catalog<'_>) {
+        self.most_topics = page.most_topics;
         let entries = page.entries.as_bytes();
         let bytes: usize = self.pages.iter().map(|(_, kept)| kept.len()).sum();
         if self.pages.len() < MAX_PAGES && bytes + entries.len() <= MAX_BYTES {
@@ -28,6 +30,7 @@ impl EarlyNames {
         self.pages.iter().map(|(first_topic, entries)| Catalog {
             first_topic: *first_topic,
             more: false,
+            most_topics: self.most_topics,
             entries: List::new(entries),
         })
     }
