@@ -1,6 +1,7 @@
 //! The default `held_bytes`. A process's subscribers may all be left unread at once, so they share a quarter of its memory.
 //!
-//! The shares are equal, so that one which is left unread takes nothing from one that is read.
+//! The shares are equal, so that one which is left unread takes nothing from one that is read. But a share that shrinks
+//! frees nothing until its events are read or expire, so until then a newcomer has only what is left.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -9,26 +10,74 @@ use crate::sys;
 
 const LEAST_BYTES: usize = 1 << 20;
 
-static SHARERS: AtomicUsize = AtomicUsize::new(0);
+static PROCESS: Pool = Pool::new();
+
+struct Pool {
+    sharers: AtomicUsize,
+    held_bytes: AtomicUsize,
+}
+
+impl Pool {
+    const fn new() -> Self {
+        Self { sharers: AtomicUsize::new(0), held_bytes: AtomicUsize::new(0) }
+    }
+}
 
 pub(super) struct Allowance {
+    pool: &'static Pool,
     whole_bytes: usize,
+    /// Rounded down, so that a subscriber that keeps up never writes to the pool.
+    held_bytes: usize,
 }
 
 impl Allowance {
     pub(super) fn new() -> Self {
-        SHARERS.fetch_add(1, Relaxed);
-        Self { whole_bytes: sys::memory_limit().bytes / 4 }
+        Self::of(&PROCESS, sys::memory_limit().bytes / 4)
     }
 
-    /// It changes as other subscribers open and close.
+    fn of(pool: &'static Pool, whole_bytes: usize) -> Self {
+        pool.sharers.fetch_add(1, Relaxed);
+        Self { pool, whole_bytes, held_bytes: 0 }
+    }
+
+    pub(super) fn note_held(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.held_bytes, bytes - bytes % LEAST_BYTES);
+        if before != self.held_bytes {
+            self.pool.held_bytes.fetch_add(self.held_bytes.wrapping_sub(before), Relaxed);
+        }
+    }
+
+    /// It changes as other subscribers open, fill and close.
     pub(super) fn bytes(&self) -> usize {
-        (self.whole_bytes / SHARERS.load(Relaxed)).clamp(LEAST_BYTES, DEFAULT_HELD_BYTES)
+        let left = self.whole_bytes.saturating_sub(self.pool.held_bytes.load(Relaxed) - self.held_bytes);
+        (self.whole_bytes / self.pool.sharers.load(Relaxed)).min(left).clamp(LEAST_BYTES, DEFAULT_HELD_BYTES)
     }
 }
 
 impl Drop for Allowance {
     fn drop(&mut self) {
-        SHARERS.fetch_sub(1, Relaxed);
+        self.note_held(0);
+        self.pool.sharers.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subscribers_that_open_in_turn_and_fill_keep_to_the_whole_and_get_equal_shares_once_read() {
+        static POOL: Pool = Pool::new();
+        const WHOLE_BYTES: usize = 600 << 20;
+        let mut all = Vec::from_iter((0..6).map(|_| {
+            let mut allowance = Allowance::of(&POOL, WHOLE_BYTES);
+            allowance.note_held(allowance.bytes());
+            allowance
+        }));
+        assert_eq!(all.iter().map(|it| it.held_bytes).sum::<usize>(), WHOLE_BYTES + 5 * LEAST_BYTES);
+        all[0].note_held(0);
+        assert!(all.iter().all(|it| it.bytes() == WHOLE_BYTES / 6));
+        all.truncate(1);
+        assert_eq!(all[0].bytes(), WHOLE_BYTES);
     }
 }

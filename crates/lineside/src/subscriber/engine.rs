@@ -177,7 +177,8 @@ impl Engine {
         if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
             self.protocol.set_peers(&addresses);
         }
-        if let Some(allowance) = &self.allowance {
+        if let Some(allowance) = &mut self.allowance {
+            allowance.note_held(self.protocol.held_bytes());
             self.protocol.set_held_bytes(allowance.bytes());
         }
         let mut turn = Turn::new(&mut self.link, began_at, looked_at);
