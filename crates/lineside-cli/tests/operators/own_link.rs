@@ -86,6 +86,25 @@ fn pub_sends_the_rest_of_a_file_after_its_full_link_has_blinked() {
 }
 
 #[test]
+fn a_full_link_that_is_down_holds_up_neither_flush_nor_the_counters() {
+    let network = Network::with_hosts(1).unwrap();
+    network.set_rate(Link::Host(0), Direction::Up, Some(Rate { bits_per_s: 4_000_000, buffer_bytes: 30_000 })).unwrap();
+    let window = std::time::Duration::from_secs(60);
+    let config = lineside::Config { window, close_linger: Some(Default::default()), ..Default::default() };
+    let publisher = network.host(0).run(|| lineside::Publisher::open(&config, "feed")).unwrap();
+    let topic = publisher.declare("news").unwrap();
+    (0..3000).for_each(|_| _ = publisher.publish(topic, &[7; 1000]).unwrap());
+    eventually("the link is full", || (bytes_sent(&network) > 300_000).then_some(()));
+    network.host(0).shell("ip link set eth0 down; sleep 1").unwrap();
+    let began = Instant::now();
+    publisher.flush();
+    assert!(publisher.socket_counters().datagrams_sent > 0 && began.elapsed() < window / 2);
+    network.host(0).shell("ip link set eth0 up").unwrap();
+    publisher.close().unwrap();
+    assert!(bytes_sent(&network) > 3_000_000);
+}
+
+#[test]
 fn pub_fails_if_its_full_link_is_down_for_longer_than_the_window() {
     let (code, log, _) = pub_through_outage(3, "1s");
     assert!(code == Some(1) && log.contains("cable"), "{code:?}: {log}");

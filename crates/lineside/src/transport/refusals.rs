@@ -27,6 +27,7 @@ pub(super) struct Refusals {
     /// Why messages stayed here for the whole of their window.
     expired: Option<String>,
     arrears: Option<Arrears>,
+    blinks_since: Option<Instant>,
 }
 
 /// It stands until such a datagram is sent.
@@ -40,7 +41,7 @@ struct Refusal {
 
 impl Refusals {
     pub(super) fn new(window: Duration) -> Self {
-        Self { window, standing: [None, None], logged: [None; 2], expired: None, arrears: None }
+        Self { window, standing: [None, None], logged: [None; 2], expired: None, arrears: None, blinks_since: None }
     }
 
     pub(super) fn note_refused(&mut self, now: Instant, datagram: &Datagram<'_>, error: &io::Error, interface: &str) {
@@ -70,9 +71,18 @@ impl Refusals {
         }
     }
 
-    /// Messages have waited a window for the interface, and are now let go.
-    pub(super) fn note_long_outage(&mut self, interface: &str) {
-        self.expired = Some(format!("for a whole window, {}", explain(true, &io::Error::other(NO_CARRIER), interface)));
+    pub(super) fn is_in_blink(&self) -> bool {
+        self.blinks_since.is_some()
+    }
+
+    /// Says whether messages should go on waiting for a full link that is down. After a window they are let go.
+    pub(super) fn note_blink(&mut self, now: Instant, is_down: bool, interface: &str) -> bool {
+        self.blinks_since = is_down.then(|| self.blinks_since.unwrap_or(now));
+        if self.blinks_since.take_if(|since| now - *since >= self.window).is_some() {
+            let problem = explain(true, &io::Error::other(NO_CARRIER), interface);
+            self.expired = Some(format!("for a whole window, {problem}"));
+        }
+        self.is_in_blink()
     }
 
     /// These are all for groups, or all for peers.

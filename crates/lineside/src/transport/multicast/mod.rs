@@ -196,6 +196,12 @@ impl Transport for Multicast {
         self.send_batch(batch);
     }
 
+    fn is_blinking(&mut self) -> bool {
+        let now = crate::clock::now();
+        let is_down = (self.refusals.is_in_blink() || self.egress.is_full(now)) && !self.look_for_carrier();
+        self.refusals.note_blink(now, is_down, &self.interface.name)
+    }
+
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {
         self.refusals.verdict(crate::clock::now(), closing_for)
     }

@@ -11,11 +11,11 @@ use lineside_proto::lans::ABSENT;
 use nix::sys::epoll::Epoll;
 
 use super::Multicast;
-use super::sending::{CARRIER_LOOK_INTERVAL, Progress};
+use super::sending::Progress;
 use crate::error::Doing;
 use crate::transport::refusals::Refusals;
 use crate::transport::{
-    BATCH, Datagram, DeliverOnLan, Destination, Group, Membership, Purpose, Routes, SocketCounters, Transport,
+    BATCH, Datagram, DeliverOnLan, Destination, Group, Membership, Routes, SocketCounters, Transport,
 };
 use crate::{Config, Error, Result, clock, log, sys};
 
@@ -117,20 +117,6 @@ impl Pair {
         let least = if side.egress.is_full(clock::now()) { 0 } else { sys::unsent_bytes(&other.to_groups) / 2 };
         sys::unsent_bytes(&side.to_groups) > least
     }
-
-    /// As on one LAN, a full link holds its sender back while it is down, if the other is down too.
-    fn wait_out_blink(&mut self, batch: &[Datagram<'_>]) {
-        let began = clock::now();
-        if !self.present().any(|it| it.egress.is_full(began)) || !batch.iter().any(|it| it.purpose == Purpose::Data) {
-            return;
-        }
-        while !self.present().any(Multicast::look_for_carrier) {
-            if clock::now() - began >= self.refusals.window {
-                return self.refusals.note_long_outage(&self.names);
-            }
-            std::thread::sleep(CARRIER_LOOK_INTERVAL);
-        }
-    }
 }
 
 fn await_interface(config: Config, open: Open) -> Result<(mpsc::Receiver<Multicast>, mpsc::Sender<()>)> {
@@ -209,7 +195,6 @@ impl Transport for Pair {
         if batch.is_empty() {
             return;
         }
-        self.wait_out_blink(batch);
         let mut shares = [0, 1].map(|lan| {
             Share::new(
                 batch,
@@ -311,6 +296,13 @@ impl Transport for Pair {
             self.refusals.note_full_link(clock::now());
         }
         self.refusals.tend(clock::now(), &self.names);
+    }
+
+    fn is_blinking(&mut self) -> bool {
+        let now = clock::now();
+        let was_full = self.refusals.is_in_blink() || self.present().any(|it| it.egress.is_full(now));
+        let is_down = was_full && !self.present().any(Multicast::look_for_carrier);
+        self.refusals.note_blink(now, is_down, &self.names)
     }
 
     fn is_stranded(&self) -> bool {

@@ -11,10 +11,8 @@ use socket2::Socket;
 use super::Multicast;
 use super::sockets::open_group_sender;
 use crate::transport::refusals::{NO_CARRIER, is_multicast};
-use crate::transport::{Datagram, Destination, Purpose, clog};
+use crate::transport::{Datagram, Destination, clog};
 use crate::{clock, sys};
-
-pub(super) const CARRIER_LOOK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// How far a batch has got.
 #[derive(Default)]
@@ -29,7 +27,6 @@ pub(super) struct Progress {
 
 impl Multicast {
     pub(super) fn send_batch(&mut self, batch: &[Datagram<'_>]) {
-        self.wait_out_blink(batch);
         let mut progress = Progress::default();
         while let Some(pause) = self.offer(batch, &mut progress) {
             std::thread::sleep(pause);
@@ -79,21 +76,6 @@ impl Multicast {
     pub(super) fn look_for_carrier(&mut self) -> bool {
         self.has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
         self.has_carrier
-    }
-
-    /// A full link goes on holding its sender back while it is down, for up to a window. Otherwise all that the
-    /// application has left to publish would be dropped at once, and the link could never repair so much in time.
-    fn wait_out_blink(&mut self, batch: &[Datagram<'_>]) {
-        let began = clock::now();
-        if !self.egress.is_full(began) || !batch.iter().any(|it| it.purpose == Purpose::Data) {
-            return;
-        }
-        while !self.look_for_carrier() {
-            if clock::now() - began >= self.refusals.window {
-                return self.refusals.note_long_outage(&self.interface.name);
-            }
-            std::thread::sleep(CARRIER_LOOK_INTERVAL);
-        }
     }
 
     /// Sends datagrams of one class that are all for groups, or all for peers.
