@@ -16,3 +16,7 @@ Status: partly fixed
 
 **It is not a proved limit.** The argument covers a delay longer than the window. In the first test it is 1.5 s of a window of 2, so the desk hears of each message in time to give it up by its own clock.
 That would throw away repairs that are on their way, so it is a trade and no impossibility. Both tests stay as expected failures.
+
+**A closer look** (simulated, two seeds of each). In the first test notices come 3.51 s after publication, which is a window after the desk could first see the gap. No repair that it asks for can arrive before 3 s, which is the judge's deadline.
+So to meet that, it would have to give up every message that needs a request. In the second, a message that was scheduled at 6.99 s has its notice at 18.22 s, and the publisher was sending a backlog until about 10 s.
+A window begins at first sending, and the judge counts from the schedule. So that notice is probably on time, though no single message was traced.
