@@ -167,13 +167,18 @@ impl Engine {
         }
     }
 
+    pub(super) fn host(&self) -> std::net::Ipv4Addr {
+        *self.link.transport.local_address().ip()
+    }
+
     /// The sockets were last looked at no earlier than `looked_at`. Returns the time.
     pub(super) fn take_turn(&mut self, began_at: Instant, looked_at: Instant) -> Result<Instant> {
         self.protocol.await_peers(self.resolver.as_ref().is_some_and(|it| !it.has_tried_all()));
         if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
             self.protocol.set_peers(&addresses);
         }
-        if let Some(allowance) = &self.allowance {
+        if let Some(allowance) = &mut self.allowance {
+            allowance.note_held(self.protocol.held_bytes());
             self.protocol.set_held_bytes(allowance.bytes());
         }
         let mut turn = Turn::new(&mut self.link, began_at, looked_at);
