@@ -6,11 +6,13 @@
 
 use rustc_hash::FxHashMap;
 
-use super::SLIGHT_BYTES;
 use super::sweep::Sweep;
 use crate::publisher::window::Window;
 use crate::wire::Want;
 use crate::{Instant, StreamId};
+
+/// A shadow goes back for a member that lacks no more than this of what it has passed.
+const NEAR_BYTES: f64 = 128_000.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Carousels {
@@ -35,8 +37,7 @@ pub(super) fn from_the_front(holes: &[Want], sweep: &Sweep, window: &Window) -> 
     let streams = holes.chunk_by(|a, b| a.stream == b.stream).flat_map(|holes| {
         let (Want { stream, from, .. }, until) = (holes[0], holes[holes.len() - 1].until);
         let is_far = |&front: &_| {
-            holes.iter().map(|&it| window.bytes_in(Want { until: it.until.min(front), ..it })).sum::<f64>()
-                > SLIGHT_BYTES
+            holes.iter().map(|&it| window.bytes_in(Want { until: it.until.min(front), ..it })).sum::<f64>() > NEAR_BYTES
         };
         let front = sweep.front(stream).filter(|&it| it < until && window.snapshot_of(stream, from.seq) > 0);
         let front = front.filter(is_far).unwrap_or(from);
