@@ -9,7 +9,7 @@ use crate::subscriber::presence::Standing;
 use crate::time::ms;
 use crate::tuning::{FETCH_INTERVALS, LANES_FIRST, ROUND_TRIPS_IN_HOLD, STEP};
 use crate::wire::{Body, Tag};
-use crate::{Instant, TopicId, TopicKind};
+use crate::{Instant, Position, TopicId, TopicKind};
 
 /// A debt of this part of the window would begin to expire during a slow start.
 const AT_THE_EDGE: f64 = 0.9;
@@ -20,6 +20,9 @@ const FETCHES_AHEAD: u32 = 8;
 
 /// That is, if it owes no more than this, or the desk seldom polls.
 const MOST_FETCHED_AHEAD: f64 = 256_000.0;
+
+/// Lanes that bring nothing for this long, to a desk without multicast, are not being copied for it.
+const NO_COPIES_AFTER: Duration = ms(250);
 
 impl Feed {
     /// Works out what it is owed, and how busy it is.
@@ -132,11 +135,16 @@ impl Feed {
         let answer_time = (LANES_FIRST + (self.contact.round_trip() + self.backoff.delay) * 4).min(STEP * 2);
         let patience = answer_time + self.lanes.longest_backoff().unwrap_or_default();
         let was_fetching = self.catch_up.is_fetching();
-        let lacking = self.catch_up.poll(
+        let mut lacking = self.catch_up.poll(
             now,
             &self.streams,
             if desk.controller.runs_in_fits() { Duration::ZERO } else { patience },
         );
+        // A desk that gets no copies will lack what has been published since the heartbeat, too.
+        let lanes_heard = || self.lanes.iter().map(|lane| lane.newest_sent_at()).max().unwrap_or_default();
+        if self.path.needs().lacks_multicast && self.catch_up.latest.saturating_sub(lanes_heard()) > NO_COPIES_AFTER {
+            lacking.iter_mut().for_each(|(_, until)| *until = Position::END);
+        }
         if !was_fetching && !lacking.is_empty() && !self.is_cheapest {
             self.reckon_debt();
             if self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) > AT_THE_EDGE {
