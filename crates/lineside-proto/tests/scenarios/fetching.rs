@@ -238,3 +238,32 @@ fn what_clocks_drift_apart_in_a_long_pause_is_not_taken_for_a_queue() {
     bus.resume(desk);
     assert_prompt(&mut bus, (feed, desk), "a", ms(1000));
 }
+
+/// At any moment three publishers of the twenty are late, which says nothing of the desk's own path.
+#[test]
+fn publishers_that_are_late_in_turn_do_not_slow_a_desk_that_fetches_from_all() {
+    let mut bus = Bus::new();
+    let feeds = Vec::from_iter((0..20).map(|number| bus.start_publisher(&format!("feed{number}"))));
+    let desk = bus.start_subscriber(">");
+    feeds.iter().for_each(|&feed| bus.keep_publishing(feed, "a", 400, ms(4)));
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    bus.run(ms(3000));
+    bus.net.heal();
+    let tick = std::rc::Rc::new(std::cell::Cell::new(0));
+    for (phase, &feed) in (0..).step_by(2).zip(&feeds) {
+        // Its delay climbs from 10 ms to 15, for 60 ms of each 400.
+        let tick = tick.clone();
+        bus.net.filter(move |it, _| match (tick.get() + phase) % 40 {
+            step @ ..6 if it.from == feed => Fate::Late(ms(10 + step)),
+            _ => Fate::Arrives,
+        });
+    }
+    for number in 0..600 {
+        tick.set(number);
+        bus.run(ms(10));
+    }
+    bus.stop_publishing();
+    bus.run(ms(100));
+    feeds.iter().for_each(|&feed| bus.assert_got_all(desk, feed, "a"));
+}

@@ -1,9 +1,11 @@
 //! A bus whose `max_datagram` has been raised, and paths that do not carry so much.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Node, ms};
+use crate::harness::{Bus, Fate, Node, ms};
 
 const ETHERNET: usize = 1500 - 28;
 const JUMBO: usize = 9000 - 28;
@@ -59,6 +61,43 @@ fn a_tunnel_before_several_desks_or_a_hundred_loses_nothing() {
         bus.net.lose(move |it| narrow.contains(&it.to) && it.bytes.len() > SMALLEST_TUNNEL);
         bus.run(ms(4000));
         assert_all_served(&mut bus, feed, &desks);
+    }
+}
+
+#[test]
+fn a_tunnel_whose_delay_swings_leaves_no_desk_behind() {
+    assert_current_through_swinging_tunnel(Bus::new().settings.max_datagram);
+}
+
+/// Heavy loss beside a queue is taken for a full link, so the desk fetches at its least speed.
+#[test]
+#[should_panic(expected = "the desk was left behind")]
+fn a_tunnel_whose_delay_swings_leaves_no_desk_behind_though_max_datagram_is_too_long_for_it() {
+    assert_current_through_swinging_tunnel(ETHERNET);
+}
+
+fn assert_current_through_swinging_tunnel(max_datagram: usize) {
+    for seed in 0..8 {
+        let mut bus = Bus::seeded(seed);
+        bus.settings.max_datagram = max_datagram;
+        let (feed, desks) = (bus.start_publisher("feed"), [(); 3].map(|()| bus.start_subscriber(">")));
+        let (desk, delay) = (desks[0], Rc::new(Cell::new(Duration::ZERO)));
+        let late_by = delay.clone();
+        bus.net.lose(move |it| it.to == desk && it.bytes.len() > 1400 - 28);
+        bus.net.filter(move |it, _| if it.to == desk { Fate::Late(late_by.get()) } else { Fate::Arrives });
+        bus.keep_publishing(feed, "a", 200, ms(20));
+        bus.keep_publishing(feed, "a", 2500, ms(20));
+        // A queue fills and drains.
+        let steps = 10 + 5 * seed;
+        for step in 0..800 {
+            delay.set(ms((step % (2 * steps)).min(2 * steps - step % (2 * steps)) * 3));
+            bus.run(ms(10));
+        }
+        bus.run(ms(2000));
+        bus.stop_publishing();
+        bus.run(ms(500));
+        assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"), "the desk was left behind");
+        desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
     }
 }
 

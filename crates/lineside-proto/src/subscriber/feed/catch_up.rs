@@ -62,6 +62,11 @@ impl Feed {
         }
     }
 
+    /// The queue that `add_signs` found, if it is being fetched from.
+    pub fn queue(&self) -> Option<catch_up::Queue> {
+        self.catch_up.queue().filter(|_| !self.is_over() && !self.liveness.is_silent())
+    }
+
     pub fn is_on_shadows(&self) -> bool {
         self.catch_up.is_on_shadows()
     }
