@@ -1,0 +1,38 @@
+# One speed for forty feeds, and for a small hold
+
+## Behind real routers
+
+The first run of [the new recovery](data-plane-status.md) through emulated routers collapsed. In `make test-networks CASES=ssm-together`, five desks must fetch from forty thin feeds until their lanes open.
+These are real processes, one run a row, and the machine was busy. The first row of the new recovery shared its cores, and the rest had six of their own. Only f6e956b was a release build.
+
+| | Lost, of 140,781 | Fetches | Their answers | The latest message |
+|---|---|---|---|---|
+| f6e956b | 1,293 | 18,374 | 19,721 | |
+| The new recovery | 35,057 | 100,399 | 4,414 | |
+| A congested desk fetches no oftener than its speed brings a packet | 9,872 | 15,859 | 7,440 | |
+| That, and the ration of requests | 5,899 | 15,033 | 7,316 | |
+| The ration, and the median of the feeds' queues | 0 | | | 10.5 s |
+| All three | 0 | | | 3.9 s |
+
+Each feed counted as 100 kB/s in setting its fetches' pace, so the desks sent up to 8,000 a second through a router that forwards about 10,000.
+And the speed was cut by the longest queue of any feed. A trace of one desk showed a median of 0 and a longest of 15 to 30 ms, again and again, while its speed stayed near 0.08 for four seconds.
+
+The median alone would never yield to one publisher's own uplink. So a feed's queue also counts once it has stood in four readings running (`subscriber/catch_up/queues.rs`).
+
+## A hold under 1 MiB
+
+Such a hold borrowed room for six round trips of the live feed. It forgot what was being fetched, so it dropped most of what it had asked for, and the speed ran up to 32.
+Simulated, in `found/a_distant_desk_with_a_small_hold_fetches_fast_enough.toml` with 64 KiB, five draws (two for the first row):
+
+| | Draws that lose over 300 | Bytes a byte |
+|---|---|---|
+| As it was | both | 7.4 to 7.7 |
+| Keep a desk with a full hold off the shadows, and fetch at each drop | 5 | 3.0 to 3.1 |
+| **Borrow for (1 + speed) times the feed** | 0 | 1.6 to 2.1 |
+| That, and cap the speed by the hold | 0 | 1.6 to 2.0 |
+| Always borrow the whole 1 MiB | 0 | 1.15 |
+
+The last is simplest and quickest, within the same bound on memory. It was not taken, because the tests' small worlds would then hardly ever fill a hold, and dropping would go untested.
+Borrowing for two more steps while fetching shortened this world's tail by a third, but lost more in two draws of six of another, and was left out.
+
+A hold that is full needs a speed above 1, since all that is live must be fetched again. On a link with less room than that, the desk stays at the window's edge until the feed eases.
