@@ -13,11 +13,15 @@ These are real processes, one run a row, and the machine was busy. The first row
 | That, and the ration of requests | 5,899 | 15,033 | 7,316 | |
 | The ration, and the median of the feeds' queues | 0 | | | 10.5 s |
 | All three | 0 | | | 3.9 s |
+| **As it stands:** all three, and any feed's queue that has lasted | **11,757,** and 48 violations that were not traced | 14,971 | 9,479 | |
 
 Each feed counted as 100 kB/s in setting its fetches' pace, so the desks sent up to 8,000 a second through a router that forwards about 10,000.
 And the speed was cut by the longest queue of any feed. A trace of one desk showed a median of 0 and a longest of 15 to 30 ms, again and again, while its speed stayed near 0.08 for four seconds.
 
 The median alone would never yield to one publisher's own uplink. So a feed's queue also counts once it has stood in four readings running (`subscriber/catch_up/queues.rs`).
+In its one run that undid the gain. Whether the rule or the machine's load did so is not known. Try more readings first.
+
+Rarer fetches at first let copies start again behind a full link, since those stopped for only 300 ms after each. They now stop for the fetch's whole term.
 
 ## A hold under 1 MiB
 
