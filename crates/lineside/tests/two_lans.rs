@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use lineside::{Config, Error, Event, PathFault, Publisher, Subscriber, TopicId};
+use lineside_proto::wire::{Body, Knock, Tag};
 use lineside_testnet::{Direction, Link, Network, PATIENCE, Rate};
 
 const NAMES: [&str; 2] = ["eth0", "eth1"];
@@ -300,6 +301,38 @@ fn altered_copies_do_not_suppress_the_real_one_under_a_key() {
     let missed = bus.desk.counters().packets_missed;
     bus.run_until("forgeries came", |bus| bus.desk.socket_counters().dropped_forged > 1000);
     assert_eq!(bus.desk.counters().packets_missed, missed);
+}
+
+#[test]
+fn either_host_may_get_a_new_address_on_the_lan_that_is_left() {
+    for host in [FEED, DESK] {
+        let (lans, key) = (lans(), key_file());
+        let config = config(&[("key_file", key.path().to_str().unwrap())]);
+        let mut bus = Bus::open(&lans, &config, &config);
+        lans[0].host(host).shell("ip address flush dev eth0; ip address add 10.201.0.77/16 dev eth0").unwrap();
+        lans[1].set_loss_everywhere(1.0).unwrap();
+        lans[0].set_loss_everywhere(0.02).unwrap();
+        bus.run_for(2000);
+    }
+}
+
+#[test]
+fn a_distant_hosts_label_does_not_take_a_desks_answers_on_one_lan_with_no_key() {
+    let (lans, config) = (lans(), config(&[("interface", "eth0"), ("unicast_ports", "15000")]));
+    let _publisher = lans[0].host(FEED).run(|| Publisher::open(&config, "box")).unwrap();
+    lans[0].host(DESK).shell("ip address add 192.0.2.7/32 dev eth0").unwrap();
+    let bind = |address| lans[0].host(DESK).run(|| std::net::UdpSocket::bind(address)).unwrap();
+    let (desk, stranger) = (bind("10.201.0.2:257"), bind("192.0.2.7:257"));
+    let label = [&b"D\0\0\0\0\0"[..], &[10, 201, 0, 2, 1, 1], &[192, 0, 2, 7, 1, 1], &[0; 6], b"L"].concat();
+    let (bus, mut knock) = (Tag(lineside_proto::Settings::default().bus_tag()), [0; 1500]);
+    let len = Body::Knock(Knock::new(bus)).start(lineside::Epoch(0), &mut knock).finish();
+    desk.set_read_timeout(Some(PATIENCE)).unwrap();
+    for _ in 0..30 {
+        desk.send_to(&knock[..len], "10.201.0.1:15000").unwrap();
+        stranger.send_to(&label, "10.201.0.1:15000").unwrap();
+        desk.recv(&mut [0; 1500]).expect("the answer went to the stranger");
+        std::thread::sleep(Duration::from_millis(20));
+    }
 }
 
 #[test]

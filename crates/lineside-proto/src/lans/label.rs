@@ -64,7 +64,10 @@ pub(super) fn is_at_or_before(number: u32, other: u32) -> bool {
     other.wrapping_sub(number) < 1 << 20
 }
 
-/// A datagram without its label, if it has one.
-pub fn unlabelled(datagram: &[u8]) -> &[u8] {
-    if Label::parse(datagram).is_some() { &datagram[LABEL_BYTES..] } else { datagram }
+/// A datagram without any label, however many a forger has put before it.
+pub fn unlabelled(mut datagram: &[u8]) -> &[u8] {
+    while Label::parse(datagram).is_some() {
+        datagram = &datagram[LABEL_BYTES..];
+    }
+    datagram
 }

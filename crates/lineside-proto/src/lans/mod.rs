@@ -215,9 +215,7 @@ impl Lans {
     /// It has the same bytes as the first, and so is as authentic.
     fn note_second_copy(&mut self, first: FirstCopy, at: Instant, lan: usize, source: SocketAddrV4, label: &Label) {
         let Some(peer) = self.peers.get_mut(&label.identity).filter(|_| usize::from(first.lan) != lan) else { return };
-        if peer.claim(lan) == Some(source) {
-            peer.heard_from[lan] = Some(source);
-        }
+        peer.heard_from[lan] = Some(source);
         peer.orders[usize::from(label.is_multicast)].reach(lan, label.number, &mut self.ready);
         let (slower, lag) = first.lag(at);
         peer.skew.note(slower, lag);

@@ -36,11 +36,9 @@ impl Peer {
     #[inline]
     pub fn hear(&mut self, lan: usize, from: SocketAddrV4, label: Option<&Label>) {
         self.is_crossed = label.is_some_and(|it| it.addresses[lan] != from);
-        let claims = label.map(|it| self.in_other_order(it.addresses));
-        if std::mem::replace(&mut self.claims, claims) != claims || claims.is_none() {
-            self.heard_from =
-                [0, 1].map(|lan| self.heard_from[lan].filter(|&at| claims.is_some_and(|it| it[lan] == at)));
-        }
+        self.claims = label.map(|it| self.in_other_order(it.addresses));
+        // A copy that is played on one LAN, from the wrong one of the two, must not close the way by the other.
+        self.heard_from[1 - lan].take_if(|at| label.is_none_or(|it| !it.addresses.contains(at)));
         (self.heard_from[lan], self.quiet_for) = (Some(from), 0);
     }
 

@@ -114,6 +114,16 @@ fn datagrams_keep_their_order_while_both_lans_lose_some_and_none_waits_much_long
 }
 
 #[test]
+fn a_copy_that_is_played_first_on_the_wrong_lan_leaves_the_other_lans_route_alone() {
+    let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
+    let hello = labelled(&mut desk, Destination::Peer(address(0, 1)), b"hello");
+    for lan in [0, 1] {
+        take(&mut feed, Instant::default(), lan, address(1, 2), &hello);
+    }
+    assert_eq!(feed.routes(Destination::Peer(address(0, 2)))[1], Some(Destination::Peer(address(1, 2))));
+}
+
+#[test]
 fn a_bus_on_one_lan_keeps_no_state() {
     let mut lone = Lans::one(Role::Subscriber);
     assert_eq!(from_feed(&mut lone, 0, b"L and the rest of a packet that is long enough"), Some(address(0, 1)));

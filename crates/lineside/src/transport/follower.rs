@@ -90,6 +90,10 @@ impl Follower {
         self.lost_at.is_some()
     }
 
+    pub(super) fn prefix_len(&self) -> u8 {
+        self.current.prefix_len
+    }
+
     /// Whether a host is on the current subnet.
     pub(super) fn is_near(&self, host: Ipv4Addr) -> bool {
         is_on_subnet(host, &self.current)

@@ -192,6 +192,10 @@ impl Transport for Multicast {
         self.local_address
     }
 
+    fn prefix_len(&self) -> u8 {
+        self.follower.prefix_len()
+    }
+
     fn send(&mut self, batch: &[Datagram<'_>]) {
         self.send_batch(batch);
     }

@@ -204,6 +204,7 @@ impl Transport for Pair {
         // One for a peer on a single LAN would hold up the other.
         let is_for_both = routes.iter().map(|it| it.iter().all(Option::is_some) || self.latecomer.is_some());
         let may_wait = is_for_both.rev().fold(0, |bits, is_so| bits << 1 | u64::from(is_so));
+        let mut last_try = None;
         let sent = loop {
             for (side, share) in self.sides.iter_mut().zip(&mut shares) {
                 side.as_mut().and_then(|it| it.offer(&share.datagrams[..share.len], &mut share.progress));
@@ -211,10 +212,13 @@ impl Transport for Pair {
             let sent = shares[0].sent() | shares[1].sent();
             let waiting = shares.each_ref().map(|it| it.waiting() & may_wait);
             let is_free_to_wait = |lan: usize| waiting[lan] != 0 && self.has_backlog(1 - lan);
-            if (waiting[0] | waiting[1]) & !sent == 0 && !is_free_to_wait(0) && !is_free_to_wait(1) {
+            if (waiting[0] | waiting[1]) & !sent != 0 || is_free_to_wait(0) || is_free_to_wait(1) {
+                last_try = None;
+                std::thread::sleep(PAUSE);
+            } else if waiting == [0; 2] || last_try.replace(waiting) == Some(waiting) {
+                // Not before one more try: both queues may have emptied while this thread was not running.
                 break sent;
             }
-            std::thread::sleep(PAUSE);
         };
         for (side, share) in self.sides.iter_mut().zip(&shares) {
             side.iter_mut().for_each(|it| it.counters.send_failures += (share.len - share.progress.done) as u64);
