@@ -27,7 +27,8 @@ fn doctor_sets_what_a_link_carries_against_its_speed() {
 #[test]
 fn top_names_the_desks_that_the_cheapest_price_is_for() {
     let network = Network::with_hosts(4).unwrap();
-    let _feed = start(network.host(0), "pub busy clear --rate 1000 --count 240000");
+    let message = "x".repeat(300);
+    let _feed = start(network.host(0), &format!("pub busy {message} --rate 1000 --count 240000"));
     let desks = [1, 2, 3].map(|host| listening(network.host(host), "busy"));
     let addresses = desks.each_ref().map(|desk| reading(desk).unwrap()["address"].as_str().unwrap().to_owned());
     let price = || {
@@ -36,9 +37,9 @@ fn top_names_the_desks_that_the_cheapest_price_is_for() {
     };
     assert_eq!(price(), None);
 
-    // Full packets fit, and a packet for each message does not.
+    // Just too narrow for the feed.
     for host in [1, 2] {
-        let line = Rate { bits_per_s: 300_000, buffer_bytes: 16 << 10 };
+        let line = Rate { bits_per_s: 2_400_000, buffer_bytes: 16 << 10 };
         network.set_rate(Link::Host(host), Direction::Down, Some(line)).unwrap();
     }
     let names_both = |line: &String| addresses[..2].iter().all(|address| line.contains(address));
