@@ -19,7 +19,18 @@ Each feed counted as 100 kB/s in setting its fetches' pace, so the desks sent up
 And the speed was cut by the longest queue of any feed. A trace of one desk showed a median of 0 and a longest of 15 to 30 ms, again and again, while its speed stayed near 0.08 for four seconds.
 
 The median alone would never yield to one publisher's own uplink. So a feed's queue also counts once it has stood in four readings running (`subscriber/catch_up/queues.rs`).
-In its one run that undid the gain. Whether the rule or the machine's load did so is not known. Try more readings first.
+In its one run that undid the gain. Whether the rule or the machine's load did so is not known.
+
+**These runs depend greatly on the cores,** so each row is weak evidence. The last build was run once on the six, and once on sixteen that were shared with other work:
+
+| Lost, and violations | Six cores | Sixteen | The latest message on sixteen |
+|---|---|---|---|
+| `ssm-together` | 11,757, 48 | 0, 0 | 0.7 s |
+| `light-beside` | 2,032, 8 | 0, 0 | 1.8 s |
+| `sparse-together` | 84,417, 10,327 | 0, 0 | 1.1 s (f6e956b: 3.2 s) |
+| `sparse-busy` | 87,349, 33,770 | 0, 0 | **6.8 s,** where 5 are allowed |
+
+The kinds of those violations were not kept. The first collapse had 10,013, all late notices. With the median alone, `sparse-together` lost 5,118 on the six cores, and had none.
 
 Rarer fetches at first let copies start again behind a full link, since those stopped for only 300 ms after each. They now stop for the fetch's whole term.
 
