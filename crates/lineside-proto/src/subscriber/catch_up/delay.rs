@@ -13,6 +13,9 @@ const DRIFT: i64 = 2000;
 const LEVEL_PACKETS: u8 = 3;
 const LEVEL_FOR: Duration = Duration::from_millis(8);
 
+/// A smaller rise and fall may be a short queue that is full.
+const LEAST_SWING: Duration = Duration::from_millis(32);
+
 /// A delay that is the same for so many steps is the length of the path.
 const FLAT_STEPS: u8 = 4;
 
@@ -150,7 +153,10 @@ impl Delay {
         if !is_slight || self.delay.abs_diff(self.level.0) > STANDING_QUEUE + self.delay / 16 {
             self.level = (self.delay, now);
         }
-        self.watch_for_swing(now, is_slight || (controller.is_slight() && controller.loss() < HEAVY_LOSS / 2.0));
+        self.watch_for_swing(
+            now,
+            is_slight || ((controller.is_slight() || controller.is_starved()) && controller.loss() < HEAVY_LOSS / 2.0),
+        );
         // A queue that nobody holds at its limit wanders by many packets in a step.
         let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.has_usual_loss();
         self.flat_steps = self.flat_steps.saturating_add(1) * u8::from(is_flat);
@@ -174,7 +180,9 @@ impl Delay {
         let (from, low, high) = &mut self.swing;
         if !is_slight {
             self.swing = (now + USUAL_AFTER / 2 + self.delay, Duration::MAX, Duration::ZERO);
-        } else if *high > low.saturating_add(STANDING_QUEUE * 8) && self.delay < (*low + *high) / 2 {
+        } else if *high > low.saturating_add(LEAST_SWING)
+            && self.delay + ((*high - *low) / 2).min(LEAST_SWING * 2) < *high
+        {
             self.foreign = self.foreign.max(*high + *high / 4);
             (*low, *high) = (self.delay, self.delay);
         } else if now >= *from {

@@ -79,10 +79,11 @@ impl Sharing {
     }
 
     /// Joins the shadows if they go no faster than the desk's speed, and leaves them if they go far faster. Says whether
-    /// it did either.
-    pub fn review(&mut self, now: Instant, speed: f64, can_share: bool) -> bool {
+    /// it did either. One of a crowd does not wait for the heartbeat that says that they have begun.
+    pub fn review(&mut self, now: Instant, speed: f64, can_share: bool, is_in_crowd: bool) -> bool {
         let most = speed * if self.is_on { SPEED_BAND } else { SPEED_BAND.sqrt() };
-        let suits = can_share && !self.is_apart && self.shadow_speed > 0.0 && self.shadow_speed <= most;
+        let suits =
+            can_share && !self.is_apart && (self.shadow_speed > 0.0 || is_in_crowd) && self.shadow_speed <= most;
         let is_news = std::mem::replace(&mut self.is_on, suits) != suits;
         if is_news {
             self.joined_by = now + JOIN_TIME;

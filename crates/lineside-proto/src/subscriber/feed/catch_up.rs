@@ -7,7 +7,7 @@ use crate::subscriber::catch_up::{self, Signs};
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
 use crate::time::ms;
-use crate::tuning::{FETCH_INTERVALS, LANES_FIRST, ROUND_TRIPS_IN_HOLD, STEP};
+use crate::tuning::{LANES_FIRST, ROUND_TRIPS_IN_HOLD, STEP};
 use crate::wire::{Body, Tag};
 use crate::{Instant, Position, TopicId, TopicKind};
 
@@ -43,14 +43,15 @@ impl Feed {
     pub fn add_signs(&mut self, now: Instant, desk: &Desk, signs: &mut Signs) {
         self.reckon_debt();
         self.catch_up.depth = self.calm.depth();
-        if self.catch_up.review_delay(now, &desk.controller) {
+        if self.catch_up.review_delay(now, &desk.controller, signs) {
             self.calm.start_afresh(now);
             self.grew_longer_at = Some(now);
         }
         self.calm.jitter = self.catch_up.delay.disorder;
-        // The round trip was measured in that queue.
+        self.backoff.reorders = self.catch_up.delay.disorder > STEP / 2;
+        self.contact.way_back.allow_for(self.catch_up.delay.disorder);
         if self.catch_up.delay.has_widened && self.contact.round_trip() > STEP {
-            self.contact.try_way_back(now);
+            self.contact.measure_afresh(now);
         }
         if !self.is_over() && !self.liveness.is_silent() {
             self.catch_up.add_signs(
@@ -156,9 +157,8 @@ impl Feed {
                 desk.controller.outrun_the_edge(now, self.catch_up.delay.mean_wait);
             }
         }
-        // It has too few steps for its speed to grow.
         if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.is_cheapest {
-            desk.controller.outrun_the_edge(now, Duration::ZERO);
+            desk.controller.make_up_for_stops(now, self.catch_up.delay.mean_wait);
         }
         let shadows = lacking.iter().map(|&(stream, _)| self.streams.shadow_of(stream));
         let mut shadows: Vec<_> = shadows.filter(|&shadow| desk.groups.can_join_as_shadow(shadow)).collect();
@@ -173,7 +173,7 @@ impl Feed {
         fetch.can_share &= has_shadows;
         fetch.is_congested |= self.is_cheapest && self.calm.has_had_queue(now, true);
         if desk.controller.runs_in_fits() {
-            (fetch.can_share, fetch.interval) = (false, *FETCH_INTERVALS.end());
+            (fetch.can_share, fetch.interval) = (false, self.catch_up.interval_in_fits);
         }
         let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
         let most = self.catch_up.most_holes().max(lacking.len());

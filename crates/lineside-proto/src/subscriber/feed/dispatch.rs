@@ -90,7 +90,7 @@ impl Feed {
     #[inline]
     fn is_answer(&self, body: &Body<'_>, desk: &Desk) -> bool {
         match body {
-            Body::Replay(_) => true,
+            Body::Replay(replay) => self.catch_up.is_answered_by(desk.came_at, replay),
             Body::Heartbeat(beat) => beat.askers > 1 && self.catch_up.is_fetching(),
             Body::Data(data) => desk.groups.is_shadow(data.lane.group),
             Body::Located(located) => located.streams.clone().next().is_some(),

@@ -131,7 +131,8 @@ impl Feed {
             Body::Data(data) | Body::Resend(data) => lane.hear_data(now, data, bench),
             _ => lane.hear_probe(now, header, bench),
         };
-        if bench.counters.packets_mended > mended && matches!(body, Body::Data(_)) {
+        let was_overtaken = bench.counters.packets_mended > mended && matches!(body, Body::Data(_));
+        if was_overtaken {
             controller.count_overtaken();
         }
         let missed = if missed_elsewhere > 0 { Some(missed.unwrap_or(0) + missed_elsewhere) } else { missed };
@@ -161,7 +162,9 @@ impl Feed {
             }
         }
         if let Some(missed) = missed.filter(|_| !was_away) {
-            controller.count(if spans_silence { 0 } else { missed });
+            // A shadow whose data does not reach this desk at all says nothing of congestion.
+            let is_telling = !spans_silence && (!is_shadow || matches!(body, Body::Data(_)));
+            controller.count(if is_telling { missed } else { 0 });
             self.loss.count(missed > 0);
         }
         if let Body::Parity(parity) = body {
@@ -169,6 +172,9 @@ impl Feed {
         }
         let recovered = Vec::from_iter(std::iter::from_fn(|| lane.take_recovered(bench)));
         self.wake_at = self.wake_at.min(if lane.has_given_up() { now } else { lane.nak_at() });
+        if was_overtaken {
+            lanes.refund();
+        }
         for records in recovered {
             match Reader(&records).get() {
                 Ok(records) => self.receive(now, records, desk),

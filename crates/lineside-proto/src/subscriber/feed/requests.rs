@@ -111,6 +111,10 @@ impl Feed {
         });
         if std::mem::take(&mut self.lanes.is_unanswered) {
             self.contact.try_way_back(now);
+            // Unicast repair may itself be filling a link that gives no other sign for a while.
+            if !desk.controller.is_lossy_by_nature() && !self.backoff.reorders {
+                self.calm.note_trouble(now, &mut desk.rng);
+            }
         }
         if let Some(len) = nak {
             return Some((len, Purpose::Nak));

@@ -42,7 +42,7 @@ const TRIES_IN_WINDOW: u32 = 5;
 /// The requests of so long may go at once.
 const BURST: Duration = ms(100);
 
-/// One request in so many is a probe, but the time between them stays within the second.
+/// While trouble lasts one request in so many is a probe, but the time between them stays within the second.
 const PROBES_ONE_IN: u32 = 4;
 const PROBE_INTERVALS: [Duration; 2] = [ms(200), ms(3000)];
 
@@ -71,8 +71,11 @@ pub struct WayBack {
     /// The publisher's clock at a hello's arrival less ours at its sending, in nanoseconds: at best, and when that was known.
     base: Option<(i128, Instant)>,
     queue: Duration,
+    /// How late the publisher's packets can be without any queue. Hellos are allowed as much.
+    disorder: Duration,
     /// What the next prompt answer leaves of the spacing.
     kept: f64,
+    was_prompt: bool,
     troubled_at: Option<Instant>,
 }
 
@@ -101,7 +104,8 @@ impl WayBack {
     }
 
     pub fn probe_interval(&self) -> Duration {
-        (self.spacing * PROBES_ONE_IN).clamp(PROBE_INTERVALS[0], PROBE_INTERVALS[1])
+        let one_in = if self.was_prompt { 1 } else { PROBES_ONE_IN };
+        (self.spacing * one_in).clamp(PROBE_INTERVALS[0], PROBE_INTERVALS[1])
     }
 
     /// Whether there is room for a request that could be done without.
@@ -117,7 +121,10 @@ impl WayBack {
     pub fn note_hello(&mut self, now: Instant, loss: f64) {
         let first = Probe { began_at: now, spacing_before: self.spacing, heartbeats: 0, chance: 1.0 };
         let loss = if self.queue > SHORTEST_QUEUE { 0.0 } else { loss };
-        let again = |it: Probe| Probe { chance: it.chance * loss.clamp(LEAST_LOSS, 0.5) * 2.0, ..it };
+        let again = |it: Probe| match now - it.began_at > self.disorder * 2 {
+            true => Probe { chance: it.chance * loss.clamp(LEAST_LOSS, 0.5) * 2.0, ..it },
+            false => it,
+        };
         (self.probe, self.probed_at) = (Some(self.probe.map_or(first, again)), now);
     }
 
@@ -127,6 +134,19 @@ impl WayBack {
         self.widest = widest.min(window / TRIES_IN_WINDOW).min(WIDEST_SPACING);
         self.probe.iter_mut().for_each(|it| it.heartbeats = it.heartbeats.saturating_add(1));
         self.back_off();
+    }
+
+    /// If reordering has just set in, it was that which kept the last hellos.
+    pub fn allow_for(&mut self, disorder: Duration) {
+        if disorder > (std::mem::replace(&mut self.disorder, disorder) * 5 / 4).max(self.spacing / 2) {
+            self.spacing = Duration::ZERO;
+            self.probe.iter_mut().for_each(|it| it.chance = 1.0);
+        }
+    }
+
+    /// The next prompt answer ends the ration.
+    pub fn forgive(&mut self) {
+        (self.probe, self.kept) = (None, 0.0);
     }
 
     /// It takes a sign of the publisher each time, so that an outage or a pause counts once.
@@ -153,11 +173,12 @@ impl WayBack {
         // A longer route is level, and so is a queue that is full. But that loses packets.
         let wait = if wait.abs_diff(self.queue) < LEVEL && !was_lost { Duration::ZERO } else { wait };
         self.base = Some((offset - wait.as_nanos() as i128, now));
-        self.queue = wait.min(HEARTBEAT_INTERVAL * probe.heartbeats.saturating_add(1));
+        self.queue = wait.saturating_sub(self.disorder).min(HEARTBEAT_INTERVAL * probe.heartbeats.saturating_add(1));
         let has_queued = self.queue > SHORTEST_QUEUE;
         let for_loss = if was_lost { self.spacing } else { probe.spacing_before.mul_f64(self.kept) };
         self.space_by(if has_queued { for_loss.max(self.queue * 2) } else { for_loss });
-        if self.is_rationed() && (was_lost || has_queued) {
+        self.was_prompt = !was_lost && !has_queued;
+        if self.is_rationed() && !self.was_prompt {
             let has_recurred = self.troubled_at.replace(now).is_some_and(|at| probe.began_at - at < RECURS_WITHIN);
             self.kept = KEPT[usize::from(has_recurred)];
         } else {
