@@ -82,6 +82,8 @@ impl Sharing {
     /// it did either. One of a crowd does not wait for the heartbeat that says that they have begun.
     pub fn review(&mut self, now: Instant, speed: f64, can_share: bool, is_in_crowd: bool) -> bool {
         let most = speed * if self.is_on { SPEED_BAND } else { SPEED_BAND.sqrt() };
+        // Desks behind one lossy link come to very different speeds, and one that stayed off would spare that link nothing.
+        let most = most.max((speed * SPEED_BAND * SPEED_BAND).min(1.0));
         let suits =
             can_share && !self.is_apart && (self.shadow_speed > 0.0 || is_in_crowd) && self.shadow_speed <= most;
         let is_news = std::mem::replace(&mut self.is_on, suits) != suits;
