@@ -97,7 +97,7 @@ fn a_publisher_whose_clock_stood_still_does_not_make_later_subscriptions_begin_l
 
 /// The desk learns of it only from the answer to its next hello, which may be a second away.
 #[test]
-fn nor_does_a_subscription_just_after_that_skip_its_first_messages_in_silence() {
+fn a_subscription_just_after_a_publishers_clock_stood_still_skips_nothing_in_silence() {
     for first in ["elsewhere", "route.set"] {
         for (frozen_at, frozen_ms, thawed_ms) in [(2000, 100, 0), (2000, 1500, 0), (2500, 300, 20), (2500, 300, 100)] {
             let mut bus = Bus::new();
