@@ -151,9 +151,13 @@ impl Feed {
         if self.path.needs().lacks_multicast && self.catch_up.latest.saturating_sub(lanes_heard()) > NO_COPIES_AFTER {
             lacking.iter_mut().for_each(|(_, until)| *until = Position::END);
         }
-        if !was_fetching && !lacking.is_empty() && !self.is_cheapest {
+        // A request takes a round trip of the window, and any change of speed another.
+        let round_trip = self.contact.last_trip;
+        let is_new = !was_fetching || self.catch_up.fetching_for(now) + STEP * 4 < round_trip;
+        if is_new && !lacking.is_empty() && !self.is_cheapest {
             self.reckon_debt();
-            if self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) > AT_THE_EDGE {
+            let in_transit = (round_trip * 2).div_duration_f64(self.liveness.window());
+            if self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) + in_transit > AT_THE_EDGE {
                 desk.controller.outrun_the_edge(now, self.catch_up.delay.mean_wait);
             }
         }
