@@ -170,6 +170,20 @@ fn either_card_of_either_host_may_be_replaced() {
 }
 
 #[test]
+fn a_switch_that_forgot_the_desks_groups_with_its_port_is_told_them_again() {
+    let lans = lans();
+    let mut bus = Bus::open(&lans, &config(&[]), &config(&[]));
+    let deaf_to_queries =
+        "nft 'add table ip t; add chain ip t c { type filter hook input priority 0; ip protocol igmp drop; }'";
+    lans[1].host(DESK).shell(deaf_to_queries).unwrap();
+    lans[1].switches().shell("ip link set host1 down").unwrap();
+    bus.await_verdict(1, Some(PathFault::Inbound));
+    bus.run_for(1500);
+    lans[1].switches().shell("ip link set host1 up").unwrap();
+    bus.await_verdict(1, None);
+}
+
+#[test]
 fn a_lan_that_flaps_loses_no_packet() {
     let lans = lans();
     let mut bus = Bus::open(&lans, &config(&[]), &config(&[]));

@@ -71,6 +71,12 @@ pub(super) struct Health {
     /// Of the datagrams that first came since the last review, and before it. Each is lost until its copy comes.
     open: [Tally; 2],
     pub total: Tally,
+    /// Whether an answer has come by it since the last review.
+    pub has_answered: bool,
+    /// For how many reviews it has brought answers, and none of what was measured.
+    only_answered_for: u32,
+    /// So its switches may have forgotten our groups, as one does when a port goes down, and it is time to tell them.
+    pub needs_reminder: bool,
     loss: Alarm,
     lag: Alarm,
 }
@@ -96,6 +102,10 @@ impl Health {
         let closed @ Tally { expected, lost, late } = self.open[1];
         self.open = [Tally::default(), self.open[0]];
         self.total.add(closed);
+        let has_answered = std::mem::take(&mut self.has_answered) && lost > 0;
+        self.only_answered_for = if lost == expected { self.only_answered_for + u32::from(has_answered) } else { 0 };
+        self.needs_reminder = has_answered
+            && matches!((self.only_answered_for, self.only_answered_for % 320), (4 | 20 | 40 | 80, _) | (_, 160));
         self.loss.weigh(lost as u32, (expected - lost) as u32);
         self.lag.weigh(late as u32, expected.saturating_sub(late) as u32);
         closed

@@ -216,6 +216,7 @@ impl Lans {
     fn note_second_copy(&mut self, first: FirstCopy, at: Instant, lan: usize, source: SocketAddrV4, label: &Label) {
         let Some(peer) = self.peers.get_mut(&label.identity).filter(|_| usize::from(first.lan) != lan) else { return };
         peer.heard_from[lan] = Some(source);
+        peer.paths[lan].has_answered |= !first.is_measured;
         peer.orders[usize::from(label.is_multicast)].reach(lan, label.number, &mut self.ready);
         let (slower, lag) = first.lag(at);
         peer.skew.note(slower, lag);
@@ -310,6 +311,7 @@ impl Lans {
         peer.hear(lan, source, arrival.label.as_ref());
         let Some(label) = label else { return };
         peer.note_first_copy(lan, &label);
+        peer.paths[lan].has_answered |= !is_measured;
         for (index, path) in peer.paths.iter_mut().enumerate().filter(|_| is_measured) {
             path.expect(index == lan);
         }
@@ -406,6 +408,12 @@ impl Lans {
                 report: peer.reports.map(|it| it[lan]),
             })
         })
+    }
+
+    /// After a review: a host whose unicast comes by this LAN and whose multicast does not, if it is time to report our
+    /// groups there again. The protocol would not, since it misses nothing.
+    pub fn reminder(&self, lan: usize) -> Option<Ipv4Addr> {
+        self.peers.values().filter(|it| it.paths[lan].needs_reminder).find_map(|it| Some(*it.heard_from[lan]?.ip()))
     }
 
     /// Whether a peer is on two LANs, whether or not this process is.

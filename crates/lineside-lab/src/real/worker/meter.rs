@@ -112,6 +112,10 @@ impl Transport for Metered {
         received
     }
 
+    fn remind_lan(&mut self, lan: usize, source: std::net::Ipv4Addr) {
+        self.transport.remind_lan(lan, source);
+    }
+
     fn lan_addresses(&self) -> Option<[SocketAddrV4; 2]> {
         self.transport.lan_addresses()
     }

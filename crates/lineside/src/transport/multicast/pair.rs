@@ -255,6 +255,15 @@ impl Transport for Pair {
         counts.reduce(larger).expect("one is present")
     }
 
+    fn remind_lan(&mut self, lan: usize, source: Ipv4Addr) {
+        let Some(side) = &mut self.sides[lan] else { return };
+        // Some routers take a report that names one source for the end of all the others.
+        let source = side.follower.is_near(source).then_some(source);
+        for group in BTreeSet::from_iter(self.joined.iter().map(|it| it.0)) {
+            _ = side.change_soon(Membership::Remind(group, source));
+        }
+    }
+
     fn join(&mut self, group: Group) -> io::Result<()> {
         self.joined.insert((group, None));
         self.on_both(|side| side.join(group))
