@@ -1,0 +1,32 @@
+# Two LANs
+
+**Problem.** With a card on each of two networks and one dead, a desk froze for 14 s and lost 4,038 messages (real processes). The bus used one interface. Recovery was being replaced at the time, so the cure could use nothing of it.
+
+## Choices
+
+None of the rivals below was built, so they have reasons and no numbers.
+
+| Question | Chosen | Rivals |
+|---|---|---|
+| Where | A layer under the protocol | Two publishers give two epochs. A bond detects and switches, and sees only its own cable |
+| What is a copy | The same bytes, by a hash | A window of counters needs one for each group, and with no key one forged number suppresses a real datagram |
+| Identity | The sender's choice, in a 24-byte label | The receiver's choice fails, since publishers pass each other's addresses to desks |
+| The key | Seal once, label as associated data, copy dropped unopened | A seal for each LAN doubles the cipher's work at both ends |
+| Loss | What only the other LAN brought | Gaps in a sequence count every join and leave |
+| The way out | Ten questions a second to one publisher | Reports come once a second, too seldom to tell a dead path from 1% loss in that time |
+
+## Wrong guesses
+
+- **"Just take the first copy."** With 30% loss on the quicker LAN the protocol saw gaps that the other filled microseconds later. Now that LAN's copies wait for the measured skew. A sequence for each group would not do, since a packet on one lane can show a loss on another.
+- **"A datagram is sent once either LAN has it."** Two equally full links then each lost what the other took, so there was no spare. Now it waits for one link while the other still has a queue. It also needed a last try, for a thread that had been descheduled: 2 runs of 6 on two busy cores showed gaps without it.
+- **"Tell an outage from random loss by the last eight datagrams."** After a flap the alarm stood for over 3 s. Now any alarm clears quickly once, and slowly after a relapse.
+- **"The querier will bring a LAN back."** The outside check found a path still dead 3.5 s after its switch port came up. The switch had forgotten the groups, and the protocol, missing nothing, did not remind it. Now a desk reports its groups on a LAN that brings answers and no multicast.
+- **A label is a way round the token.** With no key, a host could earn another address's token. A publisher on one LAN now believes only its subnet's labels.
+
+## Figures
+
+Simulated at full size, on the new recovery at 869c0075: see [availability](../docs/availability.md#what-it-costs). The run lasted 2.5 s, and every publisher was at the cheapest price as it ended. It was not repeated with one LAN.
+
+**A full desk on real processes was not measured.** On six cores, with the old recovery, one LAN and no loss, the desk took 0.45 of a core and p99.9 was already 140 ms. With two LANs it took 0.80, and messages were 2 s late:
+each of two publishers had a full thread, since a send on a veth also pays for the bridge. Eight publishers filled all six cores, and four did too on the new recovery. Those runs had false lag or loss alarms, and with eight publishers and faults the desk lost 7,268 messages.
+Two of the six cores were also found full during a light scene, so other work may have shared them. It needs more cores.
