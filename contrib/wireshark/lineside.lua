@@ -132,6 +132,7 @@ for name, type in pairs({
     is_copy = "flag", version = "number",
     epoch = "tag", published_ms = "number", topic_id = "number", pieces = "number", payload = "bytes",
     key_id = "number", sender_id = "bytes", channel = "number", counter = "number", sealed = "bytes",
+    label_flags = "number", label_number = "number", identity = "text", lan_address = "text",
 }) do field(name, type) end
 
 lineside.fields = fields
@@ -319,9 +320,38 @@ local function choose(tvb, pinfo)
     end
 end
 
+-- A process on two LANs puts this before each datagram.
+local LABEL_BYTES = 24
+
+local function is_labelled(tvb) return tvb:len() > LABEL_BYTES and tvb(0, 1):string() == "D" and tvb(1, 1):uint() < 4 end
+
+-- Datagrams that the kernel has yet to cut up have the same addresses in their labels.
+local function dissect_labelled(tvb, pinfo, root)
+    local next_addresses = tvb:raw():find(tvb:raw(6, 18), LABEL_BYTES + 7, true)
+    local size, summaries = next_addresses and next_addresses - 7 or tvb:len(), {}
+    for at = 0, tvb:len() - LABEL_BYTES - 1, size do
+        local whole = tvb(at, math.min(size, tvb:len() - at))
+        local contents = whole:range(LABEL_BYTES):tvb()
+        local dissect = choose(contents, pinfo)
+        local supervision = contents:len() == 15 and ({ Q = "Question", A = "Answer" })[contents(0, 1):string()]
+        if not dissect and not supervision then return 0 end
+        local tree = root:add(lineside, whole)
+        tree:add(fields.label_flags, whole:range(1, 1), UInt64(whole:range(1, 1):uint()))
+        tree:add(fields.label_number, whole:range(2, 4), UInt64(whole:range(2, 4):uint()))
+        for from = 6, 18, 6 do
+            local address = tostring(whole:range(from, 4):ipv4()) .. ":" .. whole:range(from + 4, 2):uint()
+            tree:add(from == 6 and fields.identity or fields.lan_address, whole:range(from, 6), address)
+        end
+        summaries[#summaries + 1] = supervision or dissect(contents, tree)
+    end
+    pinfo.cols.protocol, pinfo.cols.info = "Lineside", table.concat(summaries, "; ")
+    return tvb:len()
+end
+
 function lineside.dissector(tvb, pinfo, root)
     -- A beacon follows a label: B, and the address of its bus's first group.
     if tostring(pinfo.dst) == "224.0.0.1" and tvb:len() > 5 and tvb(0, 1):string() == "B" then tvb = tvb(5):tvb() end
+    if is_labelled(tvb) then return dissect_labelled(tvb, pinfo, root) end
     local dissect = choose(tvb, pinfo)
     if not dissect then return 0 end
     pinfo.cols.protocol = "Lineside"

@@ -203,3 +203,22 @@ fn of_a_sealed_bus_it_shows_the_envelope_and_it_flags_a_packet_cut_short() {
         (packets.iter().any(|it| it[0] == key_id) && packets.iter().any(|it| it[1] == "cut short")).then_some(())
     });
 }
+
+#[test]
+fn tshark_reads_the_labels_and_the_supervision_of_two_lans() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let (_second, file) = (network.second_lan().unwrap(), directory.path().join("bus.pcapng"));
+    let _dumpcap = capture(network.host(0), "eth1", &file);
+    let _publisher = start(network.host(0), "pub signal x --rate 100 --count 9000 --interface eth0,eth1");
+    let _desk = listening(network.host(1), "signal --interface eth0,eth1");
+    eventually("each kind is captured", || {
+        let packets = dissect(&file, ["_ws.col.Info", "lineside.identity", "lineside.lan_address"]);
+        let has = |kind, host| {
+            let (first, second) = (format!("10.201.0.{host}:"), format!(",10.202.0.{host}:"));
+            packets
+                .iter()
+                .any(|[info, who, at]| info.starts_with(kind) && who.starts_with(&first) && at.contains(&second))
+        };
+        (has("Data", 1) && has("Beacon", 1) && has("Question", 2) && has("Answer", 1)).then_some(())
+    });
+}
