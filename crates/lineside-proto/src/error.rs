@@ -29,6 +29,14 @@ pub enum Error {
     BadKey { bytes: usize },
     #[error("the state is full at {limit_bytes} bytes: delete some keys, or raise `state_bytes`")]
     StateFull { limit_bytes: usize },
+    #[error("number {number} is refused: this topic's next must be at least {least}, and below 2^63")]
+    BadNumber { number: u64, least: u64 },
+    #[error("a member of a feed must number all that it publishes, or desks would get it from every member")]
+    NeedsNumber,
+    #[error("only a member of a feed numbers what it publishes: open the publisher as one")]
+    NotAMember,
+    #[error("each topic of a feed's member is a stream of its own: declare them one by one")]
+    SharedStream,
     #[error("the publisher is closed")]
     Closed,
 }

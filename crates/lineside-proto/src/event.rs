@@ -53,6 +53,31 @@ pub enum Event<'a> {
     PathDown(Path<'a>, PathFault),
     /// That path works again, to the same publisher or to a later life of it.
     PathUp(Path<'a>),
+    /// This member of a feed has died, closed, hung or lost its source, or cannot be heard. Another keeps the feed current.
+    SpareLost(Source<'a>),
+    /// A member of that name is live again.
+    SpareBack(Source<'a>),
+    /// Two members of a feed have published different messages under one number. The first to come was delivered.
+    Disagreement(Disagreement<'a>),
+}
+
+/// A message that differs from another member's of the same number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Disagreement<'a> {
+    /// The member whose message came later, and was dropped. Either may be the one that is wrong.
+    pub source: Source<'a>,
+    /// The message's topic.
+    pub topic: &'a str,
+    /// Its number.
+    pub seq: Seq,
+}
+
+impl<'a> Disagreement<'a> {
+    /// For tests and recordings.
+    pub fn new(source: Source<'a>, topic: &'a str, seq: Seq) -> Self {
+        Self { source, topic, seq }
+    }
 }
 
 /// One life of one publisher.
@@ -139,6 +164,8 @@ pub enum Cause {
     /// A stream of several topics may have many. Where some 4,000 would not do, they name a [topic](Loss::topic) each.
     /// It also names the first messages of a subscription that began late because a clock had stood still.
     Overtaken,
+    /// No member of the feed has published these numbers.
+    NoMember,
 }
 
 /// A topic whose picture may be out of date.

@@ -1,10 +1,13 @@
 //! The payload of a message on a topic that keeps state: a byte that is 1 for a put and 0 for a delete, a byte for the
-//! key's length, the key, and any value.
+//! key's length, the key, and any value. A member of a feed puts a byte of 2 and its number before that.
 
+use lineside_proto::member::split_number;
 use lineside_proto::{Error, MAX_MESSAGE_BYTES, Message, TopicKind};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 255;
+
+const NUMBERED: u8 = 2;
 
 /// A put or a delete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,9 +28,24 @@ impl<'a> Change<'a> {
     /// Reads a payload.
     #[inline]
     pub fn parse(payload: &'a [u8]) -> Option<Self> {
+        let payload = numbered(payload).map_or(payload, |it| it.1);
         let [is_put @ (0 | 1), key_bytes @ 1..=255, rest @ ..] = payload else { return None };
         let (key, value) = rest.split_at_checked(usize::from(*key_bytes))?;
         Some(Self { key: str::from_utf8(key).ok()?, value: (*is_put == 1).then_some(value) })
+    }
+
+    /// The number in a payload, if a member of a feed wrote it.
+    #[inline]
+    pub fn number_in(payload: &[u8]) -> Option<u64> {
+        numbered(payload).map(|it| it.0)
+    }
+
+    /// What a member of a feed puts before the payload.
+    #[inline]
+    pub fn numbering(number: u64) -> [u8; 9] {
+        let mut bytes = [NUMBERED; 9];
+        bytes[1..].copy_from_slice(&number.to_le_bytes());
+        bytes
     }
 
     /// The length of its payload, unless it cannot have one.
@@ -51,6 +69,11 @@ impl<'a> Change<'a> {
         payload.extend_from_slice(self.key.as_bytes());
         payload.extend_from_slice(self.value.unwrap_or_default());
     }
+}
+
+#[inline]
+fn numbered(payload: &[u8]) -> Option<(u64, &[u8])> {
+    split_number(payload.strip_prefix(&[NUMBERED])?)
 }
 
 /// Reuses the memory of a key's last value, unless most of it would be wasted.

@@ -29,6 +29,9 @@ const SLICE_INTERVAL: Duration = Duration::from_micros(200);
 /// How often to look through the topics whose snapshots are wanted, but not yet due.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
 
+/// No key is empty. While a member's last change is a delete, it is kept under this one, so that snapshots have its number.
+const LAST_DELETE: &str = "";
+
 #[derive(Debug, Default)]
 struct Table {
     /// The payload of each key's last put.
@@ -110,6 +113,11 @@ impl Keeper {
             (None, Some(_)) => _ = table.puts.insert(key.into(), payload.to_vec()),
             (Some(index), None) => _ = table.puts.swap_remove_index(index),
             (None, None) => {}
+        }
+        match (Change::number_in(payload), value) {
+            (Some(_), None) => _ = table.puts.insert(LAST_DELETE.into(), payload.to_vec()),
+            (Some(_), Some(_)) => _ = table.puts.swap_remove(LAST_DELETE),
+            (None, _) => {}
         }
         Ok(seq)
     }

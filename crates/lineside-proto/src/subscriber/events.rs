@@ -7,7 +7,7 @@ use super::feed::Feed;
 use super::freshness::Notice;
 use super::streams::{Entries, Inbox, QueuedEvent};
 use crate::wire::{Service, Stamp};
-use crate::{Event, Instant, Loss, Message, Seq, Source, StreamId, TopicId, TopicKind};
+use crate::{Disagreement, Event, Instant, Loss, Message, Seq, Source, StreamId, TopicId, TopicKind, member};
 
 /// What an epoch's events need in order to be read.
 pub(super) trait Names {
@@ -84,6 +84,7 @@ impl ExactSizeIterator for Events<'_> {}
 #[inline]
 pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], names: &'a impl Names) -> Event<'a> {
     let source = names.source();
+    let of_feed = |epoch| Source { publisher: member::feed_of(source.publisher).unwrap_or_default(), epoch };
     match *event {
         QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
             let (topic, stream, kind) = names.topic(topic_id);
@@ -93,6 +94,21 @@ pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], na
         QueuedEvent::Loss { stream, topic, first, last, cause } => {
             let (stream, topic) = (names.stream(stream), topic.map(|topic| names.topic(topic).0));
             Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
+        }
+        QueuedEvent::FeedMessage { epoch, topic, id, seq, stamp, ref payload } => {
+            let ((topic, stream, kind), source, topic_id) = (names.topic(topic), of_feed(epoch), TopicId(id.into()));
+            let (payload, age) = (&payloads[payload.start as usize..payload.end as usize], names.age(now, stamp));
+            Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
+        }
+        QueuedEvent::FeedLoss { epoch, topic, first, last, cause, .. } => {
+            Event::Loss(Loss::new(of_feed(epoch), names.topic(topic).0, Seq(first), last.map(Seq), cause))
+        }
+        QueuedEvent::FeedBegan(epoch) => Event::NewEpoch(of_feed(epoch)),
+        QueuedEvent::FeedClosed(epoch) => Event::Closed(of_feed(epoch)),
+        QueuedEvent::SpareLost => Event::SpareLost(source),
+        QueuedEvent::SpareBack => Event::SpareBack(source),
+        QueuedEvent::Disagreement { topic, seq } => {
+            Event::Disagreement(Disagreement::new(source, names.topic(topic).0, Seq(seq)))
         }
         QueuedEvent::LossOfUnnamed => Event::Loss(Loss::of_unnamed(source)),
         QueuedEvent::NewEpoch => Event::NewEpoch(source),

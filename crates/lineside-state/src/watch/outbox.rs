@@ -8,6 +8,7 @@ use compact_str::CompactString;
 use lineside_proto::{Epoch, Instant, Seq};
 use rustc_hash::FxHashMap;
 
+use super::alarms::Alarm;
 use super::update::{Lapse, Origin, Update, WatchId};
 use crate::change::Change;
 
@@ -36,6 +37,7 @@ pub(super) enum Queued {
     Synced(WatchId, Vec<String>),
     Unsynced(WatchId),
     Unreadable(WatchId, String),
+    Alarm(WatchId, CompactString, Alarm),
 }
 
 #[derive(Debug, Default)]
@@ -198,6 +200,7 @@ impl Outbox {
             let (Queued::Stream((of, ..), _)
             | Queued::Synced(of, _)
             | Queued::Unsynced(of)
+            | Queued::Alarm(of, ..)
             | Queued::Unreadable(of, _)) = queued;
             *of != watch
         };
@@ -221,6 +224,7 @@ impl Outbox {
             Queued::Stream(address, news) => (address, news),
             Queued::Synced(watch, publishers) => return Update::Synced { watch: *watch, publishers },
             Queued::Unreadable(watch, publisher) => return Update::Unreadable { watch: *watch, publisher },
+            Queued::Alarm(watch, member, alarm) => return alarm.read(*watch, member),
             Queued::Unsynced(watch) => return Update::Unsynced { watch: *watch },
         };
         let (publisher, topic) = names(slot);

@@ -34,13 +34,15 @@ pub(super) struct Join {
     pub through: Option<u64>,
     /// `None` keeps the snapshot from bringing back a deleted key.
     values: IndexMap<CompactString, Option<Vec<u8>>>,
+    /// Of a feed's member, the highest number in it.
+    pub number: u64,
     deletes: usize,
     bytes: usize,
 }
 
 impl Join {
     pub fn new(version: Version) -> Self {
-        Self { version, through: None, values: IndexMap::new(), deletes: 0, bytes: 0 }
+        Self { version, through: None, values: IndexMap::new(), number: 0, deletes: 0, bytes: 0 }
     }
 
     /// For a stream that is known to have been empty at this version.
@@ -82,6 +84,7 @@ impl Join {
 pub(super) struct Replica {
     values: IndexMap<CompactString, Vec<u8>>,
     version: Option<Version>,
+    number: u64,
     bytes: usize,
 }
 
@@ -96,6 +99,20 @@ impl Replica {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// For a feed's replica, whose changes bear its members' numbers.
+    pub fn set_version(&mut self, version: Version) {
+        self.version = Some(version);
+    }
+
+    /// Of a feed's member, the number that it gave its last change.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn set_number(&mut self, number: u64) {
+        self.number = number;
     }
 
     /// Whether the change would add no more than this.
@@ -139,7 +156,7 @@ impl Replica {
         self.bytes = join.bytes_to_keep();
         let values = join.values.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
         let before = std::mem::replace(&mut self.values, values);
-        self.version = Some(join.version);
+        (self.version, self.number) = (Some(join.version), join.number);
         for (key, _) in before.iter().filter(|&(key, value)| self.values.get(key) != Some(value)) {
             differs(key, true, self.values.contains_key(key));
         }

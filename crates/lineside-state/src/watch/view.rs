@@ -87,6 +87,14 @@ impl View {
         self.told_stale = Some(!was_stale);
     }
 
+    /// Changes have been left out, so the differences will follow.
+    pub fn tell_skip(&mut self, slot: usize, outbox: &mut Outbox) {
+        if let Some((epoch, _)) = self.told.filter(|_| self.is_in_step()) {
+            self.told_standing = Some(Standing::OutOfDate(Lapse::Loss));
+            outbox.push(Queued::Stream((self.watch, slot, epoch), News::OutOfDate(Lapse::Loss)));
+        }
+    }
+
     /// Brings the application's keys to the replica's.
     pub fn tell(&mut self, slot: usize, replica: &Replica, standing: Standing, outbox: &mut Outbox) {
         let Some((epoch, seq)) = replica.version() else { return };

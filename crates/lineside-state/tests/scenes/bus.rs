@@ -410,6 +410,11 @@ impl Sockets for Turn<'_> {
 }
 
 impl Desk {
+    /// The test takes its events itself.
+    pub fn leave_unread(&mut self) {
+        (self.busy_until_us, self.looks_every_ms) = (u64::MAX, u64::MAX);
+    }
+
     /// Whether a watch should have this publisher's topic.
     pub fn takes(&self, watch: WatchId, publisher: &str, topic: &str) -> bool {
         let names = &self.expected[&watch];

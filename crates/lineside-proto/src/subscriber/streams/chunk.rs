@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use crate::wire::{Service, Stamp};
-use crate::{Cause, Instant, StreamId, TopicId};
+use crate::{Cause, Epoch, Instant, StreamId, TopicId};
 
 /// An event as numbers. It gets its names when it is read.
 #[derive(Debug, Clone)]
@@ -19,6 +19,14 @@ pub enum QueuedEvent {
     Closed,
     NameConflict,
     Served(Service),
+    // These are of the feed that the slot's epoch is a member of. `topic` is the member's number, and `id` the feed's.
+    FeedMessage { epoch: Epoch, topic: TopicId, id: u16, seq: u64, stamp: Stamp, payload: Range<u32> },
+    FeedLoss { epoch: Epoch, topic: TopicId, id: u16, first: u64, last: Option<u64>, cause: Cause },
+    FeedBegan(Epoch),
+    FeedClosed(Epoch),
+    SpareLost,
+    SpareBack,
+    Disagreement { topic: TopicId, seq: u64 },
 }
 
 #[derive(Debug, Default)]

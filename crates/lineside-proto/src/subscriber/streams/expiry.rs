@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::chunk::{Chunk, QueuedEvent};
-use crate::{Cause, StreamId, TopicId};
+use crate::{Cause, Epoch, StreamId, TopicId};
 
 /// What becomes of a topic's messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,11 +24,14 @@ pub struct Summary {
     chunk: Chunk,
     /// By slot and stream, the place of the notice that may still grow.
     growing: FxHashMap<usize, FxHashMap<StreamId, usize>>,
+    /// The same for the topics of feeds, whichever members brought them.
+    growing_of_feeds: FxHashMap<(Epoch, u16), usize>,
 }
 
 impl Summary {
     pub fn new(first: u64) -> Self {
-        Self { chunk: Chunk { first, is_summary: true, ..Chunk::default() }, growing: FxHashMap::default() }
+        let (growing, growing_of_feeds) = Default::default();
+        Self { chunk: Chunk { first, is_summary: true, ..Chunk::default() }, growing, growing_of_feeds }
     }
 
     pub fn add(&mut self, slot: usize, event: &QueuedEvent, fate: impl Fn(usize, TopicId) -> Fate, sum: &mut Expired) {
@@ -53,6 +56,23 @@ impl Summary {
                 _ = growing.insert(stream, place)
             }
             QueuedEvent::Loss { stream, .. } => _ = growing.remove(&stream),
+            QueuedEvent::FeedMessage { epoch, topic, id, seq, .. } => {
+                sum.messages += 1;
+                if let Some(&place) = self.growing_of_feeds.get(&(epoch, id))
+                    && let QueuedEvent::FeedLoss { last: Some(last), .. } = &mut self.chunk.entries[place].1
+                    && *last + 1 == seq
+                {
+                    return *last = seq;
+                }
+                sum.notices += 1;
+                self.growing_of_feeds.insert((epoch, id), place);
+                let (first, last, cause) = (seq, Some(seq), Cause::Expired);
+                return self.chunk.push(slot, QueuedEvent::FeedLoss { epoch, topic, id, first, last, cause });
+            }
+            QueuedEvent::FeedLoss { epoch, id, last: Some(_), cause: Cause::Expired, .. } => {
+                _ = self.growing_of_feeds.insert((epoch, id), place)
+            }
+            QueuedEvent::FeedLoss { epoch, id, .. } => _ = self.growing_of_feeds.remove(&(epoch, id)),
             // No notice may pass news of its epoch.
             _ => growing.clear(),
         }

@@ -37,7 +37,9 @@ impl Heads {
     pub fn note(&mut self, number: u64, slot: usize, event: &QueuedEvent) {
         self.noted_until = number + 1;
         let (subject, stamp) = match *event {
-            QueuedEvent::Message { topic, stamp, .. } => (Subject::Topic(topic), Some(stamp)),
+            QueuedEvent::Message { topic, stamp, .. } | QueuedEvent::FeedMessage { topic, stamp, .. } => {
+                (Subject::Topic(topic), Some(stamp))
+            }
             QueuedEvent::Loss { stream, .. } => (Subject::Stream(stream), None),
             QueuedEvent::LossOfUnnamed => (Subject::Unnamed, None),
             _ => return,

@@ -3,10 +3,12 @@
 //! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
+//! The streams of a feed's members pass through a `merge` on their way.
 
 mod assembly;
 mod bounds;
 mod chunk;
+mod deadline;
 mod early_starts;
 mod epoch_notices;
 mod expiry;
@@ -15,6 +17,7 @@ mod heads;
 mod hold;
 mod inbox;
 mod locator;
+mod merge;
 mod reorder_buffer;
 mod set;
 mod sink;
@@ -34,6 +37,7 @@ pub(super) use self::heads::Waiting;
 pub(super) use self::hold::Hold;
 pub(super) use self::inbox::Inbox;
 pub(super) use self::locator::Locator;
+pub(super) use self::merge::{Carrier, Merger, Vitals};
 pub(super) use self::set::Streams;
 pub(super) use self::sink::Sink;
 pub(super) use self::snapshots::SnapshotRequests;

@@ -1,15 +1,17 @@
 //! Where streams put what they deliver, and what they cannot deliver yet.
 
-use super::{Hold, Inbox};
+use super::merge::{Carrier, MemberLoss, Merger, Output};
+use super::{Hold, Inbox, QueuedEvent};
 use crate::subscriber::presence::Directory;
 use crate::wire::Record;
-use crate::{StreamId, SubscriberCounters};
+use crate::{Cause, StreamId, SubscriberCounters, TopicId, TopicKind};
 
 /// Lent by the subscriber, for one call.
 pub struct Sink<'a> {
     pub inbox: &'a mut Inbox,
     pub hold: &'a mut Hold,
     pub counters: &'a mut SubscriberCounters,
+    pub merger: &'a mut Merger,
 }
 
 /// The same, for the streams of one epoch.
@@ -19,12 +21,19 @@ pub struct Outlet<'a> {
     pub counters: &'a mut SubscriberCounters,
     pub slot: usize,
     directory: &'a Directory,
+    /// Present if the epoch is a member of a feed.
+    merger: Option<&'a mut Merger>,
 }
 
 impl Sink<'_> {
     #[inline]
     pub fn outlet<'a>(&'a mut self, directory: &'a Directory, slot: usize) -> Outlet<'a> {
-        Outlet { inbox: self.inbox, hold: self.hold, counters: self.counters, slot, directory }
+        let merger = self.merger.has(slot).then_some(&mut *self.merger);
+        Outlet { inbox: self.inbox, hold: self.hold, counters: self.counters, slot, directory, merger }
+    }
+
+    pub fn for_merge(&mut self) -> (&mut Merger, Output<'_>) {
+        (self.merger, output(self.inbox, self.counters, self.hold))
     }
 }
 
@@ -36,12 +45,42 @@ impl Outlet<'_> {
     /// A stream of several topics is followed whole, and only the wanted ones are passed on. Says whether this was.
     #[inline]
     pub fn message(&mut self, record: &Record<'_>, payload: &[u8]) -> bool {
-        let is_wanted = self.directory.is_wanted(record.topic);
-        if is_wanted {
+        let (slot, is_wanted) = (self.slot, self.directory.is_wanted(record.topic));
+        if is_wanted && let Some((merger, directory, mut out)) = self.merge_of(record.topic) {
+            merger.message(slot, (record, payload), directory, &mut out);
+        } else if is_wanted {
             self.counters.messages_delivered += 1;
             self.counters.bytes_delivered += payload.len() as u64;
             self.inbox.push_message(self.slot, record, payload);
         }
         is_wanted
     }
+
+    /// Gives a notice that stands for so many `messages`. What a member has lost, another may yet bring.
+    pub fn loss(
+        &mut self,
+        (stream, topic): (StreamId, Option<TopicId>),
+        (first, last): (u64, Option<u64>),
+        cause: Cause,
+        messages: u64,
+    ) {
+        let carrier = Carrier { slot: self.slot, topic: TopicId(stream.0) };
+        if let Some((merger, directory, mut out)) = self.merge_of(carrier.topic) {
+            return merger.loss(carrier, MemberLoss { first, last, cause }, directory, &mut out);
+        }
+        self.counters.loss_notices += 1;
+        self.counters.messages_lost = self.counters.messages_lost.saturating_add(messages);
+        self.inbox.push(self.slot, QueuedEvent::Loss { stream, topic, first, last, cause });
+    }
+
+    #[inline]
+    fn merge_of(&mut self, topic: TopicId) -> Option<(&mut Merger, &Directory, Output<'_>)> {
+        let merger = self.merger.as_deref_mut().filter(|_| self.directory.kind(topic) == TopicKind::Plain)?;
+        Some((merger, self.directory, output(self.inbox, self.counters, self.hold)))
+    }
+}
+
+#[inline]
+fn output<'a>(inbox: &'a mut Inbox, counters: &'a mut SubscriberCounters, hold: &Hold) -> Output<'a> {
+    Output { inbox, counters, room_bytes: hold.limit_bytes() / 4 }
 }

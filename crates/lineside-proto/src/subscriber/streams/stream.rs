@@ -14,7 +14,7 @@ use super::bounds::Bounds;
 use super::reorder_buffer::ReorderBuffer;
 use super::sink::Outlet;
 use super::skips::Skips;
-use super::{Hold, JoinPoint, QueuedEvent};
+use super::{Hold, JoinPoint};
 use crate::subscriber::freshness::{Progress, PublisherClock};
 use crate::subscriber::presence::Contact;
 use crate::wire::{Record, Stamp};
@@ -516,12 +516,10 @@ impl Stream {
     fn go_back(&mut self, seq: u64, rewind: &Rewind, outlet: &mut Outlet<'_>) {
         let until = rewind.within.end.min(self.next.seq);
         let room = MOST_WAITING_NOTICES.saturating_sub(outlet.inbox.overtaken()).max(LEAST_NOTICES);
-        let (overtaken, messages) = self.skips.take(seq.max(rewind.names_from)..until.min(self.told_until), room);
-        outlet.counters.loss_notices += overtaken.len() as u64;
-        outlet.counters.messages_lost = outlet.counters.messages_lost.saturating_add(messages);
+        let (overtaken, mut messages) = self.skips.take(seq.max(rewind.names_from)..until.min(self.told_until), room);
         for (topic, range) in overtaken {
-            let (first, last, cause) = (range.start, Some(range.end - 1), Cause::Overtaken);
-            outlet.inbox.push(outlet.slot, QueuedEvent::Loss { stream: self.id, topic, first, last, cause });
+            let range = (range.start, Some(range.end - 1));
+            outlet.loss((self.id, topic), range, Cause::Overtaken, std::mem::take(&mut messages));
         }
         let first = seq.max(self.told_until);
         if first < until {
@@ -612,9 +610,6 @@ impl Stream {
     fn report_loss(&mut self, first: u64, last: Option<u64>, cause: Cause, outlet: &mut Outlet<'_>) {
         self.keep(last.map_or(first, |last| last + 1));
         self.skips.close_runs();
-        let counters = &mut *outlet.counters;
-        counters.loss_notices += 1;
-        counters.messages_lost = counters.messages_lost.saturating_add(last.map_or(0, |last| last + 1 - first));
-        outlet.inbox.push(outlet.slot, QueuedEvent::Loss { stream: self.id, topic: None, first, last, cause });
+        outlet.loss((self.id, None), (first, last), cause, last.map_or(0, |last| last + 1 - first));
     }
 }

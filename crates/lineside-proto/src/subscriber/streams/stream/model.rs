@@ -7,6 +7,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::subscriber::presence::Directory;
+use crate::subscriber::streams::QueuedEvent;
 use crate::subscriber::streams::{Inbox, Sink};
 use crate::wire::CatalogEntry;
 use crate::{Instant, Settings, TopicId};
@@ -135,7 +136,7 @@ proptest! {
     #[test]
     fn tells_what_the_model_tells_and_asks_for_what_it_lacks(steps in steps()) {
         let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
-        let mut sink = Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default() };
+        let mut sink = Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default(), merger: &mut Default::default() };
         let mut directory = Directory::default();
         let topic = directory.add(&CatalogEntry { topic: "a", kind: Default::default(), stream: StreamId(0), stream_name: None }).unwrap();
         let mut stream = Stream::new(directory.set_wanted(topic, true), Some(Duration::ZERO));

@@ -1,0 +1,59 @@
+//! What the members of a feed have in common: how they are named, and how they number what they publish.
+//!
+//! The payload of a member's plain message begins with its number, in eight bytes, least significant first.
+
+use crate::{Error, TopicId, topic};
+
+/// What a number adds to a message.
+pub const NUMBER_BYTES: usize = 8;
+
+/// The highest number, which a signed integer can hold too.
+pub const MAX_NUMBER: u64 = i64::MAX as u64;
+
+/// The publisher's name of a feed's member.
+pub fn name(feed: &str, member: &str) -> Result<String, Error> {
+    topic::check_name(feed).and(topic::check_name(member))?;
+    if member.contains('/') {
+        return Err(Error::BadName { name: member.to_owned(), reason: "a member's name cannot contain `/`" });
+    }
+    let name = format!("{feed}/{member}");
+    topic::check_name(&name).map(|()| name)
+}
+
+/// The feed that a publisher of this name belongs to, if it is a member.
+pub fn feed_of(name: &str) -> Option<&str> {
+    name.rsplit_once('/').map(|it| it.0).filter(|it| !it.is_empty())
+}
+
+/// A payload's number, and the rest of it.
+#[inline]
+pub fn split_number(payload: &[u8]) -> Option<(u64, &[u8])> {
+    let (number, rest) = payload.split_first_chunk()?;
+    Some((u64::from_le_bytes(*number), rest)).filter(|it| it.0 <= MAX_NUMBER)
+}
+
+/// Holds a member to numbers that rise on each topic.
+#[derive(Debug, Default)]
+pub struct Numbering {
+    /// By topic, one more than its last number.
+    next: Vec<u64>,
+}
+
+impl Numbering {
+    /// The number to send. State that `is_loading` may come in any order, and is as late as the latest of it.
+    #[inline]
+    pub fn check(&self, topic: TopicId, number: u64, is_loading: bool) -> Result<u64, Error> {
+        let least = self.next.get(topic.0 as usize).copied().unwrap_or(0);
+        if number > MAX_NUMBER || (number < least && !is_loading) {
+            return Err(Error::BadNumber { number, least });
+        }
+        Ok(number.max(least.saturating_sub(1)))
+    }
+
+    /// A number that was [checked](Self::check) has been published.
+    #[inline]
+    pub fn note(&mut self, topic: TopicId, number: u64) {
+        self.next.resize(self.next.len().max(topic.0 as usize + 1), 0);
+        self.next[topic.0 as usize] = number + 1;
+    }
+}

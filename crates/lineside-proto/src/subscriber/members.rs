@@ -1,0 +1,81 @@
+//! Shows the merge how each member of a feed stands, and the monitor how fresh that makes the feed's topics.
+
+use super::desk::Desk;
+use super::feed::Feed;
+use super::freshness::Monitor;
+use super::presence::Standing;
+use super::streams::{Carrier, Vitals, Waiting};
+use crate::wire::Heartbeat;
+use crate::{Instant, Loss, TopicId, TopicKind};
+
+/// Takes in any pledge that a heartbeat has. It must come before the epoch's first message.
+pub(super) fn hear(
+    now: Instant,
+    (slot, feed): (usize, &mut Feed),
+    beat: &Heartbeat<'_>,
+    monitor: &Monitor,
+    desk: &mut Desk,
+) {
+    let Some(pledge) = beat.pledge.0 else { return };
+    if pledge.is_member && feed.standing == Standing::Pending {
+        desk.merger.join(now, slot, feed.source(), now - beat.uptime);
+    }
+    feed.survey.is_merged = desk.merger.has(slot);
+    feed.survey.deadline.hear(beat, pledge, monitor.limit());
+}
+
+/// The members' part of a survey, once each has had its own. `heads` is what waits first on each topic.
+pub(super) fn survey(
+    now: Instant,
+    feeds: &[Option<Feed>],
+    heads: &[(usize, Waiting)],
+    monitor: &mut Monitor,
+    desk: &mut Desk,
+) {
+    if desk.merger.is_empty() {
+        return;
+    }
+    let member = |slot: usize| feeds[slot].as_ref().filter(|it| it.survey.is_merged);
+    for (slot, feed) in (0..feeds.len()).filter_map(|slot| Some((slot, member(slot)?))) {
+        desk.merger.note_vitals(slot, vitals(now, feed, desk));
+        let (names, streams) = (feed.directory(), feed.streams().all());
+        let topics = (0..names.topic_count()).map(TopicId).take_while(|_| !feed.survey.is_spent());
+        for topic in topics.filter(|&it| names.kind(it) != TopicKind::Snapshots) {
+            let lag = feed.survey.lag_of_stream(now, topic, names, streams);
+            lag.into_iter().for_each(|lag| desk.merger.note_lag(Carrier { slot, topic }, lag, names));
+        }
+    }
+    for &(slot, waiting) in heads {
+        if let (Some(feed), Waiting::Message(topic, stamp)) = (member(slot), waiting) {
+            let published_at = now - feed.survey.clock.age(now, stamp.uptime());
+            desk.merger.note_waiting(Carrier { slot, topic }, published_at, feed.directory());
+        }
+    }
+    let mut sink = desk.sink();
+    let (merger, mut output) = sink.for_merge();
+    merger.review(now, &mut output);
+    for (topic, lag) in desk.merger.lags(now) {
+        let counts = match topic {
+            Loss::UNNAMED => monitor.is_near(lag),
+            _ => !monitor.is_near(lag) || desk.subscriptions.join_point(topic).is_some(),
+        };
+        let is_news = counts && monitor.weigh(lag) && monitor.mark(topic, lag, &mut desk.inbox.notices);
+        desk.counters.behind_notices += u64::from(is_news);
+    }
+}
+
+fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {
+    let lapse = feed.survey.lapse(now);
+    Vitals {
+        is_live: feed.standing == Standing::Current
+            && !feed.is_stale()
+            && !feed.liveness.has_closed()
+            && lapse.is_none(),
+        has_answered: feed.contact.token().is_some(),
+        is_gone: feed.is_over() || feed.liveness.has_expired(now),
+        is_closed: feed.standing == Standing::Closed,
+        open_until: feed.liveness.open_until(&feed.contact),
+        lapse,
+        lag_of_unnamed: feed.lag_of_unnamed(now, |_| true, &desk.subscriptions).unwrap_or_default(),
+    }
+}

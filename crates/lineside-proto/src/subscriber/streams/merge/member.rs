@@ -1,0 +1,85 @@
+//! What the merge knows of each epoch that is a member of a feed.
+
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use compact_str::CompactString;
+
+use crate::{Epoch, Instant, Source};
+
+/// How a member stood at the last survey.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Vitals {
+    /// It has been admitted, is heard, has not closed, and keeps its pledge.
+    pub is_live: bool,
+    /// It has answered, and so is no recording.
+    pub has_answered: bool,
+    /// It has ended, or been unheard for a window.
+    pub is_gone: bool,
+    /// It has closed, and its streams have given all that they had.
+    pub is_closed: bool,
+    pub open_until: Instant,
+    /// If it has not kept its pledge, the lag that this counts as.
+    pub lapse: Option<Duration>,
+    /// For how long it may have had a wanted topic that is not known here.
+    pub lag_of_unnamed: Duration,
+}
+
+#[derive(Debug)]
+pub struct Member {
+    pub group: usize,
+    pub name: CompactString,
+    pub epoch: Epoch,
+    pub born_at: Instant,
+    pub vitals: Vitals,
+    /// By its own number for a topic, the group's.
+    pub topics: Vec<Option<u16>>,
+    /// It has brought a message in the feed's present epoch.
+    pub has_brought_any: bool,
+    /// It closed with all the others, so it is not missed.
+    pub is_retired: bool,
+}
+
+impl Member {
+    pub fn new(group: usize, Source { publisher, epoch }: Source<'_>, born_at: Instant) -> Self {
+        let (topics, has_brought_any, is_retired) = Default::default();
+        let vitals = Vitals { lag_of_unnamed: Duration::MAX, ..Vitals::default() };
+        Self { group, name: publisher.into(), epoch, born_at, vitals, topics, has_brought_any, is_retired }
+    }
+}
+
+/// By slot.
+#[derive(Debug, Default)]
+pub struct Members(Vec<Option<Member>>);
+
+impl Members {
+    #[inline]
+    pub fn get(&self, slot: usize) -> Option<&Member> {
+        self.0.get(slot)?.as_ref()
+    }
+
+    pub fn insert(&mut self, slot: usize, member: Member) {
+        self.0.resize_with(self.0.len().max(slot + 1), || None);
+        self.0[slot] = Some(member);
+    }
+
+    pub fn remove(&mut self, slot: usize) {
+        self.0[slot] = None;
+    }
+}
+
+impl Index<usize> for Members {
+    type Output = Member;
+
+    #[inline]
+    fn index(&self, slot: usize) -> &Member {
+        self.get(slot).expect("a member outlives all mention of it")
+    }
+}
+
+impl IndexMut<usize> for Members {
+    #[inline]
+    fn index_mut(&mut self, slot: usize) -> &mut Member {
+        self.0[slot].as_mut().expect("a member outlives all mention of it")
+    }
+}

@@ -1,0 +1,127 @@
+//! How far each member has got on one topic. From that follow when a gap is a loss, and how fresh the topic is.
+
+use std::time::Duration;
+
+use compact_str::CompactString;
+
+use super::member::{Member, Members};
+use super::sequence::{Carrier, Sequence};
+use crate::time::ms;
+use crate::{Cause, Instant};
+
+/// A member that has had nothing on a topic for so long after another did is taken to have begun too late for it.
+const SKEW: Duration = ms(100);
+
+/// One member's stream of the topic.
+#[derive(Debug)]
+pub struct Track {
+    pub carrier: Carrier,
+    /// Its last number, or after a loss the least that this can be. It brings none as low again.
+    pub reached: Option<u64>,
+    /// Where that is in the member's own stream.
+    pub seq: u64,
+    /// How many messages it lost before its first number was known.
+    pub lost: u64,
+    /// It may have had numbers that no later one reveals.
+    pub doubt: Option<Cause>,
+    /// As of the last review, if the topic is wanted and the stream has more to give.
+    pub lag: Option<Duration>,
+    /// The same, from a survey that is under way.
+    pub surveyed: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub struct Topic {
+    pub name: CompactString,
+    pub sequence: Sequence,
+    pub tracks: Vec<Track>,
+    /// It has been subscribed to again, so the numbers until the next one are not owed.
+    pub starts_anew: bool,
+    /// Delivery began here, with a member's first message. An older member that is found later may have owed ones.
+    pub began_at: Option<u64>,
+    /// The last range that a rewind was told of, since each member names it.
+    pub overtaken: Option<(u64, u64)>,
+    /// Set by a survey: when the first message that waits for the application was published.
+    pub waiting_from: Option<Instant>,
+    /// As of the last review.
+    pub lag: Option<Duration>,
+    /// The sequence's next number at the last review, and since when it has been that.
+    advanced: (Option<u64>, Instant),
+}
+
+impl Topic {
+    pub fn new(name: &str) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+
+    pub fn forget_numbers(&mut self) {
+        *self = Self { lag: self.lag, ..Self::new(&self.name) };
+    }
+
+    #[inline]
+    pub fn track(&mut self, carrier: Carrier) -> &mut Track {
+        let index = self.tracks.iter().position(|it| it.carrier == carrier).unwrap_or_else(|| {
+            self.tracks.push(Track { carrier, reached: None, seq: 0, lost: 0, doubt: None, lag: None, surveyed: None });
+            self.tracks.len() - 1
+        });
+        &mut self.tracks[index]
+    }
+
+    /// Whether it has a gap that no member can fill any more.
+    pub fn has_hopeless_gap(&self, now: Instant, slots: &[usize], members: &Members) -> bool {
+        let Some((number, carrier, since)) = self.sequence.first_early() else { return false };
+        // Before its first message, a topic can lack only what was published before that message's member was born.
+        let missing_by = if self.sequence.next().is_some() { since + SKEW } else { members[carrier.slot].born_at };
+        !slots.iter().any(|&slot| {
+            let (Member { vitals, born_at, .. }, track) = (&members[slot], self.track_of(slot));
+            let may_have_begun = || {
+                let lag = track.map_or(Some(vitals.lag_of_unnamed), |it| it.lag);
+                lag.is_some_and(|lag| (now - lag).max(*born_at) < missing_by)
+            };
+            // One that has stopped, and is still heard, has given all that it has.
+            let has_stopped = vitals.lapse.is_some() && track.and_then(|it| it.lag).is_some_and(|it| now - it > since);
+            let is_short = track.and_then(|it| it.reached).map_or_else(may_have_begun, |reached| reached < number);
+            is_short && !vitals.is_gone && !has_stopped
+        })
+    }
+
+    /// A member that may have had more than is known, if no other can tell what that was.
+    pub fn settle_doubts(&mut self, now: Instant, members: &Members) -> Option<(Carrier, Cause)> {
+        let mut unsettled = None;
+        for index in 0..self.tracks.len() {
+            let Track { carrier, doubt: Some(cause), .. } = self.tracks[index] else { continue };
+            let until = members[carrier.slot].vitals.open_until.min(now - SKEW);
+            let others = self.tracks.iter().filter(|it| it.doubt.is_none()).map(|it| (it, &members[it.carrier.slot]));
+            let mut witnesses = others.filter(|(_, member)| member.born_at < until);
+            let has_outlasted = |(track, Member { vitals, .. }): (&Track, &Member)| {
+                let settled_at = if vitals.is_closed { Some(vitals.open_until) } else { track.lag.map(|it| now - it) };
+                vitals.lapse.is_none() && settled_at >= Some(until)
+            };
+            if witnesses.clone().any(has_outlasted) {
+                self.tracks[index].doubt = None;
+            } else if witnesses.all(|(_, it)| it.vitals.is_gone || it.vitals.lapse.is_some()) {
+                unsettled = Some((carrier, cause));
+            }
+        }
+        unsettled.inspect(|_| self.tracks.iter_mut().for_each(|it| it.doubt = None))
+    }
+
+    /// A topic is as fresh as its freshest member, but for what waits for the application or behind a gap.
+    pub fn finish_survey(&mut self, now: Instant, members: &Members) {
+        let next = self.sequence.next();
+        if self.advanced.0 != next {
+            self.advanced = (next, now);
+        }
+        let of_members = self.tracks.iter().filter(|it| !members[it.carrier.slot].is_retired).filter_map(|track| {
+            // One that is still going over old numbers knows nothing of the present.
+            let trails_for = track.reached.filter(|reached| Some(reached + 1) < next).map(|_| now - self.advanced.1);
+            Some(track.lag?.max(trails_for.max(members[track.carrier.slot].vitals.lapse).unwrap_or_default()))
+        });
+        let (best, held_since) = (of_members.min(), self.sequence.first_early().map(|it| it.2));
+        self.lag = best.max(self.waiting_from.take().map(|at| now - at)).max(held_since.map(|at| now - at));
+    }
+
+    fn track_of(&self, slot: usize) -> Option<&Track> {
+        self.tracks.iter().find(|it| it.carrier.slot == slot)
+    }
+}

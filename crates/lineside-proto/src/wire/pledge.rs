@@ -1,0 +1,16 @@
+//! What a heartbeat says of the application behind it.
+
+use std::time::Duration;
+
+use super::codec::layout;
+
+layout! {
+    /// The application has promised to publish, or to say that it is alive, within a stated time.
+    #[derive(Copy)]
+    pub struct Pledge {
+        /// The uptime from which its topics are stale, unless a later heartbeat says otherwise.
+        pub alive_until: Duration,
+        /// It is a member of the feed whose name comes before the last `/` of its own, and numbers all that it publishes.
+        pub is_member: bool,
+    }
+}

@@ -1,0 +1,256 @@
+//! One feed from several members. `MEMBER_SEEDS=FROM..TO` in the environment runs other random worlds.
+
+mod world;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use lineside_proto::{Event, SubscriptionId};
+use lineside_state::Pace;
+
+use self::world::{MESSAGES, STATE, WITHIN_MS, World};
+
+pub fn for_seeds(default: Range<u64>, try_world: fn(u64)) {
+    let given = std::env::var("MEMBER_SEEDS").ok();
+    let given = given.as_ref().and_then(|it| it.split_once("..")).map(|(a, b)| a.parse().unwrap()..b.parse().unwrap());
+    let failed = given.unwrap_or(default).filter(|&seed| std::panic::catch_unwind(|| try_world(seed)).is_err());
+    assert_eq!(Vec::from_iter(failed), [0; 0], "these seeds failed");
+}
+
+/// Once the source has stopped, every desk has all of it, and says that it is live.
+fn assert_ends_current(world: &mut World) {
+    world.every_ms = u64::MAX;
+    world.run(300);
+    let last = world.made_at.len() as u64;
+    assert_eq!((world.settled, world.screens[0].number, world.screens[1].number), (Some(last), last, last));
+    let status = world.bus.status(world.screens[0].node, world.watch);
+    assert!(world.is_live(0) && world.is_live(1) && status.is_complete && status.is_fresh, "{status:?}");
+    let now = world.bus.now();
+    assert!(!world.bus.desk(world.desk).subscriber.freshness(now, MESSAGES).unwrap().is_behind);
+}
+
+fn fail_one_member_at_a_time(seed: u64) {
+    let mut world = World::new(seed, 2 + seed as usize % 2);
+    (0..world.members.len()).for_each(|index| world.members[index].lag_ms = world.bus.dice.u64(..=12));
+    (world.every_ms, world.bus.jitter_ms) = ([2, 10, 700][world.bus.dice.usize(..3)], world.bus.dice.u64(..2));
+    for turn in 0..8 {
+        let (index, fault) = (turn % world.members.len(), world.bus.dice.u8(..6));
+        let (node, millis) = (world.node(index), [0, 40, 400, 1500, 3500][world.bus.dice.usize(..5)]);
+        match fault {
+            0 => world.kill(index),
+            1 => world.close(index),
+            2 | 3 => world.members[index].is_hung = true,
+            4 => world.bus.nodes[node].is_paused = true,
+            _ => world.bus.nodes[node].is_cut = true,
+        }
+        let story = format!("seed {seed}, turn {turn}: fault {fault} for {millis} ms");
+        let run = |world: &mut World, millis: u64| {
+            for _ in 0..millis / 5 {
+                world.run(5);
+                let status = world.bus.status(world.screens[0].node, world.watch);
+                assert!(
+                    world.is_live(0) && world.is_live(1) && status.is_complete && status.is_fresh,
+                    "{story}: {status:?}"
+                );
+            }
+        };
+        run(&mut world, millis);
+        if fault <= 2 {
+            let replay = [0, 0, 50][world.bus.dice.usize(..3)];
+            world.kill(index);
+            world.start(index, replay);
+        } else {
+            world.members[index].is_hung = false;
+            world.bus.heal(node);
+        }
+        run(&mut world, 2000);
+        let notices = world.take_notices();
+        let expected = ["back", "lost", "of watch lost"].map(|news| format!("spare {news} feed/{index}"));
+        assert!(
+            notices.iter().all(|it| expected.contains(it)) && (millis < 1000 || notices == expected),
+            "{story}: {notices:?}"
+        );
+        assert!(world.worst_delay_ms <= 20, "{story}: {} ms late", world.worst_delay_ms);
+    }
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn one_member_at_a_time_may_die_hang_stall_restart_or_be_cut_off_and_desks_notice_only_a_lost_spare() {
+    for_seeds(0..16, fail_one_member_at_a_time);
+}
+
+fn fail_anything(seed: u64) {
+    let mut world = World::new(seed, 2 + seed as usize % 2);
+    (0..world.members.len()).for_each(|index| world.members[index].lag_ms = world.bus.dice.u64(..=80));
+    (world.every_ms, world.bus.loss) =
+        ([3, 20, 700][world.bus.dice.usize(..3)], [0.0, 0.02][world.bus.dice.usize(..2)]);
+    let desks = [world.desk, world.screens[0].node, world.screens[1].node];
+    for _ in 0..25 {
+        let index = world.bus.dice.usize(..world.members.len());
+        match (world.bus.dice.u8(..9), world.members[index].node) {
+            (0, _) => desks.into_iter().for_each(|node| world.bus.nodes[node].is_cut = true),
+            (1 | 2, _) => desks.into_iter().for_each(|node| world.bus.heal(node)),
+            (_, None) => world.start(index, 0),
+            (3, _) => world.kill(index),
+            (4, _) => world.members[index].is_hung = true,
+            (5, Some(node)) => world.bus.nodes[node].is_paused = true,
+            (6, Some(node)) => world.bus.nodes[node].is_cut = true,
+            (_, Some(node)) => (world.members[index].is_hung, _) = (false, world.bus.heal(node)),
+        }
+        let millis = [5, 100, 700, 3000][world.bus.dice.usize(..4)];
+        world.run(millis);
+    }
+    (0..world.bus.nodes.len()).for_each(|node| world.bus.heal(node));
+    world.bus.loss = 0.0;
+    world.kill(0);
+    world.start(0, 0);
+    world.run(6000);
+    assert_ends_current(&mut world);
+    let notices = world.take_notices();
+    assert!(
+        !notices.iter().any(|it| it.starts_with("disagreement") || it.starts_with("keys") || it == "new epoch"),
+        "{notices:?}"
+    );
+}
+
+#[test]
+fn whatever_fails_no_number_is_repeated_or_skipped_silently_and_no_picture_goes_back() {
+    for_seeds(0..24, fail_anything);
+}
+
+#[test]
+fn a_number_that_one_member_lacks_comes_from_the_other_and_one_that_both_lack_gets_a_notice() {
+    let mut world = World::new(1, 2);
+    (world.may_differ, world.members[1].lag_ms) = (true, 30);
+    world.members[0].next += 2;
+    world.run(500);
+    assert!(!world.take_notices().iter().any(|it| it.starts_with("lost") || it.starts_with("behind")));
+    world.members[1].lag_ms = 0;
+    world.run(10);
+    world.members.iter_mut().for_each(|member| member.next += 3);
+    world.run(30);
+    assert!(world.take_notices().contains(&"lost 3 of alarm.north NoMember".into()));
+    world.run(100);
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn members_that_differ_about_a_number_raise_an_alarm_and_the_key_is_disputed() {
+    let mut world = World::new(1, 2);
+    let number = world.made_at.len() as u64 + 1;
+    assert!(!number.is_multiple_of(3), "it is a put");
+    (world.members[1].wrong_about, world.members[1].lag_ms, world.every_ms) = (number, 10, u64::MAX);
+    world.made_at.push(world.bus.ms);
+    world.run(100);
+    assert_eq!(world.take_notices(), [format!("disagreement feed/1 {number}"), format!("keys differ feed/1 {number}")]);
+    assert_eq!(
+        world.bus.get(world.screens[0].node, STATE, &format!("K{}", number % 7)),
+        Some((number.to_string(), false))
+    );
+}
+
+#[test]
+fn a_feed_whose_members_have_all_hung_is_stale_at_its_stated_time() {
+    let mut world = World::new(1, 2);
+    world.members.iter_mut().for_each(|member| member.is_hung = true);
+    world.run(WITHIN_MS - 10);
+    assert!(world.is_live(0) && world.take_notices().is_empty());
+    world.run(10);
+    assert!(!world.is_live(0));
+    assert_eq!(world.take_notices(), ["behind alarm.north", "stale"]);
+    world.members[1].is_hung = false;
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn messages_that_expire_at_every_member_are_named_though_none_follows() {
+    let mut world = World::new(1, 2);
+    world.bus.nodes[world.desk].is_cut = true;
+    world.run(400);
+    world.every_ms = u64::MAX;
+    world.run(3500);
+    world.bus.heal(world.desk);
+    world.run(2000);
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn a_feed_whose_members_have_all_died_gets_an_open_notice() {
+    let mut world = World::new(1, 2);
+    world.kill(0);
+    world.run(4000);
+    assert_eq!(world.take_notices(), ["spare lost feed/0", "spare of watch lost feed/0"]);
+    world.kill(1);
+    world.run(4000);
+    let notices = world.take_notices();
+    for notice in
+        ["behind alarm.north", "lost any of > PublisherGone", "lost any of alarm.north PublisherGone", "stale"]
+    {
+        assert!(notices.contains(&notice.into()), "{notices:?}");
+    }
+    assert_eq!(world.bus.status(world.screens[0].node, world.watch).waiting_for, ["feed"]);
+}
+
+#[test]
+fn numbers_may_begin_again_once_every_member_has_closed() {
+    let mut world = World::new(1, 2);
+    (0..2).for_each(|index| world.close(index));
+    world.run(500);
+    assert!(world.take_notices().contains(&"closed".into()));
+    world.made_at.clear();
+    world.screens.iter_mut().for_each(|screen| screen.number = 0);
+    (0..2).for_each(|index| world.start(index, 0));
+    world.run(200);
+    assert_ends_current(&mut world);
+    assert_eq!(world.take_notices(), ["new epoch"]);
+}
+
+#[test]
+fn lower_numbers_after_every_member_has_died_leave_state_stale_until_the_feed_is_forgotten() {
+    let mut world = World::new(1, 2);
+    (0..2).for_each(|index| world.kill(index));
+    world.run(1000);
+    (world.made_at, world.every_ms, world.may_differ) = (vec![0; 5], u64::MAX, true);
+    world.start(0, 5);
+    world.members[0].wrong_about = 1;
+    world.run(3000);
+    assert!(!world.is_live(0) && world.take_notices().contains(&"new epoch".into()));
+    for screen in &mut world.screens {
+        screen.number = 0;
+        world.bus.desk(screen.node).watches.forget("feed");
+    }
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn a_rewind_gets_what_only_the_older_member_has() {
+    for seed in 0..12 {
+        let mut world = World::new(seed, 2);
+        world.kill(seed as usize % 2);
+        world.start(seed as usize % 2, 0);
+        world.run(300);
+        let (node, now) = (world.bus.start_desk(Pace::Every), world.bus.now());
+        world.bus.desk(node).leave_unread();
+        world.bus.desk(node).subscriber.subscribe(now, MESSAGES, Duration::from_secs(1)).unwrap();
+        world.run(500);
+        assert_ends_current(&mut world);
+        let events = world.bus.desk(node).subscriber.events(now);
+        let numbers = events.filter_map(|it| if let Event::Message(it) = it { Some(it.seq.0) } else { None });
+        assert_eq!(Vec::from_iter(numbers), Vec::from_iter(1..=world.made_at.len() as u64), "seed {seed}");
+    }
+}
+
+#[test]
+fn numbers_from_between_two_subscriptions_are_not_called_lost() {
+    let mut world = World::new(1, 2);
+    let now = world.bus.now();
+    assert!(world.bus.desk(world.desk).subscriber.unsubscribe(now, SubscriptionId(world.watch.0)));
+    world.run(1000);
+    let now = world.bus.now();
+    world.bus.desk(world.desk).subscriber.subscribe(now, MESSAGES, Duration::ZERO).unwrap();
+    world.settled = None;
+    world.run(500);
+    assert_ends_current(&mut world);
+    assert_eq!(world.take_notices(), [""; 0]);
+}
