@@ -55,6 +55,11 @@ impl EventMaker {
             Event::Deaf(Deafness::NoPublisher) => self.blank(py, "Deaf").with("cause", "no_publisher"),
             Event::Deaf(Deafness::OtherKey) => self.blank(py, "Deaf").with("cause", "other_key"),
             Event::Deaf(_) => self.blank(py, "Deaf").with("cause", "unknown"),
+            Event::SpareLost(source) => self.about(py, "SpareLost", source),
+            Event::SpareBack(source) => self.about(py, "SpareBack", source),
+            Event::Disagreement(it) => {
+                self.about(py, "Disagreement", it.source).with("topic", it.topic).with("seq", it.seq.0)
+            }
             Event::Hearing => self.blank(py, "Hearing"),
             Event::Blackout(length) => self.blank(py, "Blackout").with("length", fit(length)),
             Event::PathDown(path, fault) => {
@@ -90,6 +95,7 @@ impl EventMaker {
         let cause = match loss.cause {
             Cause::Expired => "expired",
             Cause::PublisherGone => "publisher_gone",
+            Cause::NoMember => "no_member",
             Cause::Overtaken => "overtaken",
             _ => "unknown",
         };

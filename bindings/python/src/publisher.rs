@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
+use std::time::Duration;
 
-use lineside::TopicId;
+use lineside::{Role, Seq, TopicId};
 use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -23,8 +24,16 @@ struct Open {
 #[pymethods]
 impl Publisher {
     #[new]
-    fn new(py: Python<'_>, name: &str, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
-        let publisher = py.detach(|| lineside::Publisher::open(&crate::load_config(file, settings)?, name));
+    fn new(
+        py: Python<'_>,
+        name: &str,
+        file: Option<PathBuf>,
+        settings: BTreeMap<String, String>,
+        member: Option<&str>,
+        alive_within: Option<Duration>,
+    ) -> PyResult<Self> {
+        let role = Role::new(member, alive_within).map_err(exception)?;
+        let publisher = py.detach(|| lineside::Publisher::open_as(&crate::load_config(file, settings)?, name, role));
         Ok(Self(Handle::new(Open { publisher: publisher.map_err(exception)?, topics: HashMap::new() })))
     }
 
@@ -38,24 +47,47 @@ impl Publisher {
     }
 
     /// It keeps the interpreter lock, since getting that back would cost more than the copy. So it never waits.
-    fn publish(&self, py: Python<'_>, topic: &str, payload: &Bound<'_, PyAny>) -> PyResult<u64> {
+    fn publish(&self, py: Python<'_>, topic: &str, payload: &Bound<'_, PyAny>, number: Option<u64>) -> PyResult<u64> {
         let payload = bytes_of(payload)?;
-        self.0.lock(py)?.publish(topic, &payload).map_err(exception)
+        self.0.lock(py)?.publish(topic, &payload, number).map_err(exception)
     }
 
     fn declare_state(&self, py: Python<'_>, topic: &str) -> PyResult<()> {
         self.0.call(py, |open| open.publisher.declare_state(topic).map(drop))
     }
 
-    fn put(&self, py: Python<'_>, topic: &str, key: &str, value: &Bound<'_, PyAny>) -> PyResult<u64> {
+    fn put(
+        &self,
+        py: Python<'_>,
+        topic: &str,
+        key: &str,
+        value: &Bound<'_, PyAny>,
+        number: Option<u64>,
+    ) -> PyResult<u64> {
         let value = bytes_of(value)?;
         let open = &mut *self.0.lock(py)?;
-        Ok(open.state_topic(topic).and_then(|id| open.publisher.try_put(id, key, &value)).map_err(exception)?.0)
+        let outcome = open.state_topic(topic).and_then(|id| match number {
+            Some(it) => open.publisher.numbered(it).try_put(id, key, &value).map(|()| Seq(it)),
+            None => open.publisher.try_put(id, key, &value),
+        });
+        Ok(outcome.map_err(exception)?.0)
     }
 
-    fn delete(&self, py: Python<'_>, topic: &str, key: &str) -> PyResult<u64> {
+    fn delete(&self, py: Python<'_>, topic: &str, key: &str, number: Option<u64>) -> PyResult<u64> {
         let open = &mut *self.0.lock(py)?;
-        Ok(open.state_topic(topic).and_then(|id| open.publisher.try_delete(id, key)).map_err(exception)?.0)
+        let outcome = open.state_topic(topic).and_then(|id| match number {
+            Some(it) => open.publisher.numbered(it).try_delete(id, key).map(|()| Seq(it)),
+            None => open.publisher.try_delete(id, key),
+        });
+        Ok(outcome.map_err(exception)?.0)
+    }
+
+    fn alive(&self, py: Python<'_>) -> PyResult<()> {
+        self.0.call(py, |open| open.publisher.alive())
+    }
+
+    fn source_gone(&self, py: Python<'_>) -> PyResult<()> {
+        self.0.call(py, |open| open.publisher.source_gone())
     }
 
     fn mark_complete(&self, py: Python<'_>) -> PyResult<()> {
@@ -112,11 +144,14 @@ impl Open {
         }
     }
 
-    fn publish(&mut self, topic: &str, payload: &[u8]) -> lineside::Result<u64> {
+    fn publish(&mut self, topic: &str, payload: &[u8], number: Option<u64>) -> lineside::Result<u64> {
         let id = match self.topics.get(topic) {
             Some(&id) => id,
             None => *self.topics.entry(topic.to_owned()).or_insert(self.publisher.declare(topic)?),
         };
-        Ok(self.publisher.try_publish(id, payload)?.0)
+        match number {
+            Some(it) => self.publisher.numbered(it).try_publish(id, payload).map(|()| it),
+            None => Ok(self.publisher.try_publish(id, payload)?.0),
+        }
     }
 }

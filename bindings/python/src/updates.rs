@@ -41,6 +41,11 @@ impl UpdateMaker {
             Update::Synced { watch, publishers } => {
                 PyTuple::new(py, publishers).and_then(|names| self.blank(py, "Synced", watch).with("publishers", names))
             }
+            Update::MemberLost { watch, member } => self.blank(py, "MemberLost", watch).with("member", member),
+            Update::MemberBack { watch, member } => self.blank(py, "MemberBack", watch).with("member", member),
+            Update::MemberDiffers { watch, member, topic, seq } => {
+                self.blank(py, "MemberDiffers", watch).with("member", member).with("topic", topic).with("seq", seq.0)
+            }
             Update::Unsynced { watch } => self.blank(py, "Unsynced", watch),
             Update::Unreadable { watch, publisher } => self.blank(py, "Unreadable", watch).with("publisher", publisher),
             _ => return None,

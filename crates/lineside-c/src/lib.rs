@@ -5,6 +5,7 @@
 
 mod arguments;
 mod map;
+mod member;
 
 // Public so that the audit can call the C functions from Rust (crates/lineside-audit/c-api).
 #[doc(hidden)]

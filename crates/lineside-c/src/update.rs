@@ -28,6 +28,12 @@ pub const LINESIDE_SYNCED: UpdateKind = 8;
 pub const LINESIDE_UNSYNCED: UpdateKind = 9;
 /// `publisher`, which the watch may need, speaks another wire format, so none of its keys can be had.
 pub const LINESIDE_UNREADABLE: UpdateKind = 10;
+/// `publisher`, a member of one of the watch's feeds, is no longer live. Another is.
+pub const LINESIDE_MEMBER_LOST: UpdateKind = 11;
+/// A member of that name is live again.
+pub const LINESIDE_MEMBER_BACK: UpdateKind = 12;
+/// After change `seq`, the member `publisher` had other keys on `topic` than another member.
+pub const LINESIDE_MEMBER_DIFFERS: UpdateKind = 13;
 
 /// The next thing to do to a picture of the state. File keys under `publisher` and `topic`, not under `epoch`: after a
 /// restart you are told only the differences. Fields that do not apply are zero or empty; no pointer is NULL.
@@ -108,6 +114,18 @@ impl Update {
                 *names = publishers.iter().map(|name| name.as_str().into()).collect();
                 Self { publishers: names.as_ptr(), publisher_count: names.len(), ..Self::bare(LINESIDE_SYNCED, watch) }
             }
+            bus::Update::MemberLost { watch, member } => {
+                Self { publisher: member.into(), ..Self::bare(LINESIDE_MEMBER_LOST, watch) }
+            }
+            bus::Update::MemberBack { watch, member } => {
+                Self { publisher: member.into(), ..Self::bare(LINESIDE_MEMBER_BACK, watch) }
+            }
+            bus::Update::MemberDiffers { watch, member, topic, seq } => Self {
+                publisher: member.into(),
+                topic: topic.into(),
+                seq: seq.0,
+                ..Self::bare(LINESIDE_MEMBER_DIFFERS, watch)
+            },
             bus::Update::Unsynced { watch } => Self::bare(LINESIDE_UNSYNCED, watch),
             bus::Update::Unreadable { watch, publisher } => {
                 Self { publisher: publisher.into(), ..Self::bare(LINESIDE_UNREADABLE, watch) }

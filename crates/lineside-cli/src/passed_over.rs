@@ -6,7 +6,7 @@ use std::collections::{HashMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use lineside::{Epoch, Message, TopicKind};
+use lineside::{Change, Epoch, Message, TopicKind};
 
 use crate::state_output::StateLine;
 
@@ -29,7 +29,8 @@ impl PassedOver {
     pub fn note_change(&mut self, message: &Message<'_>) {
         let (epoch, seq) = (message.source.epoch, message.seq.0);
         let tally = tally_of(&mut self.streams, epoch, message.topic);
-        if message.kind == TopicKind::State && !tally.has_given(seq) {
+        // A member's own changes are only copies of its feed's.
+        if message.kind == TopicKind::State && Change::number_in(message.payload).is_none() && !tally.has_given(seq) {
             self.lines.extend(StateLine::early(message).map(|line| (epoch, seq, line)));
         }
     }

@@ -52,6 +52,9 @@ impl Picture {
             StateLine::Early { .. }
             | StateLine::Synced { .. }
             | StateLine::Unsynced { .. }
+            | StateLine::MemberLost { .. }
+            | StateLine::MemberBack { .. }
+            | StateLine::MemberDiffers { .. }
             | StateLine::Unreadable { .. } => {}
         }
     }

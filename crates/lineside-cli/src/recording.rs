@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lineside::{Behind, Cause, Current, Deafness, Epoch, Event, Loss, Message, PathFault, Seq, Source};
+use lineside::{Behind, Cause, Current, Deafness, Disagreement, Epoch, Event, Loss, Message, PathFault, Seq, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::event_output::Json;
@@ -204,6 +204,10 @@ impl Line<'_> {
             ("loss", Some("expired")) => loss(Cause::Expired),
             ("loss", Some("publisher_gone")) => loss(Cause::PublisherGone),
             ("loss", Some("overtaken")) => loss(Cause::Overtaken),
+            ("loss", Some("no_member")) => loss(Cause::NoMember),
+            ("spare_lost", _) => Event::SpareLost(source),
+            ("spare_back", _) => Event::SpareBack(source),
+            ("disagreement", _) => Event::Disagreement(Disagreement::new(source, &self.topic, seq)),
             ("new_epoch", _) => Event::NewEpoch(source),
             ("silent", _) => Event::Silent(source),
             ("back", _) => Event::Back(source),

@@ -43,7 +43,7 @@ impl Numbering {
     /// The number to send. State that `is_loading` may come in any order, and is as late as the latest of it.
     #[inline]
     pub fn check(&self, topic: TopicId, number: u64, is_loading: bool) -> Result<u64, Error> {
-        let least = self.next.get(topic.0 as usize).copied().unwrap_or(0);
+        let least = self.next.get(topic.0 as usize).copied().unwrap_or(0).max(1);
         if number > MAX_NUMBER || (number < least && !is_loading) {
             return Err(Error::BadNumber { number, least });
         }

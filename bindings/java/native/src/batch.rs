@@ -13,6 +13,7 @@
 //! Blackout  length_ns: i64
 //! PathDown  source, interface: bytes, cause: bytes
 //! PathUp    source, interface: bytes
+//! Disagreement  source, topic: bytes, seq: i64
 //! others    source                                                          which is publisher: bytes, epoch: i64
 //! ```
 
@@ -42,6 +43,9 @@ enum Tag {
     OtherFormat,
     PathDown,
     PathUp,
+    SpareLost,
+    SpareBack,
+    Disagreement,
 }
 
 #[derive(Default)]
@@ -84,6 +88,13 @@ impl BatchWriter {
             Event::Deaf(Deafness::NoPublisher) => self.begin_with_text(Tag::Deaf, "NO_PUBLISHER"),
             Event::Deaf(Deafness::OtherKey) => self.begin_with_text(Tag::Deaf, "OTHER_KEY"),
             Event::Deaf(_) => self.begin_with_text(Tag::Deaf, "UNKNOWN"),
+            Event::SpareLost(source) => self.begin(Tag::SpareLost, source),
+            Event::SpareBack(source) => self.begin(Tag::SpareBack, source),
+            Event::Disagreement(it) => {
+                self.begin(Tag::Disagreement, it.source);
+                self.sized(it.topic.as_bytes());
+                self.bytes.extend(it.seq.0.to_le_bytes());
+            }
             Event::Hearing => self.bytes.push(Tag::Hearing as u8),
             Event::Blackout(length) => {
                 self.bytes.push(Tag::Blackout as u8);
@@ -128,6 +139,7 @@ impl BatchWriter {
         self.sized(match loss.cause {
             Cause::Expired => b"EXPIRED",
             Cause::PublisherGone => b"PUBLISHER_GONE",
+            Cause::NoMember => b"NO_MEMBER",
             Cause::Overtaken => b"OVERTAKEN",
             _ => b"UNKNOWN",
         });

@@ -1,9 +1,11 @@
 //! Publishing.
 
+use std::time::Duration;
+
 use jni::EnvUnowned;
 use jni::objects::{JByteArray, JClass, JIntArray, JString};
 use jni::sys::{jboolean, jint, jlong};
-use lineside::{Error, Publisher, Seq, TopicId};
+use lineside::{Error, Publisher, Role, Seq, TopicId};
 
 use crate::boundary::{Handle, Result, guard};
 use crate::{Strings, counters_as_text, load_config, read_strings};
@@ -131,4 +133,58 @@ extern "system" fn counters<'a>(env: EnvUnowned<'a>, _: JClass, mut open: Handle
 #[unsafe(export_name = "Java_org_lineside_Native_closePublisher")]
 extern "system" fn close(env: EnvUnowned, _: JClass, open: Handle<Open>) {
     guard(env, |_| Ok(open.take().publisher.close()?));
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_openPublisherAs")]
+extern "system" fn open_as(
+    env: EnvUnowned,
+    _: JClass,
+    name: JString,
+    member: JString,
+    alive_within_ns: jlong,
+    file: JString,
+    settings: Strings,
+) -> jlong {
+    guard(env, |env| {
+        let member = (!member.is_null()).then(|| member.try_to_string(env)).transpose()?;
+        let role = Role::new(member.as_deref(), Some(Duration::from_nanos(alive_within_ns as u64)))?;
+        let publisher = Publisher::open_as(&load_config(env, &file, &settings)?, &name.try_to_string(env)?, role)?;
+        Ok(Handle::create(Open { publisher, payload: Vec::new() }))
+    })
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_sendNumbered")]
+extern "system" fn send_numbered(
+    env: EnvUnowned,
+    _: JClass,
+    mut open: Handle<Open>,
+    topic: jint,
+    number: jlong,
+    key: JString,
+    bytes: JByteArray,
+) -> jlong {
+    let Open { publisher, payload } = open.get();
+    guard(env, |env| {
+        let (topic, member) = (TopicId(topic as u32), publisher.numbered(number as u64));
+        if !bytes.is_null() {
+            payload.resize(bytes.len(env)?, 0);
+            bytes.get_region(env, 0, bytemuck::cast_slice_mut(payload))?;
+        }
+        let outcome = match (key.is_null(), bytes.is_null()) {
+            (true, _) => member.try_publish(topic, payload),
+            (false, false) => member.try_put(topic, &key.try_to_string(env)?, payload),
+            (false, true) => member.try_delete(topic, &key.try_to_string(env)?),
+        };
+        number_unless_busy(outcome.map(|()| Seq(1)))
+    })
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_alive")]
+extern "system" fn alive(env: EnvUnowned, _: JClass, mut open: Handle<Open>) {
+    guard(env, |_| Ok(open.get().publisher.alive()?));
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_sourceGone")]
+extern "system" fn source_gone(env: EnvUnowned, _: JClass, mut open: Handle<Open>) {
+    guard(env, |_| Ok(open.get().publisher.source_gone()?));
 }

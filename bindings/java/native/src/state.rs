@@ -12,6 +12,8 @@
 //!   Synced     publishers: names
 //!   Unsynced
 //!   Unreadable publisher: bytes
+//!   MemberLost, MemberBack  member: bytes
+//!   MemberDiffers  member: bytes, topic: bytes, seq: i64
 //!   others     stream                                  which is publisher: bytes, epoch: i64, topic: bytes
 //! ```
 
@@ -168,6 +170,9 @@ enum Tag {
     Synced,
     Unsynced,
     Unreadable,
+    MemberLost,
+    MemberBack,
+    MemberDiffers,
 }
 
 #[derive(Default)]
@@ -193,6 +198,11 @@ impl Writer {
             Update::Fresh { origin } => self.about(Tag::Fresh, origin),
             Update::Synced { watch, publishers } => {
                 self.byte(Tag::Synced as u8).number(watch.0).sized(publishers.join(" "))
+            }
+            Update::MemberLost { watch, member } => self.byte(Tag::MemberLost as u8).number(watch.0).sized(member),
+            Update::MemberBack { watch, member } => self.byte(Tag::MemberBack as u8).number(watch.0).sized(member),
+            Update::MemberDiffers { watch, member, topic, seq } => {
+                self.byte(Tag::MemberDiffers as u8).number(watch.0).sized(member).sized(topic).number(seq.0)
             }
             Update::Unsynced { watch } => self.byte(Tag::Unsynced as u8).number(watch.0),
             Update::Unreadable { watch, publisher } => {

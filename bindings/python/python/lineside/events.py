@@ -40,7 +40,8 @@ class Loss(PublisherNotice):
     """None if the publisher died or was unheard for a window, so that anything from `first` on may be lost."""
     cause: str
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
-    rewind asked for them, or before a frozen clock was found to have hidden them. Later versions add causes."""
+    rewind asked for them, or before a frozen clock was found to have hidden them. With "no_member", no member of the
+    feed has published them. Later versions add causes."""
     topic: str | None = None
     """If present, only this topic's messages in the range are meant. Only "overtaken" has one."""
 
@@ -146,6 +147,24 @@ class PathUp(PublisherNotice):
     """A path works again, to the same publisher or to a later life of it."""
 
     interface: str
+
+
+@dataclass(frozen=True, slots=True)
+class SpareLost(PublisherNotice):
+    """This member of a feed is no longer live. Another keeps the feed current."""
+
+
+@dataclass(frozen=True, slots=True)
+class SpareBack(PublisherNotice):
+    """A member of that name is live again."""
+
+
+@dataclass(frozen=True, slots=True)
+class Disagreement(PublisherNotice):
+    """This member's message differs from another's of the same number, which came first and was delivered."""
+
+    topic: str
+    seq: int
 
 
 # Not a union of the kinds, or a type checker would accept a `match` that the next version breaks.

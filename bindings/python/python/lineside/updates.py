@@ -88,3 +88,26 @@ class Unreadable(Update):
     """A publisher that the watch may need speaks another wire format, so none of its keys can be had."""
 
     publisher: str
+
+
+@dataclass(frozen=True, slots=True)
+class MemberLost(Update):
+    """A member of one of the watch's feeds is no longer live. Another is."""
+
+    member: str
+
+
+@dataclass(frozen=True, slots=True)
+class MemberBack(Update):
+    """A member of that name is live again."""
+
+    member: str
+
+
+@dataclass(frozen=True, slots=True)
+class MemberDiffers(Update):
+    """After the change numbered `seq`, this member's keys were not another's."""
+
+    member: str
+    topic: str
+    seq: int

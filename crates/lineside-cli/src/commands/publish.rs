@@ -10,6 +10,7 @@ use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
 use crate::closing::close_after;
 use crate::interrupt::{Input, Interrupt};
 use crate::lines::Lines;
+use crate::role_options::RoleOptions;
 
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
 const NUMBER: &str = "{\x1b[0mn}";
@@ -27,6 +28,8 @@ pub struct Arguments {
     /// The publisher's name. Keep it across restarts, so that subscribers see a new epoch [default: HOST-PID]
     #[arg(long)]
     name: Option<String>,
+    #[command(flatten)]
+    role: RoleOptions,
     /// Send the message this many times, or at most this many lines
     #[arg(long, value_name = "N")]
     count: Option<u64>,
@@ -46,10 +49,11 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let declare = if arguments.name.is_none() { Publisher::declare_last } else { Publisher::declare };
     let name = arguments.name.map_or_else(default_name, Ok)?;
     let interrupt = Interrupt::watch()?;
-    let publisher = Publisher::open(config, &name)?;
+    let publisher = arguments.role.open(config, &name)?;
     let mut feed = Feed {
         topic: declare(&publisher, &arguments.topic)?,
         publisher: &publisher,
+        role: &arguments.role,
         interrupt: &interrupt,
         interval: arguments.rate,
         started: Instant::now(),
@@ -79,6 +83,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
 /// Messages on one topic, at a steady pace.
 struct Feed<'a> {
     publisher: &'a Publisher,
+    role: &'a RoleOptions,
     topic: TopicId,
     interrupt: &'a Interrupt,
     interval: Option<Duration>,
@@ -89,7 +94,7 @@ struct Feed<'a> {
 impl Feed<'_> {
     fn repeat(&mut self, template: &str, count: u64) -> Result<()> {
         while self.sent < count && !self.interrupt.is_requested() {
-            self.send(template.replace("{n}", &(self.sent + 1).to_string()).as_bytes())?;
+            self.send(None, template.replace("{n}", &(self.sent + 1).to_string()).as_bytes())?;
         }
         Ok(())
     }
@@ -98,7 +103,7 @@ impl Feed<'_> {
         let (mut input, mut message) =
             (Input::standard(self.interrupt)?.take(MAX_MESSAGE_BYTES as u64 + 1), Vec::new());
         input.read_to_end(&mut message).context("cannot read standard input")?;
-        if self.interrupt.is_requested() { Ok(()) } else { self.send_input(&message) }
+        if self.interrupt.is_requested() { Ok(()) } else { self.send_input(None, &message) }
     }
 
     fn copy_lines(&mut self, count: u64) -> Result<()> {
@@ -114,31 +119,43 @@ impl Feed<'_> {
                 let late = self.started.elapsed().saturating_sub(interval.mul_f64(self.sent as f64));
                 self.started += late.min(asked_at.elapsed());
             }
-            self.send_input(line.bytes)?;
+            let read = self.role.read(self.publisher, line.bytes).with_context(|| format!("line {}", line.number))?;
+            ensure!(
+                line.has_newline || !self.role.is_member(),
+                "line {} has no newline, so it may be cut short, and was not sent",
+                line.number
+            );
+            read.into_iter().try_for_each(|(given, message)| self.send_input(given, message))?;
         }
         Ok(())
     }
 
-    fn send_input(&mut self, message: &[u8]) -> Result<()> {
+    fn send_input(&mut self, given: Option<u64>, message: &[u8]) -> Result<()> {
         let number = self.sent + 1;
         ensure!(
             message.len() <= MAX_MESSAGE_BYTES,
             "message {number} is longer than the limit of {MAX_MESSAGE_BYTES} bytes"
         );
-        self.send(message)
+        self.send(given, message)
     }
 
-    fn send(&mut self, message: &[u8]) -> Result<()> {
+    /// A member's messages are numbered from 1, unless numbers are `given`.
+    fn send(&mut self, given: Option<u64>, message: &[u8]) -> Result<()> {
         if let Some(interval) = self.interval {
             let due = interval.mul_f64(self.sent as f64);
             while let Some(early) = due.checked_sub(self.started.elapsed()) {
                 if self.interrupt.is_requested() {
                     return Ok(());
                 }
-                self.interrupt.sleep(early);
+                self.interrupt.sleep(early.min(self.role.say_alive(self.publisher)));
             }
         }
-        self.publisher.publish(self.topic, message).with_context(|| format!("message {}", self.sent + 1))?;
+        let outcome = if self.role.is_member() {
+            self.publisher.numbered(given.unwrap_or(self.sent + 1)).publish(self.topic, message)
+        } else {
+            self.publisher.publish(self.topic, message).map(drop)
+        };
+        outcome.with_context(|| format!("message {}", self.sent + 1))?;
         self.sent += 1;
         Ok(())
     }

@@ -15,6 +15,7 @@ use super::publish::default_name;
 use crate::closing::close_after;
 use crate::interrupt::{Input, Interrupt};
 use crate::lines::Lines;
+use crate::role_options::RoleOptions;
 
 #[derive(clap::Args)]
 #[command(
@@ -41,6 +42,11 @@ pub struct Arguments {
     /// The publisher's name. Keep it across restarts, so that the new state replaces the old [default: HOST-PID]
     #[arg(long)]
     name: Option<String>,
+    #[command(flatten)]
+    role: RoleOptions,
+    /// For a member: the number of the last change that the state to begin with shows [default: 0]
+    #[arg(long, value_name = "N", requires = "member")]
+    number: Option<u64>,
 }
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
@@ -52,7 +58,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     for entry in &arguments.entries {
         first.extend(Edit::parse(entry.as_bytes())?);
     }
-    let publisher = Publisher::open(config, &name)?;
+    let publisher = arguments.role.open(config, &name)?;
     close_after(keep(&publisher, config.window, &name, first, &arguments), || publisher.close())
 }
 
@@ -64,9 +70,10 @@ fn keep(
     arguments: &Arguments,
 ) -> Result<ExitCode> {
     let topic = publisher.declare_state(&arguments.topic)?;
+    let loaded_at = arguments.role.is_member().then_some(arguments.number.unwrap_or(0));
     first
         .into_iter()
-        .try_for_each(|edit| edit.apply(publisher, topic).with_context(|| format!("key {:?}", edit.key)))?;
+        .try_for_each(|edit| edit.apply(publisher, topic, loaded_at).with_context(|| format!("key {:?}", edit.key)))?;
     // Not before: an interrupted load must not pass for the whole state.
     let interrupt = Interrupt::watch()?;
     publisher.mark_complete();
@@ -87,15 +94,22 @@ fn keep(
             lines.next().context("cannot follow standard input")?.filter(|_| !interrupt.is_requested())
         {
             let number = line.number;
-            let edit = Edit::parse(line.bytes).with_context(|| format!("line {number}"))?;
+            let read = arguments.role.read(publisher, line.bytes).with_context(|| format!("line {number}"))?;
+            let Some((given, bytes)) = read else { continue };
+            let edit = Edit::parse(bytes).with_context(|| format!("line {number}"))?;
+            if edit.is_none() {
+                arguments.role.say_alive(publisher);
+            }
             ensure!(line.has_newline, "line {number} has no newline, so it may be cut short, and was not applied");
-            edit.iter().try_for_each(|edit| edit.apply(publisher, topic)).with_context(|| format!("line {number}"))?;
+            edit.iter()
+                .try_for_each(|edit| edit.apply(publisher, topic, given))
+                .with_context(|| format!("line {number}"))?;
         }
     } else {
         crate::say(format_args!("# keeping {} as {name}, until Ctrl-C", arguments.topic));
         while !interrupt.is_requested() {
             check()?;
-            interrupt.sleep(Interrupt::CHECK_INTERVAL);
+            interrupt.sleep(Interrupt::CHECK_INTERVAL.min(arguments.role.say_alive(publisher)));
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -139,11 +153,13 @@ impl Edit {
         Ok(Some(Self { key: key.to_owned(), value: parts.next().map(<[u8]>::to_vec) }))
     }
 
-    fn apply(&self, publisher: &Publisher, topic: TopicId) -> Result<()> {
-        match &self.value {
-            Some(value) => publisher.put(topic, &self.key, value)?,
-            None => publisher.delete(topic, &self.key)?,
-        };
+    fn apply(&self, publisher: &Publisher, topic: TopicId, number: Option<u64>) -> Result<()> {
+        match (&self.value, number.map(|it| publisher.numbered(it))) {
+            (Some(value), None) => _ = publisher.put(topic, &self.key, value)?,
+            (None, None) => _ = publisher.delete(topic, &self.key)?,
+            (Some(value), Some(member)) => member.put(topic, &self.key, value)?,
+            (None, Some(member)) => member.delete(topic, &self.key)?,
+        }
         Ok(())
     }
 }

@@ -19,9 +19,9 @@ pub(super) enum Alarm {
 impl Alarm {
     pub fn read<'a>(&'a self, watch: WatchId, member: &'a str) -> Update<'a> {
         match self {
-            Self::SpareLost => Update::SpareLost { watch, member },
-            Self::SpareBack => Update::SpareBack { watch, member },
-            Self::Disagreement { topic, number } => Update::Disagreement { watch, member, topic, seq: Seq(*number) },
+            Self::SpareLost => Update::MemberLost { watch, member },
+            Self::SpareBack => Update::MemberBack { watch, member },
+            Self::Disagreement { topic, number } => Update::MemberDiffers { watch, member, topic, seq: Seq(*number) },
         }
     }
 }

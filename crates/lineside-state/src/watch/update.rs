@@ -54,11 +54,11 @@ pub enum Update<'a> {
     /// A publisher that the watch may need speaks another wire format, so none of its keys can be had.
     Unreadable { watch: WatchId, publisher: &'a str },
     /// A member of one of the watch's feeds has died, closed, hung or lost its source, or cannot be heard. Another is live.
-    SpareLost { watch: WatchId, member: &'a str },
+    MemberLost { watch: WatchId, member: &'a str },
     /// A member of that name is live again.
-    SpareBack { watch: WatchId, member: &'a str },
+    MemberBack { watch: WatchId, member: &'a str },
     /// After the change numbered `seq`, this member's keys were not another's. It is told once a second at most for a topic.
-    Disagreement { watch: WatchId, member: &'a str, topic: &'a str, seq: Seq },
+    MemberDiffers { watch: WatchId, member: &'a str, topic: &'a str, seq: Seq },
 }
 
 /// Why a stream is out of date.

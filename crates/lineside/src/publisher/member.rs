@@ -69,7 +69,7 @@ impl<'a> Role<'a> {
 }
 
 impl Publisher {
-    /// For a member of a feed. On each topic numbers must rise, and those of messages by one: desks are told that any
+    /// For a member of a feed. On each topic numbers are above 0 and must rise, and those of messages by one: desks are told that any
     /// which no member publishes are lost. State that is loaded before [`mark_complete`](Self::mark_complete) may all
     /// have the number of the last change that it shows.
     #[inline]

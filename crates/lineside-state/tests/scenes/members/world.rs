@@ -242,8 +242,8 @@ impl World {
                 Update::OutOfDate { .. } => screen.is_in_step = false,
                 Update::Stale { .. } => self.notices.push("stale".into()),
                 Update::Unsynced { .. } => self.notices.push("unsynced".into()),
-                Update::SpareLost { member, .. } => self.notices.push(format!("spare of watch lost {member}")),
-                Update::Disagreement { member, seq, .. } => {
+                Update::MemberLost { member, .. } => self.notices.push(format!("spare of watch lost {member}")),
+                Update::MemberDiffers { member, seq, .. } => {
                     self.notices.push(format!("keys differ {member} {}", seq.0))
                 }
                 _ => {}

@@ -126,8 +126,8 @@ impl Group {
             topic.began_at = Some(topic.began_at.map_or(number, |it| it.min(number)));
         } else if topic.sequence.next().is_none() || std::mem::take(&mut topic.starts_anew) {
             topic.began_at = None;
-            topic.sequence.start_at(number.saturating_sub(lost), &mut tell);
-            if lost > 0 && number > 0 {
+            topic.sequence.start_at(number.saturating_sub(lost).max(1), &mut tell);
+            if lost > 0 && number > 1 {
                 topic.sequence.note_lost(now, carrier, number - 1, Cause::Expired);
             }
         }
@@ -187,7 +187,7 @@ impl Group {
             if topic.sequence.first_early().is_none()
                 && let Some((carrier, cause)) = topic.settle_doubts(now, members)
             {
-                tell(carrier, Outcome::Loss { first: topic.sequence.next().unwrap_or(0), last: None, cause });
+                tell(carrier, Outcome::Loss { first: topic.sequence.next().unwrap_or(1), last: None, cause });
             }
             topic.finish_survey(now, members);
         }

@@ -15,7 +15,7 @@ final class Batch {
     private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
     private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15, OTHER_FORMAT = 16;
-    private static final byte PATH_DOWN = 17, PATH_UP = 18;
+    private static final byte PATH_DOWN = 17, PATH_UP = 18, SPARE_LOST = 19, SPARE_BACK = 20, DISAGREEMENT = 21;
 
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;
@@ -98,6 +98,9 @@ final class Batch {
                 slots.clear();
                 yield new Event.NewEpoch(publisher, epoch);
             }
+            case SPARE_LOST -> new Event.SpareLost(publisher, epoch);
+            case SPARE_BACK -> new Event.SpareBack(publisher, epoch);
+            case DISAGREEMENT -> new Event.Disagreement(publisher, epoch, nextText(), records.getLong());
             case SILENT -> new Event.Silent(publisher, epoch);
             case BACK -> new Event.Back(publisher, epoch);
             case CLOSED -> new Event.Closed(publisher, epoch);

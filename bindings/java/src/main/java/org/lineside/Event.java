@@ -69,6 +69,8 @@ public interface Event {
         public static final Cause PUBLISHER_GONE = new Cause("PUBLISHER_GONE");
         /** Later ones were delivered before a rewind asked for them, or a frozen clock was found to have hidden them. */
         public static final Cause OVERTAKEN = new Cause("OVERTAKEN");
+        /** No member of the feed has published these numbers. */
+        public static final Cause NO_MEMBER = new Cause("NO_MEMBER");
         /** Nothing is heard, or no publisher that answers. */
         public static final Cause NO_PUBLISHER = new Cause("NO_PUBLISHER");
         /** Only traffic under another key is heard. To have no key is to have another. */
@@ -83,7 +85,7 @@ public interface Event {
         /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
         static Cause named(String name) {
             Stream<Cause> known =
-                    Stream.of(EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
+                    Stream.of(EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
             return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
         }
 
@@ -216,4 +218,30 @@ public interface Event {
      * @param interfaceName as in {@link PathDown}
      */
     record PathUp(String publisher, Epoch epoch, String interfaceName) implements FromPublisher {}
+
+    /**
+     * A member of a feed is no longer live. Another keeps the feed current.
+     *
+     * @param publisher the member
+     * @param epoch its epoch
+     */
+    record SpareLost(String publisher, Epoch epoch) implements FromPublisher {}
+
+    /**
+     * A member of that name is live again.
+     *
+     * @param publisher the member
+     * @param epoch its epoch
+     */
+    record SpareBack(String publisher, Epoch epoch) implements FromPublisher {}
+
+    /**
+     * A member's message differs from another's of the same number, which came first and was delivered.
+     *
+     * @param publisher the member
+     * @param epoch its epoch
+     * @param topic the topic
+     * @param seq the number
+     */
+    record Disagreement(String publisher, Epoch epoch, String topic, long seq) implements FromPublisher {}
 }

@@ -35,6 +35,16 @@ final class Native {
     /** A null value deletes the key. */
     static native long change(long publisher, int topic, String key, byte[] value);
 
+    static native long openPublisherAs(String name, String member, long aliveWithinNanos, String file, String[] settings)
+            throws IOException;
+
+    /** A message if the key is null, and a delete if the bytes are. */
+    static native long sendNumbered(long publisher, int topic, long number, String key, byte[] bytes);
+
+    static native void alive(long publisher);
+
+    static native void sourceGone(long publisher);
+
     static native void markComplete(long publisher);
 
     static native void flush(long publisher);

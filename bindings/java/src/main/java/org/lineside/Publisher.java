@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +59,37 @@ public final class Publisher implements AutoCloseable {
     }
 
     /**
+     * {@return a new epoch of a publisher that promises signs of life}
+     *
+     * @param name which no other live process on the bus should use
+     * @param aliveWithin its topics are stale unless it publishes or calls {@link #alive} so often: 100 ms to a day
+     * @param config the settings
+     * @throws IOException if the sockets cannot be set up
+     */
+    public static Publisher open(String name, Duration aliveWithin, Config config) throws IOException {
+        return openAs(name, null, aliveWithin, config);
+    }
+
+    /**
+     * {@return one of several publishers of the same source, which desks see as one} It numbers all that it publishes.
+     *
+     * @param feed the name that they share
+     * @param member its own name among them
+     * @param aliveWithin it is not live unless it publishes or calls {@link #alive} so often: 100 ms to a day
+     * @param config the settings
+     * @throws IOException if the sockets cannot be set up
+     */
+    public static Publisher openMember(String feed, String member, Duration aliveWithin, Config config)
+            throws IOException {
+        return openAs(feed, Objects.requireNonNull(member), aliveWithin, config);
+    }
+
+    private static Publisher openAs(String name, String member, Duration time, Config config) throws IOException {
+        Objects.requireNonNull(name);
+        return new Publisher(Native.openPublisherAs(name, member, time.toNanos(), config.file, config.settings));
+    }
+
+    /**
      * {@return a topic that is a stream of its own} It may be declared again.
      *
      * @param topic dotted tokens, such as {@code "signal.north.017"}
@@ -101,6 +133,26 @@ public final class Publisher implements AutoCloseable {
         long address = handle.acquire();
         try {
             Native.markComplete(address);
+        } finally {
+            handle.release();
+        }
+    }
+
+    /** Says that all that the source has given is published. Call it from the thread that reads the source. */
+    public void alive() {
+        long address = handle.acquire();
+        try {
+            Native.alive(address);
+        } finally {
+            handle.release();
+        }
+    }
+
+    /** Makes its topics stale at once, until it next publishes or calls {@link #alive}. */
+    public void sourceGone() {
+        long address = handle.acquire();
+        try {
+            Native.sourceGone(address);
         } finally {
             handle.release();
         }
@@ -191,5 +243,20 @@ public final class Publisher implements AutoCloseable {
             throw new IllegalArgumentException(length + " bytes are over the limit of " + MAX_MESSAGE_BYTES);
         }
         return length;
+    }
+
+    boolean tryNumbered(int topic, long number, String key, byte[] bytes) {
+        long address = handle.acquire();
+        try {
+            return Native.sendNumbered(address, topic, number, key, bytes) != BUSY;
+        } finally {
+            handle.release();
+        }
+    }
+
+    void numbered(int topic, long number, String key, byte[] bytes) {
+        while (!tryNumbered(topic, number, key, bytes)) {
+            pause();
+        }
     }
 }

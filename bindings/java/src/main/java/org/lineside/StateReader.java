@@ -14,6 +14,7 @@ import java.util.function.Function;
 final class StateReader {
     private static final byte PUT = 0, DELETE = 1, IN_STEP = 2, OUT_OF_DATE = 3, REMOVED = 4;
     private static final byte STALE = 5, FRESH = 6, SYNCED = 7, UNSYNCED = 8, UNREADABLE = 9;
+    private static final byte MEMBER_LOST = 10, MEMBER_BACK = 11, MEMBER_DIFFERS = 12;
 
     private final ByteBuffer records;
 
@@ -51,6 +52,9 @@ final class StateReader {
             case FRESH -> new Update.Fresh(origin(watch));
             case SYNCED -> new Update.Synced(watch, names());
             case UNSYNCED -> new Update.Unsynced(watch);
+            case MEMBER_LOST -> new Update.MemberLost(watch, text());
+            case MEMBER_BACK -> new Update.MemberBack(watch, text());
+            case MEMBER_DIFFERS -> new Update.MemberDiffers(watch, text(), text(), records.getLong());
             case UNREADABLE -> new Update.Unreadable(watch, text());
             default -> throw new LinkageError("the jar and its native library are of different versions");
         };

@@ -67,6 +67,50 @@ public final class StateTopic {
         return publisher.change(id, text(key), null);
     }
 
+    /**
+     * Gives a key a value, as a member of a feed.
+     *
+     * @param number which every member gives it
+     * @param key any text
+     * @param value which is copied
+     */
+    public void putNumbered(long number, String key, byte[] value) {
+        publisher.numbered(id, number, text(key), Objects.requireNonNull(value));
+    }
+
+    /**
+     * The same, unless it would have to wait.
+     *
+     * @param number which every member gives it
+     * @param key any text
+     * @param value which is copied
+     * @return whether it was done
+     */
+    public boolean tryPutNumbered(long number, String key, byte[] value) {
+        return publisher.tryNumbered(id, number, text(key), Objects.requireNonNull(value));
+    }
+
+    /**
+     * Deletes a key, as a member of a feed.
+     *
+     * @param number which every member gives it
+     * @param key which need not have a value
+     */
+    public void deleteNumbered(long number, String key) {
+        publisher.numbered(id, number, text(key), null);
+    }
+
+    /**
+     * The same, unless it would have to wait.
+     *
+     * @param number which every member gives it
+     * @param key which need not have a value
+     * @return whether it was done
+     */
+    public boolean tryDeleteNumbered(long number, String key) {
+        return publisher.tryNumbered(id, number, text(key), null);
+    }
+
     private long change(String key, byte[] value) {
         long seq;
         while ((seq = publisher.change(id, key, value)) == Publisher.BUSY) {

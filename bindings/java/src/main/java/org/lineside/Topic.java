@@ -98,6 +98,27 @@ public final class Topic {
         return seq;
     }
 
+    /**
+     * Publishes an array, as a member of a feed.
+     *
+     * @param number which every member gives it
+     * @param payload the message
+     */
+    public void publishNumbered(long number, byte[] payload) {
+        publisher.numbered(id, number, null, Objects.requireNonNull(payload));
+    }
+
+    /**
+     * The same, unless it would have to wait.
+     *
+     * @param number which every member gives it
+     * @param payload the message
+     * @return whether it was done
+     */
+    public boolean tryPublishNumbered(long number, byte[] payload) {
+        return publisher.tryNumbered(id, number, null, Objects.requireNonNull(payload));
+    }
+
     @Override
     public String toString() {
         return name;

@@ -105,4 +105,30 @@ public interface Update {
      * @param publisher its name
      */
     record Unreadable(long watch, String publisher) implements Update {}
+
+    /**
+     * A member of one of the watch's feeds is no longer live. Another is.
+     *
+     * @param watch the watch
+     * @param member its name
+     */
+    record MemberLost(long watch, String member) implements Update {}
+
+    /**
+     * A member of that name is live again.
+     *
+     * @param watch the watch
+     * @param member its name
+     */
+    record MemberBack(long watch, String member) implements Update {}
+
+    /**
+     * After a change, a member's keys were not another's.
+     *
+     * @param watch the watch
+     * @param member its name
+     * @param topic the topic
+     * @param seq the number
+     */
+    record MemberDiffers(long watch, String member, String topic, long seq) implements Update {}
 }

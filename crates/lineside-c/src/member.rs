@@ -1,0 +1,143 @@
+//! Publishing with a promise of signs of life, or as one member of a feed.
+
+use std::ffi::{c_char, c_void};
+use std::mem::MaybeUninit;
+use std::time::Duration;
+
+use bus::{Role, TopicId};
+
+use crate::arguments::{array, required, text};
+use crate::config::{self, Config};
+use crate::publisher::Publisher;
+use crate::status::{Status, guard};
+
+/// Like lineside_publisher_open(), for a program that will publish, or call lineside_alive(), at least every
+/// `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. Unless `member` is NULL, it is that
+/// member of the feed `name`, and must use the calls that end in _numbered.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publisher_open_as(
+    config: Option<&Config>,
+    name: *const c_char,
+    member: *const c_char,
+    alive_within_ns: u64,
+    publisher: Option<&mut MaybeUninit<*mut Publisher>>,
+) -> Status {
+    guard(|| {
+        let publisher = required("publisher", publisher)?.write(std::ptr::null_mut());
+        // SAFETY: the header's contract.
+        let (name, member) = unsafe { (text("name", name)?, (!member.is_null()).then(|| text("member", member))) };
+        let role = Role::new(member.transpose()?, Some(Duration::from_nanos(alive_within_ns)))?;
+        let opened = bus::Publisher::open_as(&config::given_or_usual(config)?, name, role)?;
+        *publisher = Box::into_raw(Box::new(Publisher(opened)));
+        Ok(())
+    })
+}
+
+/// Says that the program is running, and has published all that its source has given it. Call it from the thread that
+/// reads the source.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_alive(publisher: Option<&Publisher>) -> Status {
+    guard(|| Ok(required("publisher", publisher)?.0.alive()?))
+}
+
+/// Makes its topics stale at once, until it next publishes or calls lineside_alive().
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_source_gone(publisher: Option<&Publisher>) -> Status {
+    guard(|| Ok(required("publisher", publisher)?.0.source_gone()?))
+}
+
+/// lineside_publish() for a member of a feed, with the number that every member gives it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publish_numbered(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    number: u64,
+    payload: *const c_void,
+    payload_size: usize,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let payload = unsafe { array("payload", payload.cast(), payload_size) }?;
+        Ok(required("publisher", publisher)?.0.numbered(number).publish(TopicId(topic_id), payload)?)
+    })
+}
+
+/// lineside_try_publish() for a member of a feed, with the number that every member gives it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_try_publish_numbered(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    number: u64,
+    payload: *const c_void,
+    payload_size: usize,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let payload = unsafe { array("payload", payload.cast(), payload_size) }?;
+        Ok(required("publisher", publisher)?.0.numbered(number).try_publish(TopicId(topic_id), payload)?)
+    })
+}
+
+/// lineside_put() for a member of a feed, with the number that every member gives it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_put_numbered(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    number: u64,
+    key: *const c_char,
+    value: *const c_void,
+    value_size: usize,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let (key, value) = unsafe { (text("key", key)?, array("value", value.cast(), value_size)?) };
+        Ok(required("publisher", publisher)?.0.numbered(number).put(TopicId(topic_id), key, value)?)
+    })
+}
+
+/// lineside_try_put() for a member of a feed, with the number that every member gives it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_try_put_numbered(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    number: u64,
+    key: *const c_char,
+    value: *const c_void,
+    value_size: usize,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let (key, value) = unsafe { (text("key", key)?, array("value", value.cast(), value_size)?) };
+        Ok(required("publisher", publisher)?.0.numbered(number).try_put(TopicId(topic_id), key, value)?)
+    })
+}
+
+/// lineside_delete() for a member of a feed, with the number that every member gives it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_delete_numbered(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    number: u64,
+    key: *const c_char,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let key = unsafe { text("key", key) }?;
+        Ok(required("publisher", publisher)?.0.numbered(number).delete(TopicId(topic_id), key)?)
+    })
+}
+
+/// lineside_try_delete() for a member of a feed, with the number that every member gives it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_try_delete_numbered(
+    publisher: Option<&Publisher>,
+    topic_id: u32,
+    number: u64,
+    key: *const c_char,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let key = unsafe { text("key", key) }?;
+        Ok(required("publisher", publisher)?.0.numbered(number).try_delete(TopicId(topic_id), key)?)
+    })
+}
